@@ -1,0 +1,1 @@
+"""Principal components of a huge sparse matrix whose rows stay at distant sites."""

@@ -1,0 +1,74 @@
+"""The errors that cross process boundaries. Each kind has one HTTP status and one exit code."""
+
+from typing import ClassVar
+
+EXIT_RETRY = 75  # EX_TEMPFAIL: a scheduler should try again later
+
+
+class FarspanError(Exception):
+    """A failure whose message names its cause."""
+
+    status: ClassVar[int] = 500
+    exit_code: ClassVar[int] = 1
+
+
+class BadInput(FarspanError):
+    """The request or file is wrong, and nothing of it was saved."""
+
+    status = 400
+    exit_code = 2
+
+
+class Forbidden(FarspanError):
+    """The caller's credentials do not allow this."""
+
+    status = 403
+    exit_code = 77
+
+
+class NotFound(FarspanError):
+    """The name is unknown at this site."""
+
+    status = 404
+    exit_code = 2
+
+
+class Conflict(FarspanError):
+    """The id is taken by other content."""
+
+    status = 409
+    exit_code = 2
+
+
+class TooLarge(FarspanError):
+    """The request is past a stated limit."""
+
+    status = 413
+    exit_code = 2
+
+
+class Refused(FarspanError):
+    """A guard, the byte cap or the accuracy contract stops the job. A retry would end the same."""
+
+    status = 422
+    exit_code = 3
+
+
+class NotReady(FarspanError):
+    """No whole committed version can be served yet."""
+
+    status = 425
+    exit_code = EXIT_RETRY
+
+
+class Unavailable(FarspanError):
+    """A node, disk or link failed. The request may or may not have taken effect."""
+
+    status = 503
+    exit_code = EXIT_RETRY
+
+
+def error_named(kind: str, message: str) -> FarspanError:
+    """Rebuild an error from its class name, as it travels on the wire."""
+    kinds = {cls.__name__: cls for cls in FarspanError.__subclasses__()}
+    return kinds.get(kind, FarspanError)(message)

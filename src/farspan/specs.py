@@ -1,0 +1,101 @@
+"""What users ask for and what they get back: the types that every layer shares."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+MAX_COLUMNS = 2**26
+MAX_COMPONENTS = 1024
+MAX_SITES = 12
+
+Name = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
+"""The name of a site, node, dataset, model or job. It is safe as a file name."""
+
+
+class Spec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Base of user-written settings, where a misspelt field is an error."""
+
+
+class Weighting(Spec, frozen=True, kw_only=True):
+    """How raw values become matrix entries. The steps apply in the order of the fields."""
+
+    values: Literal["raw", "binary", "log1p"] = "raw"
+    idf: bool = False
+    row_norm: Literal["none", "clip", "unit"] = "none"
+    max_norm: Annotated[float, Meta(gt=0)] = 1.0  # the length that "clip" shortens rows to
+
+
+class Policy(Spec, frozen=True, kw_only=True):
+    """A site's own guards. It comes from the site's configuration, never from a job."""
+
+    shorten_long_rows: bool = True
+    max_row_cosine: Annotated[float, Meta(gt=0, le=1)] | None = 0.99
+    min_rows_per_direction: Annotated[int, Meta(ge=0)] = 2
+    min_changed_rows: Annotated[int, Meta(ge=0)] = 10
+    shield: bool = True
+    min_support: Annotated[int, Meta(ge=0)] = 0
+    max_shield_cost: Annotated[float, Meta(ge=0)] = 0.01
+
+
+OPEN_POLICY = Policy(
+    shorten_long_rows=False,
+    max_row_cosine=None,
+    min_rows_per_direction=0,
+    min_changed_rows=0,
+    shield=False,
+)
+
+
+class ModelSpec(Spec, frozen=True, kw_only=True):
+    """A model: which dataset, how many components, and how its values are weighted."""
+
+    name: Name
+    dataset: Name
+    k: Annotated[int, Meta(ge=1, le=MAX_COMPONENTS)]
+    weighting: Weighting = Weighting()
+
+
+class SolverSettings(Spec, frozen=True, kw_only=True):
+    """The settings of a job that its bits depend on."""
+
+    seed: Annotated[int, Meta(ge=0)] = 0
+    method: Literal["fast", "float32", "textbook"] = "fast"
+    rounds: Annotated[int, Meta(ge=0, le=1000)] | None = None  # fixed; waives the contract
+    loss: Annotated[float, Meta(ge=1e-6, le=0.1)] = 1e-3  # share of the best variance to miss
+    centre: bool = True
+
+
+class Cut(Struct, frozen=True):
+    """One site's part of a snapshot: the receipts of a dataset up to a site log entry."""
+
+    dataset: str
+    index: int
+    cutoff_us: int
+    columns: int
+
+
+class Quality(Struct, frozen=True, kw_only=True):
+    """A version's own account of its accuracy."""
+
+    missed_estimate: float  # share of the best possible captured variance
+    residuals: list[float]  # per component, |Cw - theta w| / theta when last measured
+    history: list[float]  # captured share of the total variance after each round
+    shield_entries: int  # entries that the shield kept out of the rounds
+    shield_cost: float  # estimated share of captured variance that this cost
+
+
+class Solution(Struct, frozen=True, kw_only=True):
+    """The small part of a job's result. Every site computes the same one."""
+
+    rows: int
+    entries: int
+    columns: int
+    k: int
+    rounds: int
+    strip_width: int  # items in each block of the version
+    explained_variance: list[float]  # divided by rows - 1
+    total_variance: float
+    quality: Quality
+    arithmetic: str
+    drift_radians: list[float] | None = None  # principal angles to the parent version
+    rotation: bytes | None = None  # float32 (k, parent's k): scores @ rotation is on its axes
