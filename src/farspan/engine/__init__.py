@@ -1,0 +1,1 @@
+"""Runs one site's part of a job on that site's nodes."""

@@ -1,0 +1,47 @@
+"""What the engine is asked to do, and how it reports progress."""
+
+from msgspec import Struct, field
+
+from farspan.specs import Cut, ModelSpec, SolverSettings
+
+
+class Order(Struct, frozen=True, kw_only=True):
+    """One site's instructions for a job. Only `cut` differs between sites."""
+
+    job: str
+    sites: list[str]  # sorted; sums across sites follow this order
+    coordinator: str
+    shares: list[int]  # each site's weight in the ownership of strips
+    model: ModelSpec
+    settings: SolverSettings
+    columns: int
+    cut: Cut
+    parent: int | None = None  # the version that signs and drift refer to
+    warm: bool = False  # start from the parent
+
+
+class RoundTimes(Struct, kw_only=True):
+    """Where one phase's wall time went at one site.
+
+    `compute_s`, `disk_s` and `local_network_s` are averages over the site's threads or nodes.
+    They overlap with each other and with `links_s`, the time spent waiting on other sites.
+    """
+
+    name: str
+    wall_s: float = 0.0
+    compute_s: float = 0.0
+    disk_s: float = 0.0
+    local_network_s: float = 0.0
+    links_s: float = 0.0
+    sent_bytes: int = 0
+
+
+class Progress(Struct, kw_only=True):
+    """How far a site has come."""
+
+    phase: str = "starting"
+    round: int = 0
+    rounds_estimate: int = 0
+    missed_estimate: float | None = None
+    waiting_on_nodes: dict[str, float] = field(default_factory=dict)  # oldest task's age, seconds
+    timeline: list[RoundTimes] = field(default_factory=list)
