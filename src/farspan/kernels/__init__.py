@@ -1,0 +1,1 @@
+"""Compiled sparse products whose bits are the same on every CPU."""
