@@ -99,3 +99,19 @@ class Solution(Struct, frozen=True, kw_only=True):
     arithmetic: str
     drift_radians: list[float] | None = None  # principal angles to the parent version
     rotation: bytes | None = None  # float32 (k, parent's k): scores @ rotation is on its axes
+
+
+class RoundTimes(Struct, kw_only=True):
+    """Where one phase's wall time went at one site.
+
+    `compute_s`, `disk_s` and `local_network_s` are averages over the site's threads or nodes.
+    They overlap with each other and with `links_s`, the time spent waiting on other sites.
+    """
+
+    name: str
+    wall_s: float = 0.0
+    compute_s: float = 0.0
+    disk_s: float = 0.0
+    local_network_s: float = 0.0
+    links_s: float = 0.0
+    sent_bytes: int = 0

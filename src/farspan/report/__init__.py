@@ -1,0 +1,1 @@
+"""Judges and presents a version: the accuracy check and the HTML report."""

@@ -1,0 +1,1 @@
+"""Keeps the numbered versions of each model at a site, and serves them to readers."""

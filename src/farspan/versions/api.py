@@ -1,0 +1,78 @@
+"""The types of versions that cross process boundaries."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct, field
+
+from farspan.specs import MAX_COLUMNS, Cut, ModelSpec, RoundTimes, Solution, SolverSettings
+
+MAX_LOOKUP_ITEMS = 10_000
+
+
+class StagedBlock(Struct, frozen=True):
+    """A block that is fsynced on `nodes`. Its digest is the same at every site."""
+
+    index: int
+    digest: str
+    nodes: list[str]
+
+
+class Manifest(Struct, frozen=True, kw_only=True):
+    """Everything about a version but its blocks.
+
+    The fields up to `digests` identify it and never change. The rest is the job's account, which
+    is complete only once every site can read the version.
+    """
+
+    format: Literal[1] = 1
+    model: ModelSpec
+    version: int
+    job: str
+    settings: SolverSettings
+    solution: Solution
+    digests: list[str]  # SHA-256 of each block; block i starts at item i * solution.strip_width
+    cutoff_us: int = 0  # the snapshot's cutoff, from which a version's age counts
+    parent: int | None = None
+    warm: bool = False
+    coordinator: str = ""
+    cuts: dict[str, Cut] = field(default_factory=dict)  # by site
+    kept_previous_cut: list[str] = field(default_factory=list)  # sites whose newer rows are out
+    seconds: float | None = None  # from submission until readable everywhere
+    wan_bytes: int | None = None
+    link_bytes: dict[str, dict[str, int]] = field(default_factory=dict)  # sender, then receiver
+    timeline: dict[str, list[RoundTimes]] = field(default_factory=dict)  # by site
+
+
+class Opened(Struct, frozen=True):
+    """A version, which the site keeps for at least `lease_s` after each read of it."""
+
+    manifest: Manifest
+    lease_s: float
+
+
+class VersionSummary(Struct, frozen=True, kw_only=True):
+    """One line of a model's history at a site."""
+
+    version: int
+    job: str
+    latest: bool
+    cutoff_us: int
+    rows: int
+    columns: int
+    missed_estimate: float
+    copies: int  # of its least copied block, on nodes that are up
+
+
+class Lookup(Struct, frozen=True, forbid_unknown_fields=True):
+    """Asks for items by column index."""
+
+    items: Annotated[
+        list[Annotated[int, Meta(ge=0, lt=MAX_COLUMNS)]], Meta(max_length=MAX_LOOKUP_ITEMS)
+    ]
+
+
+class Rollback(Struct, frozen=True, forbid_unknown_fields=True):
+    """Makes `to` a site's latest version, provided that `current` still is."""
+
+    to: int
+    current: int

@@ -1,0 +1,96 @@
+"""A block of a version, and its format on disk and on the wire.
+
+A block is a 32-byte header and one record for each item, all in little-endian 32-bit words. A
+record is the item's k loadings, its mean, its IDF if the model has one, and a check word. So one
+`pread` fetches an item, and can be verified without the rest of its block.
+"""
+
+import hashlib
+import struct
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from farspan.errors import BadInput
+
+Floats = NDArray[np.float32]
+Records = NDArray[np.uint32]  # (items, words)
+
+_MAGIC = b"FSPNBLK\0"
+_FORMAT = 1
+_HEADER = struct.Struct("<8s5I4x")
+HEADER_BYTES = _HEADER.size
+
+
+class Block(NamedTuple):
+    """The parameters of n items."""
+
+    components: Floats  # (n, k)
+    mean: Floats  # (n,)
+    idf: Floats | None = None  # (n,)
+
+
+class Header(NamedTuple):
+    """A block's place and shape."""
+
+    number: int
+    items: int
+    k: int
+    has_idf: bool
+
+
+def record_words(k: int, has_idf: bool) -> int:
+    """The length of one item's record."""
+    return k + has_idf + 2
+
+
+def encode(index: int, block: Block) -> bytes:
+    """The bytes of a version's block number `index`."""
+    (items, k), has_idf = block.components.shape, block.idf is not None
+    table = np.empty((items, record_words(k, has_idf)), "<f4")
+    table[:, :k], table[:, k] = block.components, block.mean
+    if block.idf is not None:
+        table[:, k + 1] = block.idf
+    records = table.view("<u4")
+    records[:, -1] = _check_words(records, np.arange(items))
+    return b"".join((_HEADER.pack(_MAGIC, _FORMAT, index, items, k, has_idf), table.data))
+
+
+def parse(payload: bytes) -> tuple[Header, Records]:
+    """The header and a view of the records. The check words are not looked at."""
+    if len(payload) < HEADER_BYTES or payload[:8] != _MAGIC:
+        raise BadInput("these bytes do not start with the header of a version's block")
+    _, version, index, items, k, has_idf = _HEADER.unpack_from(payload)
+    if version != _FORMAT:
+        raise BadInput(f"the block has format {version}, but this release reads only {_FORMAT}")
+    words = record_words(k, bool(has_idf))
+    if len(payload) != (expected := HEADER_BYTES + 4 * items * words):
+        raise BadInput(f"the block has {len(payload)} bytes, but its header implies {expected}")
+    records = np.frombuffer(payload, "<u4", offset=HEADER_BYTES).reshape(items, words)
+    return Header(index, items, k, bool(has_idf)), records
+
+
+def intact(records: Records, positions: NDArray[Any]) -> NDArray[np.bool_]:
+    """Whether each record is undamaged and belongs at that position within its block."""
+    result: NDArray[np.bool_] = records[:, -1] == _check_words(records, positions)
+    return result
+
+
+def split(records: Records, k: int) -> Block:
+    """Views of the fields of `records`."""
+    table = records.view("<f4")
+    has_idf = table.shape[1] == record_words(k, True)
+    return Block(table[:, :k], table[:, k], table[:, k + 1] if has_idf else None)
+
+
+def digest_of(payload: bytes) -> str:
+    """The digest that a manifest lists for a block."""
+    return hashlib.sha256(payload).hexdigest()
+
+
+def _check_words(records: Records, positions: NDArray[Any]) -> Records:
+    # Odd factors are invertible modulo 2**32, so a change to any one word changes the sum.
+    factors = (2 * np.arange(records.shape[1] - 1, dtype=np.uint32) + 1) * np.uint32(0x9E3779B1)
+    total: Records = np.einsum("ij,j->i", records[:, :-1], factors)
+    return total + positions.astype(np.uint32) + np.uint32(1)

@@ -1,0 +1,168 @@
+"""The site log's table of versions: which exist, where their blocks are, and which is latest."""
+
+from msgspec import Struct, field
+
+from farspan.errors import Conflict, NotFound, NotReady
+from farspan.versions.api import Manifest
+
+
+class Held(Struct):
+    """A version at this site. Readers see it only once it is published."""
+
+    manifest: Manifest
+    holders: list[list[str]]  # the nodes that have each block
+    published: bool = False
+    renewals: int = 0
+
+
+class History(Struct):
+    """One model's versions."""
+
+    versions: dict[int, Held] = field(default_factory=dict)
+    latest: int | None = None
+    highest: int = -1  # the highest version ever published; above `latest` after a rollback
+
+
+class Versions(Struct):
+    """The table's state."""
+
+    models: dict[str, History] = field(default_factory=dict)
+
+    def find(self, model: str, number: int) -> Held | None:
+        """A version, published or not."""
+        history = self.models.get(model)
+        return history.versions.get(number) if history else None
+
+    def held(self, model: str, number: int) -> Held:
+        """As `find`, with the reason as an error when there is none."""
+        if held := self.find(model, number):
+            return held
+        if model in self.models and number <= self.models[model].highest:
+            kept = sorted(n for n, v in self.models[model].versions.items() if v.published)
+            raise NotFound(f"this site has no version {number} of model {model}; it keeps {kept}")
+        raise _not_ready(model, number)
+
+    def published(self, model: str, number: int) -> Held:
+        """A version that readers may see."""
+        held = self.held(model, number)
+        if not held.published:
+            raise _not_ready(model, number)
+        return held
+
+    def every(self) -> list[Held]:
+        """All versions of all models."""
+        return [held for history in self.models.values() for held in history.versions.values()]
+
+    def surplus(self, keep: int) -> list[Held]:
+        """The published versions that are neither latest nor among a model's newest `keep`."""
+        return [
+            history.versions[number]
+            for history in self.models.values()
+            for number in sorted(n for n, v in history.versions.items() if v.published)[:-keep]
+            if number != history.latest
+        ]
+
+
+class Hold(Struct, tag=True):
+    """Record a version whose blocks are all on two nodes."""
+
+    manifest: Manifest
+    holders: list[list[str]]
+
+
+class Amend(Struct, tag=True):
+    """Replace a version's account of its job."""
+
+    manifest: Manifest
+
+
+class Discard(Struct, tag=True):
+    """Forget the unpublished version of a job that did not commit."""
+
+    job: str
+
+
+class _OnVersion(Struct, tag=True):
+    model: str
+    number: int
+
+
+class Publish(_OnVersion):
+    """Show a version to readers."""
+
+
+class RollBack(_OnVersion):
+    """Make a version the latest, if `current` still is."""
+
+    current: int
+
+
+class Place(_OnVersion):
+    """Record who has some blocks now."""
+
+    holders: dict[int, list[str]]
+
+
+class Renew(_OnVersion):
+    """Note that a version is still being read."""
+
+
+class Retire(_OnVersion):
+    """Drop a version, unless it was renewed since the leader counted `renewals`."""
+
+    renewals: int
+
+
+Command = Hold | Amend | Discard | Publish | RollBack | Place | Renew | Retire
+
+
+def apply(state: Versions, command: Command, _entry: object = None) -> None:
+    """Apply one command. Each can be repeated, and none looks at a clock."""
+    match command:
+        case Hold(manifest, holders):
+            if held := state.find(manifest.model.name, manifest.version):
+                _check_same(held.manifest, manifest)
+                held.holders = holders
+            else:
+                history = state.models.setdefault(manifest.model.name, History())
+                history.versions[manifest.version] = Held(manifest, holders)
+        case Amend(manifest):
+            held = state.held(manifest.model.name, manifest.version)
+            _check_same(held.manifest, manifest)
+            held.manifest = manifest
+        case Discard(job):
+            for held in state.every():
+                if held.manifest.job == job and not held.published:
+                    del state.models[held.manifest.model.name].versions[held.manifest.version]
+        case Publish(model, number):
+            state.held(model, number).published = True
+            history = state.models[model]
+            if number > history.highest:
+                history.latest = history.highest = number
+        case RollBack(model, number, current):
+            state.published(model, number)
+            history = state.models[model]
+            if history.latest not in (current, number):
+                raise Conflict(f"the latest version of {model} is {history.latest}, not {current}")
+            history.latest = number
+        case Place(model, number, changes):
+            if held := state.find(model, number):
+                held.holders = [changes.get(i, nodes) for i, nodes in enumerate(held.holders)]
+        case Renew(model, number):
+            state.published(model, number).renewals += 1
+        case Retire(model, number, renewals):
+            held = state.find(model, number)
+            if held and held.renewals == renewals and number != state.models[model].latest:
+                del state.models[model].versions[number]
+
+
+def _check_same(old: Manifest, new: Manifest) -> None:
+    if (old.job, old.digests) != (new.job, new.digests):
+        raise Conflict(
+            f"version {old.version} of model {old.model.name} came from job {old.job}, "
+            f"and job {new.job} offers other blocks under that number"
+        )
+
+
+def _not_ready(model: str, number: int) -> NotReady:
+    return NotReady(f"version {number} of model {model} is not ready at this site")
