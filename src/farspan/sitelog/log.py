@@ -1,0 +1,212 @@
+"""The site log as services see it: tables, a read barrier, the leader and the live nodes."""
+
+import asyncio
+import contextlib
+import logging
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from farspan.config import NodeConfig
+from farspan.errors import NotFound, Unavailable
+from farspan.sitelog.api import Member, NodeInfo
+from farspan.sitelog.messages import AddNode, DrainNode, RemoveNode
+from farspan.sitelog.replica import Replica
+from farspan.sitelog.table import PROPOSE_TIMEOUT_S, Command, Entry, State, Table
+from farspan.transport.rpc import Rpc
+
+DUTY_RESTART_S = 0.5
+HAND_OVER_TIMEOUT_S = 2.0
+
+Duty = Callable[[], Awaitable[object]]
+
+logger = logging.getLogger(__name__)
+
+
+def _register(nodes: dict[str, NodeInfo], command: tuple[str, NodeInfo], entry: Entry) -> None:
+    node, info = command
+    nodes[node] = info
+
+
+class SiteLog:
+    """One node's copy of the site's replicated state."""
+
+    def __init__(
+        self, config: NodeConfig, rpc: Rpc, info: NodeInfo, now_us: Callable[[], int]
+    ) -> None:
+        self._node = config.node
+        self._info = info
+        self._replica = Replica(config, rpc, info.incarnation, now_us)
+        self._nodes = self.table("nodes", dict[str, NodeInfo], tuple[str, NodeInfo], {}, _register)
+        self._duties: list[Duty] = []
+        self._tasks: list[asyncio.Task[None]] = []
+        self.caught_up = False
+        """False from the start until this node has applied all that was committed before it."""
+
+    def table(
+        self,
+        name: str,
+        state_type: type[State],
+        command_type: Any,
+        initial: State,
+        apply: Callable[[State, Command, Entry], Any],
+    ) -> Table[State, Command]:
+        """Register a table, before the log starts.
+
+        `apply` must be deterministic. It changes the state in place and returns something that
+        msgspec can encode, or raises a FarspanError before it has changed anything.
+        """
+        table = Table(name, state_type, command_type, initial, apply, self._replica.submit)
+        self._replica.machine.add(table)
+        return table
+
+    def while_leader(self, duty: Duty) -> None:
+        """Run `duty` whenever this node leads, with all earlier entries applied.
+
+        It is cancelled when the leadership ends, and started again if it raises.
+        """
+        self._duties.append(duty)
+        if self._tasks:
+            self._tasks.append(asyncio.create_task(self._perform(duty)))
+
+    async def start(self) -> None:
+        await self._replica.start()
+        work = [self._join(), *map(self._perform, self._duties)]
+        self._tasks = [asyncio.create_task(each) for each in work]
+
+    async def stop(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self._replica.stop()
+
+    @property
+    def leader(self) -> str | None:
+        """The node that leads, as far as this one knows. It is also the site's gateway."""
+        return self._replica.core.leader
+
+    @property
+    def is_leader(self) -> bool:
+        return self.leader == self._node
+
+    @property
+    def applied_index(self) -> int:
+        return self._replica.machine.applied
+
+    async def sync(self, timeout_s: float = PROPOSE_TIMEOUT_S) -> None:
+        """Wait until this node has applied everything that was committed before the call."""
+        await self._replica.sync(timeout_s)
+
+    async def changed(self, timeout_s: float | None = None) -> None:
+        """Wait for the next applied entry or change of leader or liveness, or for the timeout."""
+        await self._replica.changed.wait(timeout_s)
+
+    async def until(self, condition: Callable[[], object]) -> None:
+        """Wait until `condition`, which reads only the log's state, holds."""
+        await self._replica.changed.until(condition)
+
+    async def until_down(self, node: str) -> None:
+        """Wait until `node` is not live, or has restarted."""
+        before = self._nodes.state.get(node)
+        await self.until(lambda: node not in self.live() or self._nodes.state[node] != before)
+
+    def members(self) -> dict[str, Member]:
+        roster = self._replica.core.journal.roster
+        return {
+            node: Member(address, node in roster.keepers, node in roster.draining)
+            for node, address in sorted(roster.addresses.items())
+        }
+
+    def live(self) -> list[str]:
+        """The members that the leader heard from lately and that can take work, sorted."""
+        arithmetic = self.arithmetic()
+        return sorted(
+            node
+            for node, incarnation in self._replica.core.live.items()
+            if (info := self._nodes.state.get(node))
+            and (info.incarnation, info.arithmetic) == (incarnation, arithmetic)
+        )
+
+    def node_info(self, node: str) -> NodeInfo:
+        if node not in self._nodes.state:
+            raise NotFound(f"node {node} has never joined this site")
+        return self._nodes.state[node]
+
+    def arithmetic(self) -> str:
+        """The fingerprint that most members have. The others get no work and do not lead."""
+        members = self._replica.core.journal.roster.addresses
+        counts = Counter(i.arithmetic for node, i in self._nodes.state.items() if node in members)
+        return counts.most_common(1)[0][0] if counts else self._info.arithmetic
+
+    def trouble(self) -> str | None:
+        """Why this node cannot serve the log now, and what to do about it."""
+        if self._info.arithmetic != self.arithmetic():
+            return (
+                f"node {self._node} has arithmetic {self._info.arithmetic} and the site has "
+                f"{self.arithmetic()}, so it gets no work; install the same release on it"
+            )
+        return self._replica.trouble()
+
+    async def add_node(self, node: str, address: str) -> None:
+        """Admit a node, or change a member's address."""
+        await self._replica.change(AddNode(node, address))
+
+    async def drain_node(self, node: str, draining: bool = True) -> None:
+        """Mark a member as leaving. It stops leading, and a spare takes its place as keeper."""
+        await self._replica.change(DrainNode(node, draining))
+
+    async def remove_node(self, node: str) -> None:
+        """Forget a member. At least three must remain."""
+        await self._replica.change(RemoveNode(node))
+
+    async def recover(self, timeout_s: float = 30.0) -> None:
+        """Go on without the keepers that do not answer. What they alone held is lost."""
+        await self._replica.recover(timeout_s)
+
+    async def hand_over(self) -> None:
+        """Before a planned stop: pass the leadership on, so that nobody waits for a timeout."""
+        self._replica.core.leaving = True
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(HAND_OVER_TIMEOUT_S):
+                await self.until(lambda: not self.is_leader)
+
+    async def _join(self) -> None:
+        """Catch up, then keep this process registered, also after a recovery drops the entry."""
+        while True:
+            self._replica.core.unfit = self._info.arithmetic != self.arithmetic()
+            if self._nodes.state.get(self._node) == self._info:
+                if not self.caught_up:
+                    self.caught_up = True
+                    self._replica.changed.fire()
+                await self.changed()
+                continue
+            with contextlib.suppress(Unavailable):
+                await self._nodes.propose((self._node, self._info))
+
+    def _term_in_office(self) -> int | None:
+        core = self._replica.core
+        return core.term if self.caught_up and core.established and not core.unfit else None
+
+    async def _perform(self, duty: Duty) -> None:
+        while True:
+            await self.until(self._term_in_office)
+            term = self._term_in_office()
+            task = asyncio.create_task(_keep_running(duty))
+            try:
+                while self._term_in_office() == term:
+                    await self.changed()
+            finally:
+                task.cancel()
+                await asyncio.gather(task, return_exceptions=True)
+
+
+async def _keep_running(duty: Duty) -> None:
+    while True:
+        try:
+            await duty()
+            return
+        except Unavailable as error:
+            logger.warning("leader duty %s starts again: %s", duty, error)
+        except Exception:
+            logger.exception("leader duty %s failed and starts again", duty)
+        await asyncio.sleep(DUTY_RESTART_S)

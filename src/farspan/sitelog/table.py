@@ -1,0 +1,106 @@
+"""A service's share of the replicated state, and the commands that change it."""
+
+import copy
+import logging
+from collections.abc import Awaitable, Callable
+from typing import Any, Generic, NamedTuple, TypeVar, overload
+
+import msgspec
+from msgspec import Struct
+
+from farspan.errors import FarspanError, TooLarge, error_named
+
+MAX_COMMAND_BYTES = 8 * 2**20
+PROPOSE_TIMEOUT_S = 15.0
+
+State = TypeVar("State")
+Command = TypeVar("Command")
+Result = TypeVar("Result")
+
+logger = logging.getLogger(__name__)
+
+
+class Entry(NamedTuple):
+    """Where a command stands in the log. Both fields strictly increase along it."""
+
+    index: int  # type: ignore[assignment]
+    time_us: int
+
+
+class Outcome(Struct, frozen=True, array_like=True):
+    """What applying a command gave: an encoded result, or an error's kind and message."""
+
+    result: bytes = b""
+    error: tuple[str, str] | None = None
+
+
+class Table(Generic[State, Command]):
+    """Replicated state that changes only through `apply`, in log order, on every node.
+
+    Read `state` afresh after each `await`: a node that is far behind has it replaced.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        state_type: type[State],
+        command_type: Any,
+        initial: State,
+        apply: Callable[[State, Command, Entry], Any],
+        submit: Callable[[str, bytes, float], Awaitable[Outcome]],
+    ) -> None:
+        self.name = name
+        self.state = copy.deepcopy(initial)
+        self._initial = initial
+        self._states = msgspec.msgpack.Decoder(state_type)
+        self._commands = msgspec.msgpack.Decoder(command_type)
+        self._apply = apply
+        self._submit = submit
+
+    @overload
+    async def propose(
+        self, command: Command, result_type: type[Result], *, timeout_s: float = ...
+    ) -> Result: ...
+
+    @overload
+    async def propose(
+        self, command: Command, result_type: Any = ..., *, timeout_s: float = ...
+    ) -> Any: ...
+
+    async def propose(
+        self, command: Command, result_type: Any = Any, *, timeout_s: float = PROPOSE_TIMEOUT_S
+    ) -> Any:
+        """Return `apply`'s result once the command is committed and applied on this node.
+
+        The command is sent again after a change of leader, so it must be idempotent.
+        After `Unavailable` it may or may not take effect.
+        """
+        payload = msgspec.msgpack.encode(command)
+        if len(payload) > MAX_COMMAND_BYTES:
+            raise TooLarge(
+                f"a command to table {self.name} has {len(payload)} bytes; "
+                f"the site log takes at most {MAX_COMMAND_BYTES}"
+            )
+        self._commands.decode(payload)  # an ill-typed command fails here, not on every node
+        outcome = await self._submit(self.name, payload, timeout_s)
+        if outcome.error:
+            raise error_named(*outcome.error)
+        return msgspec.msgpack.decode(outcome.result, type=result_type or type(None))
+
+    def run(self, payload: bytes, entry: Entry) -> Outcome:
+        """Apply one committed command."""
+        try:
+            result = self._apply(self.state, self._commands.decode(payload), entry)
+            return Outcome(msgspec.msgpack.encode(result))
+        except FarspanError as error:
+            return Outcome(error=(type(error).__name__, str(error)))
+        except Exception as error:
+            # Every node fails alike here. Stopping would stop the site again at each restart.
+            logger.exception("entry %d failed in table %s", entry.index, self.name)
+            return Outcome(error=("FarspanError", f"table {self.name} failed: {error!r}"))
+
+    def dump(self) -> bytes:
+        return msgspec.msgpack.encode(self.state)
+
+    def restore(self, dumped: bytes | None) -> None:
+        self.state = copy.deepcopy(self._initial) if dumped is None else self._states.decode(dumped)
