@@ -1,0 +1,1 @@
+"""A site's rows: datasets, batches, receipts, cuts and shards."""

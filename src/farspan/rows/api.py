@@ -1,0 +1,128 @@
+"""What clients and other services send to the row service, and what they get back."""
+
+from typing import Annotated, Any, NamedTuple
+
+import numpy as np
+from msgspec import Meta, Struct
+from numpy.typing import NDArray
+
+from farspan.rows.batch import Op
+from farspan.specs import MAX_COLUMNS, Name, Spec
+
+ERASE_WITHIN_S = 24 * 3600  # the default deadline for an erased row to leave every disk
+MAX_ERASE_WITHIN_S = 30 * 24 * 3600
+
+BatchId = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.:@=+-]{0,199}\Z")]
+RowId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{16}\Z")]
+"""A row key's hash, which stands for the key wherever a record outlives the row."""
+
+
+class Dataset(Struct, frozen=True):
+    """A dataset's declaration, which is the same at every site."""
+
+    name: Name
+    owner: Name  # the site that declared it, and alone may widen it
+    columns: Annotated[int, Meta(ge=0, le=MAX_COLUMNS)]
+    catalogue_digest: str | None = None  # None: the columns are integer ids, without names
+
+
+class Receipt(Struct, frozen=True):
+    """Proof that a batch is on two machines. A cut includes it if `time_us <= cutoff_us`."""
+
+    dataset: str
+    batch_id: str
+    op: Op
+    index: int  # of its entry in the site log
+    time_us: int
+    rows: int  # distinct keys
+    entries: int  # after summing duplicates and dropping zeros
+    digest: str
+    erased_by_us: int | None = None  # for an erasure, its deadline
+
+
+class Seal(Struct, frozen=True):
+    """A site's word that the load called `label` is complete as of `time_us`."""
+
+    dataset: str
+    label: str
+    time_us: int
+
+
+class Erasure(Struct, frozen=True):
+    """How far an erasure has come."""
+
+    batch_id: str
+    rows: int
+    deadline_us: int
+    rewritten: bool  # no live file holds the rows
+    waiting_for: list[str]  # nodes that have not yet confirmed deleting their old files
+
+    @property
+    def done(self) -> bool:
+        return self.rewritten and not self.waiting_for
+
+
+class Holdings(Struct, frozen=True):
+    """What one site stores of a dataset."""
+
+    dataset: Dataset
+    batches: int
+    segments: int
+    stored_bytes: int  # of one copy
+    short_of_copies: int  # files with fewer than two copies on live nodes
+    unreadable: int  # files with no copy on a live node
+    history_from_us: int  # the earliest cutoff that a new job may ask for
+    seals: list[Seal]
+    erasures: list[Erasure]
+
+
+class BlockingRow(Struct, frozen=True):
+    """A row that made this site refuse a job."""
+
+    job: str
+    dataset: str
+    row_id: RowId
+    reason: str
+    time_us: int
+    key: str | None = None  # looked up on request; None once the row is erased
+
+
+class Quarantine(Struct, frozen=True):
+    """The record that a row is left out of cuts from `from_us` until `until_us`."""
+
+    row_id: RowId
+    by: str
+    reason: str
+    from_us: int
+    until_us: int | None = None
+    lifted_by: str | None = None
+
+
+class Width(Spec, frozen=True, kw_only=True):
+    """Declares or widens a dataset whose columns are integer ids."""
+
+    columns: Annotated[int, Meta(ge=1, le=MAX_COLUMNS)]
+
+
+class Items(Spec, frozen=True, kw_only=True):
+    """The names of the columns from `first` on."""
+
+    first: Annotated[int, Meta(ge=0, le=MAX_COLUMNS)] = 0
+    names: list[str]
+
+
+class QuarantineRequest(Spec, frozen=True, kw_only=True):
+    """Leaves a row out of later cuts, or with `lift`, lets it back in."""
+
+    key: str
+    reason: Annotated[str, Meta(max_length=500)] = ""
+    lift: bool = False
+
+
+class RowShard(NamedTuple):
+    """A range of key hashes at one cut, as a CSR matrix in hash order."""
+
+    key_hashes: NDArray[np.uint64]  # (rows,)
+    indptr: NDArray[np.int64]  # (rows + 1,)
+    indices: NDArray[np.int32]  # ascending in each row
+    values: NDArray[np.floating[Any]]  # never zero; float64 only if float32 would lose digits
