@@ -1,0 +1,1 @@
+"""A federation of real processes on one machine, with emulated links and injected faults."""
