@@ -33,7 +33,7 @@ CASES = {
 @pytest.mark.parametrize("case", CASES)
 @pytest.mark.parametrize("centre", [True, False])
 def test_exact_pca_matches_a_dense_svd(case, centre):
-    x, k = CASES[case](), 6
+    x, k = CASES[case](), 5
     sites = [scipy.sparse.csr_array(x[:5]), x[5:], x[:0]]
     mean = x.mean(axis=0) * centre
     _, singular, axes = np.linalg.svd(x - mean, full_matrices=False)

@@ -103,7 +103,8 @@ def exact_pca(matrices: Sequence[Any], k: int, centre: bool = True) -> Truth:
 
 def _lanczos(operator: Callable[[Array], Array], size: int, count: int) -> tuple[Array, Array]:
     """The top eigenpairs of a semi-definite operator, by block Lanczos with thick restarts."""
-    width, keep = _LANCZOS_BLOCK, count + count // 4 + _LANCZOS_BLOCK
+    width = _LANCZOS_BLOCK
+    keep = width * (2 + (count + count // 4) // width)
     limit = keep + width * max(12, count // width)
     rng = np.random.default_rng(0)
     basis, small = np.empty((limit, size)), np.zeros((limit, limit))
