@@ -1,0 +1,39 @@
+"""The ``farspan`` command. Each module below has an ``app`` with its commands."""
+
+import importlib
+import sys
+
+import typer
+
+from farspan.cli.common import note, print_json
+from farspan.errors import FarspanError
+from farspan.transport.api import Failure
+
+MODULES = [
+    "deploy",
+]
+
+
+def build_app() -> typer.Typer:
+    app = typer.Typer(
+        help="Principal components of a sparse matrix whose rows stay at distant sites.",
+        no_args_is_help=True,
+        add_completion=False,
+        pretty_exceptions_enable=False,
+        rich_markup_mode=None,
+    )
+    for name in MODULES:
+        app.add_typer(importlib.import_module(f"farspan.cli.{name}").app)
+    return app
+
+
+def main(arguments: list[str] | None = None) -> None:
+    """Run a command. Exit code 75 asks a scheduler to retry; after any other, that is no use."""
+    arguments = sys.argv[1:] if arguments is None else arguments
+    try:
+        build_app()(arguments, prog_name="farspan")
+    except FarspanError as error:
+        if "--json" in arguments:
+            print_json(Failure.of(error))
+        note(f"farspan: {error}")
+        sys.exit(error.exit_code)

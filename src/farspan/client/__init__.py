@@ -1,0 +1,1 @@
+"""What programs call: a connection to one site, and the requests on it."""

@@ -1,0 +1,82 @@
+"""Writes that survive a power cut. They block, so call them from a thread."""
+
+import errno
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+from farspan.errors import Unavailable
+from farspan.failpoints import failpoint, level
+
+TEMP_SUFFIX = ".tmp"
+
+
+@contextmanager
+def writing_to(path: Path) -> Iterator[None]:
+    """Report a full or failing disk as `Unavailable`, naming the path."""
+    try:
+        if level("disk.full"):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        yield
+    except OSError as error:
+        raise Unavailable(f"cannot write {path}: {error.strerror or error}") from error
+
+
+def write_durably(path: Path, *buffers: Any, mode: int = 0o600) -> None:
+    """Replace ``path`` with the contiguous buffers, whole or not at all, and sync it."""
+    _replace(path, buffers, mode, sync=True)
+
+
+def write_atomically(path: Path, *buffers: Any) -> None:
+    """Like `write_durably` without the syncs: after a power cut the content may be torn."""
+    _replace(path, buffers, 0o600, sync=False)
+
+
+def make_folder(folder: Path) -> None:
+    """Create a folder and its parents so that they survive a power cut."""
+    if not folder.is_dir():
+        make_folder(folder.parent)
+        folder.mkdir(exist_ok=True)
+        sync_folder(folder.parent)
+
+
+def sync_folder(folder: Path) -> None:
+    """Make the folder's renames and removals durable."""
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def remove_leftovers(folder: Path) -> None:
+    """Delete the temporary files of writes that a crash cut short. No write may be running."""
+    for path in folder.rglob(f".*{TEMP_SUFFIX}"):
+        path.unlink(missing_ok=True)
+
+
+def _replace(path: Path, buffers: tuple[Any, ...], mode: int, sync: bool) -> None:
+    temp = path.with_name(f".{os.urandom(8).hex()}{TEMP_SUFFIX}")
+    with writing_to(path):
+        if sync:
+            make_folder(path.parent)
+        else:
+            path.parent.mkdir(parents=True, exist_ok=True)
+        try:
+            failpoint("disk.before_write")
+            with open(temp, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+                file.writelines(buffers)
+                if sync:
+                    file.flush()
+                    os.fsync(file.fileno())
+            failpoint("disk.before_rename")
+            temp.replace(path)
+        except BaseException:
+            with suppress(OSError):
+                temp.unlink()
+            raise
+        if sync:
+            sync_folder(path.parent)
+        failpoint("disk.after_rename")

@@ -1,0 +1,116 @@
+"""Named places where a test can make a node fail. They do nothing until a test arms them.
+
+Only a node whose configuration says ``failpoints = true`` accepts `Faults` from outside.
+"""
+
+import errno
+import os
+import signal
+import threading
+import time
+from collections import Counter
+from typing import Literal
+
+from msgspec import Struct
+
+from farspan.errors import Unavailable
+
+
+class Trap(Struct, frozen=True, forbid_unknown_fields=True):
+    """What happens at a fail point, from its ``at_hit``-th hit after arming."""
+
+    action: Literal["crash", "pause", "raise", "enospc", "sleep"]
+    at_hit: int = 1
+    times: int | None = 1  # None: every later hit too
+    sleep_s: float = 0.0
+
+
+class Faults(Struct, frozen=True, forbid_unknown_fields=True):
+    """A change to a process's faults. A trap of None disarms, and a level of 0 is off."""
+
+    traps: dict[str, Trap | None] = {}
+    levels: dict[str, float] = {}
+
+
+class FaultReport(Struct, frozen=True):
+    """How often each fail point was passed, and how often its trap fired."""
+
+    hits: dict[str, int]
+    fired: dict[str, int]
+
+
+_lock = threading.Lock()
+_counting = threading.Event()
+_traps: dict[str, tuple[Trap, int]] = {}  # with the hit count when it was armed
+_levels: dict[str, float] = {}
+_hits: Counter[str] = Counter()
+_fired: Counter[str] = Counter()
+
+
+def failpoint(name: str) -> None:
+    """Pass the fail point ``area.step``, on any thread."""
+    if not _counting.is_set():
+        return
+    with _lock:
+        _hits[name] += 1
+        if name not in _traps:
+            return
+        trap, armed_at = _traps[name]
+        past = _hits[name] - armed_at - trap.at_hit
+        if past < 0 or (trap.times is not None and past >= trap.times):
+            return
+        _fired[name] += 1
+    _spring(name, trap)
+
+
+def level(name: str) -> float:
+    """A standing fault's size, or 0.
+
+    ``clock.offset_s`` skews the clock, ``disk.full`` fails durable writes, and ``rpc.cut.<node>``
+    loses whatever this node sends to that one.
+    """
+    return _levels.get(name, 0.0)
+
+
+def now_us() -> int:
+    """The wall clock, skewed by ``clock.offset_s``."""
+    return time.time_ns() // 1000 + round(level("clock.offset_s") * 1e6)
+
+
+def arm(faults: Faults) -> None:
+    """Apply the change, and count hits from now on."""
+    with _lock:
+        _counting.set()
+        _levels.update(faults.levels)
+        for name, trap in faults.traps.items():
+            if trap is None:
+                _traps.pop(name, None)
+            else:
+                _traps[name] = (trap, _hits[name])
+
+
+def report() -> FaultReport:
+    with _lock:
+        return FaultReport(dict(_hits), dict(_fired))
+
+
+def reset() -> None:
+    """Forget every fault and count."""
+    with _lock:
+        _counting.clear()
+        for table in (_traps, _levels, _hits, _fired):
+            table.clear()
+
+
+def _spring(name: str, trap: Trap) -> None:
+    match trap.action:
+        case "crash":
+            os.kill(os.getpid(), signal.SIGKILL)
+        case "pause":
+            signal.raise_signal(signal.SIGSTOP)
+        case "raise":
+            raise Unavailable(f"fail point {name} fired")
+        case "enospc":
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        case "sleep":
+            time.sleep(trap.sleep_s)

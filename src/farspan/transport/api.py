@@ -1,0 +1,50 @@
+"""The transport's plain types, which clients import without loading a server."""
+
+from dataclasses import dataclass
+from typing import Any, Generic, Literal, TypeVar, get_args
+
+from msgspec import Struct
+
+from farspan.errors import FarspanError, error_named
+
+ClientRole = Literal["loader", "submitter", "reader", "admin"]
+Role = ClientRole | Literal["peer", "node"]
+"""``peer`` is a node of another site, and ``node`` is one of this site."""
+
+ANY_CLIENT: tuple[ClientRole, ...] = get_args(ClientRole)
+
+Request = TypeVar("Request")
+Answer = TypeVar("Answer")
+
+
+@dataclass(frozen=True)
+class Method(Generic[Request, Answer]):
+    """A remote call: its name, and the msgspec types of its request and answer."""
+
+    name: str
+    request_type: type[Request] | Any
+    answer_type: type[Answer] | Any
+
+
+class Caller(Struct, frozen=True):
+    """Who holds a certificate. ``site`` is the site whose authority signed it."""
+
+    site: str
+    name: str
+    roles: frozenset[str]
+    serial: str
+    expires_s: float
+
+
+class Failure(Struct, frozen=True):
+    """A `FarspanError` on the wire."""
+
+    error: str
+    message: str
+
+    @classmethod
+    def of(cls, error: FarspanError) -> "Failure":
+        return cls(type(error).__name__, str(error))
+
+    def rebuild(self) -> FarspanError:
+        return error_named(self.error, self.message)

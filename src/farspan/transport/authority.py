@@ -1,0 +1,173 @@
+"""A site's certificate authority. Its key stays at the site, and no node needs it."""
+
+import datetime
+import ipaddress
+import json
+from collections.abc import Sequence
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from farspan.config import FORMAT_VERSION, FederationConfig, split_address
+from farspan.disk import write_durably
+from farspan.errors import BadInput
+from farspan.transport.api import ANY_CLIENT
+
+AUTHORITY_DAYS = 3650
+CERTIFICATE_DAYS = 365
+CLOCK_SLACK = datetime.timedelta(days=1)
+AUTHORITY_FILE = "authority.key"
+
+Extensions = Sequence[tuple[x509.ExtensionType, bool]]  # with whether each is critical
+
+
+class Authority:
+    """Issues the certificates of one site's nodes and clients."""
+
+    def __init__(self, config: FederationConfig, folder: Path, site: str) -> None:
+        self.site = site
+        self.nodes = config.site_entry(site).nodes
+        self.keys_dir = config.site_keys_dir(folder, site)
+        self.ca_file = config.ca_file(folder, site)
+        self.key_file = self.keys_dir / AUTHORITY_FILE
+
+    def set_up(self) -> list[Path]:
+        """Create whatever is missing of the authority and the nodes' keys. Returns new files."""
+        created = []
+        if not self.key_file.exists():
+            if self.ca_file.exists():
+                raise BadInput(
+                    f"site {self.site} already has an authority ({self.ca_file}), but its key "
+                    f"{self.key_file} is not on this machine"
+                )
+            self.rotate()
+            created += [self.key_file, self.ca_file]
+        missing = [node for node in self.nodes if not (self.keys_dir / f"{node}.pem").exists()]
+        return created + [self.issue_node(node) for node in missing]
+
+    def rotate(self) -> None:
+        """Sign with a new key from now on. Older ones stay trusted until `retire`."""
+        key = ec.generate_private_key(ec.SECP256R1())
+        name = _name(self.site, f"farspan authority {x509.random_serial_number():x}"[:34], [])
+        signs_only = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
+        extensions = [(x509.BasicConstraints(ca=True, path_length=0), True), (signs_only, True)]
+        certificate = _sign(name, key, name, key, AUTHORITY_DAYS, extensions)
+        trusted = self.ca_file.read_bytes() if self.ca_file.exists() else b""
+        write_durably(self.ca_file, trusted, _pem(certificate), mode=0o644)
+        write_durably(self.key_file, _key_pem(key), _pem(certificate))
+
+    def retire(self) -> None:
+        """Stop trusting every key of the authority but the newest."""
+        write_durably(self.ca_file, _pem(self._load()[1]), mode=0o644)
+
+    def issue_node(self, node: str, days: float = CERTIFICATE_DAYS) -> Path:
+        """Write a fresh key and certificate for a node of the configuration."""
+        if node not in self.nodes:
+            raise BadInput(f"the configuration lists no node {node!r} at site {self.site}")
+        path = self.keys_dir / f"{node}.pem"
+        host, _ = split_address(self.nodes[node].address)
+        write_durably(path, self.issue(node, ["node"], days, host))
+        return path
+
+    def issue_profile(
+        self, path: Path, name: str, roles: Sequence[str], days: float = CERTIFICATE_DAYS
+    ) -> Path:
+        """Write a client's profile, with a fresh key and certificate inside."""
+        if not roles or not set(roles) <= set(ANY_CLIENT):
+            raise BadInput(f"roles are {list(roles)}; choose among {', '.join(ANY_CLIENT)}")
+        # OpenSSL skips the text around PEM blocks, so this file is its own key file. It takes the
+        # first certificate as the client's.
+        text = (
+            f"version = {FORMAT_VERSION}\n"
+            f"site = {json.dumps(self.site)}\n"
+            f"addresses = {json.dumps([entry.address for entry in self.nodes.values()])}\n"
+            f"credentials = '''\n{self.issue(name, roles, days).decode()}'''\n"
+            f"authority = '''\n{self.ca_file.read_text()}'''\n"
+        )
+        write_durably(path, text.encode())
+        return path
+
+    def issue(self, name: str, roles: Sequence[str], days: float, host: str | None = None) -> bytes:
+        """A new key and its certificate, as PEM. Only one with a ``host`` can act as a server."""
+        if not 0 < len(name.encode()) <= 64:
+            raise BadInput(f"the name {name!r} must have 1 to 64 bytes")
+        ca_key, ca = self._load()
+        usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
+        extensions: list[tuple[x509.ExtensionType, bool]] = [
+            (x509.BasicConstraints(ca=False, path_length=None), True)
+        ]
+        if host is not None:
+            usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
+            extensions.append((x509.SubjectAlternativeName([_host_name(host)]), False))
+        extensions.append((x509.ExtendedKeyUsage(usages), False))
+        key = ec.generate_private_key(ec.SECP256R1())
+        subject = _name(self.site, name, sorted(set(roles)))
+        return _key_pem(key) + _pem(_sign(subject, key, ca.subject, ca_key, days, extensions))
+
+    def _load(self) -> tuple[ec.EllipticCurvePrivateKey, x509.Certificate]:
+        try:
+            pem = self.key_file.read_bytes()
+            key = serialization.load_pem_private_key(pem, None)
+            certificate = x509.load_pem_x509_certificate(pem)
+        except (OSError, ValueError) as error:
+            raise BadInput(f"cannot load the authority's key {self.key_file}: {error}") from error
+        if not isinstance(key, ec.EllipticCurvePrivateKey):
+            raise BadInput(f"{self.key_file} does not hold an elliptic-curve key")
+        return key, certificate
+
+
+def _name(site: str, name: str, roles: Sequence[str]) -> x509.Name:
+    return x509.Name(
+        [
+            x509.NameAttribute(NameOID.ORGANIZATION_NAME, site),
+            *(x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, role) for role in roles),
+            x509.NameAttribute(NameOID.COMMON_NAME, name),
+        ]
+    )
+
+
+def _host_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _sign(
+    subject: x509.Name,
+    key: ec.EllipticCurvePrivateKey,
+    issuer: x509.Name,
+    issuer_key: ec.EllipticCurvePrivateKey,
+    days: float,
+    extensions: Extensions,
+) -> x509.Certificate:
+    now = datetime.datetime.now(datetime.UTC)
+    builder = (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .issuer_name(issuer)
+        .public_key(key.public_key())
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - CLOCK_SLACK)
+        .not_valid_after(now + datetime.timedelta(days=days))
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), False)
+        .add_extension(
+            x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key()), False
+        )
+    )
+    for extension, critical in extensions:
+        builder = builder.add_extension(extension, critical)
+    return builder.sign(issuer_key, hashes.SHA256())
+
+
+def _pem(certificate: x509.Certificate) -> bytes:
+    return certificate.public_bytes(serialization.Encoding.PEM)
+
+
+def _key_pem(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )

@@ -1,0 +1,176 @@
+"""Moves the large parts of a call on threads, beside its TLS connection.
+
+Python's TLS takes the interpreter lock for every 16 kB record. So a large message stays with its
+sender as a *parcel*, and only its sizes, a one-time ticket and a one-time AES-GCM key cross the
+mutual TLS connection. The receiver shows the ticket on a plain TCP *lane*, and gets the bytes
+sealed with that key, in chunks whose nonce is their position.
+"""
+
+import asyncio
+import os
+import socket
+import struct
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from typing import Annotated, TypeVar
+
+import numpy as np
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from msgspec import Meta, Struct
+
+from farspan.config import MAX_NODES, Address
+from farspan.errors import TooLarge, Unavailable
+from farspan.transport.sockets import BULK_GREETING, dial, read_exactly
+
+CHUNK_BYTES = 2**19
+TAG_BYTES = 16
+SECRET_BYTES = 16
+MAX_PARCEL_BYTES = 2**32
+LANES_PER_NODE = 4
+STALL_S = 30
+
+Secret = Annotated[bytes, Meta(min_length=SECRET_BYTES, max_length=SECRET_BYTES)]
+T = TypeVar("T")
+
+
+class Parcel(Struct, array_like=True, frozen=True):
+    """Where to collect a large message, and how to open it."""
+
+    address: Address
+    ticket: Secret
+    key: Secret
+    sizes: list[Annotated[int, Meta(ge=0)]]
+
+
+class Bulk:
+    """The parcels that this node holds, and its lanes to other nodes."""
+
+    def __init__(self, address: str) -> None:
+        self._address = address
+        self._held: dict[bytes, tuple[bytes, Sequence[memoryview]]] = {}
+        self._idle: defaultdict[str, list[socket.socket]] = defaultdict(list)
+        self._turns: defaultdict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(LANES_PER_NODE)
+        )
+        # A thread for every possible lane, made on demand, so a stalled node blocks no other.
+        self._threads = ThreadPoolExecutor(2 * MAX_NODES * LANES_PER_NODE, "bulk")
+
+    def hold(self, parts: Sequence[memoryview]) -> Parcel:
+        """Keep the parts until they are collected once, or dropped."""
+        sizes = [part.nbytes for part in parts]
+        _check_size(sizes)
+        parcel = Parcel(self._address, os.urandom(SECRET_BYTES), os.urandom(SECRET_BYTES), sizes)
+        self._held[parcel.ticket] = (parcel.key, parts)
+        return parcel
+
+    def drop(self, parcel: Parcel) -> None:
+        self._held.pop(parcel.ticket, None)
+
+    async def collect(self, parcel: Parcel) -> list[memoryview]:
+        """Fetch and authenticate another node's parcel."""
+        _check_size(parcel.sizes)
+        async with self._turns[parcel.address]:
+            try:
+                lane = self._idle_lane(parcel.address) or await dial(parcel.address, BULK_GREETING)
+                parts = await self._on_thread(lane, lambda: _receive(lane, parcel))
+            except (OSError, InvalidTag) as error:
+                raise Unavailable(f"a transfer from {parcel.address} failed: {error!r}") from error
+            self._idle[parcel.address].append(lane)
+            return parts
+
+    async def serve(self, lane: socket.socket, first_ticket_s: float) -> None:
+        """Hand out parcels on an accepted lane, until it closes or shows an unknown ticket."""
+        ticket = await asyncio.wait_for(read_exactly(lane, SECRET_BYTES), first_ticket_s)
+        while ticket in self._held:
+            await self._hand_out(lane, *self._held.pop(ticket))
+            ticket = await read_exactly(lane, SECRET_BYTES)
+
+    def close(self) -> None:
+        for lanes in self._idle.values():
+            while lanes:
+                lanes.pop().close()
+        self._threads.shutdown(wait=False)
+
+    async def _hand_out(self, lane: socket.socket, key: bytes, parts: Sequence[memoryview]) -> None:
+        own = lane.dup()  # the caller may close its socket while the thread still runs
+        await self._on_thread(own, lambda: _send(own, key, parts))
+        own.close()
+
+    def _idle_lane(self, address: str) -> socket.socket | None:
+        """A lane that the other end has not closed, as it does by restarting."""
+        lanes = self._idle[address]
+        while lanes:
+            lane = lanes.pop()
+            try:
+                lane.recv(1)
+            except BlockingIOError:
+                return lane
+            except OSError:
+                pass
+            lane.close()
+        return None
+
+    async def _on_thread(self, lane: socket.socket, transfer: Callable[[], T]) -> T:
+        """Run a blocking transfer. If it fails or is cancelled, the lane is closed."""
+
+        def blocking() -> T:
+            # The kernel's timeouts, since Python's would cost a poll and a short read per call.
+            for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
+                lane.setsockopt(socket.SOL_SOCKET, option, struct.pack("ll", STALL_S, 0))
+            lane.setblocking(True)
+            result = transfer()
+            lane.setblocking(False)
+            return result
+
+        running = self._threads.submit(blocking)
+        try:
+            return await asyncio.wrap_future(running)
+        except BaseException:
+            with suppress(OSError):
+                lane.shutdown(socket.SHUT_RDWR)
+            running.add_done_callback(lambda _: lane.close())
+            raise
+
+
+def _check_size(sizes: list[int]) -> None:
+    if sum(sizes) > MAX_PARCEL_BYTES:
+        raise TooLarge(f"a message has {sum(sizes)} bytes; the limit is {MAX_PARCEL_BYTES}")
+
+
+def _chunks(parts: Sequence[memoryview]) -> Iterator[tuple[bytes, memoryview]]:
+    """Each chunk of the parts, after its nonce."""
+    for index, part in enumerate(parts):
+        for start in range(0, part.nbytes, CHUNK_BYTES):
+            yield struct.pack("<IQ", index, start), part[start : start + CHUNK_BYTES]
+
+
+def _empty(size: int) -> memoryview:
+    return np.empty(size, np.uint8).data  # neither zeroed nor touched, and on huge pages
+
+
+def _send(lane: socket.socket, key: bytes, parts: Sequence[memoryview]) -> None:
+    cipher = AESGCM(key)
+    scratch = _empty(CHUNK_BYTES + TAG_BYTES)
+    for nonce, chunk in _chunks(parts):
+        sealed = scratch[: chunk.nbytes + TAG_BYTES]
+        cipher.encrypt_into(nonce, chunk, None, sealed)
+        lane.sendall(sealed)
+
+
+def _receive(lane: socket.socket, parcel: Parcel) -> list[memoryview]:
+    lane.sendall(parcel.ticket)
+    cipher = AESGCM(parcel.key)
+    scratch = _empty(CHUNK_BYTES + TAG_BYTES)
+    parts = [_empty(size) for size in parcel.sizes]
+    for nonce, chunk in _chunks(parts):
+        sealed = missing = scratch[: chunk.nbytes + TAG_BYTES]
+        while missing:
+            count = lane.recv_into(missing, 0, socket.MSG_WAITALL)
+            if not count:
+                raise ConnectionResetError("the sender closed the lane")
+            missing = missing[count:]
+        cipher.decrypt_into(nonce, sealed, None, chunk)
+    return parts

@@ -1,0 +1,133 @@
+"""A node's TLS contexts, and who is at the other end of a connection.
+
+A certificate's site is that of the configured authority whose key signed it. What it says about
+itself counts only within that site, so a foreign authority cannot grant a local role, nor speak
+for a third site.
+"""
+
+import ssl
+import time
+from collections.abc import Callable
+from functools import lru_cache
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.x509.oid import NameOID
+
+from farspan.config import NodeConfig
+from farspan.errors import BadInput, Forbidden
+from farspan.transport.api import ANY_CLIENT, Caller
+
+REMEMBERED_CERTIFICATES = 4096
+
+
+class Identity:
+    """This node's key, and the authorities that it trusts."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        self._config = config
+        self._files: list[bytes] = []
+        self.is_revoked: Callable[[Caller], bool] = lambda caller: False
+        self.reload()
+
+    def reload(self) -> bool:
+        """Take up changed key and authority files. A bad file raises and changes nothing."""
+        config = self._config
+        path = config.key_file
+        try:
+            files = [path.read_bytes()]
+            authorities = {}
+            for site, path in config.ca_files.items():
+                files.append(path.read_bytes())
+                authorities[site] = x509.load_pem_x509_certificates(files[-1])
+            if files == self._files:
+                return False
+            path = config.key_file
+            own = x509.load_pem_x509_certificate(files[0])
+            server = self._context(ssl.PROTOCOL_TLS_SERVER, config.sites)
+        except (OSError, ValueError) as error:
+            raise BadInput(f"cannot load {path}: {error}") from error
+        me = _identify(own, config.site, authorities)
+        if me is None or (me.site, me.name) != (config.site, config.node) or "node" not in me.roles:
+            raise BadInput(
+                f"{path} is not a certificate of node {config.node} "
+                f"signed by {config.ca_files[config.site]}"
+            )
+        server.num_tickets = 0
+        self.me = me
+        self.server_context = server
+        self._client_contexts: dict[str, ssl.SSLContext] = {}
+        self._identify = lru_cache(REMEMBERED_CERTIFICATES)(
+            lambda der: _identify(x509.load_der_x509_certificate(der), config.site, authorities)
+        )
+        self._files = files
+        return True
+
+    def client_context(self, site: str) -> ssl.SSLContext:
+        """For calling a site: it accepts that site's nodes, at any address, and nobody else."""
+        contexts = self._client_contexts
+        if site not in contexts:
+            contexts[site] = self._context(ssl.PROTOCOL_TLS_CLIENT, [site])
+        return contexts[site]
+
+    def caller(self, certificate_der: bytes | None) -> Caller:
+        """Who holds a certificate that passed the TLS handshake. Cheap enough for each request."""
+        caller = self._identify(certificate_der) if certificate_der else None
+        if caller is None:
+            raise Forbidden("the certificate is not signed by exactly one site's authority")
+        if caller.expires_s < time.time():
+            raise Forbidden(f"the certificate of {caller.name} has expired")
+        if self.is_revoked(caller):
+            raise Forbidden(f"the certificate of {caller.name} ({caller.serial}) is revoked")
+        return caller
+
+    def _context(self, protocol: int, sites: list[str]) -> ssl.SSLContext:
+        context = ssl.SSLContext(protocol)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.check_hostname = False
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.load_cert_chain(self._config.key_file)
+        for site in sites:
+            context.load_verify_locations(self._config.ca_files[site])
+        return context
+
+
+def describe(certificate: x509.Certificate, site: str) -> Caller:
+    """What a certificate of ``site`` says about its holder."""
+    names = certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
+    roles = certificate.subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)
+    return Caller(
+        site=site,
+        name=str(names[0].value) if names else "",
+        roles=frozenset(str(role.value) for role in roles),
+        serial=f"{certificate.serial_number:x}",
+        expires_s=certificate.not_valid_after_utc.timestamp(),
+    )
+
+
+def _identify(
+    certificate: x509.Certificate, home: str, authorities: dict[str, list[x509.Certificate]]
+) -> Caller | None:
+    sites = [
+        site
+        for site, trusted in authorities.items()
+        if any(_signed_by(certificate, authority) for authority in trusted)
+    ]
+    if len(sites) != 1:
+        return None
+    claim = describe(certificate, sites[0])
+    if claim.site != home:
+        roles = frozenset(["peer"] if "node" in claim.roles else [])
+    elif "admin" in claim.roles:
+        roles = frozenset(ANY_CLIENT)
+    else:
+        roles = claim.roles & {*ANY_CLIENT, "node"}
+    return Caller(claim.site, claim.name, roles, claim.serial, claim.expires_s)
+
+
+def _signed_by(certificate: x509.Certificate, authority: x509.Certificate) -> bool:
+    try:
+        certificate.verify_directly_issued_by(authority)
+    except (InvalidSignature, TypeError, ValueError):
+        return False
+    return True

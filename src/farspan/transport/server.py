@@ -1,0 +1,104 @@
+"""A node's one port: it hands each connection to HTTPS, to calls or to a bulk lane."""
+
+import asyncio
+import logging
+import socket
+
+from farspan.config import NodeConfig
+from farspan.transport import sockets
+from farspan.transport.http import Api
+from farspan.transport.identity import Identity
+from farspan.transport.rpc import HANDSHAKE_TIMEOUT_S, Rpc
+
+TLS_HANDSHAKE = b"\x16"
+ACCEPT_PAUSE_S = 0.1
+
+logger = logging.getLogger(__name__)
+
+
+class Server:
+    """Register methods on ``rpc`` and routes on ``api``, then `start`."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        self.config = config
+        self.identity = Identity(config)
+        self.rpc = Rpc(config, self.identity)
+        self.api = Api(config, self.identity)
+        self._runner = self.api.runner()
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    async def start(self, listener: socket.socket | None = None) -> None:
+        """Serve at the configured address, or on a bound socket, which `close` then closes."""
+        self._listener = listener or sockets.listen(self.config.listen)
+        self._listener.listen(sockets.BACKLOG)
+        self._listener.setblocking(False)
+        await self._runner.setup()
+        self._tasks.add(asyncio.create_task(self._accept_all()))
+
+    async def close(self) -> None:
+        """Drop every connection and cancel every handler."""
+        self.rpc.close()
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        if self._runner.server is not None:
+            self._listener.close()
+            for connection in self._runner.server.connections:
+                if connection.transport is not None:
+                    connection.transport.abort()
+            await self._runner.cleanup()
+
+    def connections(self) -> int:
+        http = self._runner.server
+        return len(self._tasks) - 1 + (len(http.connections) if http else 0)
+
+    async def _accept_all(self) -> None:
+        while True:
+            try:
+                sock, _ = self._listener.accept()
+            except BlockingIOError:
+                await sockets.until_readable(self._listener)
+                continue
+            except OSError as error:
+                logger.warning("cannot accept a connection: %s", error)
+                await asyncio.sleep(ACCEPT_PAUSE_S)
+                continue
+            task = asyncio.create_task(self._serve(sock))
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)
+            await asyncio.sleep(0)
+
+    async def _serve(self, sock: socket.socket) -> None:
+        try:
+            with sock:
+                sock.setblocking(False)
+                async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+                    await sockets.until_readable(sock)
+                    is_https = sock.recv(1, socket.MSG_PEEK) == TLS_HANDSHAKE
+                    if not is_https:
+                        greeting = await sockets.read_exactly(sock, sockets.GREETING_BYTES)
+                await (self._serve_https(sock) if is_https else self._serve_node(sock, greeting))
+        except OSError as error:
+            logger.debug("a connection ended: %r", error)
+
+    async def _serve_https(self, sock: socket.socket) -> None:
+        # Only HTTPS is refused at the limit, so that readers cannot crowd out the site's nodes.
+        if self._runner.server is None or self.connections() > self.config.limits.max_connections:
+            return
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        await asyncio.get_running_loop().connect_accepted_socket(
+            self._runner.server,
+            socket.socket(fileno=sock.detach()),
+            ssl=self.identity.server_context,
+            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
+        )
+
+    async def _serve_node(self, sock: socket.socket, greeting: bytes) -> None:
+        sockets.tune(sock)
+        sockets.keep_alive(sock)
+        if greeting == sockets.RPC_GREETING:
+            await self.rpc.accept(socket.socket(fileno=sock.detach()))
+        elif greeting == sockets.BULK_GREETING:
+            await self.rpc.bulk.serve(sock, HANDSHAKE_TIMEOUT_S)
+        elif greeting[:4] == sockets.RPC_GREETING[:4]:
+            logger.error("a node greeted with %r, a version that this release lacks", greeting)

@@ -1,0 +1,81 @@
+"""Opening TCP sockets, and the greetings that let three protocols share a node's one port."""
+
+import asyncio
+import socket
+
+from farspan.config import split_address
+from farspan.errors import Unavailable
+
+# HTTPS needs no greeting: TLS begins with 0x16. The last byte is the protocol's version.
+RPC_GREETING = b"FSPNrpc1"
+BULK_GREETING = b"FSPNblk1"
+GREETING_BYTES = 8
+
+CONNECT_TIMEOUT_S = 5.0
+DEAD_PEER_S = 20
+BACKLOG = 1024
+
+
+def listen(address: str) -> socket.socket:
+    host, port = split_address(address)
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        return socket.create_server((host, port), family=family, backlog=BACKLOG)
+    except OSError as error:
+        raise Unavailable(f"cannot listen on {address}: {error.strerror}") from error
+
+
+def tune(sock: socket.socket) -> None:
+    """Send small writes at once, and notice a peer that vanished without closing."""
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    if hasattr(socket, "TCP_USER_TIMEOUT"):
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAD_PEER_S * 1000)
+
+
+def keep_alive(sock: socket.socket) -> None:
+    """Probe an idle connection. Not for links between sites, where every byte is metered."""
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    if hasattr(socket, "TCP_KEEPIDLE"):
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, DEAD_PEER_S // 2)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2)
+
+
+async def dial(address: str, greeting: bytes) -> socket.socket:
+    """Connect to a node of this site and greet it. The socket is non-blocking."""
+    loop = asyncio.get_running_loop()
+    host, port = split_address(address)
+    sock = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
+    try:
+        sock.setblocking(False)
+        tune(sock)
+        keep_alive(sock)
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            await loop.sock_connect(sock, (host, port))
+            await loop.sock_sendall(sock, greeting)
+    except BaseException:
+        sock.close()
+        raise
+    return sock
+
+
+async def read_exactly(sock: socket.socket, count: int) -> bytes:
+    """Read a few bytes from a non-blocking socket, and none past them."""
+    data = b""
+    while len(data) < count:
+        await until_readable(sock)
+        more = sock.recv(count - len(data))
+        if not more:
+            raise ConnectionResetError("the connection was closed")
+        data += more
+    return data
+
+
+async def until_readable(sock: socket.socket) -> None:
+    loop = asyncio.get_running_loop()
+    readable = asyncio.Event()
+    descriptor = sock.fileno()
+    loop.add_reader(descriptor, readable.set)
+    try:
+        await readable.wait()
+    finally:
+        loop.remove_reader(descriptor)
