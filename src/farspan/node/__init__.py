@@ -1,0 +1,1 @@
+"""The node process: it wires the services together and serves its operator."""

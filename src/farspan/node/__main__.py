@@ -1,0 +1,3 @@
+from farspan.node.main import main
+
+main()

@@ -1,0 +1,64 @@
+"""A node's claim on its data folder."""
+
+import fcntl
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import msgspec
+from msgspec import Struct
+
+from farspan.config import NodeConfig
+from farspan.disk import make_folder, remove_leftovers, write_durably
+from farspan.errors import BadInput, Unavailable
+
+FORMAT_VERSION = 1
+LABEL_FILE = "node.json"
+
+
+class Label(Struct, frozen=True):
+    """Whose data a folder holds."""
+
+    version: int
+    site: str
+    node: str
+
+
+def check_label(config: NodeConfig) -> bool:
+    """Whether the folder has this node's label. Another node's is an error."""
+    path = config.data_dir / LABEL_FILE
+    try:
+        label = msgspec.json.decode(path.read_bytes(), type=Label)
+    except (FileNotFoundError, msgspec.DecodeError):
+        return False
+    if label.version != FORMAT_VERSION:
+        raise BadInput(f"{path} has version {label.version}; this release reads {FORMAT_VERSION}")
+    if (label.site, label.node) != (config.site, config.node):
+        raise BadInput(
+            f"{config.data_dir} holds the data of node {label.node} of site {label.site}, "
+            f"not of node {config.node} of site {config.site}"
+        )
+    return True
+
+
+@contextmanager
+def claimed(config: NodeConfig) -> Iterator[None]:
+    """Keep every other process out of the data folder."""
+    folder = config.data_dir
+    try:
+        make_folder(folder)
+        descriptor = os.open(folder, os.O_RDONLY)
+    except OSError as error:
+        raise Unavailable(f"cannot open the data folder {folder}: {error.strerror}") from error
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise Unavailable(f"another node is running in {folder}") from None
+        if not check_label(config):
+            label = Label(FORMAT_VERSION, config.site, config.node)
+            write_durably(folder / LABEL_FILE, msgspec.json.encode(label))
+        remove_leftovers(folder)
+        yield
+    finally:
+        os.close(descriptor)

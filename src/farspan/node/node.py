@@ -1,0 +1,35 @@
+"""One node: its port, its site log and every service."""
+
+import socket
+
+from farspan.config import NodeConfig
+from farspan.node import arithmetic
+from farspan.node.credentials import Credentials
+from farspan.node.members import Members
+from farspan.node.process import Process
+from farspan.sitelog.host import Host
+from farspan.transport.server import Server
+
+
+class Node:
+    """Build it inside the event loop. Each service registers its own routes, tables and tasks."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        self.server = server = Server(config)
+        self.host = host = Host(
+            config, server.rpc, server.api, arithmetic.fingerprint(), arithmetic.speed()
+        )
+        self.process = Process(host)
+        Credentials(host)
+        Members(host, self._needed_for)
+
+    async def start(self, listener: socket.socket | None = None) -> None:
+        await self.host.start()
+        await self.server.start(listener)
+
+    async def stop(self) -> None:
+        await self.server.close()
+        await self.host.stop()
+
+    def _needed_for(self, node: str) -> int:
+        return 0
