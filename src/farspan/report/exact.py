@@ -17,7 +17,7 @@ Array = NDArray[np.float64]
 _DENSE_SIZE = 600  # up to here a dense eigensolver is the faster one
 _LANCZOS_BLOCK = 8
 _MAX_RESTARTS = 500
-_TOLERANCE = 1e-6  # on residuals; an eigenvalue's error is about the square of it
+_TOLERANCE = 1e-5  # on residuals; an eigenvalue's error is about the square of it
 _ENTRIES_PER_THREAD = 1_000_000
 
 

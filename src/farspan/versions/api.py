@@ -6,7 +6,9 @@ from msgspec import Meta, Struct, field
 
 from farspan.specs import MAX_COLUMNS, Cut, ModelSpec, RoundTimes, Solution, SolverSettings
 
-MAX_LOOKUP_ITEMS = 10_000
+MAX_LOOKUP_ITEMS = 4096
+MAX_WAIT_S = 60.0
+BINARY = "application/octet-stream"
 
 
 class StagedBlock(Struct, frozen=True):
@@ -15,6 +17,7 @@ class StagedBlock(Struct, frozen=True):
     index: int
     digest: str
     nodes: list[str]
+    mean_products: list[float]  # this block's share of `Opened.mean_products`
 
 
 class Manifest(Struct, frozen=True, kw_only=True):
@@ -48,6 +51,9 @@ class Opened(Struct, frozen=True):
 
     manifest: Manifest
     lease_s: float
+    # The mean times each component, then times itself. With these, scoring a row needs only the
+    # row's own items.
+    mean_products: list[float]
 
 
 class VersionSummary(Struct, frozen=True, kw_only=True):
@@ -61,6 +67,14 @@ class VersionSummary(Struct, frozen=True, kw_only=True):
     columns: int
     missed_estimate: float
     copies: int  # of its least copied block, on nodes that are up
+
+
+class Wish(Struct, frozen=True, forbid_unknown_fields=True):
+    """The conditions on a version to open, and how long the node may wait for them."""
+
+    after: int | None = None  # its number is higher
+    max_age_s: Annotated[float, Meta(ge=0)] | None = None  # its snapshot's cutoff is no older
+    wait_s: Annotated[float, Meta(ge=0, le=MAX_WAIT_S)] = 0.0
 
 
 class Lookup(Struct, frozen=True, forbid_unknown_fields=True):

@@ -16,6 +16,7 @@ from farspan.errors import BadInput
 
 Floats = NDArray[np.float32]
 Records = NDArray[np.uint32]  # (items, words)
+Payload = bytes | NDArray[np.uint8]
 
 _MAGIC = b"FSPNBLK\0"
 _FORMAT = 1
@@ -45,23 +46,25 @@ def record_words(k: int, has_idf: bool) -> int:
     return k + has_idf + 2
 
 
-def encode(index: int, block: Block) -> bytes:
+def encode(index: int, block: Block) -> NDArray[np.uint8]:
     """The bytes of a version's block number `index`."""
     (items, k), has_idf = block.components.shape, block.idf is not None
-    table = np.empty((items, record_words(k, has_idf)), "<f4")
+    payload = np.empty(HEADER_BYTES + 4 * items * record_words(k, has_idf), np.uint8)
+    _HEADER.pack_into(payload.data, 0, _MAGIC, _FORMAT, index, items, k, has_idf)
+    table = payload[HEADER_BYTES:].view("<f4").reshape(items, -1)
     table[:, :k], table[:, k] = block.components, block.mean
     if block.idf is not None:
         table[:, k + 1] = block.idf
     records = table.view("<u4")
     records[:, -1] = _check_words(records, np.arange(items))
-    return b"".join((_HEADER.pack(_MAGIC, _FORMAT, index, items, k, has_idf), table.data))
+    return payload
 
 
-def parse(payload: bytes) -> tuple[Header, Records]:
+def parse(payload: Payload) -> tuple[Header, Records]:
     """The header and a view of the records. The check words are not looked at."""
-    if len(payload) < HEADER_BYTES or payload[:8] != _MAGIC:
+    if len(payload) < HEADER_BYTES or bytes(payload[:8]) != _MAGIC:
         raise BadInput("these bytes do not start with the header of a version's block")
-    _, version, index, items, k, has_idf = _HEADER.unpack_from(payload)
+    _, version, index, items, k, has_idf = _HEADER.unpack(bytes(payload[:HEADER_BYTES]))
     if version != _FORMAT:
         raise BadInput(f"the block has format {version}, but this release reads only {_FORMAT}")
     words = record_words(k, bool(has_idf))
@@ -84,9 +87,15 @@ def split(records: Records, k: int) -> Block:
     return Block(table[:, :k], table[:, k], table[:, k + 1] if has_idf else None)
 
 
-def digest_of(payload: bytes) -> str:
+def mean_products(block: Block) -> list[float]:
+    """The block's share of the mean's product with each component, and then with itself."""
+    mean = block.mean.astype(np.float64)
+    return [*np.einsum("i,ij->j", mean, block.components).tolist(), float(np.sum(mean * mean))]
+
+
+def digest_of(payload: Payload) -> str:
     """The digest that a manifest lists for a block."""
-    return hashlib.sha256(payload).hexdigest()
+    return hashlib.sha256(np.frombuffer(payload, np.uint8).data).hexdigest()
 
 
 def _check_words(records: Records, positions: NDArray[Any]) -> Records:

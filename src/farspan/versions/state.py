@@ -4,6 +4,7 @@ from msgspec import Struct, field
 
 from farspan.errors import Conflict, NotFound, NotReady
 from farspan.versions.api import Manifest
+from farspan.versions.store import file_name
 
 
 class Held(Struct):
@@ -11,8 +12,18 @@ class Held(Struct):
 
     manifest: Manifest
     holders: list[list[str]]  # the nodes that have each block
+    mean_products: list[float]
     published: bool = False
     renewals: int = 0
+
+    def files(self) -> list[str]:
+        """The file name of each block."""
+        return [file_name(self.manifest.job, digest) for digest in self.manifest.digests]
+
+    def check_block(self, index: int) -> None:
+        """Raise unless the version has this block."""
+        if not 0 <= index < len(self.holders):
+            raise NotFound(f"block {index} is not among the version's {len(self.holders)} blocks")
 
 
 class History(Struct):
@@ -66,8 +77,7 @@ class Versions(Struct):
 class Hold(Struct, tag=True):
     """Record a version whose blocks are all on two nodes."""
 
-    manifest: Manifest
-    holders: list[list[str]]
+    held: Held
 
 
 class Amend(Struct, tag=True):
@@ -119,13 +129,14 @@ Command = Hold | Amend | Discard | Publish | RollBack | Place | Renew | Retire
 def apply(state: Versions, command: Command, _entry: object = None) -> None:
     """Apply one command. Each can be repeated, and none looks at a clock."""
     match command:
-        case Hold(manifest, holders):
+        case Hold(new):
+            manifest = new.manifest
             if held := state.find(manifest.model.name, manifest.version):
                 _check_same(held.manifest, manifest)
-                held.holders = holders
+                held.holders = new.holders
             else:
                 history = state.models.setdefault(manifest.model.name, History())
-                history.versions[manifest.version] = Held(manifest, holders)
+                history.versions[manifest.version] = new
         case Amend(manifest):
             held = state.held(manifest.model.name, manifest.version)
             _check_same(held.manifest, manifest)

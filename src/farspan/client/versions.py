@@ -1,0 +1,163 @@
+"""Opens, lists and rolls back versions, and reads the blocks of a pinned one."""
+
+import contextlib
+import threading
+import time
+import weakref
+from collections import deque
+from collections.abc import Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from farspan.client.connection import Connection, url
+from farspan.errors import BadInput, FarspanError, NotFound, NotReady, Unavailable
+from farspan.versions.api import BINARY, MAX_LOOKUP_ITEMS, Lookup, Opened, Rollback, VersionSummary
+from farspan.versions.block import Block, Records, digest_of, intact, parse, record_words, split
+
+CACHE_BYTES = 2**30
+_POLL_S = 5.0
+_BLOCKS_IN_FLIGHT = 4
+_WHOLE_BLOCK_SHARE = 0.125  # of a block's items; from here on, fetching all of it is faster
+_LOOKUP_TIMEOUT_S = 3.0  # how long a paused node can hold up a small lookup
+_MIN_RENEWAL_S = 0.1
+
+
+class VersionsClient:
+    """The versions at the connection's site."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+
+    def open(
+        self,
+        model: str,
+        version: int | None = None,
+        *,
+        after: int | None = None,
+        max_age_s: float | None = None,
+        wait_s: float = 0.0,
+    ) -> Opened:
+        """A version, by default the latest. `NotReady` if none fits within `wait_s`."""
+        path = url("models", model, "versions", "latest" if version is None else version)
+        deadline_s = time.monotonic() + wait_s
+        while True:
+            poll_s = min(_POLL_S, max(0.0, deadline_s - time.monotonic()))
+            wish = {"after": after, "max_age_s": max_age_s, "wait_s": f"{poll_s:.3f}"}
+            timeout_s = self._connection.timeout_s + poll_s
+            try:
+                return self._connection.call("GET", path, Opened, query=wish, timeout_s=timeout_s)
+            except (NotReady, Unavailable):
+                if time.monotonic() >= deadline_s:
+                    raise
+
+    def history(self, model: str) -> list[VersionSummary]:
+        """The versions that the site keeps, oldest first."""
+        return self._connection.call("GET", url("models", model, "versions"), list[VersionSummary])
+
+    def roll_back(self, model: str, to: int | None = None) -> int:
+        """Make `to`, by default the one before, this site's latest until a new one is published."""
+        history = self.history(model)
+        current = next((summary.version for summary in history if summary.latest), 0)
+        if to is None:
+            to = max((s.version for s in history if s.version < current), default=None)
+        if to is None:
+            raise NotFound(f"this site keeps no earlier version of model {model} to roll back to")
+        rollback = Rollback(to, current)
+        self._connection.request("POST", url("models", model, "rollback"), json=rollback)
+        return to
+
+
+class PinnedVersion:
+    """Reads one version from any number of threads, and keeps the site from retiring it.
+
+    Whole blocks are kept until `cache_bytes` is reached. Nothing is evicted, since a repeated scan
+    of a larger version would then never hit.
+    """
+
+    def __init__(
+        self, connection: Connection, opened: Opened, cache_bytes: float = CACHE_BYTES
+    ) -> None:
+        self.manifest = manifest = opened.manifest
+        self._connection = connection
+        self._path = url("models", manifest.model.name, "versions", manifest.version)
+        self._words = record_words(manifest.solution.k, manifest.model.weighting.idf)
+        self._width = manifest.solution.strip_width
+        self._cache: dict[int, Records] = {}
+        self._free_bytes = cache_bytes
+        self._lock = threading.Lock()
+        released = threading.Event()
+        self.release = weakref.finalize(self, released.set)
+        """Stop renewing the lease. This also happens when the object is collected."""
+        arguments = (connection, self._path, max(opened.lease_s / 4, _MIN_RENEWAL_S), released)
+        threading.Thread(target=_renew, args=arguments, name="farspan lease", daemon=True).start()
+
+    def blocks(self) -> Iterator[tuple[int, Block]]:
+        """Every block in order, each with its first item."""
+        for index, records in self._stream(range(len(self.manifest.digests))):
+            yield index * self._width, split(records, self.manifest.solution.k)
+
+    def items(self, items: NDArray[Any]) -> Block:
+        """The parameters of the given columns, in that order."""
+        columns = self.manifest.solution.columns
+        if len(outside := items[(items < 0) | (items >= columns)]):
+            raise BadInput(f"item {outside[0]} is not among the version's {columns} columns")
+        block_of, positions = np.divmod(items, self._width)
+        counts = np.bincount(block_of, minlength=len(self.manifest.digests))
+        whole = counts > _WHOLE_BLOCK_SHARE * self._width
+        whole[list(self._cache)] = True
+        result = np.empty((len(items), self._words), np.uint32)
+        order, ends = np.argsort(block_of, kind="stable"), np.cumsum(counts)
+        for index, records in self._stream(np.flatnonzero(whole & (counts > 0)).tolist()):
+            rows = order[ends[index] - counts[index] : ends[index]]
+            result[rows] = records[positions[rows]]
+        single = np.flatnonzero(~whole[block_of])
+        for start in range(0, len(single), MAX_LOOKUP_ITEMS):
+            rows = single[start : start + MAX_LOOKUP_ITEMS]
+            result[rows] = self._look_up(items[rows])
+        return split(result, self.manifest.solution.k)
+
+    def _look_up(self, items: NDArray[Any]) -> Records:
+        reply = self._connection.request(
+            "POST",
+            f"{self._path}/items",
+            json=Lookup(items.tolist()),
+            headers={"Accept": BINARY},
+            timeout_s=_LOOKUP_TIMEOUT_S if len(items) <= 100 else None,
+        )
+        if len(reply.body) == 4 * self._words * len(items):
+            records = np.frombuffer(reply.body, "<u4").reshape(len(items), self._words)
+            if intact(records, items % self._width).all():
+                return records
+        raise Unavailable(f"the items that {reply.address} sent fail their check")
+
+    def _stream(self, indices: Iterable[int]) -> Iterator[tuple[int, Records]]:
+        indices = list(indices)
+        missing = deque(index for index in indices if index not in self._cache)
+        fetching: dict[int, Future[Records]] = {}
+        with ThreadPoolExecutor(_BLOCKS_IN_FLIGHT) as pool:
+            for index in indices:
+                while missing and len(fetching) < _BLOCKS_IN_FLIGHT:
+                    upcoming = missing.popleft()
+                    fetching[upcoming] = pool.submit(self._fetch, upcoming)
+                fetch = fetching.pop(index, None)
+                yield index, fetch.result() if fetch else self._cache[index]
+
+    def _fetch(self, index: int) -> Records:
+        reply = self._connection.request("GET", f"{self._path}/blocks/{index}", spread=index)
+        if digest_of(reply.body) != self.manifest.digests[index]:
+            raise Unavailable(f"block {index} from {reply.address} does not match its digest")
+        records = parse(reply.body)[1]
+        with self._lock:
+            if index not in self._cache and records.nbytes <= self._free_bytes:
+                self._cache[index] = records
+                self._free_bytes -= records.nbytes
+        return records
+
+
+def _renew(connection: Connection, path: str, every_s: float, released: threading.Event) -> None:
+    while not released.wait(every_s):
+        with contextlib.suppress(FarspanError):  # a lease does not run out while a site is down
+            connection.request("GET", path)

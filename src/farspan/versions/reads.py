@@ -1,0 +1,162 @@
+"""The HTTP endpoints of readers. None of them sends a byte to another site."""
+
+import asyncio
+import contextlib
+import time
+
+import msgspec
+from aiohttp import web
+
+from farspan.errors import BadInput, FarspanError, NotReady
+from farspan.sitelog.host import Host
+from farspan.sitelog.table import Table
+from farspan.transport.http import json_response, path_name, path_value, query, read_json
+from farspan.versions.api import BINARY, Lookup, Opened, Rollback, VersionSummary, Wish
+from farspan.versions.block import Block, split
+from farspan.versions.copies import Copies
+from farspan.versions.state import Command, Held, RollBack, Versions
+from farspan.versions.upkeep import Upkeep
+
+_SYNC_TIMEOUT_S = 4.0  # outlasts an election, yet lets the client of a cut-off node move on
+_WRITE_BYTES = 2**19  # encrypted in one turn of the event loop, so lookups get theirs in between
+
+
+class Reads:
+    """Registers its own routes."""
+
+    def __init__(
+        self, host: Host, table: Table[Versions, Command], copies: Copies, upkeep: Upkeep
+    ) -> None:
+        self._host = host
+        self._table = table
+        self._copies = copies
+        self._upkeep = upkeep
+        versions = "/v1/models/{model}/versions"
+        host.api.route("GET", versions, ("reader", "submitter"), self._list)
+        host.api.route("GET", versions + "/{version}", ("reader", "submitter"), self._open)
+        host.api.route("GET", versions + "/{version}/blocks/{block}", "reader", self._block)
+        host.api.route("POST", versions + "/{version}/items", "reader", self._items)
+        host.api.route("POST", "/v1/models/{model}/rollback", "admin", self._roll_back)
+
+    def summaries(self, model: str) -> list[VersionSummary]:
+        """A model's published versions as this node knows them, oldest first."""
+        history, live = self._table.state.models.get(model), set(self._host.log.live())
+        if history is None:
+            return []
+        return [
+            VersionSummary(
+                version=number,
+                job=held.manifest.job,
+                latest=number == history.latest,
+                cutoff_us=held.manifest.cutoff_us,
+                rows=held.manifest.solution.rows,
+                columns=held.manifest.solution.columns,
+                missed_estimate=held.manifest.solution.quality.missed_estimate,
+                copies=min(len(live.intersection(nodes)) for nodes in held.holders),
+            )
+            for number, held in sorted(history.versions.items())
+            if held.published
+        ]
+
+    async def _list(self, request: web.Request) -> web.Response:
+        model = path_name(request, "model")
+        await self._host.log.sync(_SYNC_TIMEOUT_S)
+        return json_response(self.summaries(model))
+
+    async def _open(self, request: web.Request) -> web.Response:
+        model, wish = path_name(request, "model"), query(request, Wish)
+        is_latest = request.match_info["version"] == "latest"
+        number = None if is_latest else path_value(request, "version", int)
+        deadline_s = time.monotonic() + wish.wait_s
+        await self._catch_up(model, number)
+        while True:
+            try:
+                held = self._choose(model, number, wish)
+                break
+            except NotReady:
+                if (left_s := deadline_s - time.monotonic()) <= 0:
+                    raise
+                await self._host.log.changed(left_s)
+        if self._upkeep.needs_renewal(held):
+            await self._upkeep.renew(held)
+        lease_s = self._host.config.version_lease_s
+        return json_response(Opened(held.manifest, lease_s, held.mean_products))
+
+    def _choose(self, model: str, number: int | None, wish: Wish) -> Held:
+        state = self._table.state
+        if number is None:
+            number = state.models[model].latest if model in state.models else None
+        if number is None:
+            raise NotReady(f"site {self._host.config.site} has no version of model {model} yet")
+        held = state.published(model, number)
+        if wish.after is not None and number <= wish.after:
+            raise NotReady(f"model {model} is at version {number}, which is not after {wish.after}")
+        age_s = (self._host.now_us() - held.manifest.cutoff_us) / 1e6
+        if wish.max_age_s is not None and age_s > wish.max_age_s:
+            raise NotReady(
+                f"version {number} of model {model} has rows up to {age_s:.0f} s ago; "
+                f"the maximum age is {wish.max_age_s:g} s"
+            )
+        return held
+
+    async def _catch_up(self, model: str, number: int | None) -> None:
+        """A published version never changes, so one that this node knows needs no leader.
+
+        "Latest" always does: a node that lags, or has an old disk, would take it back.
+        """
+        known = None if number is None else self._table.state.find(model, number)
+        if not (known and known.published):
+            await self._host.log.sync(_SYNC_TIMEOUT_S)
+
+    async def _pinned(self, request: web.Request) -> Held:
+        model, number = path_name(request, "model"), path_value(request, "version", int)
+        await self._catch_up(model, number)
+        return self._table.state.published(model, number)
+
+    def _note_read(self, held: Held) -> None:
+        async def renew() -> None:
+            with contextlib.suppress(FarspanError):  # the next read tries again
+                if self._upkeep.needs_renewal(held):
+                    await self._upkeep.renew(held)
+
+        if self._upkeep.needs_renewal(held):
+            self._host.spawn(renew())
+
+    async def _block(self, request: web.Request) -> web.StreamResponse:
+        held, index = await self._pinned(request), path_value(request, "block", int)
+        held.check_block(index)
+        self._note_read(held)
+        payload = (await self._copies.block(held, index)).data
+        response = web.StreamResponse(headers={"ETag": f'"{held.manifest.digests[index]}"'})
+        response.content_type, response.content_length = BINARY, len(payload)
+        await response.prepare(request)
+        for start in range(0, len(payload), _WRITE_BYTES):
+            await response.write(payload[start : start + _WRITE_BYTES])
+            await asyncio.sleep(0)
+        await response.write_eof()
+        return response
+
+    async def _items(self, request: web.Request) -> web.Response:
+        items = (await read_json(request, Lookup)).items
+        held = await self._pinned(request)
+        solution = held.manifest.solution
+        if (highest := max(items, default=0)) >= solution.columns:
+            raise BadInput(f"item {highest} is past the version's {solution.columns} columns")
+        self._note_read(held)
+        records = await self._copies.records(held, items)
+        if BINARY in request.headers.get("Accept", ""):
+            return web.Response(body=records.tobytes(), content_type=BINARY)
+        body = await self._host.io(_as_json, split(records, solution.k))
+        return web.Response(body=body, content_type="application/json")
+
+    async def _roll_back(self, request: web.Request) -> web.Response:
+        model, rollback = path_name(request, "model"), await read_json(request, Rollback)
+        await self._table.propose(RollBack(model, rollback.to, rollback.current))
+        return json_response(self.summaries(model))
+
+
+def _as_json(block: Block) -> bytes:
+    """Item by item, so that the thread gives up the interpreter lock often."""
+    rows = [msgspec.Raw(msgspec.json.encode(row.tolist())) for row in block.components]
+    idf = None if block.idf is None else block.idf.tolist()
+    return msgspec.json.encode({"components": rows, "mean": block.mean.tolist(), "idf": idf})

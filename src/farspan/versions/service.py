@@ -1,0 +1,162 @@
+"""A site's versions, as jobs and the engine use them.
+
+A job stages each block on two nodes, then holds the version in the site log, where it is still
+invisible. Once two sites hold it and the decision to commit, the job publishes it.
+"""
+
+import asyncio
+import math
+
+import numpy as np
+
+from farspan.errors import BadInput, Unavailable
+from farspan.failpoints import failpoint
+from farspan.sitelog.host import Host
+from farspan.versions.api import Manifest, StagedBlock
+from farspan.versions.block import Block, Payload, digest_of, encode, mean_products, parse, split
+from farspan.versions.copies import COPIES, Copies
+from farspan.versions.reads import Reads
+from farspan.versions.state import Amend, Command, Discard, Held, Hold, Publish, Versions, apply
+from farspan.versions.store import BlockStore, file_name
+from farspan.versions.upkeep import UnfinishedJobs, Upkeep
+
+
+class VersionService:
+    """Every method works on any node, and can be repeated."""
+
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._table = host.log.table("versions", Versions, Command, Versions(), apply)
+        store = BlockStore(host.config.data_dir / "versions")
+        self._copies = Copies(host, store)
+        self._upkeep = Upkeep(host, self._table, store, self._copies)
+        self.reads = Reads(host, self._table, self._copies, self._upkeep)
+
+    def track_jobs(self, unfinished_jobs: UnfinishedJobs) -> None:
+        """Say how to read the unfinished jobs, each with its parent (model, version) or None.
+
+        Their staged blocks and their parents are kept. Other staged blocks are deleted.
+        """
+        self._upkeep.unfinished_jobs = unfinished_jobs
+
+    async def stage(self, job: str, index: int, block: Block) -> StagedBlock:
+        """Fsync one block of a job's result on two nodes."""
+        return await self.import_block(job, await self._host.compute(encode, index, block))
+
+    async def hold(self, manifest: Manifest, blocks: list[StagedBlock]) -> None:
+        """Record a version, unseen by readers, after checking that two nodes have each block.
+
+        After `Unavailable`, stage the blocks again: their nodes may have been lost.
+        """
+        solution, digests = manifest.solution, manifest.digests
+        count = -(-solution.columns // solution.strip_width)
+        if len(digests) != count or sorted((b.index, b.digest) for b in blocks) != [
+            *enumerate(digests)
+        ]:
+            raise BadInput(f"job {manifest.job} did not stage the {count} blocks of its manifest")
+        names = [file_name(manifest.job, digest) for digest in digests]
+        holders = await self._copies.restore(names, await self._copies.survey())
+        if short := [index for index, nodes in enumerate(holders) if len(nodes) < COPIES]:
+            raise Unavailable(
+                f"{len(short)} blocks of job {manifest.job} are on fewer than {COPIES} nodes that "
+                f"are up, such as block {short[0]}"
+            )
+        shares = zip(*(block.mean_products for block in blocks), strict=True)
+        held = Held(manifest, holders, [math.fsum(column) for column in shares])
+        failpoint("versions.before_hold")
+        await self._table.propose(Hold(held))
+        failpoint("versions.after_hold")
+
+    async def publish(self, model: str, number: int) -> None:
+        """Show a held version to this site's readers."""
+        failpoint("versions.before_publish")
+        await self._table.propose(Publish(model, number))
+        failpoint("versions.after_publish")
+
+    async def amend(self, manifest: Manifest) -> None:
+        """Complete a held version's account of its job: cuts, seconds, bytes and timeline."""
+        await self._table.propose(Amend(manifest))
+
+    async def discard(self, job: str) -> None:
+        """Drop what a job that did not commit holds."""
+        await self._table.propose(Discard(job))
+
+    def latest(self, model: str) -> int | None:
+        """The version that readers get by default."""
+        history = self._table.state.models.get(model)
+        return history.latest if history else None
+
+    def manifest(self, model: str, number: int) -> Manifest | None:
+        """The manifest of a version that is held, published or not."""
+        held = self._table.state.find(model, number)
+        return held.manifest if held else None
+
+    def published(self, model: str, number: int) -> bool:
+        """Whether readers can see a version."""
+        held = self._table.state.find(model, number)
+        return bool(held and held.published)
+
+    async def items(self, model: str, number: int, start: int, stop: int) -> Block:
+        """The items from `start` to `stop`, or to the version's last if that comes first."""
+        held = await self._held(model, number)
+        solution = held.manifest.solution
+        width = solution.strip_width
+        first = min(start // width, len(held.holders) - 1)
+        last = max(first, (min(stop, solution.columns) - 1) // width)
+        payloads = await asyncio.gather(
+            *(self._copies.block(held, i) for i in range(first, last + 1))
+        )
+
+        def join() -> Block:
+            records = np.concatenate([parse(payload)[1] for payload in payloads])
+            view = split(records[start - first * width : stop - first * width], solution.k)
+            return view._replace(components=np.ascontiguousarray(view.components))
+
+        return await self._host.compute(join)
+
+    def lost(self) -> list[tuple[Manifest, list[int]]]:
+        """The blocks that no node that is up has. Another site must supply them."""
+        live = set(self._host.log.live())
+        return [
+            (held.manifest, indices)
+            for held in self._table.state.every()
+            if (indices := [i for i, nodes in enumerate(held.holders) if live.isdisjoint(nodes)])
+        ]
+
+    async def export_block(self, model: str, number: int, index: int) -> bytes:
+        """A block's bytes, for `import_block` at another site."""
+        held = await self._held(model, number)
+        held.check_block(index)
+        return await self._host.io(bytes, (await self._copies.block(held, index)).data)
+
+    async def import_block(
+        self, job: str, payload: Payload, digest: str | None = None
+    ) -> StagedBlock:
+        """Stage a block from its bytes, which must match `digest` if that is given."""
+        found = await self._host.compute(digest_of, payload)
+        if digest not in (None, found):
+            raise BadInput(f"a block of job {job} has digest {found}, but should have {digest}")
+        header, records = parse(payload)
+        index = header.number
+        nodes, products = await asyncio.gather(
+            self._copies.put(file_name(job, found), np.frombuffer(payload, np.uint8)),
+            self._host.compute(mean_products, split(records, header.k)),
+        )
+        for held in self._table.state.every():
+            if held.manifest.job == job and held.manifest.digests[index : index + 1] == [found]:
+                await self._upkeep.add_holders(held, index, nodes)
+        return StagedBlock(index, found, nodes, products)
+
+    def blocks_needing(self, node: str) -> int:
+        """How many blocks would be short of copies without `node`. A drain waits for 0."""
+        others = set(self._copies.lasting(self._host.log.live())) - {node}
+        return sum(
+            node in nodes and len(others.intersection(nodes)) < COPIES
+            for held in self._table.state.every()
+            for nodes in held.holders
+        )
+
+    async def _held(self, model: str, number: int) -> Held:
+        if not self._table.state.find(model, number):
+            await self._host.log.sync()
+        return self._table.state.held(model, number)
