@@ -1,53 +1,144 @@
-"""The two sparse products of a round."""
+"""The two sparse products of a round, for one shard X: scores X @ W and loadings X.T @ Z.
 
-from typing import Any, NamedTuple
+Each output element is one chain of fused multiply-adds in ascending order of column or row, so
+its bits depend on the shard's entries alone. Calls are single-threaded and release the GIL.
+"""
+
+import threading
+from typing import NamedTuple
 
 import numpy as np
-from numba import njit
-from numpy.typing import NDArray
 
-Array = NDArray[Any]
+from farspan.kernels import layout, products
+from farspan.kernels.jit import Array, aligned, frozen
+
+MAX_ROWS = 1 << layout.ROW_BITS
+MAX_STRIP_WIDTH = 1 << layout.COLUMN_BITS
+
+_FIXED_POINT = {np.dtype(np.float32): np.int32, np.dtype(np.float64): np.int64}
+_HUGE_PAGE_BYTES = 2 << 20
+_thread = threading.local()
 
 
 class Tiles(NamedTuple):
-    shape: Array
-    starts: Array
-    rows: Array
-    columns: Array
-    values: Array
+    """A shard's entries, once in each order. The fields may be read-only memory maps."""
+
+    shape: Array  # rows, columns, strip width
+    starts: Array  # (strips + 1,) where each strip's entries start, in both orders
+    crowded: Array  # (strips,) whether the strip is split into slabs
+    row_keys: Array
+    row_values: Array
+    column_keys: Array
+    column_values: Array
 
 
 def lay_out(indptr: Array, indices: Array, values: Array, columns: int, strip_width: int) -> Tiles:
-    order = np.argsort(indices, kind="stable")
-    rows = np.repeat(np.arange(len(indptr) - 1, dtype=np.int32), np.diff(indptr))
-    starts = np.searchsorted(indices[order], np.arange(0, columns + strip_width, strip_width))
-    shape = np.array([len(indptr) - 1, columns, strip_width])
-    return Tiles(shape, starts, rows[order], indices[order], values[order])
+    """Arrange a CSR shard, whose indices ascend within each row, for the products."""
+    rows = len(indptr) - 1
+    if not 0 <= rows <= MAX_ROWS:
+        raise ValueError(f"a shard has {rows} rows, outside 0 to {MAX_ROWS}")
+    if not 0 < strip_width <= MAX_STRIP_WIDTH or strip_width & (strip_width - 1):
+        raise ValueError(f"strip_width {strip_width} is no power of two up to {MAX_STRIP_WIDTH}")
+    if values.dtype not in _FIXED_POINT or len(values) != len(indices):
+        raise ValueError(f"{len(indices)} indices came with {len(values)} {values.dtype} values")
+    indptr, indices = frozen(indptr, np.int64), frozen(indices, np.int32)
+
+    bits = min(layout.SLAB_BITS, int(strip_width).bit_length() - 1)
+    slabs = strip_width >> bits
+    slab_starts = np.zeros(-(-columns // strip_width) * slabs + 1, np.int64)
+    malformed = layout.count_entries(indptr, indices, int(columns), bits, slab_starts[1:])
+    if malformed >= 0:
+        raise ValueError(f"row {malformed} does not hold ascending indices below {columns}")
+    np.cumsum(slab_starts, out=slab_starts)
+
+    shape, starts = np.array([rows, columns, strip_width], np.int64), slab_starts[::slabs].copy()
+    by_row, by_column = (
+        (np.empty(starts[-1], np.uint32), np.empty(starts[-1], values.dtype)) for _ in range(2)
+    )
+    crowded = layout.crowded_strips(np.diff(starts), rows, columns, strip_width)
+    buckets = np.arange(len(crowded))[:, None] * slabs + np.arange(slabs) * crowded[:, None]
+    csr = indptr, indices, frozen(values)
+    layout.sort_by_row(*csr, int(strip_width), bits, buckets.ravel(), slab_starts, *by_row)
+    places = np.empty(strip_width * max(1, layout.slabs_of(rows)), np.uint32)
+    layout.sort_by_column(*by_row, starts, crowded, int(strip_width), places, *by_column)
+    return Tiles(shape, starts, crowded, *by_row, *by_column)
 
 
-@njit(nogil=True, cache=True)
-def _add(targets, sources, values, source, target):
-    for e in range(len(values)):
-        t, s, v = target[targets[e]], source[sources[e]], values[e]
-        for j in range(len(t)):
-            t[j] += v * s[j]
+def strip_entries(tiles: Tiles) -> Array:
+    """The number of entries in each strip."""
+    return np.diff(np.asarray(tiles.starts))
 
 
 def add_scores(tiles: Tiles, first_strip: int, w: Array, z: Array) -> None:
-    width = int(tiles.shape[2])
-    part = slice(tiles.starts[first_strip], tiles.starts[first_strip - (-len(w) // width)])
-    _add(tiles.rows[part], tiles.columns[part] - first_strip * width, tiles.values[part], w, z)
+    """z (rows, m) += X[:, strips] @ w, for the run of whole strips that w (n, m) covers.
+
+    How strips are grouped into calls does not change the bits, as long as they come in order.
+    """
+    rows, columns, strip_width = tiles.shape.tolist()
+    stop = first_strip * strip_width + len(w)
+    if first_strip < 0 or stop > columns or (stop % strip_width and stop != columns):
+        raise ValueError(f"{len(w)} columns from strip {first_strip} are no run of whole strips")
+    _check_output("z", z, (rows, w.shape[1]), w.dtype)
+    end_strip = -(-stop // strip_width)
+    if z.size == 0:
+        return
+    keys, values, w = frozen(tiles.row_keys), frozen(tiles.row_values), frozen(w)
+    starts = frozen(tiles.starts[first_strip : end_strip + 1])
+
+    def add_thin(low: int, high: int) -> None:
+        if starts[low] < starts[high]:
+            run, own = starts[low : high + 1], w[low * strip_width :]
+            products.add_thin_scores(keys, values, run, run.copy(), strip_width, own, z)
+
+    done = 0
+    for strip in np.flatnonzero(tiles.crowded[first_strip:end_strip]).tolist():
+        add_thin(done, strip)
+        done = strip + 1
+        part, own = slice(*starts[strip : done + 1]), w[strip * strip_width : done * strip_width]
+        products.add_crowded_scores(keys[part], values[part], own, z, _panel(w.dtype))
+    add_thin(done, len(starts) - 1)
 
 
 def add_loadings(
     tiles: Tiles, strip: int, z: Array, item_scale: Array, score_scale: Array, out: Array
 ) -> None:
-    part = slice(tiles.starts[strip], tiles.starts[strip + 1])
-    total = np.zeros(out.shape, z.dtype)
-    local = tiles.columns[part] - strip * int(tiles.shape[2])
-    _add(local, tiles.rows[part], tiles.values[part], z, total)
-    out += np.rint(total * item_scale[:, None] * score_scale).astype(out.dtype)
+    """out[i, j] += rint((X[:, strip].T @ z)[i, j] * item_scale[i] * score_scale[j]).
+
+    The scales are taken in the precision of z (rows, m). `out` (n, m) is int32 for float32 and
+    int64 for float64. Its sum wraps, so shards can be added in any order.
+    """
+    rows, columns, strip_width = tiles.shape.tolist()
+    if not 0 <= strip < len(tiles.starts) - 1:
+        raise ValueError(f"strip {strip} is outside 0 to {len(tiles.starts) - 2}")
+    n, m = min(strip_width, columns - strip * strip_width), len(score_scale)
+    if z.shape != (rows, m) or len(item_scale) != n:
+        raise ValueError(f"z is {z.shape} with {len(item_scale)} items, not {rows, m} with {n}")
+    _check_output("out", out, (n, m), np.dtype(_FIXED_POINT[z.dtype]))
+    part = slice(*tiles.starts[strip : strip + 2].tolist())
+    if part.start == part.stop or m == 0:
+        return
+    top = np.nextafter(z.dtype.type(2.0 ** (8 * z.itemsize - 1)), z.dtype.type(0))
+    entries = frozen(tiles.column_keys[part]), frozen(tiles.column_values[part])
+    dense = frozen(z), frozen(item_scale, z.dtype), frozen(score_scale, z.dtype), out, top
+    if tiles.crowded[strip]:
+        sums = aligned(n * products.PANEL_BYTES // z.itemsize, z.dtype).reshape(n, -1)
+        products.add_crowded_loadings(*entries, *dense, _panel(z.dtype), sums)
+    else:
+        products.add_thin_loadings(*entries, *dense, aligned(m, z.dtype))
 
 
-def strip_entries(tiles: Tiles) -> Array:
-    return np.diff(tiles.starts)
+def _panel(dtype: np.dtype) -> Array:
+    """This thread's scratch for a panel.
+
+    numpy asks for huge pages for arrays this big. Inside one, the panel needs a single TLB entry
+    and spreads evenly over the L2 cache's sets.
+    """
+    if not hasattr(_thread, "panel"):
+        _thread.panel = aligned(_HUGE_PAGE_BYTES, np.uint8, _HUGE_PAGE_BYTES)
+    panel: Array = _thread.panel.view(dtype)
+    return panel
+
+
+def _check_output(name: str, array: Array, shape: tuple[int, int], dtype: np.dtype) -> None:
+    if array.shape != shape or array.dtype != dtype or not array.flags.c_contiguous:
+        raise ValueError(f"{name} is {array.dtype} {array.shape}, not contiguous {dtype} {shape}")

@@ -1,0 +1,54 @@
+"""How compiled functions are declared and called."""
+
+from collections.abc import Callable
+from typing import Any
+
+import numba
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+Array = NDArray[Any]
+Compiled = Callable[..., Any]
+
+LINE_BYTES = 64
+
+# Without numba's runtime a kernel cannot allocate, and no reference counting lands in its loops.
+_OPTIONS = {"nogil": True, "error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}
+
+
+def kernel(function: Compiled) -> Compiled:
+    """Compile `function` on first use, with strict IEEE arithmetic and without the GIL.
+
+    numba caches the code beside the source, or else in the user's cache folder. If neither can
+    be written, each process compiles for itself.
+    """
+    compiled: Compiled
+    try:
+        compiled = numba.njit(cache=True, **_OPTIONS)(function)
+    except RuntimeError:
+        compiled = numba.njit(**_OPTIONS)(function)
+    return compiled
+
+
+def inlined(function: Compiled) -> Compiled:
+    """A helper that is pasted into its callers, so that constant arguments stay constants."""
+    compiled: Compiled = numba.njit(inline="always", error_model="numpy")(function)
+    return compiled
+
+
+def frozen(array: Array, dtype: DTypeLike | None = None) -> Array:
+    """A read-only, contiguous form of `array`, copied only if it must be.
+
+    numba compiles anew for each mix of writable and read-only arguments, so all inputs pass here.
+    """
+    view = np.ascontiguousarray(array, dtype).view()
+    view.flags.writeable = False
+    return view
+
+
+def aligned(size: int, dtype: DTypeLike, boundary_bytes: int = LINE_BYTES) -> Array:
+    """An uninitialised flat array that starts on a cache line, or on another boundary."""
+    size_bytes = size * np.dtype(dtype).itemsize
+    raw = np.empty(size_bytes + boundary_bytes, np.uint8)
+    start = -raw.ctypes.data % boundary_bytes
+    return raw[start : start + size_bytes].view(dtype)

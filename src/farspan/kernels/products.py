@@ -1,0 +1,236 @@
+"""The inner loops of the two products.
+
+Crowded strips are limited by the L2 cache. They go slab by slab and panel by panel: a panel is
+`PANEL_BYTES` of each dense row, copied to aligned scratch, and sums stay in registers. Other
+strips are limited by memory, so they go entry by entry over whole rows, fetched well ahead.
+Both apply the same multiply-adds to each element in the same order.
+"""
+
+import numpy as np
+
+from farspan.kernels.jit import LINE_BYTES, Array, inlined, kernel
+from farspan.kernels.layout import COLUMN_BITS, COLUMN_MASK, ROW_BITS, ROW_MASK, SLAB
+from farspan.kernels.vectors import load, load_first, multiply_add, prefetch, store, store_first
+
+PANEL_BYTES = 4 * LINE_BYTES
+AHEAD_BYTES = 4096  # of dense rows that are asked for before they are needed
+AHEAD_TARGETS = 4
+SCORE_BLOCK_BYTES = 256 << 10  # of scores that stay in the L2 cache across strips
+
+
+@inlined
+def _at(array: Array, index: int) -> int:
+    """array[index] without numba's test for negative indices."""
+    value: int = array[np.uint64(index)]
+    return value
+
+
+@inlined
+def _add_vector(target: Array, to: int, value: float, source: Array, at: int, size: int) -> None:
+    store(target, to, multiply_add(value, load(source, at, size), load(target, to, size)))
+
+
+@inlined
+def _add_row(
+    target: Array, to: int, value: float, source: Array, at: int, m: int, ahead: int
+) -> None:
+    """Add `value` times m elements of `source` to `target`, and fetch those at `ahead`."""
+    lanes, j = LINE_BYTES // source.itemsize, 0
+    while j + lanes <= m:
+        prefetch(source, ahead + j)
+        _add_vector(target, to + j, value, source, at + j, 64)
+        j += lanes
+    prefetch(source, ahead + j)
+    prefetch(source, ahead + m - 1)
+    while j + lanes // 4 <= m:
+        _add_vector(target, to + j, value, source, at + j, 16)
+        j += lanes // 4
+    if j + lanes // 8 <= m:
+        _add_vector(target, to + j, value, source, at + j, 8)
+        j += lanes // 8
+    if j < m:
+        last = multiply_add(
+            value, load_first(source, at + j, 8, 1), load_first(target, to + j, 8, 1)
+        )
+        store_first(target, to + j, last, 1)
+
+
+@inlined
+def _prefetch_row(array: Array, at: int, m: int) -> None:
+    for j in range(0, m, LINE_BYTES // array.itemsize):
+        prefetch(array, at + j)
+    prefetch(array, at + m - 1)
+
+
+@inlined
+def _entries_ahead(dense: Array) -> int:
+    return min(16, 2 + AHEAD_BYTES // (dense.shape[1] * dense.itemsize))
+
+
+@inlined
+def _sweep(
+    keys: Array,
+    values: Array,
+    bits: int,
+    panel: Array,
+    target: Array,
+    first: int,
+    width: int,
+    size: int,
+) -> None:
+    lanes, stride, entry = size // panel.itemsize, target.shape[1], 0
+    while entry < len(keys):
+        row = _at(keys, entry) >> bits
+        to, limit = row * stride + first, (row + 1) << bits
+        _prefetch_row(target, to + AHEAD_TARGETS * stride, lanes)
+        total = load(target, to, size) if width == lanes else load_first(target, to, size, width)
+        while entry < len(keys) and _at(keys, entry) < limit:
+            source = load(panel, (_at(keys, entry) & (SLAB - 1)) * lanes, size)
+            total = multiply_add(_at(values, entry), source, total)
+            entry += 1
+        if width == lanes:
+            store(target, to, total)
+        else:
+            store_first(target, to, total, width)
+
+
+@kernel
+def _add_slab(
+    keys: Array,
+    values: Array,
+    bits: int,
+    source: Array,
+    source_first: int,
+    target: Array,
+    target_first: int,
+    panel: Array,
+) -> None:
+    """Apply one slab's entries to one panel, which starts at the given dense columns."""
+    m, lanes = source.shape[1], LINE_BYTES // source.itemsize
+    width = min(PANEL_BYTES // source.itemsize, m - source_first)
+    lines = (width + lanes - 1) // lanes
+    for row in range(len(source)):
+        for j in range(0, width, lanes):
+            at = row * m + source_first + j
+            prefetch(source, at + 8 * m)
+            store(panel, row * lines * lanes + j, load_first(source, at, 64, width - j))
+    if lines == 1:
+        _sweep(keys, values, bits, panel, target, target_first, width, 64)
+    elif lines == 2:
+        _sweep(keys, values, bits, panel, target, target_first, width, 128)
+    elif lines == 3:
+        _sweep(keys, values, bits, panel, target, target_first, width, 192)
+    else:
+        _sweep(keys, values, bits, panel, target, target_first, width, 256)
+
+
+@inlined
+def _slab_end(keys: Array, low: int, mask: int, source_stop: int) -> int:
+    """The first entry from `low` on whose source is `source_stop` or more."""
+    high = len(keys)
+    while low < high:
+        middle = (low + high) >> 1
+        if _at(keys, middle) & mask < source_stop:
+            low = middle + 1
+        else:
+            high = middle
+    return low
+
+
+@kernel
+def add_crowded_scores(keys: Array, values: Array, w: Array, z: Array, panel: Array) -> None:
+    """z += X @ w for one strip."""
+    start = 0
+    for low in range(0, len(w), SLAB):
+        stop = _slab_end(keys, start, COLUMN_MASK, low + SLAB)
+        for first in range(0, w.shape[1], PANEL_BYTES // w.itemsize):
+            part, bits = slice(start, stop), np.int64(COLUMN_BITS)
+            _add_slab(keys[part], values[part], bits, w[low : low + SLAB], first, z, first, panel)
+        start = stop
+
+
+@kernel
+def add_thin_scores(
+    keys: Array, values: Array, starts: Array, cursors: Array, strip_width: int, w: Array, z: Array
+) -> None:
+    """z += X @ w over the strips that `starts` bounds. `cursors` starts as a copy of it."""
+    m, ahead = w.shape[1], _entries_ahead(w)
+    block = max(1, SCORE_BLOCK_BYTES // (m * w.itemsize))
+    for low in range(0, len(z), block):
+        limit = (low + block) << COLUMN_BITS
+        for strip in range(len(starts) - 1):
+            entry, stop, base = cursors[strip], starts[strip + 1], strip * strip_width
+            while entry < stop and _at(keys, entry) < limit:
+                key, later = _at(keys, entry), _at(keys, min(entry + ahead, stop - 1))
+                _prefetch_row(z, (later >> COLUMN_BITS) * m, m)
+                to, at = (key >> COLUMN_BITS) * m, (base + (key & COLUMN_MASK)) * m
+                _add_row(z, to, _at(values, entry), w, at, m, (base + (later & COLUMN_MASK)) * m)
+                entry += 1
+            cursors[strip] = entry
+
+
+@inlined
+def _add_rounded(
+    sums: Array, item_scale: float, score_scale: Array, out: Array, top: float
+) -> None:
+    """Move sums to fixed point and clear them. Clamping keeps an overflow the same on all CPUs."""
+    for j in range(len(out)):
+        scaled = np.rint(sums[j] * item_scale * score_scale[j])
+        scaled = scaled if scaled < top else top
+        out[j] += out.dtype.type(scaled if scaled > -top else -top)
+        sums[j] = 0
+
+
+@kernel
+def add_crowded_loadings(
+    keys: Array,
+    values: Array,
+    z: Array,
+    item_scale: Array,
+    score_scale: Array,
+    out: Array,
+    top: float,
+    panel: Array,
+    sums: Array,
+) -> None:
+    """out += X.T @ z in fixed point. `sums` is scratch: one panel for each row of `out`."""
+    lanes = sums.shape[1]
+    sums.fill(0)
+    for first in range(0, z.shape[1], lanes):
+        start = 0
+        for low in range(0, len(z), SLAB):
+            stop = _slab_end(keys, start, ROW_MASK, low + SLAB)
+            part, bits, zero = slice(start, stop), np.int64(ROW_BITS), np.int64(0)
+            _add_slab(keys[part], values[part], bits, z[low : low + SLAB], first, sums, zero, panel)
+            start = stop
+        scales = score_scale[first:]
+        for item in range(len(out)):
+            _prefetch_row(out, (item + AHEAD_TARGETS) * out.shape[1] + first, lanes)
+            _add_rounded(
+                sums[item], item_scale[item], scales, out[item, first : first + lanes], top
+            )
+
+
+@kernel
+def add_thin_loadings(
+    keys: Array,
+    values: Array,
+    z: Array,
+    item_scale: Array,
+    score_scale: Array,
+    out: Array,
+    top: float,
+    sums: Array,
+) -> None:
+    """out += X.T @ z in fixed point. `sums` is scratch for one row of `out`."""
+    m, ahead, entry = z.shape[1], _entries_ahead(z), 0
+    sums.fill(0)
+    while entry < len(keys):
+        item = _at(keys, entry) >> ROW_BITS
+        _prefetch_row(out, (_at(keys, min(entry + ahead, len(keys) - 1)) >> ROW_BITS) * m, m)
+        while entry < len(keys) and _at(keys, entry) >> ROW_BITS == item:
+            row, later = _at(keys, entry), _at(keys, min(entry + ahead, len(keys) - 1))
+            at = (row & ROW_MASK) * m
+            _add_row(sums, 0, _at(values, entry), z, at, m, (later & ROW_MASK) * m)
+            entry += 1
+        _add_rounded(sums, item_scale[item], score_scale, out[item], top)
