@@ -65,7 +65,7 @@ class Host:
 
     def spawn(self, work: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
         """Run in the background until it ends or the node stops. A failure is logged."""
-        task = asyncio.create_task(work, name=work.__qualname__)
+        task = asyncio.create_task(work)
         self._tasks.add(task)
         task.add_done_callback(self._finished)
         return task
@@ -77,4 +77,4 @@ class Host:
     def _finished(self, task: asyncio.Task[Any]) -> None:
         self._tasks.discard(task)
         if not task.cancelled() and (error := task.exception()):
-            logger.error("background task %s failed", task.get_name(), exc_info=error)
+            logger.error("background task %s failed", task.get_coro(), exc_info=error)

@@ -10,8 +10,11 @@ from typing import Any
 from farspan.config import NodeConfig
 from farspan.errors import NotFound, Unavailable
 from farspan.sitelog.api import Member, NodeInfo
+from farspan.sitelog.core import FORCE_EXPIRY_S
+from farspan.sitelog.diagnosis import diagnose
 from farspan.sitelog.messages import AddNode, DrainNode, RemoveNode
 from farspan.sitelog.replica import Replica
+from farspan.sitelog.requests import Requests
 from farspan.sitelog.table import PROPOSE_TIMEOUT_S, Command, Entry, State, Table
 from farspan.transport.rpc import Rpc
 
@@ -35,13 +38,13 @@ class SiteLog:
         self, config: NodeConfig, rpc: Rpc, info: NodeInfo, now_us: Callable[[], int]
     ) -> None:
         self._node = config.node
+        self._address = config.address
         self._info = info
         self._replica = Replica(config, rpc, info.incarnation, now_us)
+        self._requests = Requests(self._replica, rpc, now_us)
         self._nodes = self.table("nodes", dict[str, NodeInfo], tuple[str, NodeInfo], {}, _register)
         self._duties: list[Duty] = []
         self._tasks: list[asyncio.Task[None]] = []
-        self.caught_up = False
-        """False from the start until this node has applied all that was committed before it."""
 
     def table(
         self,
@@ -56,7 +59,7 @@ class SiteLog:
         `apply` must be deterministic. It changes the state in place and returns something that
         msgspec can encode, or raises a FarspanError before it has changed anything.
         """
-        table = Table(name, state_type, command_type, initial, apply, self._replica.submit)
+        table = Table(name, state_type, command_type, initial, apply, self._requests.propose)
         self._replica.machine.add(table)
         return table
 
@@ -81,6 +84,11 @@ class SiteLog:
         await self._replica.stop()
 
     @property
+    def caught_up(self) -> bool:
+        """False from the start until this node has applied all that was committed before it."""
+        return self._replica.caught_up
+
+    @property
     def leader(self) -> str | None:
         """The node that leads, as far as this one knows. It is also the site's gateway."""
         return self._replica.core.leader
@@ -90,12 +98,17 @@ class SiteLog:
         return self.leader == self._node
 
     @property
+    def term(self) -> int:
+        """A number that grows with each change of leader."""
+        return self._replica.core.term
+
+    @property
     def applied_index(self) -> int:
         return self._replica.machine.applied
 
     async def sync(self, timeout_s: float = PROPOSE_TIMEOUT_S) -> None:
         """Wait until this node has applied everything that was committed before the call."""
-        await self._replica.sync(timeout_s)
+        await self._requests.sync(timeout_s)
 
     async def changed(self, timeout_s: float | None = None) -> None:
         """Wait for the next applied entry or change of leader or liveness, or for the timeout."""
@@ -145,27 +158,29 @@ class SiteLog:
                 f"node {self._node} has arithmetic {self._info.arithmetic} and the site has "
                 f"{self.arithmetic()}, so it gets no work; install the same release on it"
             )
-        return self._replica.trouble()
+        return diagnose(self._replica.core, self._replica.disk_error)
 
     async def add_node(self, node: str, address: str) -> None:
         """Admit a node, or change a member's address."""
-        await self._replica.change(AddNode(node, address))
+        await self._requests.change(AddNode(node, address), PROPOSE_TIMEOUT_S)
 
     async def drain_node(self, node: str, draining: bool = True) -> None:
         """Mark a member as leaving. It stops leading, and a spare takes its place as keeper."""
-        await self._replica.change(DrainNode(node, draining))
+        await self._requests.change(DrainNode(node, draining), PROPOSE_TIMEOUT_S)
 
     async def remove_node(self, node: str) -> None:
         """Forget a member. At least three must remain."""
-        await self._replica.change(RemoveNode(node))
+        await self._requests.change(RemoveNode(node), PROPOSE_TIMEOUT_S)
 
-    async def recover(self, timeout_s: float = 30.0) -> None:
+    async def recover(self, timeout_s: float = FORCE_EXPIRY_S) -> None:
         """Go on without the keepers that do not answer. What they alone held is lost."""
-        await self._replica.recover(timeout_s)
+        self._replica.core.force()
+        await self.sync(timeout_s)
 
     async def hand_over(self) -> None:
         """Before a planned stop: pass the leadership on, so that nobody waits for a timeout."""
         self._replica.core.leaving = True
+        self._replica.step_soon()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(HAND_OVER_TIMEOUT_S):
                 await self.until(lambda: not self.is_leader)
@@ -176,11 +191,14 @@ class SiteLog:
             self._replica.core.unfit = self._info.arithmetic != self.arithmetic()
             if self._nodes.state.get(self._node) == self._info:
                 if not self.caught_up:
-                    self.caught_up = True
+                    self._replica.caught_up = True
                     self._replica.changed.fire()
                 await self.changed()
                 continue
             with contextlib.suppress(Unavailable):
+                member = self.members().get(self._node)
+                if member and member.address != self._address:
+                    await self.add_node(self._node, self._address)
                 await self._nodes.propose((self._node, self._info))
 
     def _term_in_office(self) -> int | None:

@@ -1,0 +1,79 @@
+"""One node's attempt to become leader: first a poll, then a vote.
+
+There are three ways to win, tried in this order:
+
+1. A majority of the keepers, in the incarnations that the roster names.
+2. Every keeper's node, in any incarnation. This restarts a site whose keepers have restarted.
+   Each committed entry is on two or more of their disks, so one may be old or empty.
+3. Whoever answers, after an operator's recovery command.
+"""
+
+from msgspec.structs import replace
+
+from farspan.sitelog.journal import Journal
+from farspan.sitelog.keepers import MIN_KEEPERS, keepers_wanted
+from farspan.sitelog.messages import PollReply, Roster
+
+
+class Campaign:
+    def __init__(self, journal: Journal, nonce: int, now_s: float) -> None:
+        self._journal = journal
+        self.nonce = nonce
+        self.began_s = self.ask_at_s = now_s
+        self.replies: dict[str, PollReply] = {}
+        self.voting = False
+        self.votes: dict[str, int] = {}  # node -> incarnation
+        self.roster: Roster | None = None  # what the winner must write, for ways 2 and 3
+        self._electorate: dict[str, int] = {}
+
+    def supporters(self) -> dict[str, int]:
+        return {n: reply.incarnation for n, reply in self.replies.items() if reply.verdict == "yes"}
+
+    def has_majority(self, nodes: dict[str, int]) -> bool:
+        roster = self._journal.roster
+        return len(nodes.items() & roster.keepers.items()) >= roster.quorum
+
+    def needed(self) -> set[str]:
+        """The nodes without which way 2 could miss a committed entry."""
+        if self._journal.last == 0:
+            return set(self._journal.roster.addresses)
+        return {node for roster in self._journal.open_rosters() for node in roster.keepers}
+
+    def unopposed(self) -> bool:
+        return len(self.supporters()) == len(self.replies)
+
+    def lost_disks(self) -> list[str]:
+        """The keepers with empty disks, if there are enough that an entry may be gone."""
+        roster = self._journal.roster
+        empty = sorted(n for n in roster.keepers if n in self.replies and self.replies[n].empty)
+        return empty if self._journal.commit and len(empty) >= roster.quorum else []
+
+    def can_restart(self) -> bool:
+        return self.unopposed() and self.needed() <= self.replies.keys() and not self.lost_disks()
+
+    def can_force(self) -> bool:
+        return self.unopposed() and len(self._members()) >= MIN_KEEPERS
+
+    def plan_restart(self) -> None:
+        # Only the incarnations that answered the poll may vote. So their predecessors were dead
+        # before the vote began, and cannot be helping another candidate.
+        self._electorate = {node: self.replies[node].incarnation for node in self.needed()}
+        roster = self._journal.roster
+        keepers = {node: self._electorate[node] for node in roster.keepers}
+        self.roster = replace(roster, keepers=keepers, forced=False)
+
+    def plan_force(self) -> None:
+        self._electorate = self._members()
+        keepers = sorted(self._electorate.items())[: keepers_wanted(len(self._electorate))]
+        self.roster = replace(self._journal.roster, keepers=dict(keepers), forced=True)
+
+    def voters(self) -> set[str]:
+        return set(self._electorate or self._journal.roster.keepers)
+
+    def won(self) -> bool:
+        if self._electorate:
+            return self._electorate.items() <= self.votes.items()
+        return self.has_majority(self.votes)
+
+    def _members(self) -> dict[str, int]:
+        return {n: i for n, i in self.supporters().items() if n in self._journal.roster.addresses}

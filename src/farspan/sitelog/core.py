@@ -1,0 +1,329 @@
+"""The consensus state machine: Raft, with keepers that do not outlive their process.
+
+It has no I/O and no clock. Its driver feeds it messages and elapsed time, calls `flush` for the
+messages to send, and writes what `journal.begin_write` returns.
+"""
+
+from collections.abc import Callable
+from random import Random
+from typing import Literal
+
+from farspan.sitelog.campaign import Campaign
+from farspan.sitelog.journal import Journal
+from farspan.sitelog.leadership import HEARTBEAT_S, Leadership
+from farspan.sitelog.messages import (
+    Ack,
+    AnyMessage,
+    Append,
+    AskVote,
+    Install,
+    Poll,
+    PollReply,
+    TakeOver,
+    Vote,
+)
+
+MIN_PATIENCE_S = 1.5  # silence after which the leader is doubted
+MAX_PATIENCE_S = 3.0
+DELAY_HALF_LIFE_S = 10.0
+MAX_STEP_S = 0.3  # a node that was starved of CPU does not blame the others for the silence
+MEMBERS_GRACE_S = 5.0  # a restarting site waits this long for nodes that are not keepers
+FORCE_WAIT_S = 2.0
+FORCE_EXPIRY_S = 20.0
+
+# A term is a count followed by random bits, so no two candidates share one: votes never split,
+# and nodes that have lost their disks cannot repeat a term.
+TERM_TAG_BITS = 32
+FORCED_TERM_JUMP = 1024  # outranks whatever the absent nodes got up to
+
+
+class Core:
+    def __init__(
+        self,
+        node: str,
+        incarnation: int,
+        journal: Journal,
+        random: Random,
+        now_us: Callable[[], int],
+    ) -> None:
+        self.node = node
+        self.incarnation = incarnation
+        self.journal = journal
+        self.leader: str | None = None
+        self.live: dict[str, int] = {}  # as the leader last saw it: node -> incarnation
+        self.leadership: Leadership | None = None
+        self.campaign: Campaign | None = None
+        self.leaving = False  # the process is about to stop
+        self.unfit = False  # it cannot do a leader's work
+        self._random = random
+        self._now_us = now_us
+        self._outbox: list[tuple[str, AnyMessage]] = []
+        self._now_s = self._heard_s = self._delay_s = self._forced_until_s = 0.0
+        self._stand_at_s = 0.0 if node in journal.roster.keepers else MAX_PATIENCE_S
+        self._hand_over_at_s = 0.0
+        self._restartable_s: float | None = None
+        self._vote_owed_to: str | None = None
+        self._matched = self._acked = self._beat = 0
+        self._diverged = False
+
+    @property
+    def term(self) -> int:
+        return self.journal.term
+
+    @property
+    def established(self) -> bool:
+        return self.leadership is not None and self.leadership.established
+
+    @property
+    def matched(self) -> int:
+        """The index up to which this node's log is known to be the leader's."""
+        return self.journal.last if self.leadership else self._matched
+
+    @property
+    def handing_over(self) -> bool:
+        """Whether a successor has just been named. A new entry would cost it the election."""
+        return self.leadership is not None and self._now_s < self._hand_over_at_s - HEARTBEAT_S / 2
+
+    @property
+    def patience_s(self) -> float:
+        """How long a silence is tolerated. It grows on a machine that has been slow lately."""
+        return min(MAX_PATIENCE_S, max(MIN_PATIENCE_S, 3 * self._delay_s))
+
+    def elapse(self, seconds: float) -> None:
+        self._now_s += min(seconds, MAX_STEP_S)
+        self._delay_s *= 0.5 ** (seconds / DELAY_HALF_LIFE_S)
+        self._note_delay(seconds)
+
+    def force(self) -> None:
+        """The operator allows an election without the keepers that do not answer."""
+        if self.leader is None and not self._forced:
+            self._forced_until_s = self._now_s + FORCE_EXPIRY_S
+            self.campaign, self._stand_at_s = None, self._now_s
+
+    def receive(self, message: AnyMessage) -> None:
+        if isinstance(message, Poll):
+            self._send(message.sender, self._poll_reply(message))
+        elif isinstance(message, PollReply):
+            if self.campaign and not self.campaign.voting and message.nonce == self.campaign.nonce:
+                self.campaign.replies[message.sender] = message
+        elif message.term < self.term:
+            if isinstance(message, Append):
+                self._send(message.sender, Ack(*self._header, 0, 0))  # deposes it
+        else:
+            if message.term > self.term:
+                self._enter(message.term)
+            self._receive_in_term(message)
+
+    def flush(self) -> list[tuple[str, AnyMessage]]:
+        """Act on all that has happened, and return the messages to send."""
+        if self._vote_owed_to and self.journal.saved_term == self.term:
+            self._send(self._vote_owed_to, Vote(*self._header))
+            self._vote_owed_to = None
+        if self.leadership is None and self._now_s >= self._stand_at_s:
+            self._stand()
+        if self.leadership:
+            self._lead(self.leadership)
+        elif self.leader and min(self._matched, self.journal.saved) > self._acked:
+            self._acknowledge(self.leader)
+        sent, self._outbox = self._outbox, []
+        return sent
+
+    @property
+    def _header(self) -> tuple[str, int, int]:
+        return self.node, self.incarnation, self.term
+
+    @property
+    def _forced(self) -> bool:
+        return self._now_s < self._forced_until_s
+
+    @property
+    def _reluctant(self) -> bool:
+        roster = self.journal.roster
+        outsider = self.node not in roster.keepers or self.node in roster.draining
+        return outsider or self.leaving or self.unfit
+
+    def _send(self, node: str, message: AnyMessage) -> None:
+        if node == self.node:
+            self.receive(message)
+        else:
+            self._outbox.append((node, message))
+
+    def _note_delay(self, seconds: float) -> None:
+        self._delay_s = max(self._delay_s, min(seconds, MAX_PATIENCE_S / 2))
+
+    def _wait_for_leader(self) -> None:
+        share = self._random.uniform(1, 1.3) + self._reluctant
+        self._stand_at_s = self._now_s + share * self.patience_s
+
+    def _enter(self, term: int) -> None:
+        self.journal.term = term
+        self.leader = self.leadership = self.campaign = self._vote_owed_to = None
+        self._matched = self._acked = self._beat = 0
+        self._diverged = False
+        self._wait_for_leader()
+
+    def _receive_in_term(self, message: AnyMessage) -> None:
+        if isinstance(message, AskVote):
+            if message.position >= self.journal.position:
+                self._vote_owed_to = message.sender
+            elif self.leader is None:
+                self._stand_at_s = self._now_s
+        elif isinstance(message, Vote):
+            if self.campaign and self.campaign.voting:
+                self.campaign.votes[message.sender] = message.incarnation
+        elif isinstance(message, Ack):
+            if self.leadership:
+                self.leadership.acknowledge(message, self._now_s)
+        elif isinstance(message, TakeOver):
+            if not self._reluctant:
+                self._call_vote(self._new_campaign(), self.term)
+        elif isinstance(message, Append | Install):
+            self._follow(message)
+
+    # Following
+
+    def _follow(self, message: Append | Install) -> None:
+        if self._beat:
+            self._note_delay(self._now_s - self._heard_s)
+        self.leader, self._heard_s = message.sender, self._now_s
+        self.campaign = self._restartable_s = None
+        self._forced_until_s = 0.0
+        self._beat = max(self._beat, message.beat)
+        self._wait_for_leader()
+        if isinstance(message, Install):
+            self._install(message)
+            self._acknowledge(message.sender)
+        else:
+            if message.beat == self._beat:
+                self.live = message.live
+            self._acknowledge(message.sender, self._append(message))
+
+    def _append(self, message: Append) -> int | None:
+        """Take the leader's entries, or return the index from which it should send."""
+        journal = self.journal
+        term, index = message.after
+        if index < journal.base:
+            short = message.last < journal.base and journal[journal.base].term != message.term
+            return self._diverge() if short else journal.base + 1
+        if index > journal.last:
+            return journal.last + 1
+        if not journal.holds(term, index):
+            return self._diverge() if index <= journal.commit else journal.commit + 1
+        for record in message.records:
+            index += 1
+            if journal.holds(record.term, index):
+                continue
+            if index <= journal.commit:
+                return self._diverge()
+            if index <= journal.last:
+                journal.truncate(index)
+            journal.append(record)
+        self._matched = max(self._matched, index)
+        journal.commit_to(min(message.commit, self._matched))
+        return None
+
+    def _diverge(self) -> int:
+        """The leader lacks an entry committed here, as after a recovery. Its history wins."""
+        self._diverged = True
+        return 0
+
+    def _install(self, message: Install) -> None:
+        checkpoint = message.checkpoint
+        held = self.journal.holds(checkpoint.last.term, checkpoint.index)
+        if self._diverged or (checkpoint.index > self.journal.commit and not held):
+            self.journal.install(checkpoint)
+            self._matched, self._diverged = checkpoint.index, False
+
+    def _acknowledge(self, leader: str, resend_from: int | None = None) -> None:
+        self._acked = min(self._matched, self.journal.saved)
+        self._send(leader, Ack(*self._header, self._beat, self._acked, resend_from))
+
+    # Standing for election
+
+    def _poll_reply(self, poll: Poll) -> PollReply:
+        verdict: Literal["yes", "have_leader", "have_more"] = "yes"
+        lately = self._now_s - self._heard_s < MIN_PATIENCE_S - HEARTBEAT_S
+        if self.leadership or (self.leader and lately):
+            verdict = "have_leader"
+        elif poll.position < self.journal.position:
+            verdict = "have_more"
+            if poll.forced:
+                self.force()
+        return PollReply(*self._header, poll.nonce, verdict, self.journal.last == 0)
+
+    def _new_campaign(self) -> Campaign:
+        self.campaign = Campaign(self.journal, self._random.getrandbits(48), self._now_s)
+        return self.campaign
+
+    def _stand(self) -> None:
+        campaign = self.campaign
+        if campaign is None or self._now_s - campaign.began_s > 2 * self.patience_s:
+            campaign = self._new_campaign()
+            if self.leader:
+                self.live = {n: i for n, i in self.live.items() if n != self.leader}
+                self.leader = None
+        if not campaign.voting:
+            self._weigh_poll(campaign)
+        if campaign.voting and campaign.won():
+            self.leader, self.campaign, self._restartable_s = self.node, None, None
+            self._forced_until_s = 0.0
+            live = self.live | campaign.supporters() | campaign.votes
+            self.leadership = Leadership(
+                self.node, self.incarnation, self.journal, live, self._now_s
+            )
+            self.leadership.append(self._now_us(), roster=campaign.roster)
+        elif self._now_s >= campaign.ask_at_s:
+            campaign.ask_at_s = self._now_s + max(0.05, (self._now_s - campaign.began_s) / 4)
+            self._canvass(campaign)
+
+    def _canvass(self, campaign: Campaign) -> None:
+        message: AnyMessage
+        if campaign.voting:
+            nodes = campaign.voters() - campaign.votes.keys()
+            message = AskVote(*self._header, self.journal.position)
+        else:
+            everyone = {self.node, *self.journal.roster.addresses, *campaign.needed()}
+            nodes = everyone - campaign.supporters().keys()
+            message = Poll(*self._header, campaign.nonce, self.journal.position, self._forced)
+        for node in sorted(nodes):
+            self._send(node, message)
+
+    def _weigh_poll(self, campaign: Campaign) -> None:
+        term = max([self.term, *(reply.term for reply in campaign.replies.values())])
+        if campaign.has_majority(campaign.supporters()):
+            self._call_vote(campaign, term)
+        elif campaign.can_restart():
+            if self._restartable_s is None:
+                self._restartable_s = self._now_s
+            everyone = self.journal.roster.addresses.keys() <= campaign.replies.keys()
+            if everyone or self._now_s - self._restartable_s >= MEMBERS_GRACE_S:
+                campaign.plan_restart()
+                self._call_vote(campaign, term)
+        elif (
+            self._forced and self._now_s - campaign.began_s >= FORCE_WAIT_S and campaign.can_force()
+        ):
+            campaign.plan_force()
+            self._call_vote(campaign, term + (FORCED_TERM_JUMP << TERM_TAG_BITS))
+
+    def _call_vote(self, campaign: Campaign, above_term: int) -> None:
+        count = (above_term >> TERM_TAG_BITS) + 1
+        self._enter(count << TERM_TAG_BITS | self._random.getrandbits(TERM_TAG_BITS))
+        self.campaign = campaign
+        campaign.voting = True
+        campaign.began_s = campaign.ask_at_s = self._stand_at_s = self._now_s
+
+    # Leading
+
+    def _lead(self, leadership: Leadership) -> None:
+        silence_s = 2 * self.patience_s
+        leadership.advance(self._now_s, self._now_us(), silence_s)
+        self.live = leadership.live
+        if not leadership.has_quorum(self._now_s, silence_s):
+            self.leader = self.leadership = None
+            self._stand_at_s = self._now_s
+            return
+        self._outbox.extend(leadership.messages(self._now_s))
+        due = self._reluctant and self.journal.settled and self._now_s >= self._hand_over_at_s
+        if due and (successors := leadership.successors()):
+            self._send(self._random.choice(successors), TakeOver(*self._header))
+            self._hand_over_at_s = self._now_s + HEARTBEAT_S

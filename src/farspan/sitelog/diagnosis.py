@@ -1,0 +1,33 @@
+"""Says in words why a node cannot use the site log, and what an operator can do."""
+
+from farspan.sitelog.core import Core
+
+RECOVER = "`farspan node recover`"
+
+
+def diagnose(core: Core, disk_error: str | None) -> str | None:
+    if disk_error:
+        return f"node {core.node} {disk_error}; free some space or replace the disk"
+    if core.leader is not None:
+        return None
+    campaign = core.campaign
+    if campaign is None or campaign.voting:
+        return "the site is electing a leader"
+    if any(reply.verdict == "have_leader" for reply in campaign.replies.values()):
+        return (
+            f"the site has a leader, but it does not reach node {core.node}; check the network "
+            "between them, and that the node is a member (`farspan node add`)"
+        )
+    if missing := ", ".join(sorted(campaign.needed() - campaign.replies.keys())):
+        if core.journal.last == 0:
+            return f"node {core.node} has an empty log and waits for {missing} to start"
+        return (
+            f"the site has no leader and waits for {missing}; start them, or if they are gone "
+            f"for good, run {RECOVER}"
+        )
+    if lost := ", ".join(campaign.lost_disks()):
+        return (
+            f"keepers {lost} have all lost their disks, so the latest entries may be gone; "
+            f"put a disk back, or accept that with {RECOVER}"
+        )
+    return "the site is electing a leader"

@@ -1,0 +1,169 @@
+"""What a leader does for one term: copy the log, commit, and keep the set of keepers healthy."""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from farspan.sitelog.journal import Journal
+from farspan.sitelog.keepers import next_roster
+from farspan.sitelog.messages import Ack, Append, Install, Record, Roster
+
+HEARTBEAT_S = 0.25
+BATCH_RECORDS = 512
+BATCH_BYTES = 4 * 2**20
+KEEPER_LAG_RECORDS = 64  # a node further behind is not made a keeper
+
+
+@dataclass
+class Progress:
+    """What the leader knows of one node."""
+
+    next: int
+    heard_s: float = float("-inf")
+    incarnation: int = 0
+    since_beat: int = -1  # earlier incarnations can have seen beats up to this one
+    saved: int = 0
+    beat: int = 0
+    waiting: bool = False  # for an answer; until then only heartbeats are sent
+    sent_s: float = float("-inf")
+    told: tuple[int, int] = (0, 0)  # the commit index and beat last sent
+
+
+class Leadership:
+    def __init__(
+        self, node: str, incarnation: int, journal: Journal, live: dict[str, int], now_s: float
+    ) -> None:
+        self._node = node
+        self._journal = journal
+        self._header = (node, incarnation, journal.term)
+        self._began_s = now_s
+        self.first = journal.last + 1
+        self.beat = 1
+        self.live = live | {node: incarnation}
+        self.nodes = {n: Progress(self.first, now_s, i) for n, i in self.live.items()}
+
+    @property
+    def established(self) -> bool:
+        """Whether an entry of this term is committed, and so every entry of earlier terms."""
+        return self._journal.commit >= self.first
+
+    def append(
+        self, now_us: int, table: str = "", command: bytes = b"", roster: Roster | None = None
+    ) -> int:
+        journal = self._journal
+        time_us = max(now_us, journal[journal.last].time_us + 1)
+        journal.append(Record(journal.term, time_us, table, command, roster))
+        return journal.last
+
+    def acknowledge(self, ack: Ack, now_s: float) -> None:
+        progress = self.nodes.get(ack.sender)
+        if progress is None:
+            return
+        if ack.incarnation != progress.incarnation:
+            if ack.beat <= progress.since_beat:
+                return
+            progress = Progress(progress.next, now_s, ack.incarnation, self.beat)
+            self.nodes[ack.sender] = progress
+            self.beat += 1
+        progress.heard_s = now_s
+        progress.waiting = False
+        progress.saved = max(progress.saved, ack.saved)
+        progress.beat = max(progress.beat, ack.beat)
+        if ack.resend_from is not None:
+            progress.next = min(ack.resend_from, self._journal.last + 1)
+
+    def begin_read(self) -> int:
+        """Once this beat is confirmed, no other leader had committed anything by now."""
+        self.beat += 1
+        return self.beat
+
+    def confirmed_beat(self) -> int:
+        """The latest beat at which a majority of keepers still followed this leader."""
+        self.nodes[self._node].beat = self.beat
+        return int(self._majority(p.beat for p in self._keepers()))
+
+    def has_quorum(self, now_s: float, silence_s: float) -> bool:
+        heard = (max(p.heard_s, self._began_s) for p in self._keepers())
+        return self._majority(heard) > max(now_s - silence_s, -1)
+
+    def advance(self, now_s: float, now_us: int, silence_s: float) -> None:
+        """Bring liveness, the commit index and the roster up to date."""
+        journal = self._journal
+        known = {self._node}.union(*(roster.addresses for roster in journal.open_rosters()))
+        if known != self.nodes.keys():
+            self.nodes = {n: self.nodes.get(n) or Progress(journal.last + 1) for n in sorted(known)}
+        own = self.nodes[self._node]
+        own.heard_s, own.saved = now_s, journal.saved
+        live = {
+            node: progress.incarnation
+            for node, progress in self.nodes.items()
+            if progress.heard_s > now_s - silence_s and node in journal.roster.addresses
+        }
+        if live != self.live:
+            self.live = live
+            self.beat += 1
+        self._commit()
+        if self.established and journal.settled:
+            floor = max(self.first, journal.commit - KEEPER_LAG_RECORDS)
+            current = [node for node in live if self.nodes[node].saved >= floor]
+            if roster := next_roster(journal.roster, self._node, live, current):
+                self.append(now_us, roster=roster)
+
+    def successors(self) -> list[str]:
+        """The other keepers that could win an election now."""
+        keepers = self._journal.roster.keepers.items() & self.live.items()
+        others = sorted(node for node, _ in keepers if node != self._node)
+        return [node for node in others if self.nodes[node].saved == self._journal.last]
+
+    def messages(self, now_s: float) -> Iterator[tuple[str, Append | Install]]:
+        news = (self._journal.commit, self.beat)
+        for node, progress in self.nodes.items():
+            behind = progress.next <= self._journal.last or progress.told != news
+            due = now_s - progress.sent_s >= HEARTBEAT_S or (behind and not progress.waiting)
+            if due and node != self._node:
+                yield node, self._message(progress)
+                progress.waiting, progress.sent_s, progress.told = True, now_s, news
+
+    def _message(self, progress: Progress) -> Append | Install:
+        journal = self._journal
+        if progress.next <= journal.base and not progress.waiting:
+            progress.next = journal.checkpoint.index + 1
+            return Install(*self._header, self.beat, journal.checkpoint)
+        index = max(progress.next - 1, journal.base)
+        records = [] if progress.waiting else self._batch(progress.next)
+        progress.next += len(records)
+        after = (journal[index].term, index)
+        return Append(
+            *self._header, self.beat, after, records, journal.commit, journal.last, self.live
+        )
+
+    def _batch(self, first: int) -> list[Record]:
+        records, size = [], 0
+        for index in range(first, min(self._journal.last + 1, first + BATCH_RECORDS)):
+            records.append(self._journal[index])
+            size += len(records[-1].command)
+            if size >= BATCH_BYTES:
+                break
+        return records
+
+    def _commit(self) -> None:
+        index = int(self._majority(p.saved for p in self._keepers()))
+        # A new roster must also reach most disks of the old one, or a restart of the whole site
+        # could ask the old keepers and never learn of it.
+        for roster in self._journal.open_rosters()[1:]:
+            saved = sorted((self.nodes[node].saved for node in roster.keepers), reverse=True)
+            index = min(index, saved[roster.quorum - 1])
+        if index >= self.first:
+            self._journal.commit_to(index)
+
+    def _keepers(self) -> Iterator[Progress]:
+        """The keepers, but for those known to have restarted."""
+        for node, incarnation in self._journal.roster.keepers.items():
+            progress = self.nodes.get(node) or Progress(0)
+            if progress.incarnation in (incarnation, 0):
+                yield progress
+
+    def _majority(self, values: Iterable[float]) -> float:
+        """The greatest value that a majority of keepers have reached, or -1."""
+        ranked = sorted(values, reverse=True)
+        quorum = self._journal.roster.quorum
+        return ranked[quorum - 1] if len(ranked) >= quorum else -1

@@ -1,0 +1,49 @@
+"""Applies committed entries to the tables, and decides when to compact the log."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from farspan.sitelog.journal import Journal
+from farspan.sitelog.table import Entry, Outcome, Table
+
+COMPACT_RECORDS = 4096
+COMPACT_BYTES = 32 * 2**20
+KEEP_RECORDS = 256  # before the checkpoint, for nodes that are a little behind
+
+
+class Machine:
+    def __init__(self) -> None:
+        self.applied = 0
+        self.installs = 0
+        self._tables: dict[str, Table[Any, Any]] = {}
+        self._applied_bytes = 0
+
+    def add(self, table: Table[Any, Any]) -> None:
+        if self.installs or table.name in self._tables:
+            raise ValueError(f"table {table.name} must be registered once, before the log starts")
+        self._tables[table.name] = table
+
+    def catch_up(self, journal: Journal) -> Iterator[tuple[int, Outcome]]:
+        """Apply the committed entries one by one. The caller may stop after any of them."""
+        if self.installs != journal.installs:
+            for name, table in self._tables.items():
+                table.restore(journal.checkpoint.tables.get(name))
+            self.applied, self.installs = journal.checkpoint.index, journal.installs
+        while self.applied < journal.commit:
+            self.applied += 1
+            record = journal[self.applied]
+            self._applied_bytes += len(record.command)
+            if record.table in self._tables:
+                entry = Entry(self.applied, record.time_us)
+                outcome = self._tables[record.table].run(record.command, entry)
+            else:
+                outcome = Outcome(error=("NotFound", f"this release has no table {record.table}"))
+            self._compact_if_due(journal)
+            yield self.applied, outcome
+
+    def _compact_if_due(self, journal: Journal) -> None:
+        records = self.applied - journal.checkpoint.index
+        if records >= COMPACT_RECORDS or self._applied_bytes >= COMPACT_BYTES:
+            tables = {name: table.dump() for name, table in self._tables.items()}
+            journal.compact(self.applied, tables, KEEP_RECORDS)
+            self._applied_bytes = 0

@@ -1,0 +1,154 @@
+"""Drives the consensus state machine with a real clock, disk and network."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
+
+from farspan.config import NodeConfig
+from farspan.errors import Unavailable
+from farspan.sitelog.core import TERM_TAG_BITS, Core
+from farspan.sitelog.journal import Journal, origin
+from farspan.sitelog.keepers import first_roster
+from farspan.sitelog.machine import Machine
+from farspan.sitelog.messages import AnyMessage
+from farspan.sitelog.post import Post
+from farspan.sitelog.store import Store
+from farspan.sitelog.table import Outcome
+from farspan.sitelog.wakeup import Wakeup
+from farspan.transport.rpc import Rpc
+
+TICK_S = 0.125
+ELECTION_TICK_S = 0.05
+APPLY_SLICE_S = 0.005
+WRITE_RETRY_S = 0.25
+
+logger = logging.getLogger(__name__)
+
+
+class Replica:
+    def __init__(
+        self, config: NodeConfig, rpc: Rpc, incarnation: int, now_us: Callable[[], int]
+    ) -> None:
+        self._config = config
+        self._rpc = rpc
+        self._empty = origin(first_roster(config.nodes))
+        self.core = Core(config.node, incarnation, Journal(self._empty), Random(), now_us)
+        self.machine = Machine()
+        self.changed = Wakeup()  # applied state, leader, roster or liveness
+        self.stepped = Wakeup()
+        self.on_outcome: Callable[[int, Outcome], None] = lambda index, outcome: None
+        self.on_new_leader: Callable[[], None] = lambda: None
+        self.caught_up = False
+        self.disk_error: str | None = None
+        self._now_us = now_us
+        self._store = Store(config.data_dir / "sitelog" / "log.sqlite", config.site)
+        self._disk = ThreadPoolExecutor(1, "sitelog")
+        self._post = Post(rpc, self._receive)
+        self._dirty = asyncio.Event()
+        self._tasks: list[asyncio.Task[None]] = []
+        self._stepped_s = 0.0
+        self._step_due = False
+        self._seen: tuple[object, ...] = ()
+        self._roster = self.core.journal.roster
+        self._office: tuple[str | None, int] = (None, 0)
+
+    async def start(self) -> None:
+        loop = asyncio.get_running_loop()
+        journal = Journal(await loop.run_in_executor(self._disk, self._store.load, self._empty))
+        self.core = Core(self.core.node, self.core.incarnation, journal, Random(), self._now_us)
+        self._stepped_s = time.monotonic()
+        self._tasks = [asyncio.create_task(self._tick()), asyncio.create_task(self._write())]
+        self._step()
+
+    async def stop(self) -> None:
+        tasks, self._tasks = self._tasks, []
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, self._post.close(), return_exceptions=True)
+        await asyncio.get_running_loop().run_in_executor(self._disk, self._store.close)
+        self._disk.shutdown()
+
+    def step_soon(self) -> None:
+        """Act on a change to `core`, together with others made in this turn of the loop."""
+        if not self._step_due:
+            self._step_due = True
+            asyncio.get_running_loop().call_soon(self._step)
+
+    def _receive(self, messages: list[AnyMessage]) -> None:
+        if messages:
+            self._step(messages)
+
+    def _step(self, messages: list[AnyMessage] | None = None) -> None:
+        self._step_due = False
+        if not self._tasks:
+            return
+        core, now_s = self.core, time.monotonic()
+        core.elapse(now_s - self._stepped_s)
+        self._stepped_s = now_s
+        for message in messages or ():
+            core.receive(message)
+        outgoing = core.flush()
+        self._note_changes()
+        self._post.send(outgoing)
+        if core.journal.dirty:
+            self._dirty.set()
+        for index, outcome in self.machine.catch_up(core.journal):
+            self.on_outcome(index, outcome)
+            if time.monotonic() - now_s > APPLY_SLICE_S:
+                self.step_soon()
+                break
+        applied = (self.machine.applied, self.machine.installs)
+        seen = (applied, core.term, core.leader, core.established, core.live, self._roster)
+        if seen != self._seen:
+            self._seen = seen
+            self.changed.fire()
+        self.stepped.fire()
+
+    def _note_changes(self) -> None:
+        core, roster = self.core, self.core.journal.roster
+        if (core.leader, core.term) != self._office:
+            self._office = (core.leader, core.term)
+            self.on_new_leader()
+            logger.info("leader: %s, term %d", core.leader or "none", core.term >> TERM_TAG_BITS)
+        if roster is not self._roster:
+            # The configuration file outranks old entries, or a site could never change addresses.
+            moved = roster.addresses.items() - self._roster.addresses.items()
+            self._rpc.set_addresses(
+                {
+                    n: address
+                    for n, address in moved
+                    if self.caught_up or n not in self._config.nodes
+                }
+            )
+            if core.leadership and roster.keepers != self._roster.keepers:
+                logger.info("keepers: %s", ", ".join(sorted(roster.keepers)))
+            self._roster = roster
+
+    async def _tick(self) -> None:
+        while True:
+            await asyncio.sleep(TICK_S if self.core.leader else ELECTION_TICK_S)
+            self.step_soon()
+
+    async def _write(self) -> None:
+        journal, loop = self.core.journal, asyncio.get_running_loop()
+        while True:
+            await self._dirty.wait()
+            self._dirty.clear()
+            if not journal.dirty:
+                continue
+            write = journal.begin_write()
+            try:
+                await loop.run_in_executor(self._disk, self._store.write, write)
+            except Unavailable as error:
+                journal.write_failed(write)
+                if self.disk_error is None:
+                    logger.error("%s", error)
+                self.disk_error = str(error)
+                await asyncio.sleep(WRITE_RETRY_S)
+            else:
+                journal.write_done(write)
+                self.disk_error = None
+            self.step_soon()

@@ -1,0 +1,125 @@
+"""A node's copy of the log on disk, in SQLite. It blocks, so call it from one thread."""
+
+import logging
+import sqlite3
+import zlib
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from farspan.disk import make_folder, sync_folder, writing_to
+from farspan.errors import BadInput, Unavailable
+from farspan.failpoints import failpoint
+from farspan.sitelog.journal import Write
+from farspan.sitelog.messages import FORMAT, Checkpoint, Record
+
+CHECKSUM_BYTES = 4
+SCHEMA = f"""
+    BEGIN;
+    CREATE TABLE facts (name TEXT PRIMARY KEY, value BLOB NOT NULL);
+    CREATE TABLE records (position INTEGER PRIMARY KEY, value BLOB NOT NULL);
+    PRAGMA user_version = {FORMAT};
+    COMMIT;
+"""
+
+T = TypeVar("T")
+
+logger = logging.getLogger(__name__)
+
+
+class _Damaged(Exception):
+    pass
+
+
+class Store:
+    def __init__(self, path: Path, site: str) -> None:
+        self._path = path
+        self._site = site
+        self._db: sqlite3.Connection | None = None
+
+    def load(self, empty: Write) -> Write:
+        """All that is stored, over `empty`. A damaged file is set aside and counts as empty."""
+        try:
+            return self._read(empty)
+        except sqlite3.OperationalError as error:
+            busy = error.sqlite_errorcode == sqlite3.SQLITE_BUSY
+            cause = "another process is using it" if busy else error
+            raise Unavailable(f"cannot open the site log {self._path}: {cause}") from error
+        except (sqlite3.DatabaseError, _Damaged) as error:
+            logger.error("the site log %s is damaged (%s); copying it afresh", self._path, error)
+            self.close()
+            self._path.replace(self._path.with_suffix(".damaged"))
+            Path(f"{self._path}-wal").unlink(missing_ok=True)
+            return self._read(empty)
+
+    def write(self, write: Write) -> None:
+        """Make the change durable, whole or not at all."""
+        assert self._db is not None
+        facts = [("head", _seal((self._site, write.term, write.commit)))]
+        if write.checkpoint:
+            facts.append(("checkpoint", _seal(write.checkpoint)))
+        step = "checkpoint" if write.checkpoint else "write"
+        with writing_to(self._path):
+            failpoint(f"sitelog.before_{step}")
+            try:
+                with self._db as db:
+                    first = 0 if write.checkpoint else write.first
+                    db.execute("DELETE FROM records WHERE position >= ?", (first,))
+                    rows = enumerate(map(_seal, write.records), write.first)
+                    db.executemany("INSERT INTO records VALUES (?, ?)", rows)
+                    db.executemany("REPLACE INTO facts VALUES (?, ?)", facts)
+            except sqlite3.Error as error:
+                raise OSError(str(error)) from error
+            failpoint(f"sitelog.after_{step}")
+
+    def close(self) -> None:
+        if self._db is not None:
+            self._db.close()
+            self._db = None
+
+    def _open(self) -> sqlite3.Connection:
+        make_folder(self._path.parent)
+        db = self._db = sqlite3.connect(self._path, timeout=2.0)
+        db.execute("PRAGMA locking_mode = EXCLUSIVE")  # also keeps a second node off this folder
+        db.execute("PRAGMA journal_mode = WAL")
+        db.execute("PRAGMA synchronous = FULL")
+        (version,) = db.execute("PRAGMA user_version").fetchone()
+        if version == 0:
+            db.executescript(SCHEMA)
+            sync_folder(self._path.parent)
+        elif version != FORMAT:
+            raise BadInput(f"{self._path} has format {version}; this release reads format {FORMAT}")
+        return db
+
+    def _read(self, empty: Write) -> Write:
+        db = self._open()
+        facts = dict(db.execute("SELECT name, value FROM facts"))
+        if "head" not in facts:
+            return empty
+        site, term, commit = _unseal(facts["head"], tuple[str, int, int])
+        if site != self._site:
+            raise BadInput(f"{self._path} belongs to site {site}, not to {self._site}")
+        checkpoint = empty.checkpoint
+        if "checkpoint" in facts:
+            checkpoint = _unseal(facts["checkpoint"], Checkpoint)
+        assert checkpoint is not None
+        first = checkpoint.index + 1
+        rows = db.execute("SELECT position, value FROM records ORDER BY position").fetchall()
+        end = first + len(rows)
+        if [row[0] for row in rows] != list(range(first, end)) or commit >= end:
+            raise _Damaged("entries are missing")
+        return Write(term, commit, first, [_unseal(row[1], Record) for row in rows], checkpoint)
+
+
+def _seal(value: object) -> bytes:
+    body = msgspec.msgpack.encode(value)
+    return zlib.crc32(body).to_bytes(CHECKSUM_BYTES) + body
+
+
+def _unseal(sealed: object, kind: type[T]) -> T:
+    if isinstance(sealed, bytes):
+        body = sealed[CHECKSUM_BYTES:]
+        if zlib.crc32(body).to_bytes(CHECKSUM_BYTES) == sealed[:CHECKSUM_BYTES]:
+            return msgspec.msgpack.decode(body, type=kind)
+    raise _Damaged("a checksum does not match")
