@@ -1,0 +1,89 @@
+"""A simulated federation's folder: its ports, its configuration file and its keys."""
+
+import socket
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from farspan.config import FederationConfig, read_file, split_address
+from farspan.errors import BadInput, Unavailable
+from farspan.sim.links import LOOPBACK, Links, Route
+from farspan.transport.authority import Authority
+
+CONFIG_FILE = "federation.json"
+
+
+class Layout:
+    """Holds each node's port, bound but not listening, so that nothing takes it between lives.
+
+    A folder that was used before keeps its ports, because its sites' logs name them.
+    """
+
+    def __init__(self, folder: Path, links: Links, settings: Mapping[str, dict[str, Any]]) -> None:
+        self.folder = folder
+        self.config_file = folder / CONFIG_FILE
+        self.config: FederationConfig
+        self.addresses: dict[str, dict[str, str]] = {site: {} for site in settings}
+        self._links = links
+        self._settings = settings
+        self._routes: dict[str, dict[str, dict[str, str]]] = {site: {} for site in settings}
+        self._sockets: list[socket.socket] = []
+        self._old_ports = self._read_ports() if self.config_file.exists() else {}
+
+    def add(self, nodes: Sequence[tuple[str, str]]) -> None:
+        """Give these nodes a port, a route from each other site, a key and an entry in the file."""
+        if self._old_ports and not self._sockets and set(nodes) != set(self._old_ports):
+            raise BadInput(f"{self.folder} holds a federation of other sites or nodes; use another")
+        ports = {node: self._reserve(self._old_ports.get(node, 0)) for node in nodes}
+        ways = [(source, *node) for node in nodes for source in self.addresses if source != node[0]]
+        proxies = self._links.open([Route(a, b, ports[b, node]) for a, b, node in ways])
+        for (site, node), port in ports.items():
+            self.addresses[site][node] = f"{LOOPBACK}:{port}"
+        for (source, site, node), port in zip(ways, proxies, strict=True):
+            self._routes[source].setdefault(site, {})[node] = f"{LOOPBACK}:{port}"
+        self._write()
+
+    def authority(self, site: str) -> Authority:
+        return Authority(self.config, self.folder, site)
+
+    def close(self) -> None:
+        for reserved in self._sockets:
+            reserved.close()
+
+    def _write(self) -> None:
+        sites = {
+            site: {
+                **self._settings[site],
+                "nodes": {node: {"address": address} for node, address in addresses.items()},
+                "routes": self._routes[site],
+            }
+            for site, addresses in self.addresses.items()
+        }
+        text = msgspec.json.encode({"sites": sites, "failpoints": True})
+        try:
+            self.config = msgspec.json.decode(text, type=FederationConfig)
+        except msgspec.ValidationError as error:
+            raise BadInput(f"cannot simulate this federation: {error}") from None
+        self.config_file.write_bytes(msgspec.json.format(text))
+        for site in sites:
+            self.authority(site).set_up()
+
+    def _read_ports(self) -> dict[tuple[str, str], int]:
+        return {
+            (site, node): split_address(entry.address)[1]
+            for site, home in read_file(self.config_file, FederationConfig).sites.items()
+            for node, entry in home.nodes.items()
+        }
+
+    def _reserve(self, port: int) -> int:
+        self._sockets.append(reserved := socket.socket())
+        reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        try:
+            reserved.bind((LOOPBACK, port))
+        except OSError as error:
+            raise Unavailable(
+                f"cannot use port {port} for {self.folder}: {error.strerror}"
+            ) from None
+        return int(reserved.getsockname()[1])
