@@ -1,0 +1,113 @@
+"""Models and jobs, from Python."""
+
+import secrets
+import time
+from collections.abc import Callable
+
+from farspan.client.connection import Connection, url
+from farspan.errors import Conflict, FarspanError, NotReady, Refused
+from farspan.jobs.api import JobRequest, JobStatus, ModelStatus, Prediction, Why
+from farspan.specs import ModelSpec
+
+POLL_S = 5.0
+LIVE_POLL_S = 0.2
+
+
+class JobsClient:
+    """Works at any site, with the submitter role."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+
+    def create_model(self, spec: ModelSpec) -> ModelStatus:
+        """Declare a model, with this site as its home. The dataset must be known here."""
+        return self._connection.call("POST", url("models"), ModelStatus, json=spec)
+
+    def models(self) -> list[ModelStatus]:
+        return self._connection.call("GET", url("models"), list[ModelStatus])
+
+    def wait_declared(self, model: str, timeout_s: float = 60.0) -> ModelStatus:
+        """At the home: wait until every site has the model, and its dataset if that is from here."""
+        deadline_s = time.monotonic() + timeout_s
+        while True:
+            wait = {"wait_s": _clamp(deadline_s - time.monotonic(), POLL_S)}
+            status = self._connection.call("GET", url("models", model), ModelStatus, query=wait)
+            for site, cause in status.conflicts.items():
+                raise Conflict(f"site {site} rejects the declaration: {cause}")
+            if not status.pending_sites:
+                return status
+            if time.monotonic() >= deadline_s:
+                sites = ", ".join(status.pending_sites)
+                raise NotReady(f"model {model} has not reached site {sites} in {timeout_s:g} s")
+
+    def submit(self, request: JobRequest, job: str | None = None) -> JobStatus:
+        """Start a job. Submitting the same request under the same id again finds the first one."""
+        job = job or f"{request.model[:40]}-{secrets.token_hex(6)}"
+        return self._connection.call("PUT", url("jobs", job), JobStatus, json=request)
+
+    def status(self, job: str, wait_s: float = 0.0) -> JobStatus:
+        """The status now, or as soon as it is final within `wait_s` (up to 30)."""
+        timeout_s = self._connection.timeout_s + wait_s
+        return self._connection.call(
+            "GET", url("jobs", job), JobStatus, query={"wait_s": wait_s}, timeout_s=timeout_s
+        )
+
+    def wait(
+        self,
+        job: str,
+        timeout_s: float | None = None,
+        on_status: Callable[[JobStatus], None] | None = None,
+        linger_s: float = 30.0,
+    ) -> JobStatus:
+        """Return once the version is readable at every site, or raise why it never will be.
+
+        If some site is still away `linger_s` after the version became readable here, this returns
+        a status without `seconds` and `wan_bytes`. After `timeout_s` it raises `NotReady`, and
+        the job goes on.
+        """
+        deadline_s = time.monotonic() + (float("inf") if timeout_s is None else timeout_s)
+        poll_s = LIVE_POLL_S if on_status else POLL_S
+        while True:
+            status = self.status(job, _clamp(deadline_s - time.monotonic(), poll_s))
+            if on_status:
+                on_status(status)
+            if status.state == "committed":
+                deadline_s = min(deadline_s, time.monotonic() + linger_s)
+            if status.final or time.monotonic() >= deadline_s:
+                return _committed(status)
+
+    def jobs(self, model: str | None = None, limit: int = 50) -> list[JobStatus]:
+        """Unfinished jobs, then finished ones, newest first."""
+        query = {"model": model, "limit": limit}
+        return self._connection.call("GET", url("jobs"), list[JobStatus], query=query)
+
+    def cancel(self, job: str) -> JobStatus:
+        """Stop a job at every site. Raises `Conflict` if it has committed."""
+        return self._connection.call("POST", url("jobs", job, "cancel"), JobStatus)
+
+    def why(self, job: str) -> Why:
+        """Which site, node or link holds a job up, and what to do."""
+        return self._connection.call("GET", url("jobs", job, "why"), Why)
+
+    def plan(self, request: JobRequest) -> Prediction:
+        """A dry run: measure the links, and predict the job's time, bytes and memory."""
+        return self._connection.call("POST", url("plans"), Prediction, json=request)
+
+
+def _clamp(seconds: float, most_s: float) -> float:
+    return round(max(0.0, min(seconds, most_s)), 3)
+
+
+def _committed(status: JobStatus) -> JobStatus:
+    match status.state:
+        case "committed":
+            return status
+        case "refused":
+            raise Refused(f"job {status.job} was refused: {status.reason}")
+        case "cancelled":
+            raise Refused(f"job {status.job} was {status.reason}")
+        case "failed":
+            raise FarspanError(f"job {status.job} failed: {status.reason}")
+    waiting = f" for site {', '.join(status.waiting_for)}" if status.waiting_for else ""
+    state = f"waiting{waiting}" if waiting else status.state
+    raise NotReady(f"job {status.job} is still {state}; see `farspan job why {status.job}`")

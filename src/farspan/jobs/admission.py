@@ -1,0 +1,152 @@
+"""The leader's handling of submissions, cancellations and dry runs."""
+
+import asyncio
+
+from farspan.engine.estimate import estimate
+from farspan.errors import BadInput, Conflict, NotFound, Unavailable
+from farspan.failpoints import failpoint
+from farspan.jobs import budget
+from farspan.jobs.api import JobRequest, Model, Prediction
+from farspan.jobs.office import Office
+from farspan.jobs.planning import predict
+from farspan.jobs.protocol import CANCEL, SUBMIT, SURVEY, Capacity, Outcome, Submission, Survey
+from farspan.jobs.site import CALL_TIMEOUT_S, Site, race
+from farspan.jobs.state import Accept, Decide, Withdraw
+from farspan.specs import Cut
+
+JOIN_WAIT_S = 2.5
+"""How long a submission waits for the sites to join. Those that do cut before it returns."""
+
+SURVEY_TIMEOUT_S = 8.0
+
+
+class Admission:
+    """Acts at the model's home, or passes the request on to it."""
+
+    def __init__(self, site: Site, office: Office) -> None:
+        self._site = site
+        self._office = office
+        site.border.serve(SUBMIT, self._accept_for)
+        site.border.serve(CANCEL, self._cancel_for)
+        site.border.serve(SURVEY, self._survey_for)
+
+    async def submit(self, submission: Submission) -> None:
+        """Return once the job is in this site's log."""
+        site = self._site
+        self._office.attend()
+        home = site.state.model(submission.request.model).home
+        if home == site.name:
+            await self._accept(submission)
+        elif not site.state.submitted(submission):
+            timeout_s = CALL_TIMEOUT_S + JOIN_WAIT_S
+            try:
+                await site.border.call(home, SUBMIT, submission, job=None, timeout_s=timeout_s)
+            except Unavailable as error:
+                raise Unavailable(f"the model's home, site {home}, is away: {error}") from error
+            if not await site.until(lambda: site.state.find(submission.job), JOIN_WAIT_S):
+                raise Unavailable(f"site {home} took job {submission.job}, but has not sent it yet")
+
+    async def _accept_for(self, peer: str, submission: Submission) -> None:
+        self._office.attend()
+        if self._site.state.model(submission.request.model).home != self._site.name:
+            raise Conflict(f"site {peer} has another model named {submission.request.model}")
+        await self._accept(submission)
+
+    async def _accept(self, submission: Submission) -> None:
+        site = self._site
+        if not site.state.submitted(submission):
+            command = self._acceptance(submission)
+            failpoint("jobs.before_accept")
+            await site.propose(command)
+            failpoint("jobs.after_accept")
+            self._office.attend()
+        if chair := self._office.chairs.get(submission.job):
+            await site.until(chair.all_joined, JOIN_WAIT_S)
+
+    def _acceptance(self, submission: Submission) -> Accept:
+        site, request, sites = self._site, submission.request, self._site.host.config.sites
+        model = site.state.model(request.model)
+        dataset = site.rows.dataset(model.spec.dataset)
+        estimate_bytes, cap_bytes = self._size_up(request, model, dataset.columns)
+        return Accept(
+            submission=submission,
+            dataset_owner=dataset.owner,
+            parent=self._parent(request),
+            cap_bytes=cap_bytes,
+            estimate_bytes=estimate_bytes,
+            allowances=budget.first_allowances(cap_bytes, sites),
+            queue_limit=site.host.config.limits.max_queued_jobs,
+        )
+
+    def _size_up(self, request: JobRequest, model: Model, columns: int) -> tuple[int, int]:
+        """Check a request, and return its estimate and its cap, in bytes."""
+        sites = self._site.host.config.sites
+        for name in (request.coordinator, *request.keep_previous_cut):
+            if name is not None and name not in sites:
+                raise BadInput(f"there is no site {name}; the sites are {', '.join(sites)}")
+        estimate_bytes = estimate(columns, model.spec.k, len(sites), request.settings).bytes
+        cap_bytes = request.cap_bytes or budget.default_cap(estimate_bytes)
+        budget.admit(cap_bytes, estimate_bytes, len(sites))
+        return estimate_bytes, cap_bytes
+
+    def _parent(self, request: JobRequest) -> int | None:
+        versions = self._site.versions
+        if isinstance(request.parent, str):
+            return versions.latest(request.model) if request.parent == "latest" else None
+        if not versions.published(request.model, request.parent):
+            raise NotFound(f"model {request.model} has no version {request.parent} to start from")
+        return request.parent
+
+    async def cancel(self, request: tuple[str, str]) -> None:
+        """Cancel a job on someone's behalf, unless it has ended. Works without the home if it can."""
+        site, (name, by) = self._site, request
+        self._office.attend()
+        home = site.state.job(name).charter.home
+        outcome = _cancelled(by)
+        await site.propose(Decide(name, outcome) if home == site.name else Withdraw(name, outcome))
+        if site.state.job(name).outcome is None:
+            await site.call(home, CANCEL, request, name)
+            if not await site.until(lambda: site.state.job(name).outcome, CALL_TIMEOUT_S):
+                raise Unavailable(f"site {home} has not yet said how job {name} ended")
+
+    async def _cancel_for(self, peer: str, request: tuple[str, str]) -> None:
+        name, by = request
+        if self._site.state.job(name).charter.home != self._site.name:
+            raise Conflict(f"site {peer} has another job named {name}")
+        await self._site.propose(Decide(name, _cancelled(by)))
+
+    async def dry_run(self, request: JobRequest) -> Prediction:
+        """Measure every link, and predict the job. Nothing is cut or recorded."""
+        site = self._site
+        self._office.attend()
+        model = site.state.model(request.model)
+        columns = site.rows.dataset(model.spec.dataset).columns
+        _, cap_bytes = self._size_up(request, model, columns)
+        survey, sites = Survey(model.spec.dataset), site.host.config.sites
+        found = await asyncio.gather(*(self._survey(each, survey) for each in sites))
+        capacities = dict(zip(sites, found, strict=True))
+        return predict(request, model.spec.k, columns, capacities, cap_bytes)
+
+    async def _survey(self, where: str, survey: Survey) -> Capacity:
+        site = self._site
+        if where == site.name:
+            return await self._survey_for(where, survey)
+        try:
+            return await site.border.call(
+                where, SURVEY, survey, job=None, timeout_s=SURVEY_TIMEOUT_S
+            )
+        except Unavailable as error:
+            raise Unavailable(
+                f"site {where} does not answer, so a job would wait: {error}"
+            ) from error
+
+    async def _survey_for(self, _peer: str, survey: Survey) -> Capacity:
+        site = self._site
+        await race(site.border.measure(None), asyncio.sleep(SURVEY_TIMEOUT_S / 2))
+        columns = site.rows.dataset(survey.dataset).columns
+        now = Cut(survey.dataset, site.host.log.applied_index, site.host.now_us(), columns)
+        return site.capacity(now)
+
+
+def _cancelled(by: str) -> Outcome:
+    return Outcome("cancelled", f"cancelled by {by}")

@@ -1,0 +1,132 @@
+"""The requests and answers of the model and job endpoints."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from farspan.engine.order import Progress
+from farspan.specs import Cut, ModelSpec, Name, SolverSettings, Spec
+
+DAY_S = 86_400.0
+MAX_WAIT_S = 30.0  # the longest that one request may wait for a job to end
+
+Ending = Literal["committed", "refused", "cancelled", "failed"]
+JobState = Literal["waiting", "queued", "running", "committing"] | Ending
+
+
+class Model(Struct, frozen=True):
+    """A model, and the site that numbers and decides its jobs."""
+
+    spec: ModelSpec
+    home: Name
+
+
+class ModelStatus(Struct, frozen=True):
+    """A model as one site knows it. Only its home knows which sites have yet to learn it."""
+
+    model: Model
+    pending_sites: list[str]
+    conflicts: dict[str, str]  # by site: why it rejects the declaration
+
+
+class JobRequest(Spec, frozen=True, kw_only=True):
+    """What a submitter asks for."""
+
+    model: Name
+    settings: SolverSettings = SolverSettings()
+    cutoff_us: Annotated[int, Meta(ge=0, lt=2**62)] | None = None  # default: the submission
+    wait_for_seal: Name | None = None  # each site cuts once it has sealed this label
+    keep_previous_cut: tuple[Name, ...] = ()  # sites that take part with their last snapshot
+    parent: Annotated[int, Meta(ge=1)] | Literal["latest", "none"] = "latest"
+    warm: bool = False  # start from the parent, if there is one
+    coordinator: Name | None = None  # default: placed by measurement
+    cap_bytes: Annotated[int, Meta(ge=1, lt=2**62)] | None = None  # default: from the estimate
+    deadline_s: Annotated[float, Meta(gt=0, le=30 * DAY_S)] = DAY_S
+
+
+class Plan(Struct, frozen=True, kw_only=True):
+    """What the home fixes, once, when every site has made its cut."""
+
+    coordinator: Name
+    shares: dict[Name, Annotated[int, Meta(ge=0)]]  # each site's weight in the ownership of strips
+    cuts: dict[Name, Cut]
+    columns: int
+
+
+class Account(Struct, frozen=True):
+    """What a job took, known once every site has acted on its ending."""
+
+    seconds: float  # from submission until the home knew the version readable everywhere
+    link_bytes: dict[str, dict[str, int]]  # by sender, then receiver
+
+    @property
+    def wan_bytes(self) -> int:
+        return sum(sum(sent.values()) for sent in self.link_bytes.values())
+
+
+class JobStatus(Struct, frozen=True, kw_only=True):
+    """A job as one site sees it. "committed" means that the version is readable at that site."""
+
+    job: str
+    request: JobRequest
+    home: str
+    submitter: str
+    version: int  # the number that its version has, or would have had
+    parent: int | None
+    state: JobState
+    reason: str | None  # why it was refused, was cancelled or failed
+    submitted_us: int
+    deadline_us: int
+    cap_bytes: int
+    plan: Plan | None
+    progress: Progress | None
+    waiting_for: dict[str, float]  # by site, in seconds
+    sent_bytes: int  # by this site
+    seconds: float | None  # these three are set once every site has acted on the ending
+    wan_bytes: int | None
+    link_bytes: dict[str, dict[str, int]] | None
+
+    @property
+    def ended(self) -> bool:
+        return self.state in ("committed", "refused", "cancelled", "failed")
+
+    @property
+    def final(self) -> bool:
+        """Whether waiting is over: the version is readable everywhere, or never will be."""
+        return self.ended and (self.state != "committed" or self.seconds is not None)
+
+
+class Finding(Struct, frozen=True):
+    """One thing that holds a job up, or ended it."""
+
+    kind: Literal["site", "link", "node", "seal", "cutoff", "queue", "bytes", "error", "ending"]
+    subject: str  # a site, "site/node" or "site->site"
+    cause: str
+    advice: str
+
+
+class Why(Struct, frozen=True, kw_only=True):
+    """A job's state, and what holds it up, gravest first."""
+
+    status: JobStatus
+    findings: list[Finding]
+    stages: dict[str, str]  # what each site is doing
+    spent_bytes: int  # by the sites that answered
+    seconds_left: float | None  # extrapolated from the rounds so far
+    deadline_in_s: float
+
+
+class Prediction(Struct, frozen=True, kw_only=True):
+    """A dry run's answer. Times and memory come from a cost model, not from a run."""
+
+    coordinator: str
+    shares: dict[str, int]
+    columns: int
+    rounds: int
+    seconds: float
+    link_seconds: float
+    compute_seconds: float
+    wan_bytes: int
+    cap_bytes: int
+    node_memory_bytes: dict[str, int]  # by site; beyond the budget a node spills to disk
+    node_spill_bytes: dict[str, int]

@@ -1,0 +1,108 @@
+"""The home's conduct of a job: it keeps every site told, hears their reports, and rules."""
+
+import asyncio
+
+from farspan.errors import FarspanError, Refused, Unavailable
+from farspan.failpoints import failpoint
+from farspan.jobs.part import Part
+from farspan.jobs.protocol import DIRECT, Directive, Outcome, Report, Stage, Timing
+from farspan.jobs.ruling import behind, merged, next_ruling
+from farspan.jobs.site import RETRY_S, Site
+from farspan.jobs.state import Command, Decide, Job
+
+MAX_RUNNING = 4  # of one home's jobs; later ones have their cuts, and wait for a plan
+TOLERANCE_US = 1_500_000
+FIRST_REMINDER_S = 5.0
+LONGEST_REMINDER_S = 60.0
+CLOCK_CHECK_S = 0.25
+
+
+class Chair:
+    """Runs on the home's leader. It keeps reports in memory only: a new leader asks again."""
+
+    def __init__(self, site: Site, name: str, part: Part) -> None:
+        self._site = site
+        self._name = name
+        self._part = part
+        self._reports: dict[str, Report] = {}
+
+    @property
+    def _job(self) -> Job:
+        return self._site.state.job(self._name)
+
+    def hear(self, site: str, report: Report) -> None:
+        self._reports[site] = merged(self._reports.get(site), report)
+        if site != self._site.name and report.outcome and report.outcome.committed:
+            self._part.witnessed = True
+        self._site.notify()
+
+    def all_joined(self) -> bool:
+        return all(site in self._reports for site in self._site.peers)
+
+    def laggards(self) -> list[str]:
+        """The sites that the job's next step waits for, as far as reports tell."""
+        job = self._job
+        stage = Stage.ENDED if job.outcome else Stage.HELD if job.plan else Stage.CUT
+        return behind(job, self._reports, stage)
+
+    def may_start(self) -> bool:
+        jobs = self._site.state.undecided(self._site.name)
+        return sum(job.plan is not None for job in jobs) < MAX_RUNNING
+
+    async def run(self) -> None:
+        """Return once every site has the job's account."""
+        async with asyncio.TaskGroup() as tasks:
+            for site in self._site.peers:
+                tasks.create_task(self._keep_told(site))
+            await self._rule()
+
+    async def _rule(self) -> None:
+        while self._job.account is None:
+            if command := self._ruling():
+                step = type(command).__name__.lower()
+                failpoint(f"jobs.before_{step}")
+                await self._site.propose(command)
+                failpoint(f"jobs.after_{step}")
+            else:
+                await self._site.news(CLOCK_CHECK_S)
+
+    def _ruling(self) -> Command | None:
+        site, job = self._site, self._job
+        self._reports[site.name] = merged(self._reports.get(site.name), self._part.report())
+        now_us = site.host.now_us()
+        awaited = self._awaited() if now_us >= job.deadline_us else []
+        return next_ruling(job, self._reports, now_us, may_start=self.may_start(), awaited=awaited)
+
+    def _awaited(self) -> list[str]:
+        """Where one site is away every site lags, so name the unreachable ones if there are any."""
+        return sorted(self._site.unreachable() or self._part.waiting_for() or self.laggards())
+
+    async def _keep_told(self, peer: str) -> None:
+        reminder_s = FIRST_REMINDER_S
+        while (told := await self._tell(peer)) and told.account is None:
+            if not await self._site.until(lambda: self._job.directive(peer) != told, reminder_s):  # noqa: B023
+                reminder_s = min(2 * reminder_s, LONGEST_REMINDER_S)
+
+    async def _tell(self, peer: str) -> Directive | None:
+        """Deliver the current directive. None means that the site will have no part in the job."""
+        site = self._site
+        offset_us = doubts = 0
+        while True:
+            directive, now_us = self._job.directive(peer), site.host.now_us()
+            age_us = max(0, now_us - self._job.submitted_us)
+            timing = Timing(age_us, now_us + offset_us, TOLERANCE_US * (1 + doubts))
+            try:
+                answer = await site.call(peer, DIRECT, (directive, timing), self._name)
+            except Unavailable:
+                await asyncio.sleep(RETRY_S)
+            except Refused as error:
+                await site.propose(Decide(self._name, Outcome("refused", str(error))))
+            except FarspanError as error:
+                outcome = Outcome("refused", f"site {peer} rejects the job: {error}")
+                self.hear(peer, Report(job=self._name, stage=Stage.ENDED, outcome=outcome))
+                return None
+            else:
+                if answer.report:
+                    self.hear(peer, answer.report)
+                    return directive
+                offset_us, doubts = answer.clock_us - now_us, doubts + 1

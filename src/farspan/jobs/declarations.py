@@ -1,0 +1,95 @@
+"""Carries the datasets and models that this site declares to every other site."""
+
+import asyncio
+import logging
+from collections.abc import Iterator
+
+from farspan.errors import FarspanError, Forbidden, Unavailable
+from farspan.jobs.api import Model, ModelStatus
+from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, Site
+from farspan.jobs.state import Declare, Delivered, Delivery, topic
+from farspan.transport.api import Method
+
+PIECE_TIMEOUT_S = 60.0
+
+DATASET: Method[bytes, int] = Method("jobs.dataset", bytes, int)
+MODEL: Method[Model, None] = Method("jobs.model", Model, None)
+
+logger = logging.getLogger(__name__)
+
+
+class Declarations:
+    """Sends nothing while every site has everything."""
+
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        site.border.serve(DATASET, self._adopt_dataset)
+        site.border.serve(MODEL, self._adopt_model)
+        site.host.log.while_leader(self._spread)
+
+    def status(self, name: str) -> ModelStatus:
+        """Which sites still lack the model, or the part of its dataset that this site declared."""
+        site = self._site
+        model = site.state.model(name)
+        mine = {topic("model", name), topic("dataset", model.spec.dataset)}
+        pending = [p for p in site.peers if any(topic(*each) in mine for each in self._due(p))]
+        conflicts = {
+            peer: delivery.conflict
+            for key in sorted(mine)
+            for peer, delivery in site.state.deliveries.get(key, {}).items()
+            if delivery.conflict
+        }
+        return ModelStatus(model, pending, conflicts)
+
+    def _delivery(self, kind: str, name: str, peer: str) -> Delivery | None:
+        return self._site.state.deliveries.get(topic(kind, name), {}).get(peer)
+
+    def _due(self, peer: str) -> Iterator[tuple[str, str]]:
+        """The kind and name of each declaration that a site lacks, datasets first."""
+        site = self._site
+        for dataset in site.rows.datasets():
+            if dataset.owner == site.name:
+                had = self._delivery("dataset", dataset.name, peer)
+                if had is None or (had.size < dataset.columns and not had.conflict):
+                    yield "dataset", dataset.name
+        for name, model in site.state.models.items():
+            if model.home == site.name and self._delivery("model", name, peer) is None:
+                yield "model", name
+
+    async def _spread(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for peer in self._site.peers:
+                tasks.create_task(self._spread_to(peer))
+
+    async def _spread_to(self, peer: str) -> None:
+        while True:
+            await self._site.host.log.until(lambda: any(self._due(peer)))
+            try:
+                for kind, name in list(self._due(peer)):
+                    delivery = await self._deliver(kind, name, peer)
+                    await self._site.propose(Delivered(topic(kind, name), peer, delivery))
+            except Unavailable:
+                await asyncio.sleep(RETRY_S)
+
+    async def _deliver(self, kind: str, name: str, peer: str) -> Delivery:
+        site, call = self._site, self._site.border.call
+        try:
+            if kind == "model":
+                await call(peer, MODEL, site.state.model(name), job=None, timeout_s=CALL_TIMEOUT_S)
+                return Delivery(0)
+            had = self._delivery(kind, name, peer)
+            piece = await site.rows.export(name, had.size if had else 0)
+            return Delivery(await call(peer, DATASET, piece, job=None, timeout_s=PIECE_TIMEOUT_S))
+        except Unavailable:
+            raise
+        except FarspanError as error:
+            logger.warning("site %s rejects %s %s: %s", peer, kind, name, error)
+            return Delivery(0, str(error))
+
+    async def _adopt_dataset(self, peer: str, piece: bytes) -> int:
+        return (await self._site.rows.adopt(peer, piece)).columns
+
+    async def _adopt_model(self, peer: str, model: Model) -> None:
+        if model.home != peer:
+            raise Forbidden(f"site {peer} cannot declare a model whose home is {model.home}")
+        await self._site.propose(Declare(model))

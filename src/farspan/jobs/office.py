@@ -1,0 +1,104 @@
+"""What a site's leader does about jobs: it runs each open one, and answers other sites."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+
+from farspan.errors import Forbidden, Unavailable
+from farspan.failpoints import failpoint
+from farspan.jobs.chair import Chair
+from farspan.jobs.part import Part
+from farspan.jobs.protocol import DIRECT, REPORT, Answer, Directive, Report, Stage, Timing
+from farspan.jobs.site import RETRY_S, Site
+from farspan.jobs.state import Close, Follow
+
+logger = logging.getLogger(__name__)
+
+
+class Office:
+    """Holds a `Part` for each open job, and a `Chair` for each whose home is here."""
+
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._tasks: asyncio.TaskGroup | None = None
+        self.parts: dict[str, Part] = {}
+        self.chairs: dict[str, Chair] = {}
+        site.border.serve(DIRECT, self._follow)
+        site.border.serve(REPORT, self._hear)
+        site.host.log.while_leader(self._run)
+
+    def attend(self) -> None:
+        """Start work on any job that has just opened. Raises unless this node leads."""
+        site = self._site
+        if self._tasks is None:
+            raise Unavailable(f"node {site.host.config.node} does not lead site {site.name}")
+        for name, job in site.state.open.items():
+            if name not in self.parts:
+                part = self.parts[name] = Part(site, name)
+                if job.charter.home == site.name:
+                    self.chairs[name] = Chair(site, name, part)
+                self._tasks.create_task(self._see_through(name))
+        site.notify()
+
+    async def _run(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as self._tasks:
+                try:
+                    while True:
+                        self.attend()
+                        await self._site.host.log.changed()
+                finally:
+                    self._tasks = None
+        finally:
+            self.parts.clear()
+            self.chairs.clear()
+
+    async def _see_through(self, name: str) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(_persist(name, self.parts[name].run))
+            if name in self.chairs:
+                tasks.create_task(_persist(name, self.chairs[name].run))
+        failpoint("jobs.before_close")
+        await _persist(name, lambda: self._site.propose(Close(name)))
+        del self.parts[name]
+        self.chairs.pop(name, None)
+
+    async def _follow(self, home: str, request: tuple[Directive, Timing]) -> Answer:
+        site = self._site
+        directive, timing = request
+        name, now_us = directive.charter.job, site.host.now_us()
+        if directive.charter.home != home:
+            raise Forbidden(f"site {home} is not the home of job {name}")
+        self.attend()
+        job = site.state.find(name)
+        joining = job is None and directive.outcome is None
+        if joining and abs(now_us - timing.clock_us) > timing.tolerance_us:
+            return Answer(now_us, None)
+        if job is None or job.directive(site.name) != directive:
+            failpoint("jobs.before_follow")
+            await site.propose(Follow(site.name, directive, timing.age_us, now_us))
+            failpoint("jobs.after_follow")
+            self.attend()
+        if part := self.parts.get(name):
+            return Answer(now_us, part.report())
+        outcome, sent = site.state.job(name).outcome, site.border.sent_bytes(name)
+        return Answer(now_us, Report(job=name, stage=Stage.ENDED, outcome=outcome, sent_bytes=sent))
+
+    async def _hear(self, peer: str, report: Report) -> None:
+        self.attend()
+        if chair := self.chairs.get(report.job):
+            chair.hear(peer, report)
+
+
+async def _persist(job: str, step: Callable[[], Awaitable[None]]) -> None:
+    """Repeat a step until it succeeds, so that one job's trouble never stops another."""
+    pause_s = RETRY_S
+    while True:
+        try:
+            return await step()
+        except* Unavailable as errors:
+            logger.warning("job %s tries again after: %s", job, errors.exceptions[0])
+        except* Exception:
+            logger.exception("job %s tries again after an unexpected error", job)
+        await asyncio.sleep(pause_s)
+        pause_s = min(2 * pause_s, 5.0)

@@ -1,0 +1,338 @@
+"""One site's part in a job: cut, compute, hold the version, and publish or discard it.
+
+It runs on the site's leader. A new leader runs it again from the top, which every step allows.
+"""
+
+import asyncio
+import hashlib
+import logging
+import time
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from farspan.border.exchange import Exchange
+from farspan.engine.order import Order, Progress
+from farspan.errors import FarspanError, NotReady, Refused, Unavailable
+from farspan.failpoints import failpoint
+from farspan.jobs import repair
+from farspan.jobs.api import Finding, Plan
+from farspan.jobs.protocol import REPORT, Capacity, Outcome, Report, Stage
+from farspan.jobs.ruling import deadline_outcome
+from farspan.jobs.site import RETRY_S, Site, race
+from farspan.jobs.state import Job, Promise, Withdraw
+from farspan.specs import Cut
+from farspan.versions.api import Manifest
+
+MAX_SURPRISES = 3  # unexpected errors on one leader before the job fails
+DEADLINE_GRACE_S = 2.0  # lets the home's own refusal, which knows more, arrive first
+MEASURE_ABOVE_BYTES = 150 * 10**6  # for each other site; smaller jobs would not repay a probe
+MEASURE_TIMEOUT_S = 3.0
+
+logger = logging.getLogger(__name__)
+
+
+class Part:
+    """Works for one job until the site can forget it."""
+
+    def __init__(self, site: Site, name: str) -> None:
+        self._site = site
+        self._name = name
+        self.stage = Stage.JOINED
+        self._cut: Cut | None = None
+        self._capacity: Capacity | None = None
+        self._digest: str | None = None
+        self._objection: Outcome | None = None
+        self._surprises = 0
+        self.exchange: Exchange | None = None
+        self.needs_bytes = 0
+        self.progress: Progress | None = None
+        self.doing = "joining"
+        self.obstacle: Finding | None = None  # what it needs from people before it can cut
+        self._since_s = time.monotonic()
+        self.trouble: str | None = None  # the error that it is trying again after
+        self.witnessed = not self._at_home or not site.peers
+        """Whether a second site is known to have the decision."""
+
+    @property
+    def _job(self) -> Job:
+        return self._site.state.job(self._name)
+
+    @property
+    def _at_home(self) -> bool:
+        return self._job.charter.home == self._site.name
+
+    def report(self) -> Report:
+        planning = self.stage is Stage.CUT and self._job.plan is None
+        return Report(
+            job=self._name,
+            stage=self.stage,
+            cut=self._cut if planning else None,
+            capacity=self._capacity if planning else None,
+            digest=self._digest,
+            outcome=self._job.outcome or self._objection,
+            needs_bytes=self.needs_bytes,
+            sent_bytes=self._site.border.sent_bytes(self._name),
+        )
+
+    def waiting_for(self) -> dict[str, float]:
+        """The sites whose messages are overdue, in seconds."""
+        return self.exchange.waiting_for() if self.exchange else {}
+
+    def idle_s(self) -> float:
+        """The time since it reached its present stage."""
+        return time.monotonic() - self._since_s
+
+    async def run(self) -> None:
+        """Return once the job has ended here, and its version carries its account."""
+        await race(self._live(), self._keep_reporting())
+
+    async def _live(self) -> None:
+        site = self._site
+        if self._job.outcome is None:
+            await race(self._keep_working(), site.until(lambda: self._job.outcome))
+        await self._end()
+        await site.until(lambda: self._job.account)
+        await self._amend()
+
+    async def _keep_reporting(self) -> None:
+        """Tell the home of each change at once. It also asks now and then, in case one is lost."""
+        site = self._site
+        told: object = (Stage.JOINED, None, 0)
+
+        def news() -> object:
+            return self.stage, self._objection, self.needs_bytes
+
+        while True:
+            await site.until(lambda: not self._at_home and news() != told)  # noqa: B023
+            telling = news()
+            try:
+                await site.call(self._job.charter.home, REPORT, self.report(), self._name)
+                told = telling
+            except Unavailable:
+                await asyncio.sleep(RETRY_S)
+            except FarspanError as error:
+                logger.warning("job %s: the home did not take a report: %s", self._name, error)
+                told = telling
+
+    async def _keep_working(self) -> None:
+        """Work until cancelled, or until the site cannot go on and has said so."""
+        while self._objection is None:
+            try:
+                await race(self._work(), self._watch_deadline())
+            except Exception as error:
+                self._objection = self._judge(error)
+                if self._objection is None:
+                    await asyncio.sleep(RETRY_S)
+        self.doing = "waiting for the home to end the job"
+        self._site.notify()
+        await self._site.propose(Withdraw(self._name, self._objection))
+        await self._site.until(lambda: self._job.outcome)
+
+    def _judge(self, error: BaseException) -> Outcome | None:
+        """The ending that an error asks for, or None to try again."""
+        while isinstance(error, BaseExceptionGroup):
+            error = (error.subgroup(Refused) or error).exceptions[0]
+        site = self._site.name
+        if isinstance(error, Unavailable | NotReady | OSError):
+            if self.trouble != str(error):
+                logger.warning("job %s tries again after: %s", self._name, error)
+            self.trouble = str(error)
+            return None
+        if isinstance(error, FarspanError) and type(error) is not FarspanError:
+            named = f"site {site}" in str(error)
+            return Outcome("refused", str(error) if named else f"site {site}: {error}")
+        logger.error("job %s met an unexpected error", self._name, exc_info=error)
+        self._surprises += 1
+        if self._surprises < MAX_SURPRISES:
+            return None
+        # The error's text stays in this site's log, since nobody has checked what it reveals.
+        node = self._site.host.config.node
+        return Outcome(
+            "failed",
+            f"site {site} met an internal error ({type(error).__name__}) {MAX_SURPRISES} times; "
+            f"see the log of its node {node}",
+        )
+
+    async def _watch_deadline(self) -> None:
+        """A site that cannot hear the home still ends the job, unless it may have committed."""
+        site = self._site
+        while (left_s := (self._job.deadline_us - site.host.now_us()) / 1e6) > -DEADLINE_GRACE_S:
+            await asyncio.sleep(min(left_s + DEADLINE_GRACE_S, 5.0))
+        awaited = sorted(site.unreachable() or self.waiting_for())
+        await site.propose(Withdraw(self._name, deadline_outcome(self._job, awaited)))
+        await site.until(lambda: self._job.outcome)
+
+    async def _work(self) -> None:
+        site, charter = self._site, self._job.charter
+        allowance = self._job.allowances[site.name]
+        exchange = self.exchange = site.border.exchange(self._name, charter.submitter, allowance)
+        cut = self._cut = await self._make_cut()
+        if self._job.plan is None:
+            await self._measure_links()
+        self._capacity = site.capacity(cut)
+        self._reach(Stage.CUT, "waiting for the plan")
+        await site.until(lambda: self._job.plan)
+        await race(self._compute(exchange, cut), self._watch_bytes(exchange), self._watch_cut(cut))
+
+    async def _make_cut(self) -> Cut:
+        site, charter = self._site, self._job.charter
+        request, name = charter.request, charter.model.spec.dataset
+        self._await(
+            "site",
+            f"site {charter.dataset_owner}'s declaration of dataset {name}",
+            f"If this lasts, run `farspan model create` again at site {charter.dataset_owner}.",
+        )
+        await site.until(lambda: any(dataset.name == name for dataset in site.rows.datasets()))
+        if (owner := site.rows.dataset(name).owner) != charter.dataset_owner:
+            raise Refused(
+                f"at site {site.name}, dataset {name} is the one that site {owner} declared, not "
+                f"site {charter.dataset_owner}'s; declare it again under another name"
+            )
+        if site.name in request.keep_previous_cut:
+            return await site.rows.keep_previous_cut(name, self._name)
+        cutoff_us = self._job.submitted_us
+        if request.cutoff_us is not None:
+            cutoff_us = request.cutoff_us
+            self._await("cutoff", "the job's cutoff time", "Wait, or submit without a cutoff.")
+            while (left_us := cutoff_us - site.host.now_us()) >= 0:
+                await asyncio.sleep(min(left_us / 1e6, 5.0) + 0.001)
+        if label := request.wait_for_seal:
+            advice = f"Finish its load, then run `farspan rows seal {name} {label}` there."
+            self._await("seal", f"seal {label}", advice)
+            while (seal := site.rows.sealed(name, label)) is None:
+                await site.host.log.changed()
+            cutoff_us = max(cutoff_us, seal.time_us)
+        self.doing, self.obstacle = "cutting", None
+        failpoint("jobs.before_cut")
+        cut = await site.rows.cut(name, cutoff_us, self._name)
+        failpoint("jobs.after_cut")
+        return cut
+
+    def _await(self, kind: Literal["site", "cutoff", "seal"], what: str, advice: str) -> None:
+        self.doing = f"waiting for {what}"
+        site = self._site.name
+        self.obstacle = Finding(kind, site, f"site {site} is {self.doing}", advice)
+
+    async def _measure_links(self) -> None:
+        site = self._site
+        unmeasured = any(link.bytes_per_s is None for link in site.links().values())
+        if unmeasured and self._job.charter.estimate_bytes > MEASURE_ABOVE_BYTES * len(site.peers):
+            self.doing = "measuring its links"
+            await race(site.border.measure(self._name), asyncio.sleep(MEASURE_TIMEOUT_S))
+
+    async def _watch_cut(self, cut: Cut) -> None:
+        while True:
+            self._site.rows.check_cut(cut)
+            await self._site.host.log.changed()
+
+    async def _watch_bytes(self, exchange: Exchange) -> None:
+        """When a send waits for bytes, report its need. The home grants it or refuses the job."""
+        site = self._site
+        while True:
+            self.needs_bytes = max(self.needs_bytes, await exchange.exhausted())
+            site.notify()
+            await site.until(lambda: self._job.allowances[site.name] >= self.needs_bytes)
+            exchange.allow(self._job.allowances[site.name])
+            await asyncio.sleep(0)
+
+    async def _compute(self, exchange: Exchange, cut: Cut) -> None:
+        """Hold the version, then go on serving the sites that still need this one's messages."""
+        site, charter, plan = self._site, self._job.charter, self._job.plan
+        assert plan is not None
+        if charter.parent is not None:
+            self.doing = f"copying version {charter.parent}"
+            await repair.obtain(site, charter.model.spec.name, charter.parent)
+        order = self._order(plan, cut)
+        self.doing = "computing"
+        failpoint("jobs.before_run")
+        solution, blocks = await site.engine.run(order, exchange, self._note)
+        manifest = Manifest(
+            model=order.model,
+            version=charter.version,
+            job=self._name,
+            settings=order.settings,
+            solution=solution,
+            digests=[block.digest for block in blocks],
+            cutoff_us=min(each.cutoff_us for each in plan.cuts.values()),
+            parent=order.parent,
+            warm=order.warm,
+            coordinator=plan.coordinator,
+            cuts=plan.cuts,
+            kept_previous_cut=sorted(charter.request.keep_previous_cut),
+            timeline={site.name: self.progress.timeline if self.progress else []},
+        )
+        failpoint("jobs.before_hold")
+        await site.versions.hold(manifest, blocks)
+        await site.propose(Promise(self._name))
+        failpoint("jobs.after_hold")
+        if self._job.promised:
+            identity = msgspec.msgpack.encode([solution, manifest.digests])
+            self._digest = hashlib.sha256(identity).hexdigest()
+            self._reach(Stage.HELD, "waiting for the home to commit")
+        await exchange.damaged()
+
+    def _order(self, plan: Plan, cut: Cut) -> Order:
+        charter, sites = self._job.charter, self._site.host.config.sites
+        if sorted(plan.cuts) != sites or plan.cuts[self._site.name] != cut:
+            raise Refused(
+                f"site {self._site.name} has sites {sites} and {cut}, which the job's plan does "
+                "not match; give every site the same list of sites, and submit again"
+            )
+        return Order(
+            job=self._name,
+            sites=sites,
+            coordinator=plan.coordinator,
+            shares=[plan.shares[site] for site in sites],
+            model=charter.model.spec,
+            settings=charter.request.settings,
+            columns=plan.columns,
+            cut=cut,
+            parent=charter.parent,
+            warm=charter.request.warm and charter.parent is not None,
+        )
+
+    def _note(self, progress: Progress) -> None:
+        if self.progress and self.progress.round != progress.round:
+            self.trouble = None
+        self.progress = progress
+
+    def _reach(self, stage: Stage, doing: str) -> None:
+        self.stage = max(self.stage, stage)
+        self.doing = doing
+        self.trouble = self.obstacle = None
+        self._since_s = time.monotonic()
+        self._site.notify()
+
+    async def _end(self) -> None:
+        site, charter, outcome = self._site, self._job.charter, self._job.outcome
+        assert outcome is not None
+        site.border.close(self._name)
+        self.exchange = self.obstacle = None
+        if outcome.committed:
+            self.doing = "waiting for a second site to have the decision"
+            await site.until(lambda: self.witnessed)
+            self.doing = "publishing"
+            await repair.obtain(site, charter.model.spec.name, charter.version)
+            failpoint("jobs.before_publish")
+            await site.versions.publish(charter.model.spec.name, charter.version)
+            failpoint("jobs.after_publish")
+        else:
+            await site.versions.discard(self._name)
+            self._objection = outcome
+        self._reach(Stage.ENDED, "done")
+        await site.rows.release(self._name)
+
+    async def _amend(self) -> None:
+        versions, charter, account = self._site.versions, self._job.charter, self._job.account
+        manifest = versions.manifest(charter.model.spec.name, charter.version)
+        if manifest and account:
+            await versions.amend(
+                replace(
+                    manifest,
+                    seconds=account.seconds,
+                    wan_bytes=account.wan_bytes,
+                    link_bytes=account.link_bytes,
+                )
+            )

@@ -1,0 +1,155 @@
+"""What sites say to each other about jobs.
+
+A job's home sends each site a `Directive` with all that it has decided so far, and each site
+sends the home a `Report` with all that it has done so far. Neither is a step in a dialogue, so
+either may be lost, repeated or overtaken, and a new leader simply sends its current one.
+"""
+
+from enum import IntEnum
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct, field
+
+from farspan.jobs.api import Account, Ending, Finding, JobRequest, Model, Plan
+from farspan.specs import Cut, Name
+from farspan.transport.api import Method
+
+Count = Annotated[int, Meta(ge=0, lt=2**62)]
+Positive = Annotated[float, Meta(gt=0, le=1e15)]
+
+
+class Charter(Struct, frozen=True, kw_only=True):
+    """A job as its home accepted it. Times are on the home's clock."""
+
+    job: Name
+    model: Model
+    dataset_owner: Name
+    request: JobRequest
+    submitter: str
+    version: Count
+    parent: Count | None
+    submitted_us: Count
+    cap_bytes: Count
+    estimate_bytes: Count
+
+    @property
+    def home(self) -> str:
+        return self.model.home
+
+    @property
+    def deadline_us(self) -> int:
+        return self.submitted_us + int(self.request.deadline_s * 1e6)
+
+
+class Outcome(Struct, frozen=True):
+    """How a job ends."""
+
+    ending: Ending
+    reason: str | None = None
+
+    @property
+    def committed(self) -> bool:
+        return self.ending == "committed"
+
+
+class Directive(Struct, frozen=True, kw_only=True):
+    """All that the home has decided about a job, as it concerns one site."""
+
+    format: Literal[1] = 1
+    charter: Charter
+    allowance_bytes: Count
+    plan: Plan | None = None
+    outcome: Outcome | None = None
+    account: Account | None = None
+
+
+class Timing(Struct, frozen=True, array_like=True):
+    """Lets a site place the submission on its own clock."""
+
+    age_us: Count  # of the job, when the directive was sent
+    clock_us: Count  # what the home thinks that the site's clock read then
+    tolerance_us: Count  # a larger error means skew or a stale directive, and the home asks again
+
+
+class Link(Struct, frozen=True, array_like=True):
+    """A link into the site that reports it. None means not measured."""
+
+    round_trip_s: Positive | None
+    bytes_per_s: Positive | None
+
+
+class Capacity(Struct, frozen=True, kw_only=True):
+    """What planning needs to know of a site. Its rows and entries are coarsely rounded."""
+
+    nodes: Annotated[int, Meta(ge=1)]
+    threads: Annotated[int, Meta(ge=1)]  # of all its nodes
+    speed: Positive  # of an average thread
+    memory_bytes: Count  # the budget of its smallest node
+    rows: Count
+    entries: Count
+    links: dict[str, Link]
+
+
+class Stage(IntEnum):
+    """How far a site is with a job."""
+
+    JOINED = 0
+    CUT = 1
+    HELD = 2  # the version is on two of its nodes, unseen by readers
+    ENDED = 3  # it has published or discarded the version
+
+
+class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """All that a site has done for a job."""
+
+    job: Name
+    stage: Stage = Stage.JOINED
+    cut: Cut | None = None
+    capacity: Capacity | None = None
+    digest: str | None = None  # of the version that it holds
+    outcome: Outcome | None = None  # the one in its log, or the one that it asks for
+    needs_bytes: Count = 0  # the allowance that its next send needs
+    sent_bytes: dict[str, Count] = field(default_factory=dict)
+
+
+class Answer(Struct, frozen=True):
+    """A site's answer to a directive. Without a report, it did not trust the timing."""
+
+    clock_us: Count
+    report: Report | None
+
+
+class Submission(Struct, frozen=True):
+    """A request on its way to the model's home."""
+
+    job: Name
+    request: JobRequest
+    submitter: str
+
+
+class Survey(Struct, frozen=True):
+    """Asks a site for its capacity, for a dry run on a dataset."""
+
+    dataset: Name
+
+
+class Inspection(Struct, frozen=True, kw_only=True):
+    """One site's own account of what it does for a job, and what troubles it."""
+
+    doing: str
+    busy: bool  # its nodes have work in hand
+    findings: list[Finding]
+    waiting_for: dict[str, float]  # by site, in seconds
+    links: dict[str, Link]
+    unreachable: dict[str, str]  # by site, with the cause
+    sent_bytes: Count
+
+
+DIRECT: Method[tuple[Directive, Timing], Answer] = Method(
+    "jobs.direct", tuple[Directive, Timing], Answer
+)
+REPORT: Method[Report, None] = Method("jobs.report", Report, None)
+SUBMIT: Method[Submission, None] = Method("jobs.submit", Submission, None)
+CANCEL: Method[tuple[str, str], None] = Method("jobs.cancel", tuple[Name, str], None)
+SURVEY: Method[Survey, Capacity] = Method("jobs.survey", Survey, Capacity)
+INSPECT: Method[str, Inspection] = Method("jobs.inspect", Name, Inspection)

@@ -1,0 +1,127 @@
+"""What a job's home decides next, given its log and the sites' reports. No I/O and no clock."""
+
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from farspan.engine.estimate import estimate
+from farspan.errors import Refused
+from farspan.jobs import budget
+from farspan.jobs.api import Account
+from farspan.jobs.planning import make_plan
+from farspan.jobs.protocol import Outcome, Report, Stage
+from farspan.jobs.state import Command, Decide, Fix, Grant, Job, Tally
+
+CLOSING_BYTES = 700  # what a link to or from the home carries after its last count
+
+
+def merged(old: Report | None, new: Report) -> Report:
+    """The furthest that a site has come. Reports overtake each other, and new leaders redo work."""
+    if old is None:
+        return new
+    ahead, behind = (new, old) if new.stage >= old.stage else (old, new)
+    sent = {
+        site: max(old.sent_bytes.get(site, 0), new.sent_bytes.get(site, 0))
+        for site in old.sent_bytes | new.sent_bytes
+    }
+    return replace(
+        ahead,
+        outcome=ahead.outcome or behind.outcome,
+        needs_bytes=max(old.needs_bytes, new.needs_bytes),
+        sent_bytes=sent,
+    )
+
+
+def behind(job: Job, reports: dict[str, Report], stage: Stage) -> list[str]:
+    """The sites that have not reported `stage`."""
+    return [s for s in sorted(job.allowances) if s not in reports or reports[s].stage < stage]
+
+
+def deadline_outcome(job: Job, awaited: Collection[str]) -> Outcome:
+    """The refusal of a job whose time is up."""
+    doing = f"waiting for site {', '.join(awaited)}" if awaited else "unfinished"
+    return Outcome(
+        "refused",
+        f"the deadline of {job.charter.request.deadline_s:g} s passed with the job {doing}. "
+        "No job is computed without a site's rows; see `farspan status`, then submit again",
+    )
+
+
+def next_ruling(
+    job: Job, reports: dict[str, Report], now_us: int, *, may_start: bool, awaited: Collection[str]
+) -> Command | None:
+    """The next command for the home's log, or None if it can only wait.
+
+    `awaited` are the sites to name if the deadline has passed.
+    """
+    name = job.charter.job
+    if job.outcome is not None:
+        if job.account or behind(job, reports, Stage.ENDED):
+            return None
+        return Tally(name, _account(job, reports, now_us))
+    for _, report in sorted(reports.items()):
+        if report.outcome and not report.outcome.committed:
+            return Decide(name, report.outcome)
+    if not behind(job, reports, Stage.HELD):
+        return Decide(name, _verdict(reports))
+    if now_us >= job.deadline_us:
+        return Decide(name, deadline_outcome(job, awaited))
+    try:
+        if grant := _grant(job, reports):
+            return grant
+        if job.plan is None and may_start and not behind(job, reports, Stage.CUT):
+            return _fix(job, reports)
+    except Refused as error:
+        return Decide(name, Outcome("refused", str(error)))
+    return None
+
+
+def _verdict(reports: dict[str, Report]) -> Outcome:
+    groups: dict[str | None, list[str]] = {}
+    for site, report in sorted(reports.items()):
+        groups.setdefault(report.digest, []).append(site)
+    if len(groups) == 1:
+        return Outcome("committed")
+    sides = " against ".join(", ".join(sites) for sites in groups.values())
+    return Outcome(
+        "failed",
+        f"the sites computed different versions ({sides}); "
+        "check that they run the same release, and test their nodes' memory",
+    )
+
+
+def _grant(job: Job, reports: dict[str, Report]) -> Grant | None:
+    cap = job.charter.cap_bytes
+    for site, report in sorted(reports.items()):
+        needs = max(report.needs_bytes, sum(report.sent_bytes.values()))
+        if needs <= job.allowances[site]:
+            continue
+        allowance = budget.top_up(cap, job.allowances, site, needs)
+        if allowance is None:
+            others = sum(job.allowances.values()) - job.allowances[site]
+            raise Refused(
+                f"site {site} needs to send {needs:,} bytes and the other sites are allowed "
+                f"{others:,}, which with the reserve would pass the job's byte cap of {cap:,}; "
+                "raise the cap, or ask for less accuracy or a lower k"
+            )
+        return Grant(job.charter.job, site, allowance, budget.spendable(cap, len(job.allowances)))
+    return None
+
+
+def _fix(job: Job, reports: dict[str, Report]) -> Fix:
+    charter, k = job.charter, job.charter.model.spec.k
+    cuts = {site: report.cut for site, report in reports.items() if report.cut}
+    capacities = {site: report.capacity for site, report in reports.items() if report.capacity}
+    plan = make_plan(charter.request, k, cuts, capacities)
+    expected = estimate(plan.columns, k, len(cuts), charter.request.settings)
+    budget.admit(charter.cap_bytes, expected.bytes, len(cuts))
+    return Fix(charter.job, plan)
+
+
+def _account(job: Job, reports: dict[str, Report], now_us: int) -> Account:
+    home = job.charter.home
+    links = {site: dict(report.sent_bytes) for site, report in sorted(reports.items())}
+    for site in links.keys() - {home}:
+        for sender, receiver in ((home, site), (site, home)):
+            links[sender][receiver] = links[sender].get(receiver, 0) + CLOSING_BYTES
+    return Account(max(0, now_us - job.submitted_us) / 1e6, links)

@@ -1,0 +1,211 @@
+"""The model and job endpoints. Any node answers them, asking its leader where it must."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from typing import Annotated, TypeVar
+
+from aiohttp import web
+from msgspec import Meta
+
+from farspan.border.service import Border
+from farspan.engine.service import Engine
+from farspan.errors import BadInput, Conflict, Unavailable
+from farspan.jobs import repair
+from farspan.jobs.admission import Admission
+from farspan.jobs.api import MAX_WAIT_S, Finding, JobRequest, JobStatus, Model, Prediction, Why
+from farspan.jobs.declarations import Declarations
+from farspan.jobs.office import Office
+from farspan.jobs.protocol import CANCEL, SUBMIT, Submission
+from farspan.jobs.site import Site
+from farspan.jobs.state import Declare
+from farspan.jobs.status import status_of
+from farspan.jobs.why import Inspector, explain
+from farspan.rows.service import RowService
+from farspan.sitelog.host import Host
+from farspan.specs import ModelSpec, Spec
+from farspan.transport.api import Method
+from farspan.transport.http import ANY_CLIENT, caller, json_response, path_name, query, read_json
+from farspan.versions.service import VersionService
+
+LEADER_TIMEOUT_S = 12.0
+GLANCE_TIMEOUT_S = 1.0
+SWEEP_S = 60.0
+
+STATUS: Method[str, JobStatus] = Method("jobs.status", str, JobStatus)
+WHY: Method[str, Why] = Method("jobs.why", str, Why)
+DRY_RUN: Method[JobRequest, Prediction] = Method("jobs.dry_run", JobRequest, Prediction)
+
+Request = TypeVar("Request")
+Answer = TypeVar("Answer")
+
+
+class _Wait(Spec, frozen=True, kw_only=True):
+    wait_s: Annotated[float, Meta(ge=0, le=MAX_WAIT_S)] = 0.0
+
+
+class _Listing(Spec, frozen=True, kw_only=True):
+    model: str | None = None
+    limit: Annotated[int, Meta(ge=1)] = 50
+
+
+class JobService:
+    """Wires this package into a node."""
+
+    def __init__(
+        self, host: Host, rows: RowService, versions: VersionService, border: Border, engine: Engine
+    ) -> None:
+        self._host = host
+        site = self._site = Site(host, rows, versions, border, engine)
+        office = Office(site)
+        admission, inspector = Admission(site, office), Inspector(site, office)
+        self._declarations = Declarations(site)
+        repair.serve(site)
+        versions.track_jobs(self._parents)
+        host.spawn(self._keep_swept())
+
+        host.rpc.serve(SUBMIT, admission.submit)
+        host.rpc.serve(CANCEL, admission.cancel)
+        host.rpc.serve(DRY_RUN, admission.dry_run)
+        host.rpc.serve(STATUS, inspector.status)
+        host.rpc.serve(WHY, inspector.why)
+
+        route = host.api.route
+        route("POST", "/v1/models", "submitter", self._create_model)
+        route("GET", "/v1/models", ANY_CLIENT, self._list_models)
+        route("GET", "/v1/models/{model}", ANY_CLIENT, self._get_model)
+        route("POST", "/v1/plans", "submitter", self._dry_run)
+        route("GET", "/v1/jobs", "submitter", self._list_jobs)
+        route("PUT", "/v1/jobs/{job}", "submitter", self._submit)
+        route("GET", "/v1/jobs/{job}", "submitter", self._get_job)
+        route("POST", "/v1/jobs/{job}/cancel", "submitter", self._cancel)
+        route("GET", "/v1/jobs/{job}/why", "submitter", self._why)
+
+    async def statuses(self, model: str | None = None, limit: int = 50) -> list[JobStatus]:
+        """Unfinished jobs, then finished ones, newest first. Works without a leader."""
+        state = self._site.state
+        jobs = [*reversed(state.open.values()), *reversed(state.closed.values())]
+        names = [job.charter.job for job in jobs if model in (None, job.charter.request.model)]
+        return list(await asyncio.gather(*map(self._status, names[:limit])))
+
+    async def _status(self, name: str) -> JobStatus:
+        """Only this node's log can say that a job has ended, so that its readers agree."""
+        status = self._logged(name)
+        if not status.ended or status.seconds is None:
+            with contextlib.suppress(Unavailable):
+                live = await self._ask_leader(STATUS, name, GLANCE_TIMEOUT_S)
+                if live.ended:
+                    await self._host.log.sync(GLANCE_TIMEOUT_S)
+                return live
+        return status
+
+    def _logged(self, name: str) -> JobStatus:
+        return status_of(self._site, self._site.state.job(name))
+
+    async def _ask_leader(
+        self, method: Method[Request, Answer], request: Request, timeout_s: float = LEADER_TIMEOUT_S
+    ) -> Answer:
+        log = self._host.log
+        if log.leader is None:
+            raise Unavailable(log.trouble() or f"site {self._site.name} is electing a leader")
+        return await self._host.rpc.call(log.leader, method, request, timeout_s)
+
+    async def _catch_up(self, known: object) -> None:
+        """Before denying that something exists, make sure that this node is not just behind."""
+        if not known:
+            await self._host.log.sync()
+
+    async def _wait(self, request: web.Request, condition: Callable[[], object]) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(query(request, _Wait).wait_s):
+                await self._host.log.until(condition)
+
+    async def _create_model(self, request: web.Request) -> web.Response:
+        site, spec = self._site, await read_json(request, ModelSpec)
+        await self._host.log.sync()
+        columns = site.rows.dataset(spec.dataset).columns
+        if spec.k > columns:
+            raise BadInput(f"k is {spec.k}, but dataset {spec.dataset} has only {columns} columns")
+        known = site.state.models.get(spec.name)
+        await site.propose(Declare(Model(spec, known.home if known else site.name)))
+        return json_response(self._declarations.status(spec.name))
+
+    async def _list_models(self, _request: web.Request) -> web.Response:
+        await self._host.log.sync()
+        return json_response([*map(self._declarations.status, sorted(self._site.state.models))])
+
+    async def _get_model(self, request: web.Request) -> web.Response:
+        name = path_name(request, "model")
+        await self._host.log.sync()
+        await self._wait(request, lambda: not self._declarations.status(name).pending_sites)
+        return json_response(self._declarations.status(name))
+
+    async def _dry_run(self, request: web.Request) -> web.Response:
+        return json_response(await self._ask_leader(DRY_RUN, await read_json(request, JobRequest)))
+
+    async def _list_jobs(self, request: web.Request) -> web.Response:
+        listing = query(request, _Listing)
+        with contextlib.suppress(Unavailable):
+            await self._host.log.sync(GLANCE_TIMEOUT_S)
+        return json_response(await self.statuses(listing.model, listing.limit))
+
+    async def _submit(self, request: web.Request) -> web.Response:
+        name, asked = path_name(request, "job"), await read_json(request, JobRequest)
+        await self._ask_leader(SUBMIT, Submission(name, asked, _who(request)))
+        await self._catch_up(self._site.state.find(name))
+        return json_response(await self._status(name))
+
+    async def _get_job(self, request: web.Request) -> web.Response:
+        name = path_name(request, "job")
+        await self._catch_up(self._site.state.find(name))
+        await self._wait(request, lambda: self._logged(name).final)
+        return json_response(await self._status(name))
+
+    async def _cancel(self, request: web.Request) -> web.Response:
+        name = path_name(request, "job")
+        await self._ask_leader(CANCEL, (name, _who(request)))
+        await self._host.log.sync()
+        outcome = self._site.state.job(name).outcome
+        if outcome and outcome.committed:
+            raise Conflict(f"job {name} is already committed; `farspan version rollback` undoes it")
+        return json_response(await self._status(name))
+
+    async def _why(self, request: web.Request) -> web.Response:
+        site, name = self._site, path_name(request, "job")
+        try:
+            return json_response(await self._ask_leader(WHY, name, LEADER_TIMEOUT_S / 2))
+        except Unavailable as error:
+            if self._host.log.trouble() is None or not site.state.find(name):
+                raise
+            why = explain(self._logged(name), site.name, {}, [], self._host.now_us())
+            cause = f"site {site.name} has no leader: {error}"
+            advice = "Start its stopped nodes; `farspan status` lists them."
+            why.findings.append(Finding("site", site.name, cause, advice))
+            return json_response(why)
+
+    def _parents(self) -> dict[str, tuple[str, int] | None]:
+        charters = (job.charter for job in self._site.state.open.values())
+        return {c.job: (c.model.spec.name, c.parent) if c.parent else None for c in charters}
+
+    def _undecided(self) -> set[str]:
+        return {job.charter.job for job in self._site.state.undecided()}
+
+    async def _keep_swept(self) -> None:
+        """Drop this node's scratch files when a job ends, and now and then for stragglers."""
+        site, log = self._site, self._host.log
+        await log.until(lambda: log.caught_up)
+        while True:
+            with contextlib.suppress(Unavailable):
+                await log.sync()
+                site.engine.keep_only(self._undecided())
+                site.border.keep_only(self._undecided())
+            seen = self._undecided()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(SWEEP_S):
+                    while seen <= (now := self._undecided()):
+                        seen = now
+                        await log.changed()
+
+
+def _who(request: web.Request) -> str:
+    return f"{caller(request).name}@{caller(request).site}"

@@ -1,0 +1,133 @@
+"""The services of one site, as the parts of this package share them."""
+
+import asyncio
+import contextlib
+import math
+import statistics
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from farspan.border.service import Border
+from farspan.engine.service import Engine
+from farspan.errors import Refused, Unavailable
+from farspan.jobs.protocol import Capacity, Link
+from farspan.jobs.state import Command, Jobs, apply
+from farspan.rows.service import RowService
+from farspan.sitelog.host import Host
+from farspan.specs import Cut
+from farspan.transport.api import Method
+from farspan.versions.service import VersionService
+
+CALL_TIMEOUT_S = 5.0
+RETRY_S = 0.2
+
+Request = TypeVar("Request")
+Answer = TypeVar("Answer")
+
+
+class Site:
+    """This site, seen from one of its nodes."""
+
+    def __init__(
+        self, host: Host, rows: RowService, versions: VersionService, border: Border, engine: Engine
+    ) -> None:
+        self.host = host
+        self.rows = rows
+        self.versions = versions
+        self.border = border
+        self.engine = engine
+        self.name = host.config.site
+        self.peers = [site for site in host.config.sites if site != self.name]
+        self._table = host.log.table("jobs", Jobs, Command, Jobs(), apply)
+        self._news = asyncio.Event()
+
+    @property
+    def state(self) -> Jobs:
+        return self._table.state
+
+    async def propose(self, command: Command) -> None:
+        await self._table.propose(command)
+
+    def notify(self) -> None:
+        """Wake the callers of `until`. The leader calls it for each change of its log, too."""
+        self._news.set()
+        self._news = asyncio.Event()
+
+    async def news(self, timeout_s: float) -> None:
+        """On the leader: wait for the next `notify`, or for the timeout."""
+        news = self._news
+        await self.until(news.is_set, timeout_s)
+
+    async def until(self, condition: Callable[[], object], timeout_s: float | None = None) -> bool:
+        """On the leader: wait until `condition` holds, and say whether it does."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while not condition():
+                    await self._news.wait()
+        return bool(condition())
+
+    async def call(
+        self,
+        site: str,
+        method: Method[Request, Answer],
+        request: Request,
+        job: str,
+        timeout_s: float = CALL_TIMEOUT_S,
+    ) -> Answer:
+        """Call another site at a job's expense.
+
+        A job that has spent even its reserve may still be ended, on bytes kept back for that.
+        """
+        try:
+            return await self.border.call(site, method, request, job=job, timeout_s=timeout_s)
+        except Refused:
+            if self.state.job(job).outcome is None:
+                raise
+            return await self.border.call(site, method, request, job=None, timeout_s=timeout_s)
+
+    def links(self) -> dict[str, Link]:
+        return {
+            site: Link(link.round_trip_s or None, link.bytes_per_s or None)
+            for site, link in self.border.links().items()
+        }
+
+    def unreachable(self) -> dict[str, str]:
+        """The sites that do not answer, and why."""
+        return {
+            site: link.problem or f"no answer for {link.silent_s:.0f} s"
+            for site, link in self.border.links().items()
+            if link.reachable is False or link.silent_s > 1
+        }
+
+    def capacity(self, cut: Cut) -> Capacity:
+        nodes = [self.host.log.node_info(node) for node in self.host.log.live()]
+        if not nodes:
+            raise Unavailable(f"site {self.name} has no live node")
+        rows, entries = self.rows.size_bound(cut)
+        return Capacity(
+            nodes=len(nodes),
+            threads=sum(node.threads for node in nodes),
+            speed=statistics.fmean(node.speed for node in nodes),
+            memory_bytes=min(node.memory_bytes for node in nodes),
+            rows=_coarse(rows),
+            entries=_coarse(entries),
+            links=self.links(),
+        )
+
+
+def _coarse(count: int) -> int:
+    """Up to the next quarter octave, and to at least 1024, so that it tells nothing of one row."""
+    return math.ceil(2 ** (math.ceil(4 * math.log2(max(count, 1024))) / 4))
+
+
+async def race(*contenders: Awaitable[object]) -> None:
+    """Wait until one returns or raises, and then until the others are cancelled."""
+    tasks = [asyncio.ensure_future(contender) for contender in contenders]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+    for task in done:
+        task.result()

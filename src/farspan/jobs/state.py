@@ -1,0 +1,293 @@
+"""The site log's table of models and jobs. Every command can be repeated."""
+
+from msgspec import Struct, field
+
+from farspan.errors import Conflict, NotFound, NotReady, TooLarge
+from farspan.jobs.api import Account, Model, Plan
+from farspan.jobs.protocol import Charter, Directive, Outcome, Submission
+from farspan.sitelog.table import Entry
+
+MAX_MODELS = 1000
+KEPT_JOBS = 1000  # closed jobs that a site remembers
+PROMPT_US = 1_000_000
+
+
+class Job(Struct, kw_only=True):
+    """A job at this site."""
+
+    charter: Charter
+    submitted_us: int  # on this site's clock; the default cutoff
+    allowances: dict[str, int]  # this site's; at the home, every site's
+    plan: Plan | None = None
+    promised: bool = False  # it may have reported that it holds the version
+    outcome: Outcome | None = None
+    account: Account | None = None
+
+    @property
+    def deadline_us(self) -> int:
+        return self.charter.deadline_us - self.charter.submitted_us + self.submitted_us
+
+    def directive(self, site: str) -> Directive:
+        return Directive(
+            charter=self.charter,
+            allowance_bytes=self.allowances.get(site, 0),
+            plan=self.plan,
+            outcome=self.outcome,
+            account=self.account,
+        )
+
+
+class Delivery(Struct, frozen=True):
+    """How much of a declaration another site has, or why it rejects it."""
+
+    size: int  # a dataset's columns; 0 for a model
+    conflict: str | None = None
+
+
+class Jobs(Struct):
+    """The table's state."""
+
+    models: dict[str, Model] = field(default_factory=dict)
+    numbers: dict[str, int] = field(default_factory=dict)  # each model's highest job number
+    deliveries: dict[str, dict[str, Delivery]] = field(default_factory=dict)  # by topic and site
+    open: dict[str, Job] = field(default_factory=dict)
+    closed: dict[str, Job] = field(default_factory=dict)  # oldest first
+
+    def model(self, name: str) -> Model:
+        if name not in self.models:
+            raise NotFound(f"this site knows no model {name}; see `farspan model list`")
+        return self.models[name]
+
+    def find(self, job: str) -> Job | None:
+        return self.open.get(job) or self.closed.get(job)
+
+    def job(self, job: str) -> Job:
+        if found := self.find(job):
+            return found
+        raise NotFound(f"this site knows no job {job}; see `farspan job list`")
+
+    def undecided(self, home: str | None = None) -> list[Job]:
+        """Oldest first."""
+        return [
+            job
+            for job in self.open.values()
+            if job.outcome is None and home in (None, job.charter.home)
+        ]
+
+    def submitted(self, submission: Submission) -> Job | None:
+        """The job that an earlier try of this submission made."""
+        job = self.find(submission.job)
+        if job and job.charter.request != submission.request:
+            raise Conflict(
+                f"job id {submission.job} is taken by another request, for model "
+                f"{job.charter.request.model}; choose a new id"
+            )
+        return job
+
+
+def topic(kind: str, name: str) -> str:
+    """The key of a dataset's or model's declaration in `Jobs.deliveries`."""
+    return f"{kind}/{name}"
+
+
+class Declare(Struct, tag=True):
+    """Add a model. Its home then sends it, and its dataset, to every site afresh."""
+
+    model: Model
+
+
+class Delivered(Struct, tag=True):
+    """Note another site's answer to a declaration."""
+
+    topic: str
+    site: str
+    delivery: Delivery
+
+
+class Accept(Struct, tag=True, kw_only=True):
+    """At the home: number a job and open it."""
+
+    submission: Submission
+    dataset_owner: str
+    parent: int | None
+    cap_bytes: int
+    estimate_bytes: int
+    allowances: dict[str, int]
+    queue_limit: int
+
+
+class Follow(Struct, tag=True):
+    """Away from the home: take in a directive, joining the job if it is new."""
+
+    site: str
+    directive: Directive
+    age_us: int
+    now_us: int
+
+
+class _OnJob(Struct, tag=True):
+    job: str
+
+
+class Fix(_OnJob):
+    """At the home: fix the plan, once."""
+
+    plan: Plan
+
+
+class Grant(_OnJob):
+    """At the home: raise a site's allowance, if all still sum to at most `limit_bytes`."""
+
+    site: str
+    allowance_bytes: int
+    limit_bytes: int
+
+
+class Promise(_OnJob):
+    """Give up the right to withdraw."""
+
+
+class Decide(_OnJob):
+    """At the home: end the job, once."""
+
+    outcome: Outcome
+
+
+class Withdraw(_OnJob):
+    """End the job at this site without its home, which cannot commit it unless it promised."""
+
+    outcome: Outcome
+
+
+class Tally(_OnJob):
+    """At the home: record what the job took, once."""
+
+    account: Account
+
+
+class Close(_OnJob):
+    """Nothing is left to do for the job."""
+
+
+Command = (
+    Declare
+    | Delivered
+    | Accept
+    | Follow
+    | Fix
+    | Grant
+    | Promise
+    | Decide
+    | Withdraw
+    | Tally
+    | Close
+)
+
+
+def apply(state: Jobs, command: Command, entry: Entry) -> None:
+    """Apply one command, or raise before changing anything."""
+    match command:
+        case Declare(model):
+            _declare(state, model)
+            state.deliveries.pop(topic("model", model.spec.name), None)
+            state.deliveries.pop(topic("dataset", model.spec.dataset), None)
+        case Delivered(key, site, delivery):
+            state.deliveries.setdefault(key, {})[site] = delivery
+        case Accept():
+            _accept(state, command, entry)
+        case Follow():
+            _follow(state, command, entry)
+        case Close(name):
+            if job := state.open.pop(name, None):
+                state.closed[name] = job
+            if len(state.closed) > KEPT_JOBS:
+                del state.closed[next(iter(state.closed))]
+        case _ if job := state.open.get(command.job):
+            _advance(job, command)
+
+
+def _declare(state: Jobs, model: Model) -> None:
+    name = model.spec.name
+    if name not in state.models and len(state.models) >= MAX_MODELS:
+        raise TooLarge(f"model {name} would pass the limit of {MAX_MODELS} models")
+    known = state.models.setdefault(name, model)
+    if known != model:
+        raise Conflict(
+            f"model {name} exists with home {known.home}, dataset {known.spec.dataset}, "
+            f"k = {known.spec.k} and {known.spec.weighting}; choose another name"
+        )
+
+
+def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
+    submission = command.submission
+    if state.submitted(submission):
+        return
+    model = state.model(submission.request.model)
+    if len(state.undecided(model.home)) >= command.queue_limit:
+        raise NotReady(
+            f"site {model.home} already has {command.queue_limit} unfinished jobs, which is its "
+            "limit; wait for one, or cancel it"
+        )
+    number = state.numbers[model.spec.name] = state.numbers.get(model.spec.name, 0) + 1
+    charter = Charter(
+        job=submission.job,
+        model=model,
+        dataset_owner=command.dataset_owner,
+        request=submission.request,
+        submitter=submission.submitter,
+        version=number,
+        parent=command.parent,
+        submitted_us=entry.time_us,
+        cap_bytes=command.cap_bytes,
+        estimate_bytes=command.estimate_bytes,
+    )
+    state.open[charter.job] = Job(
+        charter=charter, submitted_us=entry.time_us, allowances=command.allowances
+    )
+
+
+def _follow(state: Jobs, command: Follow, entry: Entry) -> None:
+    directive, charter = command.directive, command.directive.charter
+    job = state.find(charter.job)
+    if job is None:
+        _declare(state, charter.model)
+        job = state.open[charter.job] = Job(
+            charter=charter, submitted_us=_submitted_us(command, entry), allowances={}
+        )
+    elif job.charter != charter:
+        raise Conflict(
+            f"job id {charter.job} is taken by a job of model {job.charter.model.spec.name}"
+        )
+    allowance = job.allowances.get(command.site, 0)
+    job.allowances[command.site] = max(allowance, directive.allowance_bytes)
+    job.plan = job.plan or directive.plan
+    job.outcome = directive.outcome or job.outcome
+    job.account = job.account or directive.account
+
+
+def _submitted_us(command: Follow, entry: Entry) -> int:
+    """A time on the log's clock that no receipt from before the submission is later than.
+
+    While the submitter still waits for its answer, that is now. Later it is the job's age ago,
+    unless the log's clock is ahead of the node's, and so cannot tell how long ago anything was.
+    """
+    if command.age_us < PROMPT_US or entry.time_us > command.now_us + PROMPT_US:
+        return entry.time_us
+    return command.now_us - command.age_us
+
+
+def _advance(job: Job, command: Command) -> None:
+    match command:
+        case Fix(_, plan) if job.outcome is None:
+            job.plan = job.plan or plan
+        case Grant(_, site, allowance, limit) if allowance > job.allowances[site]:
+            if sum(job.allowances.values()) - job.allowances[site] + allowance <= limit:
+                job.allowances[site] = allowance
+        case Promise() if job.outcome is None:
+            job.promised = True
+        case Decide(_, outcome):
+            job.outcome = job.outcome or outcome
+        case Withdraw(_, outcome) if not job.promised:
+            job.outcome = job.outcome or outcome
+        case Tally(_, account):
+            job.account = job.account or account

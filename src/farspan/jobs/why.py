@@ -1,0 +1,175 @@
+"""Finds what holds a job up. Each site inspects itself, and the asker compares their accounts."""
+
+import asyncio
+import statistics
+from collections.abc import Iterator
+
+from farspan.errors import FarspanError
+from farspan.jobs.api import Finding, JobStatus, Why
+from farspan.jobs.chair import MAX_RUNNING
+from farspan.jobs.office import Office
+from farspan.jobs.part import Part
+from farspan.jobs.protocol import INSPECT, Inspection
+from farspan.jobs.site import Site
+from farspan.jobs.state import Job
+from farspan.jobs.status import OVERDUE_S, status_of
+
+INSPECT_TIMEOUT_S = 2.5
+SLOW_TASK_S = 3.0
+SLOW_LINK_TIMES = 2.5
+LONG_TRIP_S = 1.0
+
+_GRAVEST_FIRST = ("ending", "site", "link", "error", "node", "seal", "cutoff", "bytes", "queue")
+_GOES_ON = "The job goes on by itself once that is mended, and is refused at its deadline."
+
+
+class Inspector:
+    """Runs on the leader. It needs no other site to answer."""
+
+    def __init__(self, site: Site, office: Office) -> None:
+        self._site = site
+        self._office = office
+        site.border.serve(INSPECT, self._inspect_for)
+
+    async def status(self, name: str) -> JobStatus:
+        office = self._office
+        office.attend()
+        job = self._site.state.job(name)
+        return status_of(self._site, job, office.parts.get(name), office.chairs.get(name))
+
+    async def why(self, name: str) -> Why:
+        site = self._site
+        status = await self.status(name)
+        peers = site.peers if name in site.state.open else []
+        answers = await asyncio.gather(*(self._ask(peer, name) for peer in peers))
+        seen = {peer: answer for peer, answer in zip(peers, answers, strict=True) if answer}
+        seen[site.name] = await self._inspect_for(site.name, name)
+        silent = [peer for peer in peers if peer not in seen]
+        return explain(status, site.name, seen, silent, site.host.now_us())
+
+    async def _ask(self, peer: str, name: str) -> Inspection | None:
+        try:
+            return await self._site.call(peer, INSPECT, name, name, INSPECT_TIMEOUT_S)
+        except FarspanError:
+            return None
+
+    async def _inspect_for(self, _peer: str, name: str) -> Inspection:
+        site = self._site
+        self._office.attend()
+        part = self._office.parts.get(name)
+        idle = "done" if site.state.find(name) else "has not heard of the job"
+        return Inspection(
+            doing=_doing(part) if part else idle,
+            busy=bool(part and part.progress and part.progress.waiting_on_nodes),
+            findings=list(self._findings(site.state.job(name), part)) if part else [],
+            waiting_for=part.waiting_for() if part else {},
+            links=site.links(),
+            unreachable=site.unreachable() if part else {},
+            sent_bytes=sum(site.border.sent_bytes(name).values()),
+        )
+
+    def _findings(self, job: Job, part: Part) -> Iterator[Finding]:
+        site, log = self._site.name, self._site.host.log
+        for node in sorted(log.members().keys() - log.live()):
+            advice = "Its work moves to the other nodes. Restart or replace it."
+            yield Finding("node", f"{site}/{node}", f"node {node} of site {site} is down", advice)
+        tasks = part.progress.waiting_on_nodes if part.progress and not job.outcome else {}
+        for node, age_s in tasks.items():
+            if age_s > SLOW_TASK_S and node in log.live() and len(tasks) < len(log.live()):
+                cause = f"node {node} of site {site} has spent {age_s:.0f} s on one task"
+                yield Finding("node", f"{site}/{node}", cause, "Check its load, memory and disk.")
+        if part.trouble:
+            yield Finding("error", site, f"site {site} tries again after: {part.trouble}", _GOES_ON)
+        if part.obstacle:
+            yield part.obstacle
+        if job.outcome is None and part.needs_bytes > job.allowances[site]:
+            cause = f"site {site} has used its share of the byte cap, and asks the home for more"
+            yield Finding("bytes", site, cause, "The job is refused if the cap has no more room.")
+
+
+def _doing(part: Part) -> str:
+    if part.doing == "computing" and part.progress:
+        return f"computing: {part.progress.phase}, round {part.progress.round}"
+    return part.doing
+
+
+def explain(
+    status: JobStatus, asker: str, seen: dict[str, Inspection], silent: list[str], now_us: int
+) -> Why:
+    """Put together the accounts of the sites that answered `asker`."""
+    findings = [finding for each in seen.values() for finding in each.findings]
+    findings += _absences(asker, seen, silent)
+    if not status.ended:
+        findings += _slow_links(seen)
+    if status.reason:
+        advice = "Nothing was published. Mend the cause, and submit a job with a new id."
+        findings.append(Finding("ending", status.home, status.reason, advice))
+    if status.state == "queued":
+        cause = f"site {status.home} already runs {MAX_RUNNING} jobs, which is the limit"
+        findings.append(Finding("queue", status.home, cause, "Wait, or cancel one of them."))
+    findings.sort(key=lambda finding: _GRAVEST_FIRST.index(finding.kind))
+    if not silent:
+        findings += _slowest_site(seen)
+    stages = {site: each.doing for site, each in seen.items()} | dict.fromkeys(silent, "no answer")
+    return Why(
+        status=status,
+        findings=findings,
+        stages=dict(sorted(stages.items())),
+        spent_bytes=status.wan_bytes or sum(each.sent_bytes for each in seen.values()),
+        seconds_left=_seconds_left(status),
+        deadline_in_s=(status.deadline_us - now_us) / 1e6,
+    )
+
+
+def _absences(asker: str, seen: dict[str, Inspection], silent: list[str]) -> Iterator[Finding]:
+    """A site that nobody reaches is away. If only some cannot reach it, their links are cut."""
+    cut = {(a, b): cause for a, each in seen.items() for b, cause in each.unreachable.items()}
+    if len(silent) > 1 and len(seen) == 1:
+        cause = f"site {asker} reaches none of {', '.join(silent)}, so it is probably cut off"
+        yield Finding("site", asker, cause, f"Check this site's uplink and firewall. {_GOES_ON}")
+        return
+    for site in silent:
+        cut.setdefault((asker, site), "no answer")
+        if all((other, site) in cut for other in seen):
+            cause = f"site {site} is down or cut off ({cut[asker, site]})"
+            advice = f"Run `farspan status` there, and check its uplink. {_GOES_ON}"
+            yield Finding("site", site, cause, advice)
+            cut = {pair: cause for pair, cause in cut.items() if pair[1] != site}
+    for (a, b), cause in sorted(cut.items()):
+        if a < b or (b, a) not in cut:
+            advice = f"Check the route and the firewalls between them. {_GOES_ON}"
+            yield Finding("link", f"{a}->{b}", f"site {a} cannot reach site {b} ({cause})", advice)
+
+
+def _slow_links(seen: dict[str, Inspection]) -> Iterator[Finding]:
+    links = {(a, b): link for b, each in seen.items() for a, link in each.links.items()}
+    rates = [link.bytes_per_s for link in links.values() if link.bytes_per_s]
+    usual = statistics.median_high(rates) if rates else 0.0
+    advice = "Look for other traffic or loss on it. Later jobs give slow links less to carry."
+    for (a, b), link in sorted(links.items()):
+        if link.bytes_per_s and link.bytes_per_s * SLOW_LINK_TIMES < usual:
+            measure = f"carries {link.bytes_per_s / 125e3:.1f} Mbit/s, others {usual / 125e3:.0f}"
+        elif link.round_trip_s and link.round_trip_s > LONG_TRIP_S:
+            measure = f"has a round trip of {link.round_trip_s:.1f} s"
+        else:
+            continue
+        yield Finding("link", f"{a}->{b}", f"the link from site {a} to site {b} {measure}", advice)
+
+
+def _slowest_site(seen: dict[str, Inspection]) -> Iterator[Finding]:
+    """The sites that others wait for, and whose nodes are at work."""
+    for site, own in sorted(seen.items()):
+        waited_s = max(each.waiting_for.get(site, 0.0) for each in seen.values())
+        if waited_s >= OVERDUE_S and own.doing.startswith("computing") and own.busy:
+            cause = f"other sites have waited {waited_s:.0f} s for site {site} ({own.doing})"
+            yield Finding("site", site, cause, "It sets the pace. Give it more nodes or threads.")
+
+
+def _seconds_left(status: JobStatus) -> float | None:
+    progress = status.progress
+    if status.state != "running" or not progress or not progress.round or not progress.timeline:
+        return None
+    round_s = statistics.median(
+        times.wall_s for times in progress.timeline[-4:-1] or progress.timeline
+    )
+    return round_s * max(1, progress.rounds_estimate - progress.round + 1)
