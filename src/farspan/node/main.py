@@ -5,10 +5,8 @@ import farspan.node.pinning  # noqa: F401
 # isort: split
 import argparse
 import asyncio
-import gc
 import logging
 import os
-import resource
 import signal
 import sys
 from contextlib import suppress
@@ -23,8 +21,8 @@ from farspan.config import NodeConfig, load_node
 from farspan.errors import FarspanError
 from farspan.node import folder, logs
 from farspan.node.node import Node
+from farspan.node.tuning import tune_process
 
-SWITCH_INTERVAL_S = 0.001  # how long a thread that left a kernel waits for a busy event loop
 STOP_TIMEOUT_S = 10.0
 
 logger = logging.getLogger(__name__)
@@ -38,7 +36,7 @@ def main(arguments: list[str] | None = None) -> NoReturn:
     parser.add_argument("node")
     options = parser.parse_args(arguments)
     logs.configure(options.site, options.node)
-    _tune_process()
+    tune_process()
     try:
         config = load_node(options.config, options.site, options.node)
         with folder.claimed(config):
@@ -76,12 +74,3 @@ async def _run(config: NodeConfig, faults_file: Path) -> bool:
 def _arm_from(path: Path) -> None:
     with suppress(FileNotFoundError):
         failpoints.arm(msgspec.json.decode(path.read_bytes(), type=failpoints.Faults))
-
-
-def _tune_process() -> None:
-    os.umask(0o077)
-    sys.setswitchinterval(SWITCH_INTERVAL_S)
-    gc.freeze()  # a full collection would walk all of numba, and stall heartbeats
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    with suppress(ValueError):
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))

@@ -25,7 +25,7 @@ from farspan.config import MAX_NODES, Address
 from farspan.errors import TooLarge, Unavailable
 from farspan.transport.sockets import BULK_GREETING, dial, read_exactly
 
-CHUNK_BYTES = 2**19
+CHUNK_BYTES = 2**21
 TAG_BYTES = 16
 SECRET_BYTES = 16
 MAX_PARCEL_BYTES = 2**32
@@ -56,15 +56,17 @@ class Bulk:
             lambda: asyncio.Semaphore(LANES_PER_NODE)
         )
         # A thread for every possible lane, made on demand, so a stalled node blocks no other.
-        self._threads = ThreadPoolExecutor(2 * MAX_NODES * LANES_PER_NODE, "bulk")
+        self._threads = ThreadPoolExecutor(4 * MAX_NODES * LANES_PER_NODE, "bulk")
+        self._closed = False
 
     def hold(self, parts: Sequence[memoryview]) -> Parcel:
         """Keep the parts until they are collected once, or dropped."""
         sizes = [part.nbytes for part in parts]
         _check_size(sizes)
-        parcel = Parcel(self._address, os.urandom(SECRET_BYTES), os.urandom(SECRET_BYTES), sizes)
-        self._held[parcel.ticket] = (parcel.key, parts)
-        return parcel
+        secrets = os.urandom(2 * SECRET_BYTES)
+        ticket, key = secrets[:SECRET_BYTES], secrets[SECRET_BYTES:]
+        self._held[ticket] = (key, parts)
+        return Parcel(self._address, ticket, key, sizes)
 
     def drop(self, parcel: Parcel) -> None:
         self._held.pop(parcel.ticket, None)
@@ -72,60 +74,51 @@ class Bulk:
     async def collect(self, parcel: Parcel) -> list[memoryview]:
         """Fetch and authenticate another node's parcel."""
         _check_size(parcel.sizes)
+        idle = self._idle[parcel.address]
         async with self._turns[parcel.address]:
             try:
-                lane = self._idle_lane(parcel.address) or await dial(parcel.address, BULK_GREETING)
-                parts = await self._on_thread(lane, lambda: _receive(lane, parcel))
+                while idle:
+                    with suppress(ConnectionError):  # its node has restarted since
+                        return await self._collect_on(idle.pop(), parcel)
+                lane = _blocking(await dial(parcel.address, BULK_GREETING), STALL_S)
+                return await self._collect_on(lane, parcel)
             except (OSError, InvalidTag) as error:
                 raise Unavailable(f"a transfer from {parcel.address} failed: {error!r}") from error
-            self._idle[parcel.address].append(lane)
-            return parts
 
-    async def serve(self, lane: socket.socket, first_ticket_s: float) -> None:
+    async def serve(self, sock: socket.socket, first_ticket_s: float) -> None:
         """Hand out parcels on an accepted lane, until it closes or shows an unknown ticket."""
-        ticket = await asyncio.wait_for(read_exactly(lane, SECRET_BYTES), first_ticket_s)
-        while ticket in self._held:
-            await self._hand_out(lane, *self._held.pop(ticket))
-            ticket = await read_exactly(lane, SECRET_BYTES)
+        ticket = await asyncio.wait_for(read_exactly(sock, SECRET_BYTES), first_ticket_s)
+        if ticket in self._held:
+            lane = _blocking(socket.socket(fileno=sock.detach()), 0)
+            await self._on_thread(lane, lambda: self._hand_out(lane, ticket))
+            lane.close()
 
     def close(self) -> None:
+        self._closed = True
         for lanes in self._idle.values():
             while lanes:
                 lanes.pop().close()
         self._threads.shutdown(wait=False)
 
-    async def _hand_out(self, lane: socket.socket, key: bytes, parts: Sequence[memoryview]) -> None:
-        own = lane.dup()  # the caller may close its socket while the thread still runs
-        await self._on_thread(own, lambda: _send(own, key, parts))
-        own.close()
-
-    def _idle_lane(self, address: str) -> socket.socket | None:
-        """A lane that the other end has not closed, as it does by restarting."""
-        lanes = self._idle[address]
-        while lanes:
-            lane = lanes.pop()
+    def _hand_out(self, lane: socket.socket, ticket: bytes) -> None:
+        while ticket:
             try:
-                lane.recv(1)
-            except BlockingIOError:
-                return lane
-            except OSError:
-                pass
-            lane.close()
-        return None
+                _send(lane, *self._held.pop(ticket))
+            except KeyError:
+                return
+            ticket = lane.recv(SECRET_BYTES, socket.MSG_WAITALL)
+
+    async def _collect_on(self, lane: socket.socket, parcel: Parcel) -> list[memoryview]:
+        parts = await self._on_thread(lane, lambda: _receive(lane, parcel))
+        self._idle[parcel.address].append(lane)
+        return parts
 
     async def _on_thread(self, lane: socket.socket, transfer: Callable[[], T]) -> T:
         """Run a blocking transfer. If it fails or is cancelled, the lane is closed."""
-
-        def blocking() -> T:
-            # The kernel's timeouts, since Python's would cost a poll and a short read per call.
-            for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
-                lane.setsockopt(socket.SOL_SOCKET, option, struct.pack("ll", STALL_S, 0))
-            lane.setblocking(True)
-            result = transfer()
-            lane.setblocking(False)
-            return result
-
-        running = self._threads.submit(blocking)
+        if self._closed:
+            lane.close()
+            raise ConnectionAbortedError("this node is stopping")
+        running = self._threads.submit(transfer)
         try:
             return await asyncio.wrap_future(running)
         except BaseException:
@@ -133,6 +126,14 @@ class Bulk:
                 lane.shutdown(socket.SHUT_RDWR)
             running.add_done_callback(lambda _: lane.close())
             raise
+
+
+def _blocking(lane: socket.socket, receive_timeout_s: int) -> socket.socket:
+    """Use the kernel's timeouts, since Python's would cost a poll and a short read per call."""
+    lane.setblocking(True)
+    lane.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, struct.pack("ll", STALL_S, 0))
+    lane.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", receive_timeout_s, 0))
+    return lane
 
 
 def _check_size(sizes: list[int]) -> None:
@@ -151,9 +152,13 @@ def _empty(size: int) -> memoryview:
     return np.empty(size, np.uint8).data  # neither zeroed nor touched, and on huge pages
 
 
+def _scratch(sizes: list[int]) -> memoryview:
+    return _empty(min(CHUNK_BYTES, max(sizes, default=0)) + TAG_BYTES)
+
+
 def _send(lane: socket.socket, key: bytes, parts: Sequence[memoryview]) -> None:
     cipher = AESGCM(key)
-    scratch = _empty(CHUNK_BYTES + TAG_BYTES)
+    scratch = _scratch([part.nbytes for part in parts])
     for nonce, chunk in _chunks(parts):
         sealed = scratch[: chunk.nbytes + TAG_BYTES]
         cipher.encrypt_into(nonce, chunk, None, sealed)
@@ -163,7 +168,7 @@ def _send(lane: socket.socket, key: bytes, parts: Sequence[memoryview]) -> None:
 def _receive(lane: socket.socket, parcel: Parcel) -> list[memoryview]:
     lane.sendall(parcel.ticket)
     cipher = AESGCM(parcel.key)
-    scratch = _empty(CHUNK_BYTES + TAG_BYTES)
+    scratch = _scratch(parcel.sizes)
     parts = [_empty(size) for size in parcel.sizes]
     for nonce, chunk in _chunks(parts):
         sealed = missing = scratch[: chunk.nbytes + TAG_BYTES]

@@ -18,6 +18,7 @@ from farspan.transport.identity import Identity
 
 MAX_FRAME_BYTES = 2**22
 MAX_UNSENT_BYTES = 2**28
+CUT_TIMEOUT_S = 2.0
 _LENGTH = struct.Struct("<I")
 
 logger = logging.getLogger(__name__)
@@ -31,7 +32,7 @@ class Kind(enum.IntEnum):
 
 
 class Frame(Struct, array_like=True, frozen=True):
-    """One step of a call. Its value is in ``parts`` or, if large, in ``parcel``."""
+    """One step of a call. Its value is ``parts``, followed by those in ``parcel``."""
 
     kind: Kind
     call: int
@@ -88,6 +89,7 @@ class Channel(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
         self._certificate: bytes | None = None
         self._node = ""
+        self._cut = False
         self.closed = False
         self.reason = "the connection was closed"
 
@@ -100,9 +102,12 @@ class Channel(asyncio.Protocol):
 
     def send(self, frame: Frame) -> None:
         transport = self._transport
-        if transport is None or transport.is_closing() or level(f"rpc.cut.{self._node}"):
+        if transport is None or transport.is_closing() or self._cut:
             return
-        if transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
+        if level(f"rpc.cut.{self._node}"):
+            self._cut = True  # like TCP, never deliver a frame after losing an earlier one
+            asyncio.get_running_loop().call_later(CUT_TIMEOUT_S, self.close, "the link is cut")
+        elif transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
             self.close(f"it has left {MAX_UNSENT_BYTES} bytes unread")
         else:
             transport.write(encode_frame(frame))

@@ -125,11 +125,12 @@ class Rpc:
         self.sent_bytes[method] += size
         if size <= INLINE_BYTES:
             return Frame(kind, call, method, parts)
-        return Frame(kind, call, method, parcel=self.bulk.hold(parts))
+        inline = 1 if parts[0].nbytes <= INLINE_BYTES else 0
+        return Frame(kind, call, method, parts[:inline], self.bulk.hold(parts[inline:]))
 
     async def value(self, frame: Frame, kind: Any) -> Any:
-        parts = await self.bulk.collect(frame.parcel) if frame.parcel else frame.parts
-        return from_parts(parts, kind)
+        collected = await self.bulk.collect(frame.parcel) if frame.parcel else []
+        return from_parts(frame.parts + collected, kind)
 
     def _link(self, node: str) -> "_Outbound":
         if self._closed or node not in self.addresses:
