@@ -9,6 +9,7 @@ from farspan.node.members import Members
 from farspan.node.process import Process
 from farspan.sitelog.host import Host
 from farspan.transport.server import Server
+from farspan.versions.service import VersionService
 
 
 class Node:
@@ -20,6 +21,7 @@ class Node:
             config, server.rpc, server.api, arithmetic.fingerprint(), arithmetic.speed()
         )
         self.process = Process(host)
+        self.versions = VersionService(host)
         Credentials(host)
         Members(host, self._needed_for)
 
@@ -32,4 +34,4 @@ class Node:
         await self.host.stop()
 
     def _needed_for(self, node: str) -> int:
-        return 0
+        return self.versions.blocks_needing(node)

@@ -16,7 +16,7 @@ from farspan.sitelog.host import Host
 from farspan.transport.api import Method
 from farspan.versions.block import Records, digest_of, record_words
 from farspan.versions.state import Held
-from farspan.versions.store import BlockStore, Wanted, file_name
+from farspan.versions.store import BlockStore, Found, Wanted, file_name
 
 COPIES = 2
 _BLOCK_TIMEOUT_S = 60.0
@@ -41,14 +41,10 @@ class _Pull(Struct):
     sources: list[str]
 
 
-class _Records(Struct):
-    payload: bytes
-
-
 _PUT = Method("versions.put", _File, bool)
 _PULL = Method("versions.pull", _Pull, bool)
 _GET = Method("versions.get", str, _File)
-_RECORDS = Method("versions.records", Wanted, _Records)
+_RECORDS = Method("versions.records", Wanted, Found)
 _NAMES = Method("versions.names", bool, list[str])
 
 
@@ -135,8 +131,9 @@ class Copies:
             wanted = Wanted(words, files, [items[row] % width for row in rows])
             timeout_s = _SILENT_NODE_TIMEOUT_S + _DISK_SEEK_S * max(0, len(rows) - 100)
             answer = await self._host.rpc.call(node, _RECORDS, wanted, timeout_s=timeout_s)
-            result[rows] = np.frombuffer(answer.payload, "<u4").reshape(-1, words)
+            result[rows] = np.frombuffer(answer.records, "<u4").reshape(-1, words)
             pending.difference_update(rows)
+            pending.update(rows[i] for i in answer.failed)
 
         order = self._by_preference({node for b in names for node in held.holders[b]})
         untried = {b: sorted(held.holders[b], key=order.index, reverse=True) for b in names}
@@ -203,12 +200,10 @@ class Copies:
     async def _serve_get(self, name: str) -> _File:
         return _File(name, await self._host.io(self._store.read, name))
 
-    async def _serve_records(self, wanted: Wanted) -> _Records:
+    async def _serve_records(self, wanted: Wanted) -> Found:
         small = len(wanted.files) <= _INLINE_RECORDS
-        records = self._store.cached_records(wanted) if small else None
-        if records is None:
-            records = await self._host.io(self._store.records, wanted)
-        return _Records(records.tobytes())
+        found = self._store.cached_records(wanted) if small else None
+        return found or await self._host.io(self._store.records, wanted)
 
 
 async def _failures(calls: dict[str, Awaitable[object]]) -> dict[str, str]:

@@ -5,6 +5,7 @@ import os
 import resource
 import threading
 import weakref
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -14,7 +15,7 @@ from numpy.typing import NDArray
 from farspan.disk import remove_leftovers, write_durably
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
-from farspan.versions.block import HEADER_BYTES, Records, digest_of, intact
+from farspan.versions.block import HEADER_BYTES, digest_of, intact
 
 _NO_WAIT = getattr(os, "RWF_NOWAIT", None)  # Linux: read only what the page cache has
 _SUFFIX = ".block"
@@ -36,6 +37,13 @@ class Wanted(Struct, array_like=True):
     words: int
     files: list[str]
     positions: list[int]
+
+
+class Found(Struct, array_like=True):
+    """The wanted records, and the places among them that this node could not fill."""
+
+    records: bytes
+    failed: list[int]
 
 
 class _Descriptor:
@@ -80,28 +88,21 @@ class BlockStore:
             raise self._lose(name, "does not match its digest")
         return payload
 
-    def cached_records(self, wanted: Wanted) -> Records | None:
+    def cached_records(self, wanted: Wanted) -> Found | None:
         """The records if they can be had without waiting for the disk, and are intact."""
         if _NO_WAIT is None:
             return None
-        try:
-            descriptors = [self._open[name] for name in wanted.files]
-            records, good = _read_records(descriptors, wanted, _NO_WAIT)
-        except (KeyError, OSError):
-            return None
-        return records if good else None
+        found = _read_records(wanted, self._open.get, _NO_WAIT)
+        return None if found.failed else found
 
-    def records(self, wanted: Wanted) -> Records:
+    def records(self, wanted: Wanted) -> Found:
         """The records, from disk if need be."""
-        with contextlib.suppress(OSError):
-            descriptors = {name: self._descriptor(name) for name in set(wanted.files)}
-            records, good = _read_records([descriptors[n] for n in wanted.files], wanted, 0)
-            if good:
-                return records
-        for name in set(wanted.files):
+        found = _read_records(wanted, self._descriptor, 0)
+        for name in {wanted.files[i] for i in found.failed}:
             self._close(name)
-            self.read(name)  # finds the damaged file and drops it
-        raise Unavailable("a read of block files failed, though they match their digests")
+            with contextlib.suppress(Unavailable):
+                self.read(name)  # drops the file if it is damaged
+        return found
 
     def remove(self, name: str) -> None:
         """Delete a file. Reads in progress finish."""
@@ -132,15 +133,16 @@ class BlockStore:
         return Unavailable(f"block file {name} {reason}")
 
 
-def _read_records(
-    descriptors: list[_Descriptor], wanted: Wanted, flags: int
-) -> tuple[Records, bool]:
-    size = 4 * wanted.words
-    buffer = memoryview(bytearray(size * len(descriptors)))
-    read_bytes = 0
-    for i, (descriptor, position) in enumerate(zip(descriptors, wanted.positions, strict=True)):
-        target = [buffer[i * size : (i + 1) * size]]
-        read_bytes += os.preadv(descriptor.fd, target, HEADER_BYTES + position * size, flags)
-    records = np.frombuffer(buffer, "<u4").reshape(-1, wanted.words)
-    whole = read_bytes == len(buffer)
-    return records, whole and bool(intact(records, np.array(wanted.positions)).all())
+def _read_records(wanted: Wanted, opener: Callable[[str], _Descriptor | None], flags: int) -> Found:
+    size, count = 4 * wanted.words, len(wanted.files)
+    buffer, whole = memoryview(bytearray(size * count)), [False] * count
+    for i, (name, position) in enumerate(zip(wanted.files, wanted.positions, strict=True)):
+        try:
+            if descriptor := opener(name):
+                target, offset = buffer[i * size : (i + 1) * size], HEADER_BYTES + position * size
+                whole[i] = os.preadv(descriptor.fd, [target], offset, flags) == size
+        except OSError:
+            continue
+    records = np.frombuffer(buffer, "<u4").reshape(count, wanted.words)
+    good = intact(records, np.array(wanted.positions)) & whole
+    return Found(bytes(buffer), np.flatnonzero(~good).tolist())

@@ -1,0 +1,105 @@
+"""Writes a version to a folder, a block at a time."""
+
+import tempfile
+from collections.abc import Mapping
+from contextlib import ExitStack
+from pathlib import Path
+from typing import BinaryIO, Literal
+
+import msgspec
+import numpy as np
+
+from farspan.client.model import Model
+from farspan.disk import writing_to
+from farspan.errors import BadInput
+
+Format = Literal["npy", "parquet"]
+
+_MANIFEST = "manifest.json"
+_OPTIONAL_FILES = ("idf.npy", "rotation.npy", "items.json")
+
+
+def export(
+    model: Model,
+    folder: str | Path,
+    format: Format = "npy",
+    extra: Mapping[str, object] | None = None,
+) -> None:
+    """Write `model` into `folder`. The manifest, which `extra` adds to, appears last of all."""
+    writers = {"npy": _write_npy, "parquet": _write_parquet}
+    if format not in writers:
+        raise BadInput(f"the format is {format!r}, but must be npy or parquet")
+    folder = Path(folder)
+    with writing_to(folder):
+        try:
+            folder.mkdir(parents=True, exist_ok=True)
+        except (FileExistsError, NotADirectoryError, PermissionError) as error:
+            raise BadInput(f"cannot make the folder {folder}: {error.strerror}") from None
+        with tempfile.TemporaryDirectory(prefix=".export-", dir=folder) as name:
+            draft = Path(name)
+            writers[format](model, draft)
+            np.save(draft / "explained_variance.npy", model.explained_variance_)
+            if model.rotation_ is not None:
+                np.save(draft / "rotation.npy", model.rotation_)
+            (draft / _MANIFEST).write_bytes(_manifest(model, extra or {}))
+            for stale in (_MANIFEST, *_OPTIONAL_FILES):
+                (folder / stale).unlink(missing_ok=True)
+            for path in sorted(draft.iterdir(), key=lambda path: path.name == _MANIFEST):
+                path.replace(folder / path.name)
+
+
+def _manifest(model: Model, extra: Mapping[str, object]) -> bytes:
+    """The manifest with its solution's fields at the top level."""
+    fields = msgspec.to_builtins(model.manifest)
+    solution = fields.pop("solution")
+    del solution["rotation"]
+    return msgspec.json.format(msgspec.json.encode({**solution, **fields, **extra})) + b"\n"
+
+
+def _write_npy(model: Model, folder: Path) -> None:
+    k, columns = model.n_components_, model.n_features_in_
+    with ExitStack() as stack:
+
+        def begin(name: str, *shape: int) -> BinaryIO:
+            file = stack.enter_context((folder / name).open("wb"))
+            header = {"descr": "<f4", "fortran_order": False, "shape": shape}
+            np.lib.format.write_array_header_1_0(file, header)
+            return file
+
+        components, mean = begin("components.npy", k, columns), begin("mean.npy", columns)
+        idf = begin("idf.npy", columns) if model.manifest.model.weighting.idf else None
+        header_bytes = components.tell()
+        for start, block in model.blocks():
+            for component, values in enumerate(np.ascontiguousarray(block.components.T)):
+                components.seek(header_bytes + 4 * (component * columns + start))
+                components.write(values.data)
+            mean.write(block.mean.tobytes())
+            if idf and block.idf is not None:
+                idf.write(block.idf.tobytes())
+    if (names := model.feature_names_in_) is not None:
+        (folder / "items.json").write_bytes(msgspec.json.encode(names))
+
+
+def _write_parquet(model: Model, folder: Path) -> None:
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    names, writer = model.feature_names_in_, None
+    with ExitStack() as stack:
+        for start, block in model.blocks():
+            stop = start + len(block.mean)
+            loadings = pa.FixedSizeListArray.from_arrays(
+                block.components.ravel(), model.n_components_
+            )
+            fields = {
+                "column": np.arange(start, stop, dtype=np.int32),
+                "item": names and pa.array(names[start:stop], pa.string()),
+                "mean": block.mean,
+                "idf": block.idf,
+                "loadings": loadings,
+            }
+            table = pa.table({name: field for name, field in fields.items() if field is not None})
+            writer = writer or stack.enter_context(
+                pq.ParquetWriter(folder / "items.parquet", table.schema, use_dictionary=False)
+            )
+            writer.write_table(table)

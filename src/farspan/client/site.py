@@ -1,0 +1,49 @@
+"""One object for everything that a program does at its site."""
+
+from pathlib import Path
+from typing import Self
+
+from farspan.client.connection import Connection
+from farspan.client.jobs import JobsClient
+from farspan.client.model import Model
+from farspan.client.rows import RowsClient
+from farspan.client.versions import CACHE_BYTES, VersionsClient
+
+
+class Client:
+    """Takes a profile file, by default `$FARSPAN_PROFILE`, or a `Connection`."""
+
+    def __init__(self, profile: str | Path | Connection | None = None) -> None:
+        self.connection = profile if isinstance(profile, Connection) else Connection(profile)
+        self.rows = RowsClient(self.connection)
+        self.jobs = JobsClient(self.connection)
+        self.versions = VersionsClient(self.connection)
+
+    def model(
+        self,
+        name: str,
+        version: int | None = None,
+        *,
+        after: int | None = None,
+        max_age_s: float | None = None,
+        wait_s: float = 0.0,
+        cache_bytes: float = CACHE_BYTES,
+        ignore_unknown: bool = False,
+    ) -> Model:
+        """Pin a version, by default the latest.
+
+        Raises `NotReady` if, within `wait_s`, there is none that is numbered higher than `after`
+        and whose snapshot is at most `max_age_s` old.
+        """
+        opened = self.versions.open(name, version, after=after, max_age_s=max_age_s, wait_s=wait_s)
+        return Model(self.connection, opened, cache_bytes, ignore_unknown)
+
+    def close(self) -> None:
+        """Close idle sockets."""
+        self.connection.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
