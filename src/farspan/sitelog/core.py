@@ -249,7 +249,7 @@ class Core:
             verdict = "have_more"
             if poll.forced:
                 self.force()
-        return PollReply(*self._header, poll.nonce, verdict, self.journal.last == 0)
+        return PollReply(*self._header, poll.nonce, verdict, self.journal.wiped)
 
     def _new_campaign(self) -> Campaign:
         self.campaign = Campaign(self.journal, self._random.getrandbits(48), self._now_s)

@@ -33,6 +33,7 @@ class Journal:
         assert stored.checkpoint is not None
         self.installs = 0  # counts the times that applied state must be rebuilt
         self.term = self.saved_term = stored.term
+        self._began_empty = stored.term == 0
         self.install(stored.checkpoint)
         for record in stored.records:
             self.append(record)
@@ -49,6 +50,11 @@ class Journal:
     def position(self) -> tuple[int, int]:
         """Of two logs, the one with the greater position is the more complete."""
         return self._records[-1].term, self.last
+
+    @property
+    def wiped(self) -> bool:
+        """Whether the disk was empty at the start, and no entry has arrived since."""
+        return self._began_empty and self.last == 0
 
     @property
     def roster(self) -> Roster:

@@ -8,11 +8,11 @@ from farspan.sitelog.table import Entry, Outcome, Table
 
 COMPACT_RECORDS = 4096
 COMPACT_BYTES = 32 * 2**20
-KEEP_RECORDS = 256  # before the checkpoint, for nodes that are a little behind
 
 
 class Machine:
-    def __init__(self) -> None:
+    def __init__(self, compact_records: int = COMPACT_RECORDS) -> None:
+        self._compact_records = compact_records
         self.applied = 0
         self.installs = 0
         self._tables: dict[str, Table[Any, Any]] = {}
@@ -43,7 +43,8 @@ class Machine:
 
     def _compact_if_due(self, journal: Journal) -> None:
         records = self.applied - journal.checkpoint.index
-        if records >= COMPACT_RECORDS or self._applied_bytes >= COMPACT_BYTES:
+        if records >= self._compact_records or self._applied_bytes >= COMPACT_BYTES:
             tables = {name: table.dump() for name, table in self._tables.items()}
-            journal.compact(self.applied, tables, KEEP_RECORDS)
+            # The last few stay, for nodes that are only a little behind.
+            journal.compact(self.applied, tables, keep=min(records, self._compact_records) // 8)
             self._applied_bytes = 0
