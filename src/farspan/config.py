@@ -107,7 +107,6 @@ class FederationConfig(Spec, frozen=True, kw_only=True):
             name: {n: e.address for n, e in other.nodes.items()} | home.routes.get(name, {})
             for name, other in self.sites.items()
         }
-        machine_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
         return NodeConfig(
             site=site,
             node=node,
@@ -119,7 +118,7 @@ class FederationConfig(Spec, frozen=True, kw_only=True):
             key_file=self.site_keys_dir(folder, site) / f"{node}.pem",
             ca_files={name: self.ca_file(folder, name) for name in self.sites},
             threads=entry.threads or home.threads or usable_cores(),
-            memory_bytes=entry.memory_bytes or home.memory_bytes or machine_bytes // 2,
+            memory_bytes=entry.memory_bytes or home.memory_bytes or machine_memory_bytes() // 2,
             policy=OPEN_POLICY if home.policy == "open" else home.policy,
             limits=home.limits,
             keep_versions=home.keep_versions,
@@ -173,6 +172,15 @@ def usable_cores() -> int:
     if hasattr(os, "sched_getaffinity"):
         return len(os.sched_getaffinity(0))
     return os.cpu_count() or 1
+
+
+def machine_memory_bytes() -> int:
+    """The machine's memory, or its container's limit if that is less."""
+    total = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    try:
+        return min(total, int(Path("/sys/fs/cgroup/memory.max").read_text()))
+    except (OSError, ValueError):
+        return total
 
 
 def _choose(what: str, name: str, entries: dict[str, T]) -> T:

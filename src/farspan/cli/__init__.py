@@ -10,7 +10,13 @@ from farspan.errors import FarspanError
 from farspan.transport.api import Failure
 
 MODULES = [
+    "fit",
+    "sim",
+    "ingest",
     "deploy",
+    "credentials",
+    "versions",
+    "jobs",
 ]
 
 

@@ -1,24 +1,226 @@
-"""Commands that set a site up on real machines."""
+"""Commands that set a site up on real machines, and change its nodes."""
 
+import sys
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from farspan.cli.common import JsonOption, show
-from farspan.config import FederationConfig, read_file
+from farspan.cli.common import ConfigArgument, JsonOption, ProfileOption, connect, note, show, table
+from farspan.client.operator import OperatorClient
+from farspan.config import load_node
+from farspan.errors import BadInput, Unavailable
+from farspan.node.api import Health, MemberStatus
+from farspan.node.launch import become_node
 
 app = typer.Typer()
-site_app = typer.Typer(help="Set a site up.", no_args_is_help=True)
+site_app = typer.Typer(help="Set a site up, or restart it.", no_args_is_help=True)
+node_app = typer.Typer(help="Check, run, add, drain and remove nodes.", no_args_is_help=True)
 app.add_typer(site_app, name="site")
+app.add_typer(node_app, name="node")
 
-ConfigArgument = Annotated[Path, typer.Argument(help="The federation's configuration file.")]
+TimeoutOption = Annotated[float, typer.Option("--timeout", min=0, help="Seconds to wait.")]
+
+UNIT = """\
+[Unit]
+Description=farspan node {node} of site {site}
+Wants=network-online.target
+After=network-online.target time-sync.target
+StartLimitIntervalSec=0
+
+[Service]
+Type=exec
+User={user}
+ExecStart={python} -P -m farspan.node {config} {site} {node}
+Restart=always
+RestartSec=1
+RestartPreventExitStatus={bad_input}
+TimeoutStopSec=20
+LimitNOFILE=65536
+LimitCORE=0
+CacheDirectory=farspan
+Environment=NUMBA_CACHE_DIR=%C/farspan
+ProtectSystem=strict
+ReadWritePaths={data_dir}
+PrivateTmp=true
+PrivateDevices=true
+NoNewPrivileges=true
+
+[Install]
+WantedBy=multi-user.target"""
 
 
 @site_app.command("init")
 def init(config: ConfigArgument, site: str, as_json: JsonOption = False) -> None:
     """Make the site's authority, and a key for each node that has none."""
-    from farspan.transport.authority import Authority
+    from farspan.transport.authority import Authority, fingerprints
 
-    created = Authority(read_file(config, FederationConfig), config.parent, site).set_up()
-    show(created, as_json, "\n".join(f"wrote {path}" for path in created) or "nothing was missing")
+    authority = Authority.of(config, site)
+    created = authority.set_up()
+    digests = fingerprints(authority.ca_file)
+    lines = [
+        *(f"wrote {path}" for path in created),
+        f"Send {authority.ca_file} to the other sites. Its SHA-256 fingerprint is",
+        *digests,
+    ]
+    show({"created": created, "fingerprints": digests}, as_json, "\n".join(lines))
+
+
+@site_app.command("restart")
+def restart_site(
+    profile: ProfileOption = None, timeout_s: TimeoutOption = 300, as_json: JsonOption = False
+) -> None:
+    """Restart the nodes one by one, so that they take up a new release or configuration."""
+    restarted = []
+    for node in _operator(profile).restart_all(timeout_s):
+        note(f"node {node} is back")
+        restarted.append(node)
+    show(restarted, as_json, f"restarted {len(restarted)} nodes")
+
+
+@node_app.command("check")
+def check(config: ConfigArgument, site: str, node: str, as_json: JsonOption = False) -> None:
+    """Check this machine's keys, disk and port, and its way to every other node."""
+    from farspan.node.preflight import preflight
+
+    checks = preflight(load_node(config, site, node))
+    rows: list[list[object]] = [[each.subject, each.verdict, each.detail] for each in checks]
+    show(checks, as_json, table(["check", "verdict", "detail"], rows))
+    if any(each.verdict == "failed" for each in checks):
+        raise typer.Exit(1)
+
+
+@node_app.command("run")
+def run(config: ConfigArgument, site: str, node: str) -> None:
+    """Run a node in the foreground."""
+    become_node(config, site, node)
+
+
+@node_app.command("unit")
+def unit(
+    config: ConfigArgument,
+    site: str,
+    node: str,
+    user: Annotated[str, typer.Option(help="The account that runs the node.")] = "farspan",
+) -> None:
+    """Print a systemd unit for a node."""
+    print(
+        UNIT.format(
+            site=site,
+            node=node,
+            user=_unit_word(user).strip('"'),
+            python=_unit_word(sys.executable),
+            config=_unit_word(config.absolute()).replace("$", "$$"),
+            data_dir=_unit_word(load_node(config, site, node).data_dir),
+            bad_input=BadInput.exit_code,
+        )
+    )
+
+
+@node_app.command("list")
+def list_nodes(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """Show the site's members."""
+    _show_members(_operator(profile).members(), as_json)
+
+
+@node_app.command("health")
+def health(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """Ask each node of the profile for its own view. Works while the site has no leader."""
+    connection = connect(profile)
+    answers: dict[str, Health | None] = {}
+    rows: list[list[object]] = []
+    for address in connection.addresses:
+        try:
+            answer = answers[address] = OperatorClient(connection).health(address)
+        except Unavailable:
+            answers[address] = None
+            rows.append([address, "", "", "", "does not answer"])
+        else:
+            state = "ready" if answer.ready else answer.trouble or "catching up"
+            rows.append([address, answer.node, answer.release, answer.leader or "none", state])
+    show(answers, as_json, table(["address", "node", "release", "leader", "state"], rows))
+    if not all(each and each.ready for each in answers.values()):
+        raise typer.Exit(Unavailable.exit_code)
+
+
+@node_app.command("add")
+def add(
+    node: str, address: str, profile: ProfileOption = None, as_json: JsonOption = False
+) -> None:
+    """Admit a node at HOST:PORT, or move a member there."""
+    _show_members(_operator(profile).add(node, address), as_json)
+
+
+@node_app.command("drain")
+def drain(
+    node: str,
+    undo: Annotated[bool, typer.Option("--undo", help="Keep the node after all.")] = False,
+    timeout_s: TimeoutOption = 3600,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Move a node's copies and duties to the others, and wait until that is done."""
+    operator = _operator(profile)
+    operator.drain(node, not undo)
+    if not undo:
+        operator.wait_drained(node, timeout_s)
+    _show_members(operator.members(), as_json)
+
+
+@node_app.command("remove")
+def remove(
+    node: str,
+    force: Annotated[bool, typer.Option("--force", help="Even if it is not drained.")] = False,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Forget a drained node. Three must remain."""
+    _show_members(_operator(profile).remove(node, force), as_json)
+
+
+@node_app.command("restart")
+def restart(node: str, profile: ProfileOption = None, timeout_s: TimeoutOption = 300) -> None:
+    """Restart one node's process, and wait until it has caught up."""
+    _operator(profile).restart(node, timeout_s)
+    note(f"node {node} is back")
+
+
+@node_app.command("recover")
+def recover(
+    yes: Annotated[bool, typer.Option("--yes", help="Accept that entries may be lost.")] = False,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Make a stalled site log go on without the keepers that are gone for good."""
+    if not yes:
+        raise BadInput(
+            "recovery loses whatever only the missing keepers held, acknowledged receipts "
+            "included. Bring them back if you can. If they are gone for good, pass --yes"
+        )
+    _show_members(_operator(profile).recover(), as_json)
+
+
+def _operator(profile: Path | None) -> OperatorClient:
+    return OperatorClient(connect(profile))
+
+
+def _show_members(members: list[MemberStatus], as_json: bool) -> None:
+    rows: list[list[object]] = [
+        [
+            member.node,
+            member.address,
+            "live" if member.live else "down",
+            " ".join(duty for duty in ("leader", "keeper", "draining") if getattr(member, duty)),
+            member.needed_for,
+        ]
+        for member in members
+    ]
+    show(members, as_json, table(["node", "address", "state", "duties", "needed for"], rows))
+
+
+def _unit_word(value: object) -> str:
+    """One quoted word of a unit file, in which systemd sees no specifier or new line."""
+    text = str(value)
+    if not text.isprintable():
+        raise BadInput(f"{text!r} has a control character, which a unit file cannot hold")
+    return '"' + text.replace("\\", "\\\\").replace('"', '\\"').replace("%", "%%") + '"'

@@ -8,7 +8,6 @@ import asyncio
 import logging
 import os
 import signal
-import sys
 from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
@@ -19,7 +18,8 @@ import uvloop
 from farspan import failpoints
 from farspan.config import NodeConfig, load_node
 from farspan.errors import FarspanError
-from farspan.node import folder, logs
+from farspan.node import folder, logs, warm
+from farspan.node.launch import become_node
 from farspan.node.node import Node
 from farspan.node.tuning import tune_process
 
@@ -36,15 +36,15 @@ def main(arguments: list[str] | None = None) -> NoReturn:
     parser.add_argument("node")
     options = parser.parse_args(arguments)
     logs.configure(options.site, options.node)
-    tune_process()
     try:
         config = load_node(options.config, options.site, options.node)
+        warm.compile_all()
+        tune_process()
         with folder.claimed(config):
             faults = options.config.parent / "faults" / config.site / f"{config.node}.json"
             restart = uvloop.new_event_loop().run_until_complete(_run(config, faults))
             if restart:
-                command = ["-m", "farspan.node", str(options.config), config.site, config.node]
-                os.execv(sys.executable, [sys.executable, *command])
+                become_node(options.config, config.site, config.node)
             os._exit(0)  # threads may be inside a kernel, and all that matters is on disk
     except FarspanError as error:
         logger.error("cannot run: %s", error)

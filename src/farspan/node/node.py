@@ -2,11 +2,14 @@
 
 import socket
 
+from farspan.border.service import Border
 from farspan.config import NodeConfig
 from farspan.node import arithmetic
 from farspan.node.credentials import Credentials
 from farspan.node.members import Members
+from farspan.node.metrics import Metrics
 from farspan.node.process import Process
+from farspan.rows.service import RowService
 from farspan.sitelog.host import Host
 from farspan.transport.server import Server
 from farspan.versions.service import VersionService
@@ -21,7 +24,10 @@ class Node:
             config, server.rpc, server.api, arithmetic.fingerprint(), arithmetic.speed()
         )
         self.process = Process(host)
+        self.rows = RowService(host)
         self.versions = VersionService(host)
+        self.border = Border(host)
+        self.metrics = Metrics(host, self.process)
         Credentials(host)
         Members(host, self._needed_for)
 
@@ -34,4 +40,4 @@ class Node:
         await self.host.stop()
 
     def _needed_for(self, node: str) -> int:
-        return self.versions.blocks_needing(node)
+        return self.rows.batches_needing(node) + self.versions.blocks_needing(node)

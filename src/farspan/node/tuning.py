@@ -1,6 +1,5 @@
 """Process-wide settings for a node."""
 
-import ctypes
 import gc
 import os
 import resource

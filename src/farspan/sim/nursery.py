@@ -14,12 +14,14 @@ import signal
 import sys
 import time
 import traceback
+from contextlib import suppress
 from dataclasses import dataclass
+from pathlib import Path
 from typing import NoReturn
 
 import msgspec
 
-from farspan.kernels import warm as kernels
+from farspan.node import warm
 from farspan.node.main import main
 from farspan.sim.helper import send_answer
 from farspan.sim.processes import List, Request, Signal, Start, State, Throttle
@@ -92,6 +94,8 @@ def _become_node(start: Start) -> NoReturn:
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
         os.dup2(log, 1)
         os.dup2(log, 2)
+        with suppress(OSError):  # so that `top` tells the nodes apart
+            Path("/proc/self/comm").write_text(start.name)
         if start.environment:
             command = [sys.executable, "-P", "-m", "farspan.node", *start.arguments]
             os.execve(sys.executable, command, os.environ | start.environment)
@@ -104,7 +108,7 @@ def _become_node(start: Start) -> NoReturn:
 
 def _serve() -> None:
     signal.signal(signal.SIGUSR1, signal.SIG_IGN)  # until a node listens for it
-    kernels.compile_all()
+    warm.compile_all()
     gc.freeze()
     nursery = _Nursery()
     decoder = msgspec.json.Decoder(Request)

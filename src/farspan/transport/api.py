@@ -12,6 +12,7 @@ Role = ClientRole | Literal["peer", "node"]
 """``peer`` is a node of another site, and ``node`` is one of this site."""
 
 ANY_CLIENT: tuple[ClientRole, ...] = get_args(ClientRole)
+CERTIFICATE_DAYS = 365
 
 Request = TypeVar("Request")
 Answer = TypeVar("Answer")

@@ -9,17 +9,19 @@ from pathlib import Path
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import pkcs12
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from farspan.config import FORMAT_VERSION, FederationConfig, split_address
+from farspan.config import FORMAT_VERSION, FederationConfig, read_file, split_address
 from farspan.disk import write_durably
 from farspan.errors import BadInput
-from farspan.transport.api import ANY_CLIENT
+from farspan.transport.api import ANY_CLIENT, CERTIFICATE_DAYS, Caller
+from farspan.transport.identity import describe
 
 AUTHORITY_DAYS = 3650
-CERTIFICATE_DAYS = 365
 CLOCK_SLACK = datetime.timedelta(days=1)
 AUTHORITY_FILE = "authority.key"
+ISSUED_FOLDER = "issued"
 
 Extensions = Sequence[tuple[x509.ExtensionType, bool]]  # with whether each is critical
 
@@ -33,6 +35,10 @@ class Authority:
         self.keys_dir = config.site_keys_dir(folder, site)
         self.ca_file = config.ca_file(folder, site)
         self.key_file = self.keys_dir / AUTHORITY_FILE
+
+    @classmethod
+    def of(cls, config_file: Path, site: str) -> "Authority":
+        return cls(read_file(config_file, FederationConfig), config_file.parent, site)
 
     def set_up(self) -> list[Path]:
         """Create whatever is missing of the authority and the nodes' keys. Returns new files."""
@@ -61,7 +67,7 @@ class Authority:
 
     def retire(self) -> None:
         """Stop trusting every key of the authority but the newest."""
-        write_durably(self.ca_file, _pem(self._load()[1]), mode=0o644)
+        write_durably(self.ca_file, _pem(_load_key(self.key_file)[1]), mode=0o644)
 
     def issue_node(self, node: str, days: float = CERTIFICATE_DAYS) -> Path:
         """Write a fresh key and certificate for a node of the configuration."""
@@ -94,7 +100,9 @@ class Authority:
         """A new key and its certificate, as PEM. Only one with a ``host`` can act as a server."""
         if not 0 < len(name.encode()) <= 64:
             raise BadInput(f"the name {name!r} must have 1 to 64 bytes")
-        ca_key, ca = self._load()
+        if not 0 < days <= AUTHORITY_DAYS:
+            raise BadInput(f"days is {days:g}; it must be above 0 and at most {AUTHORITY_DAYS}")
+        ca_key, ca = _load_key(self.key_file)
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         extensions: list[tuple[x509.ExtensionType, bool]] = [
             (x509.BasicConstraints(ca=False, path_length=None), True)
@@ -105,18 +113,50 @@ class Authority:
         extensions.append((x509.ExtendedKeyUsage(usages), False))
         key = ec.generate_private_key(ec.SECP256R1())
         subject = _name(self.site, name, sorted(set(roles)))
-        return _key_pem(key) + _pem(_sign(subject, key, ca.subject, ca_key, days, extensions))
+        certificate = _sign(subject, key, ca.subject, ca_key, days, extensions)
+        record = self.keys_dir / ISSUED_FOLDER / f"{certificate.serial_number:x}.pem"
+        write_durably(record, _pem(certificate))
+        return _key_pem(key) + _pem(certificate)
 
-    def _load(self) -> tuple[ec.EllipticCurvePrivateKey, x509.Certificate]:
-        try:
-            pem = self.key_file.read_bytes()
-            key = serialization.load_pem_private_key(pem, None)
-            certificate = x509.load_pem_x509_certificate(pem)
-        except (OSError, ValueError) as error:
-            raise BadInput(f"cannot load the authority's key {self.key_file}: {error}") from error
-        if not isinstance(key, ec.EllipticCurvePrivateKey):
-            raise BadInput(f"{self.key_file} does not hold an elliptic-curve key")
-        return key, certificate
+    def issued(self) -> list[Caller]:
+        """Every certificate ever issued here, by name and then by expiry."""
+        records = (self.keys_dir / ISSUED_FOLDER).glob("*.pem")
+        return sorted(map(self.holder, records), key=lambda each: (each.name, each.expires_s))
+
+    def holder(self, path: Path) -> Caller:
+        """Whose key file or profile this is."""
+        return describe(_load_certificate(path), self.site)
+
+
+def _load_certificate(path: Path) -> x509.Certificate:
+    """The first certificate in a node's key file, a profile or an authority's file."""
+    try:
+        return x509.load_pem_x509_certificate(path.read_bytes())
+    except (OSError, ValueError) as error:
+        raise BadInput(f"cannot load a certificate from {path}: {error}") from error
+
+
+def fingerprints(ca_file: Path) -> list[str]:
+    """What two operators compare, by another channel, after one has sent the other this file."""
+    certificates = x509.load_pem_x509_certificates(ca_file.read_bytes())
+    return [each.fingerprint(hashes.SHA256()).hex(":").upper() for each in certificates]
+
+
+def browser_bundle(profile: Path, password: str) -> bytes:
+    """A profile's key and certificate as PKCS #12, which browsers import."""
+    key, certificate = _load_key(profile)
+    encryption = serialization.BestAvailableEncryption(password.encode())
+    return pkcs12.serialize_key_and_certificates(b"farspan", key, certificate, None, encryption)
+
+
+def _load_key(path: Path) -> tuple[ec.EllipticCurvePrivateKey, x509.Certificate]:
+    try:
+        key = serialization.load_pem_private_key(path.read_bytes(), None)
+    except (OSError, ValueError) as error:
+        raise BadInput(f"cannot load a key from {path}: {error}") from error
+    if not isinstance(key, ec.EllipticCurvePrivateKey):
+        raise BadInput(f"{path} does not hold an elliptic-curve key")
+    return key, _load_certificate(path)
 
 
 def _name(site: str, name: str, roles: Sequence[str]) -> x509.Name:

@@ -1,0 +1,101 @@
+"""What a site's operator asks of its nodes: membership, restarts and revocations."""
+
+import time
+from collections.abc import Callable, Iterator
+
+from farspan.client.connection import Connection, url
+from farspan.errors import NotFound, Unavailable
+from farspan.node.api import AddNode, Drain, Health, MemberStatus, Restart, Revocation, Revoke
+
+POLL_S = 0.2
+RECOVER_TIMEOUT_S = 60.0
+
+
+class OperatorClient:
+    """Reading needs any client role, and every change needs the admin role."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+
+    def health(self, address: str) -> Health:
+        """One node's own view. Raises `Unavailable` at once if it is down."""
+        return self._connection.call("GET", url("health"), Health, address=address, retry_s=0)
+
+    def members(self) -> list[MemberStatus]:
+        return self._connection.call("GET", url("nodes"), list[MemberStatus])
+
+    def member(self, node: str) -> MemberStatus:
+        members = {member.node: member for member in self.members()}
+        if node not in members:
+            raise NotFound(f"the site has no node {node!r}; it has {', '.join(members)}")
+        return members[node]
+
+    def add(self, node: str, address: str) -> list[MemberStatus]:
+        """Admit a node, or move a member to another address."""
+        path = url("nodes", node)
+        return self._connection.call("PUT", path, list[MemberStatus], json=AddNode(address))
+
+    def drain(self, node: str, draining: bool = True) -> list[MemberStatus]:
+        """Start, or stop, moving a node's copies and duties to the others."""
+        path = url("nodes", node, "drain")
+        return self._connection.call("POST", path, list[MemberStatus], json=Drain(draining))
+
+    def wait_drained(self, node: str, timeout_s: float) -> None:
+        def obstacle() -> str | None:
+            count = self.member(node).needed_for
+            return f"{count} files still need node {node}" if count else None
+
+        _wait_out(obstacle, timeout_s)
+
+    def remove(self, node: str, force: bool = False) -> list[MemberStatus]:
+        """Forget a drained node. With ``force``, also one whose copies were not moved."""
+        path = url("nodes", node)
+        return self._connection.call("DELETE", path, list[MemberStatus], query={"force": force})
+
+    def recover(self, address: str | None = None) -> list[MemberStatus]:
+        """Make the site log go on without the keepers that do not answer."""
+        return self._connection.call(
+            "POST", url("recover"), list[MemberStatus], address=address, timeout_s=RECOVER_TIMEOUT_S
+        )
+
+    def restart(self, node: str, timeout_s: float) -> None:
+        """Restart a node's process, and wait until the new one has caught up."""
+        address = self.member(node).address
+        old = self.health(address).started_us
+        self._connection.request("POST", url("restart"), json=Restart(old), address=address)
+        _wait_out(lambda: self._not_ready(node, address, old), timeout_s)
+
+    def restart_all(self, timeout_s: float) -> Iterator[str]:
+        """Restart each node while all the others are ready, the leader last. Yields their names."""
+        members = sorted(self.members(), key=lambda member: member.leader)
+
+        def obstacle() -> str | None:
+            return next(filter(None, (self._not_ready(m.node, m.address) for m in members)), None)
+
+        for member in members:
+            _wait_out(obstacle, timeout_s)
+            self.restart(member.node, timeout_s)
+            yield member.node
+
+    def revoke(self, certificate: Revoke) -> Revocation:
+        return self._connection.call("POST", url("revocations"), Revocation, json=certificate)
+
+    def revocations(self) -> list[Revocation]:
+        return self._connection.call("GET", url("revocations"), list[Revocation])
+
+    def _not_ready(self, node: str, address: str, old_started_us: int | None = None) -> str | None:
+        try:
+            health = self.health(address)
+        except Unavailable:
+            return f"node {node} does not answer at {address}"
+        if health.started_us == old_started_us:
+            return f"node {node} has not stopped"
+        return None if health.ready else f"node {node}: {health.trouble or 'it is catching up'}"
+
+
+def _wait_out(obstacle: Callable[[], str | None], timeout_s: float) -> None:
+    deadline = time.monotonic() + timeout_s
+    while cause := obstacle():
+        if time.monotonic() > deadline:
+            raise Unavailable(f"gave up after {timeout_s:g} s: {cause}")
+        time.sleep(POLL_S)

@@ -1,0 +1,147 @@
+"""Checks a machine before its node starts: keys, disk, memory, port, and every other node."""
+
+import email.utils
+import errno
+import http.client
+import shutil
+import ssl
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import Literal
+
+from msgspec import Struct
+
+from farspan.config import MIB, NodeConfig, machine_memory_bytes, split_address, usable_cores
+from farspan.disk import write_durably
+from farspan.errors import FarspanError, Unavailable
+from farspan.node.folder import check_label
+from farspan.transport.identity import Identity
+from farspan.transport.sockets import CONNECT_TIMEOUT_S, listen
+
+DAY_S = 86_400
+EXPIRY_WARNING_DAYS = 30
+SLOW_SYNC_S = 0.1
+LOW_DISK_BYTES = 1024 * MIB
+CLOCK_WARNING_S = 3.0
+PROBE_THREADS = 32
+
+Verdict = Literal["ok", "warning", "failed"]
+Finding = tuple[Verdict, str]
+
+
+class Check(Struct, frozen=True):
+    subject: str
+    verdict: Verdict
+    detail: str
+
+
+def preflight(config: NodeConfig) -> list[Check]:
+    """A node that is not running yet is a warning, since some node has to start first."""
+    checks = [
+        _run("keys", partial(_keys, config)),
+        _run("disk", partial(_disk, config)),
+        _run("machine", partial(_machine, config)),
+        _run("port", partial(_port, config)),
+    ]
+    if checks[0].verdict == "failed":
+        return checks
+    identity = Identity(config)
+    probes = {
+        f"{site}/{node}": partial(_reach, identity, site, node, address)
+        for site, nodes in {config.site: config.nodes, **config.peers}.items()
+        for node, address in nodes.items()
+        if (site, node) != (config.site, config.node)
+    }
+    with ThreadPoolExecutor(PROBE_THREADS) as threads:
+        return checks + list(threads.map(_run, probes, probes.values()))
+
+
+def _run(subject: str, check: Callable[[], Finding]) -> Check:
+    try:
+        return Check(subject, *check())
+    except (FarspanError, OSError) as error:
+        return Check(subject, "failed", str(error))
+
+
+def _keys(config: NodeConfig) -> Finding:
+    days = (Identity(config).me.expires_s - time.time()) / DAY_S
+    renew = f"`farspan credentials renew CONFIG {config.site} {config.node}` makes a new one"
+    if days < 0:
+        return "failed", f"the certificate has expired; {renew}"
+    if config.key_file.stat().st_mode & 0o077:
+        return "warning", f"other users can read {config.key_file}; set its mode to 600"
+    if days < EXPIRY_WARNING_DAYS:
+        return "warning", f"the certificate expires in {days:.0f} days; {renew}"
+    return "ok", f"valid for {days:.0f} days; trusts {', '.join(config.sites)}"
+
+
+def _disk(config: NodeConfig) -> Finding:
+    check_label(config)
+    probe = config.data_dir / "preflight"
+    started_s = time.monotonic()
+    write_durably(probe, bytes(4096))
+    sync_s = time.monotonic() - started_s
+    probe.unlink()
+    free_bytes = shutil.disk_usage(config.data_dir).free
+    verdict: Verdict = "warning" if sync_s > SLOW_SYNC_S or free_bytes < LOW_DISK_BYTES else "ok"
+    return verdict, (
+        f"{config.data_dir} has {free_bytes / 1e9:.1f} GB free; "
+        f"a durable write took {sync_s * 1000:.0f} ms"
+    )
+
+
+def _machine(config: NodeConfig) -> Finding:
+    detail = (
+        f"{config.threads} threads on {usable_cores()} cores; a budget of "
+        f"{config.memory_bytes / 1e9:.1f} GB out of {machine_memory_bytes() / 1e9:.1f} GB"
+    )
+    if config.memory_bytes > machine_memory_bytes():
+        return "failed", detail
+    if config.failpoints:
+        return "warning", f"{detail}; fail points are on, which is for tests only"
+    return "warning" if config.threads > usable_cores() else "ok", detail
+
+
+def _port(config: NodeConfig) -> Finding:
+    try:
+        listen(config.listen).close()
+    except Unavailable as error:
+        if getattr(error.__cause__, "errno", None) != errno.EADDRINUSE:
+            raise
+        if _reach(Identity(config), config.site, config.node, config.address)[0] == "failed":
+            return "failed", f"another program listens on {config.listen}"
+        return "ok", f"this node is already serving on {config.listen}"
+    return "ok", f"{config.listen} is free"
+
+
+def _reach(identity: Identity, site: str, node: str, address: str) -> Finding:
+    """Any HTTP answer proves that each end accepts the other's certificate."""
+    host, port = split_address(address)
+    link = http.client.HTTPSConnection(
+        host, port, timeout=CONNECT_TIMEOUT_S, context=identity.client_context(site)
+    )
+    try:
+        link.connect()
+        found = identity.caller(link.sock.getpeercert(binary_form=True)).name
+        started_s = time.monotonic()
+        link.request("GET", "/v1/health")
+        date = link.getresponse().headers["Date"]
+        round_trip_s = time.monotonic() - started_s
+    except ssl.SSLCertVerificationError as error:
+        return "failed", f"{address} is not trusted as a node of {site}: {error.verify_message}"
+    except ConnectionRefusedError:
+        return "warning", f"nothing listens on {address} yet"
+    except (ssl.SSLError, ConnectionError, http.client.HTTPException):
+        return "failed", f"{address} ended the handshake; does it have this site's certificate?"
+    except OSError as error:
+        return "failed", f"cannot reach {address} ({error}); is the port open in the firewall?"
+    finally:
+        link.close()
+    if found != node:
+        return "failed", f"{address} is node {found}"
+    offset_s = email.utils.parsedate_to_datetime(date).timestamp() - time.time()
+    if abs(offset_s) > CLOCK_WARNING_S:
+        return "warning", f"its clock is {offset_s:+.0f} s from this machine's"
+    return "ok", f"{address} answered in {round_trip_s * 1000:.0f} ms"
