@@ -10,6 +10,8 @@ from farspan.client.connection import Connection
 from farspan.client.rows import RowsClient
 from farspan.errors import BadInput, NotFound
 
+_MAX_KNOWN_NAMES = 1_000_000
+
 Item = str | int
 """A name in the dataset's catalogue, or a column index. The name "7" is not the index 7."""
 
@@ -21,17 +23,19 @@ class ItemNames:
         self.width = width
         self._rows = RowsClient(connection)
         self._dataset = dataset
+        self._known: dict[str, int] = {}
 
     def all(self) -> list[str] | None:
         """Every name, or None if the dataset's columns are plain integers."""
-        return self._rows.catalogue(self._dataset)[: self.width] if self._named else None
+        return self._rows.catalogue(self._dataset)[: self.width] if self.has_catalogue else None
 
     def of(self, columns: list[int]) -> list[Item]:
         """The names of columns, or the indices themselves if there is no catalogue."""
-        if not self._named:
+        if not self.has_catalogue:
             return list(columns)
-        names = self.all() or []
-        return [names[c] for c in columns]
+        distinct = list(set(columns))
+        names = dict(zip(distinct, self._rows.names_of(self._dataset, distinct), strict=True))
+        return [names[column] for column in columns]
 
     def columns(self, items: Iterable[Item], allow_unknown: bool = False) -> NDArray[np.int64]:
         """The column of each item. An unknown one is an error, or if allowed, gets `width`."""
@@ -50,15 +54,22 @@ class ItemNames:
         return np.where(unknown, self.width, columns).astype(np.int64)
 
     @cached_property
-    def _named(self) -> bool:
+    def has_catalogue(self) -> bool:
+        """Whether the items have names."""
         return self._rows.dataset(self._dataset).catalogue_digest is not None
 
     def _find(self, names: set[str]) -> dict[str, int]:
         if not names:
             return {}
-        if not self._named:
+        if not self.has_catalogue:
             raise BadInput(
                 f"dataset {self._dataset} has no item names, so {min(names)!r} must be an integer"
             )
-        index = {name: i for i, name in enumerate(self.all() or [])}
-        return {name: index.get(name, -1) for name in names}
+        found = {name: self._known.get(name, -1) for name in names}
+        if new := [name for name, column in found.items() if column < 0]:
+            columns = self._rows.columns_of(self._dataset, new)
+            learnt = {n: c for n, c in zip(new, columns, strict=True) if c is not None}
+            found |= learnt
+            if len(self._known) + len(learnt) <= _MAX_KNOWN_NAMES:
+                self._known.update(learnt)
+        return found

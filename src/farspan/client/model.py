@@ -128,7 +128,7 @@ class Model:
         x, block = self._weighted(rows)
         distance = x.power(2).sum(axis=1) - 2 * (x @ block.mean) + self._mean_square
         error: Doubles = distance - np.square(self._scores(x, block)).sum(axis=1)
-        return np.maximum(error, 0)
+        return error.clip(min=0)
 
     def t_squared(self, rows: Rows) -> Doubles:
         """Hotelling's T-squared of each row, over the components that have any variance."""
@@ -194,4 +194,6 @@ class Model:
         return type(matrix)(arrays, (matrix.shape[0], len(used))), block
 
     def _scores(self, x: Any, block: Block) -> Doubles:
-        return threaded_product(x, block.components) - self._mean_scores
+        scores = threaded_product(x, block.components)
+        scores -= self._mean_scores
+        return scores

@@ -113,6 +113,6 @@ class Best:
             np.take_along_axis(array, order, axis=1)
             for array in (self.columns, self._values, self._values if scores is None else scores)
         )
-        real = values > -np.inf
+        real = np.isfinite(values)
         pairs = map(Scored, names.of(columns[real].tolist()), shown[real].tolist())
         return [list(islice(pairs, count)) for count in real.sum(axis=1)]

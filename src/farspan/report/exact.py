@@ -67,7 +67,8 @@ class Pooled:
 
     def loadings(self, z: Array) -> Array:
         """The centred rows' transpose times `z` (rows, m)."""
-        return _product(self._by_column, z) - np.outer(self._offset, z.sum(axis=0))
+        result: Array = _product(self._by_column, z) - np.outer(self._offset, z.sum(axis=0))
+        return result
 
     def gram(self, of_columns: bool) -> Array:
         """The dense inner products of the centred columns, or of the centred rows."""

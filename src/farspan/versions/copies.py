@@ -41,11 +41,11 @@ class _Pull(Struct):
     sources: list[str]
 
 
-_PUT = Method("versions.put", _File, bool)
-_PULL = Method("versions.pull", _Pull, bool)
-_GET = Method("versions.get", str, _File)
-_RECORDS = Method("versions.records", Wanted, Found)
-_NAMES = Method("versions.names", bool, list[str])
+_PUT: Method[_File, bool] = Method("versions.put", _File, bool)
+_PULL: Method[_Pull, bool] = Method("versions.pull", _Pull, bool)
+_GET: Method[str, _File] = Method("versions.get", str, _File)
+_RECORDS: Method[Wanted, Found] = Method("versions.records", Wanted, Found)
+_NAMES: Method[bool, list[str]] = Method("versions.names", bool, list[str])
 
 
 class Copies:

@@ -1,0 +1,172 @@
+"""`farspan version`: list, await, read, export and roll back a model's versions."""
+
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal
+
+import typer
+
+from farspan.cli.common import JsonOption, ProfileOption, connect, print_json, show, table
+from farspan.disk import writing_to
+
+if TYPE_CHECKING:
+    from farspan.client.items import Item
+    from farspan.client.model import Model
+    from farspan.client.site import Client
+
+app = typer.Typer()
+versions = typer.Typer(help="Read a model's versions at your site.", no_args_is_help=True)
+app.add_typer(versions, name="version")
+
+VersionOption = Annotated[int | None, typer.Option("--version", help="Default: the latest.")]
+MaxAgeOption = Annotated[
+    float | None,
+    typer.Option("--max-age", min=0, help="Not ready if its rows are more seconds old than this."),
+]
+
+
+@versions.command("list")
+def list_versions(model: str, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """List the versions that your site keeps."""
+    history = _client(profile).versions.history(model)
+    rows: list[list[object]] = [
+        [
+            f"{s.version} (latest)" if s.latest else s.version,
+            s.job,
+            f"{datetime.fromtimestamp(s.cutoff_us / 1e6, UTC):%Y-%m-%d %H:%M:%S}",
+            f"{s.rows:,}",
+            f"{s.columns:,}",
+            f"{s.missed_estimate:.3%}",
+            s.copies,
+        ]
+        for s in history
+    ]
+    header = ["version", "job", "cutoff (UTC)", "rows", "items", "missed", "copies"]
+    show(history, as_json, table(header, rows) if rows else f"{model} has no version here yet")
+
+
+@versions.command("show")
+def show_version(
+    model: str, version: VersionOption = None, profile: ProfileOption = None, _: JsonOption = True
+) -> None:
+    """Print a version's manifest as JSON."""
+    print_json(_client(profile).versions.open(model, version).manifest)
+
+
+@versions.command()
+def wait(
+    model: str,
+    version: VersionOption = None,
+    after: Annotated[int | None, typer.Option(help="Wait for a higher number than this.")] = None,
+    max_age_s: MaxAgeOption = None,
+    timeout: Annotated[float, typer.Option(min=0, help="Seconds; then exit with 75.")] = 3600,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Wait until a version is readable here, and print its number."""
+    manifest = (
+        _client(profile)
+        .versions.open(model, version, after=after, max_age_s=max_age_s, wait_s=timeout)
+        .manifest
+    )
+    show({"version": manifest.version, "job": manifest.job}, as_json, str(manifest.version))
+
+
+@versions.command()
+def rollback(
+    model: str,
+    to: Annotated[int | None, typer.Option(help="Default: the one before the latest.")] = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Make another version your site's latest, until the next one is published."""
+    number = _client(profile).versions.roll_back(model, to)
+    show({"latest": number}, as_json, f"the latest version of {model} at this site is {number}")
+
+
+@versions.command("export")
+def export_version(
+    model: str,
+    out: Annotated[Path, typer.Option(help="The folder to write.")],
+    format: Literal["npy", "parquet"] = "npy",
+    version: VersionOption = None,
+    max_age_s: MaxAgeOption = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Write a version as npy or Parquet files."""
+    from farspan.client.export import export
+
+    opened = _client(profile).model(model, version, max_age_s=max_age_s, cache_bytes=0)
+    export(opened, out, format)
+    _wrote(opened, out, as_json)
+
+
+@versions.command()
+def report(
+    model: str,
+    out: Annotated[Path, typer.Option(help="The HTML file to write.", dir_okay=False)],
+    top: Annotated[int, typer.Option(min=1, max=100, help="Items for each component.")] = 8,
+    version: VersionOption = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Write a version's report as one self-contained HTML file."""
+    from farspan.report.html import render
+
+    opened = _client(profile).model(model, version, cache_bytes=0)
+    page = render(opened, top)
+    with writing_to(out):
+        out.parent.mkdir(parents=True, exist_ok=True)
+        out.write_text(page, encoding="utf-8")
+    _wrote(opened, out, as_json)
+
+
+@versions.command()
+def lookup(
+    model: str,
+    items: Annotated[list[str], typer.Argument(help="Names, or without a catalogue, indices.")],
+    version: VersionOption = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Print the mean and loadings of some items."""
+    opened = _client(profile).model(model, version)
+    block = opened.lookup([_item(opened, item) for item in items])
+    rows: list[list[object]] = [
+        [item, f"{mean:.6g}", " ".join(f"{value:.6g}" for value in loadings)]
+        for item, mean, loadings in zip(items, block.mean, block.components, strict=True)
+    ]
+    answer = {"version": opened.version, "items": items, **block._asdict()}
+    show(answer, as_json, table(["item", "mean", "loadings"], rows))
+
+
+@versions.command()
+def similar(
+    model: str,
+    item: str,
+    count: Annotated[int, typer.Option("-n", min=1)] = 10,
+    version: VersionOption = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Print the items that correlate most with one."""
+    opened = _client(profile).model(model, version, cache_bytes=0)
+    found = opened.similar_items(_item(opened, item), count)
+    text = table(["item", "correlation"], [[s.item, f"{s.score:.4f}"] for s in found])
+    show([scored._asdict() for scored in found], as_json, text)
+
+
+def _client(profile: Path | None) -> "Client":
+    from farspan.client.site import Client
+
+    return Client(connect(profile))
+
+
+def _item(model: "Model", text: str) -> "Item":
+    return int(text) if text.isdecimal() and not model.names.has_catalogue else text
+
+
+def _wrote(model: "Model", out: Path, as_json: bool) -> None:
+    text = f"wrote version {model.version} of {model.name} to {out}"
+    show({"version": model.version, "out": out}, as_json, text)

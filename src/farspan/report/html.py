@@ -1,0 +1,179 @@
+"""One version as a single HTML file, which loads nothing and runs no script."""
+
+from base64 import b64encode
+from collections.abc import Iterable, Mapping, Sequence
+from datetime import UTC, datetime
+from html import escape
+from importlib.resources import files
+
+from rich.filesize import decimal
+
+from farspan.client.model import Model
+from farspan.client.scoring import Scored
+from farspan.report import charts
+from farspan.specs import Weighting
+from farspan.versions.api import Manifest
+
+_COMPONENTS_SHOWN = 20  # the rest are folded away
+_POLICY = "default-src 'none'; img-src data:; style-src 'unsafe-inline'"
+
+
+def render(model: Model, top: int = 8) -> str:
+    """The report, with the `top` items of each component. Reads the whole version once."""
+    manifest, solution = model.manifest, model.manifest.solution
+    title = escape(f"{model.name}, version {model.version}")
+    variance = {
+        "Scree plot": charts.scree(solution),
+        "Captured variance": charts.cumulative(solution),
+    }
+    sections = {
+        "Variance": _figures(variance),
+        "Convergence": _convergence(manifest),
+        "Drift": _drift(manifest),
+        "Bytes per link": _links(manifest.link_bytes),
+        "Time": _timeline(manifest),
+        "Snapshot": _snapshot(manifest),
+        "Top items per component": _top_items(model, top),
+    }
+    body = "\n".join(f"<h2>{name}</h2>\n{html}" for name, html in sections.items() if html)
+    origin = (
+        f"Job {manifest.job} on dataset {manifest.model.dataset}, with rows up to "
+        f"{_moment(manifest.cutoff_us)}. Method {manifest.settings.method}, seed "
+        f"{manifest.settings.seed}, {'centred' if manifest.settings.centre else 'not centred'}, "
+        f"{_weighting(manifest.model.weighting)}."
+    )
+    return f"""<!doctype html>
+<html lang="en">
+<head>
+<meta charset="utf-8">
+<meta name="viewport" content="width=device-width, initial-scale=1">
+<meta http-equiv="Content-Security-Policy" content="{_POLICY}">
+<title>{title}</title>
+<style>{(files(__package__) / "report.css").read_text()}</style>
+</head>
+<body>
+<h1>{title}</h1>
+<p>{escape(origin)}</p>
+{_facts(model)}
+{body}
+</body>
+</html>
+"""
+
+
+def _moment(time_us: int) -> str:
+    return f"{datetime.fromtimestamp(time_us / 1e6, UTC):%Y-%m-%d %H:%M:%S} UTC"
+
+
+def _weighting(weighting: Weighting) -> str:
+    norms = {"none": "", "unit": "unit rows", "clip": f"rows clipped to {weighting.max_norm:g}"}
+    steps = (f"{weighting.values} values", "IDF" * weighting.idf, norms[weighting.row_norm])
+    return ", ".join(filter(None, steps))
+
+
+def _facts(model: Model) -> str:
+    manifest, solution = model.manifest, model.manifest.solution
+    quality, unknown = solution.quality, "not yet known"
+    facts = {
+        "Rows": f"{solution.rows:,}",
+        "Items": f"{solution.columns:,}",
+        "Entries": f"{solution.entries:,}",
+        "Components": f"{solution.k}",
+        "Variance captured": f"{model.explained_variance_ratio_.sum():.2%}",
+        "Missed (estimated)": f"{quality.missed_estimate:.3%}",
+        "Shield": f"{quality.shield_entries:,} entries, cost {quality.shield_cost:.3%}",
+        "Rounds": f"{solution.rounds}",
+        "Submit to readable": unknown if manifest.seconds is None else f"{manifest.seconds:,.1f} s",
+        "Between sites": unknown if manifest.wan_bytes is None else decimal(manifest.wan_bytes),
+    }
+    cells = (f"<div><dt>{name}</dt><dd>{value}</dd></div>" for name, value in facts.items())
+    return f"<dl>{''.join(cells)}</dl>"
+
+
+def _convergence(manifest: Manifest) -> str:
+    quality = manifest.solution.quality
+    if len(quality.history) < 2:
+        return "<p>This job ran no rounds.</p>"
+    chart = charts.convergence(quality.history, quality.missed_estimate, manifest.settings.loss)
+    return _figures({"Progress by round": chart, "Residuals": charts.residuals(manifest.solution)})
+
+
+def _drift(manifest: Manifest) -> str:
+    radians = manifest.solution.drift_radians
+    caption = f"Angles to version {manifest.parent}"
+    return _figures({caption: charts.drift(radians)}) if radians else ""
+
+
+def _links(link_bytes: Mapping[str, Mapping[str, int]]) -> str:
+    sites = sorted({*link_bytes, *(site for sent in link_bytes.values() for site in sent)})
+    rows = []
+    for sender in sites:
+        sent = link_bytes.get(sender, {})
+        cells = (decimal(sent[site]) if site in sent else "" for site in sites)
+        rows.append([escape(sender), *cells, f"<b>{decimal(sum(sent.values()))}</b>"])
+    return _table(["From / to", *sites, "All"], rows)
+
+
+def _timeline(manifest: Manifest) -> str:
+    header = ["Phase", "Wall s", "Compute s", "Disk s", "Local network s", "Other sites s", "Sent"]
+    parts = []
+    for site, phases in sorted(manifest.timeline.items()):
+        rows = []
+        for p in phases:
+            times_s = (p.wall_s, p.compute_s, p.disk_s, p.local_network_s, p.links_s)
+            rows.append([escape(p.name), *(f"{s:.2f}" for s in times_s), decimal(p.sent_bytes)])
+        role = " (coordinator)" if site == manifest.coordinator else ""
+        summary = f"{site}{role}: {sum(p.wall_s for p in phases):.1f} s"
+        parts.append(_folded(summary, _table(header, rows), unfolded=bool(role)))
+    return "".join(parts)
+
+
+def _snapshot(manifest: Manifest) -> str:
+    rows = [
+        [
+            escape(site),
+            _moment(cut.cutoff_us) + " (previous cut kept)" * (site in manifest.kept_previous_cut),
+            str(cut.index),
+        ]
+        for site, cut in sorted(manifest.cuts.items())
+    ]
+    return _table(["Site", "Cutoff", "Site log entry"], rows)
+
+
+def _top_items(model: Model, top: int) -> str:
+    header = ["Component", "Share", "Largest loadings"]
+    pairs = zip(model.explained_variance_ratio_, model.top_items(top), strict=True)
+    rows = [
+        [str(number), f"{share:.2%}", " ".join(map(_item, items))]
+        for number, (share, items) in enumerate(pairs, 1)
+    ]
+    html = _table(header, rows[:_COMPONENTS_SHOWN])
+    if rest := rows[_COMPONENTS_SHOWN:]:
+        html += _folded(f"The other {len(rest)}", _table(header, rest))
+    return f'<div class="items">{html}</div>'
+
+
+def _item(scored: Scored) -> str:
+    kind = "item negative" if scored.score < 0 else "item"
+    name = escape(str(scored.item))
+    return f'<span class="{kind}"><bdi>{name}</bdi> <small>{scored.score:+.3f}</small></span>'
+
+
+def _figures(svg_by_caption: Mapping[str, str]) -> str:
+    figures = (
+        f'<figure><figcaption>{caption}</figcaption><img alt="{caption}" '
+        f'src="data:image/svg+xml;base64,{b64encode(svg.encode()).decode()}"></figure>'
+        for caption, svg in svg_by_caption.items()
+    )
+    return f'<div class="charts">{"".join(figures)}</div>'
+
+
+def _table(header: Iterable[str], html_rows: Sequence[Sequence[str]]) -> str:
+    """Nothing if there are no rows. The header is text, and the cells are HTML."""
+    head = "".join(f"<th>{escape(name)}</th>" for name in header)
+    body = "\n".join(f"<tr>{''.join(f'<td>{cell}</td>' for cell in row)}</tr>" for row in html_rows)
+    return body and f'<div class="scroll"><table><tr>{head}</tr>\n{body}</table></div>'
+
+
+def _folded(summary: str, html: str, unfolded: bool = False) -> str:
+    return f"<details{' open' * unfolded}><summary>{escape(summary)}</summary>{html}</details>"

@@ -1,0 +1,34 @@
+"""The block format."""
+
+import numpy as np
+import pytest
+
+from farspan.errors import BadInput
+from farspan.versions.block import Block, encode, intact, parse, split
+from tests.versions.support import random_block
+
+
+def test_every_flipped_bit_and_every_misplaced_record_is_noticed():
+    records = parse(encode(0, random_block(0, 4, 3)))[1]
+    positions = np.arange(4)
+    assert intact(records, positions).all()
+    assert not intact(records, positions[::-1]).any()
+    assert not intact(np.zeros_like(records), positions).any()
+    for word in range(records.shape[1]):
+        for bit in range(32):
+            damaged = records.copy()
+            damaged[:, word] ^= np.uint32(1 << bit)
+            assert not intact(damaged, positions).any()
+
+
+def test_a_block_comes_back_whole_or_as_a_clear_error():
+    block = Block(*random_block(0, 9, 2)[:2], np.ones(9, np.float32))
+    payload = encode(7, block).tobytes()
+    header, records = parse(payload)
+    assert header == (7, 9, 2, True)
+    np.testing.assert_equal(split(records, 2), block)
+    for size in range(len(payload)):
+        with pytest.raises(BadInput):
+            parse(payload[:size])
+    with pytest.raises(BadInput, match="format 2"):
+        parse(payload[:8] + b"\2" + payload[9:])

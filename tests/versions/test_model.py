@@ -1,0 +1,230 @@
+"""The model object, export, report and commands, against scikit-learn."""
+
+import asyncio
+import json
+import threading
+from contextlib import ExitStack
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+import scipy.sparse
+from msgspec.structs import replace
+from sklearn.decomposition import PCA
+from sklearn.feature_extraction.text import TfidfTransformer
+
+from farspan import Client
+from farspan.cli import main
+from farspan.client.export import export
+from farspan.errors import BadInput, NotFound
+from farspan.report.html import render
+from farspan.rows.service import RowService
+from farspan.specs import Cut, RoundTimes, Weighting
+from farspan.versions.block import Block
+from farspan.versions.service import VersionService
+from tests.support.site import Cluster
+from tests.versions.support import publish
+
+COLUMNS, K = 300, 6
+NAMES = ["007", "NA", "<script>alert(1)</script>", *(f"item {i}" for i in range(3, COLUMNS))]
+ROTATION = np.eye(K, dtype=np.float32)[::-1]
+
+
+def made_up_rows():
+    rng = np.random.default_rng(0)
+    x = rng.poisson(2 / np.arange(1, COLUMNS + 1) ** 0.6 * rng.gamma(2, size=(400, 1)))
+    x[7] = 0
+    return x.astype(np.float64)
+
+
+X = made_up_rows()
+PLAIN = PCA(K, svd_solver="full").fit(X)
+TFIDF = TfidfTransformer().fit(X)
+WEIGHTED = PCA(K, svd_solver="full").fit(TFIDF.transform(X).toarray())
+
+
+async def publish_pca(services, number, pca, idf=None, **fields):
+    block = Block(pca.components_.T.astype("f4"), pca.mean_.astype("f4"), idf)
+    total = pca.explained_variance_[0] / pca.explained_variance_ratio_[0]
+    fields |= {
+        "explained_variance": pca.explained_variance_.tolist(),
+        "total_variance": total.item(),
+    }
+    return await publish(services, number, block, width=64, rows=len(X), **fields)
+
+
+async def fill(site):
+    services = [versions for _, versions in site.services.values()]
+    weighting = Weighting(idf=True, row_norm="unit")
+    await publish_pca(services, 1, WEIGHTED, TFIDF.idf_.astype("f4"), weighting=weighting)
+    axes = {"rotation": ROTATION.tobytes(), "drift_radians": [0.01 * i for i in range(K)]}
+    manifest = await publish_pca(services, 2, PLAIN, **axes)
+    account = {
+        "parent": 1,
+        "seconds": 4.5,
+        "wan_bytes": 3_500_000,
+        "coordinator": "a",
+        "link_bytes": {"a": {"b": 1_500_000}, "b": {"a": 2_000_000}},
+        "cuts": {"a": Cut("d", 12, manifest.cutoff_us, COLUMNS)},
+        "timeline": {"a": [RoundTimes(name="round 1", wall_s=1.5)]},
+    }
+    await services[1].amend(replace(manifest, **account))
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory):
+    loop = asyncio.new_event_loop()
+    thread = threading.Thread(target=loop.run_forever)
+    cluster = Cluster(tmp_path_factory.mktemp("site"), lambda h: (RowService(h), VersionService(h)))
+
+    def run(work):
+        return asyncio.run_coroutine_threadsafe(work, loop).result()
+
+    with ExitStack() as stack:
+        thread.start()
+        stack.callback(thread.join)
+        stack.callback(loop.call_soon_threadsafe, loop.stop)
+        run(cluster.__aenter__())
+        stack.callback(lambda: run(cluster.__aexit__()))
+        Client(cluster.site.connect()).rows.create_dataset("d", items=[*NAMES, "newer item"])
+        run(fill(cluster.site))
+        yield stack.enter_context(Client(cluster.site.connect("reader")))
+
+
+def close(actual, expected):
+    np.testing.assert_allclose(actual, expected, rtol=1e-5, atol=1e-5)
+
+
+def test_attributes_match_scikit_learn(client):
+    model = client.model("m")
+    for name in (
+        *("components_", "mean_", "explained_variance_", "explained_variance_ratio_"),
+        *("singular_values_", "noise_variance_", "n_components_", "n_features_in_", "n_samples_"),
+    ):
+        close(getattr(model, name), getattr(PLAIN, name))
+    assert model.feature_names_in_ == NAMES
+    assert model.idf_ is None
+    close(model.rotation_, ROTATION)
+
+
+@pytest.mark.parametrize("cache_bytes", [0, 5000, 2**20])
+@pytest.mark.parametrize(
+    "form", [np.array, scipy.sparse.csr_matrix, scipy.sparse.coo_array, "dict"]
+)
+def test_transform_matches_scikit_learn(client, form, cache_bytes):
+    def given(x):
+        if form != "dict":
+            return form(x)
+        return [{NAMES[i]: row[i] for i in np.flatnonzero(row)} for row in x]
+
+    plain, weighted = (client.model("m", n, cache_bytes=cache_bytes) for n in (2, 1))
+    for x in (X[7:8], X[:2], X):
+        close(plain.transform(given(x)), PLAIN.transform(x))
+        close(weighted.transform(given(x)), WEIGHTED.transform(TFIDF.transform(x).toarray()))
+    assert plain.transform(given(X[:0])).shape == (0, K)
+
+
+def test_scoring_a_short_row_downloads_no_block(client, monkeypatch):
+    model, request, paths = client.model("m"), client.connection.request, []
+
+    def record(verb, path, **options):
+        paths.append(path)
+        return request(verb, path, **options)
+
+    monkeypatch.setattr(client.connection, "request", record)
+    model.reconstruction_error([{0: 1.0, 299: 2.0}])
+    assert paths == ["/v1/models/m/versions/2/items"]
+
+
+def test_fraud_scores(client):
+    model, scores = client.model("m"), PLAIN.transform(X)
+    rebuilt = PLAIN.inverse_transform(scores)
+    close(model.inverse_transform(scores), rebuilt)
+    close(model.reconstruction_error(X), np.square(X - rebuilt).sum(axis=1))
+    close(model.t_squared(X), (scores**2 / PLAIN.explained_variance_).sum(axis=1))
+
+
+def test_rankings_match_brute_force(client):
+    model = client.model("m")
+
+    def check(found, values, n):
+        best = np.argsort(-values)[:n]
+        assert [item for item, _ in found] == [NAMES[i] for i in best]
+        close([abs(score) for _, score in found], np.abs(values[best]))
+
+    rebuilt = PLAIN.inverse_transform(PLAIN.transform(X[:9]))
+    for found, values, row in zip(model.recommend(X[:9], 5), rebuilt, X, strict=False):
+        check(found, np.where(row > 0, -np.inf, values), 5)
+    check(model.recommend(X[:1], 3, exclude_seen=False)[0], rebuilt[0], 3)
+    assert len(model.recommend(X[:1], 1000)[0]) == np.sum(X[0] == 0)
+
+    covariance = PLAIN.components_.T * PLAIN.explained_variance_ @ PLAIN.components_
+    correlation = covariance[70] / np.sqrt(covariance[70, 70] * covariance.diagonal())
+    correlation[70] = -np.inf
+    check(model.similar_items("item 70", 4), correlation, 4)
+
+    for found, component in zip(model.top_items(3), PLAIN.components_, strict=True):
+        check(found, np.abs(component), 3)
+        close([s.score for s in found], [component[NAMES.index(s.item)] for s in found])
+
+
+def test_bad_rows_and_items_are_named(client):
+    model = client.model("m")
+    close(model.lookup(["007", 7, "NA"]).mean, PLAIN.mean_[[0, 7, 1]])
+    for item in ("newer item", "nothing", COLUMNS, -1):
+        with pytest.raises(NotFound, match=str(item)):
+            model.lookup([item])
+    for rows in (X[0], X[:, :9], {"NA": 1}, [{"NA": "x"}], [{1.5: 1}], [{}, {"NA": np.nan}]):
+        with pytest.raises(BadInput):
+            model.transform(rows)
+    lenient = client.model("m", ignore_unknown=True)
+    row = {"NA": 2, "newer item": 1, "nothing": 4}
+    close(lenient.transform([row]), model.transform([{"NA": 2}]))
+    close(lenient.transform(np.hstack([X, X])), PLAIN.transform(X))
+
+
+def test_export(client, tmp_path):
+    weighted, plain = client.model("m", 1), client.model("m")
+    export(weighted, tmp_path / "npy")
+    close(np.load(tmp_path / "npy/idf.npy"), TFIDF.idf_)
+    export(plain, tmp_path / "npy")
+    assert not (tmp_path / "npy/idf.npy").exists()
+    for name in ("components", "mean", "explained_variance", "rotation"):
+        np.testing.assert_array_equal(
+            np.load(tmp_path / f"npy/{name}.npy"), getattr(plain, name + "_")
+        )
+    manifest = json.loads((tmp_path / "npy/manifest.json").read_text())
+    assert [manifest[f] for f in ("rows", "rounds", "seconds", "wan_bytes")] == [400, 3, 4.5, 3.5e6]
+
+    export(weighted, tmp_path, "parquet")
+    table = pq.read_table(tmp_path / "items.parquet").to_pydict()
+    assert table["item"] == NAMES
+    close(table["loadings"], WEIGHTED.components_.T)
+    close(table["idf"], weighted.idf_)
+
+
+def test_the_report_keeps_item_names_as_text(client):
+    page = render(client.model("m"))
+    assert "&lt;script&gt;alert(1)" in page and "<script" not in page
+    assert page.count("data:image/svg+xml") == 5 and "1.5 MB" in page
+
+
+def test_commands(client, tmp_path, capsys):
+    def farspan(*words, code=0):
+        with pytest.raises(SystemExit) as ended:
+            main(
+                ["version", *map(str, words), "--json", "--profile", str(client.connection.profile)]
+            )
+        assert ended.value.code == code
+        return json.loads(capsys.readouterr().out)
+
+    assert [s["latest"] for s in farspan("list", "m")] == [False, True]
+    assert farspan("show", "m", "--version", 1)["job"] == "job-1"
+    assert farspan("wait", "m", "--after", 1)["version"] == 2
+    assert farspan("wait", "m", "--after", 2, "--timeout", 0.1, code=75)["error"] == "NotReady"
+    assert farspan("rollback", "m", code=77)["error"] == "Forbidden"
+    close(farspan("lookup", "m", "007")["components"], PLAIN.components_.T[:1])
+    assert len(farspan("similar", "m", "007", "-n", 3)) == 3
+    farspan("export", "m", "--out", tmp_path, "--format", "parquet")
+    farspan("report", "m", "--out", tmp_path / "m.html")
+    assert {"items.parquet", "m.html"} <= {path.name for path in tmp_path.iterdir()}
