@@ -47,7 +47,11 @@ class Total(Struct, kw_only=True):
     bytes: int = 0
 
 
-class Tap(Struct, frozen=True):
+class TapSetting(Struct, frozen=True):
     """Whether the site keeps the payloads that it sends, for inspection."""
 
     on: bool
+
+
+LEDGER_HEADER = b'{"farspan_ledger":1}\n'
+"""The first line of each segment of the ledger. Every other line is a `Crossing`."""

@@ -1,0 +1,107 @@
+"""Each job's byte account in the site log. A lease counts as spent from when it is granted."""
+
+from msgspec import Struct, field
+
+from farspan.border.api import RESERVE_BYTES
+from farspan.sitelog.table import Entry
+
+KEEP_ENDED_US = 7 * 86_400 * 10**6
+
+
+class Holding(Struct):
+    """What one term of one gateway may spend, and what it last reported."""
+
+    granted_bytes: int = 0
+    sent_bytes: dict[str, int] = field(default_factory=dict)
+    received_bytes: dict[str, int] = field(default_factory=dict)
+
+
+class Account(Struct):
+    submitter: str | None = None
+    allowance_bytes: int = 0
+    reserve_bytes: int = RESERVE_BYTES
+    holdings: dict[str, Holding] = field(default_factory=dict)
+    used_us: int = 0
+
+    def granted_to_others(self, holder: str) -> int:
+        return sum(h.granted_bytes for name, h in self.holdings.items() if name != holder)
+
+
+class Books(Struct):
+    """The border's table."""
+
+    accounts: dict[str, Account] = field(default_factory=dict)
+    bytes_per_s: dict[str, float] = field(default_factory=dict)  # from each site, last measured
+    tap: bool = False
+
+
+class Lease(Struct, frozen=True, kw_only=True, tag=True):
+    """Ask for a holding of `holding.granted_bytes` in all. The answer is what it now is."""
+
+    job: str
+    holder: str
+    holding: Holding
+    submitter: str | None  # None until the job's exchange opens; so are the next two
+    allowance_bytes: int
+    reserve_bytes: int
+
+
+class Settle(Struct, frozen=True, tag=True):
+    """A holder that will spend no more gives back the rest of its lease."""
+
+    job: str
+    holder: str
+    holding: Holding
+
+
+class Tidy(Struct, frozen=True, tag=True):
+    """Record link speeds for the next gateway, and drop old accounts other than `jobs`."""
+
+    jobs: list[str] | None
+    bytes_per_s: dict[str, float]
+
+
+class SetTap(Struct, frozen=True, tag=True):
+    on: bool
+
+
+Command = Lease | Settle | Tidy | SetTap
+
+
+def apply(books: Books, command: Command, entry: Entry) -> int:
+    match command:
+        case Lease():
+            return _grant(books.accounts.setdefault(command.job, Account()), command, entry)
+        case Settle(job, holder, holding) if job in books.accounts:
+            books.accounts[job].holdings[holder] = holding
+        case Tidy(jobs, bytes_per_s):
+            books.bytes_per_s.update(bytes_per_s)
+            for job, account in list(books.accounts.items()):
+                ended = jobs is not None and job not in jobs
+                if ended and account.used_us < entry.time_us - KEEP_ENDED_US:
+                    del books.accounts[job]
+        case SetTap(on):
+            books.tap = on
+    return 0
+
+
+def _grant(account: Account, lease: Lease, entry: Entry) -> int:
+    account.used_us = entry.time_us
+    if lease.submitter is not None:
+        account.submitter = lease.submitter
+        account.allowance_bytes = max(account.allowance_bytes, lease.allowance_bytes)
+        account.reserve_bytes = lease.reserve_bytes
+    free = account.allowance_bytes + account.reserve_bytes - account.granted_to_others(lease.holder)
+    held = account.holdings.get(lease.holder, Holding()).granted_bytes
+    granted = max(held, min(lease.holding.granted_bytes, free))
+    asked = lease.holding
+    account.holdings[lease.holder] = Holding(granted, asked.sent_bytes, asked.received_bytes)
+    return granted
+
+
+def sent_bytes(account: Account, peers: list[str], but_holder: str | None = None) -> dict[str, int]:
+    """An upper bound on the bytes sent. Leases not accounted for are spread over the peers."""
+    holdings = [h for name, h in account.holdings.items() if name != but_holder]
+    totals = {peer: sum(h.sent_bytes.get(peer, 0) for h in holdings) for peer in peers}
+    unknown = sum(h.granted_bytes for h in holdings) - sum(totals.values())
+    return {peer: totals[peer] + (unknown + i) // len(peers) for i, peer in enumerate(peers)}

@@ -1,0 +1,201 @@
+"""Counts one job's bytes at the gateway, and lets none out that a lease does not cover."""
+
+import asyncio
+import contextlib
+import enum
+import secrets
+from collections import Counter
+
+from farspan.border import accounts
+from farspan.border.accounts import Account, Books, Command, Holding, Lease, Settle
+from farspan.errors import Refused, Unavailable
+from farspan.failpoints import failpoint
+from farspan.sitelog.host import Host
+from farspan.sitelog.table import Table
+
+# A gateway that dies takes its unspent lease with it, so leases stay small beside the job.
+LEASE_SHARE = 1 / 32
+MIN_LEASE_BYTES = 256 * 2**10
+MAX_LEASE_BYTES = 32 * 2**20
+RESERVE_LEASE_BYTES = 4 * 2**10
+RETRY_S = 0.2
+
+
+class Purpose(enum.Enum):
+    """What bytes are for. The value is the share of the reserve that they may draw on."""
+
+    MESSAGES = 0.0
+    UPKEEP = 0.5
+    CALLS = 1.0
+
+
+class Meter:
+    """One gateway's share of a job's account. With no job, it has no limit."""
+
+    def __init__(self, host: Host, table: Table[Books, Command], job: str | None) -> None:
+        self.job = job
+        self._host = host
+        self._table = table
+        self._holder = f"{host.config.node}.{secrets.token_hex(4)}"
+        account = self._account()
+        self.submitter = account.submitter
+        self._allowance_bytes = account.allowance_bytes
+        self._reserve_bytes = account.reserve_bytes
+        self._sent: Counter[str] = Counter()
+        self._received: Counter[str] = Counter()
+        self._spent_bytes = 0
+        self._granted_bytes = 0
+        self._waiting_bytes = 0  # of sends that wait for a lease
+        self._blocked_bytes = 0  # of sends that wait for a higher allowance
+        self._leasing: asyncio.Task[None] | None = None
+        self._changed = asyncio.Event()
+        self._closed = False
+        self._settled = False
+
+    def open(self, submitter: str, reserve_bytes: int) -> None:
+        self.submitter = submitter
+        self._reserve_bytes = reserve_bytes
+        self._closed = False
+
+    def close(self) -> None:
+        """Let no more messages out. Calls go on."""
+        self._closed = True
+        self._wake()
+
+    def allow(self, allowance_bytes: int) -> None:
+        """The allowance never falls."""
+        self._allowance_bytes = max(self._allowance_bytes, allowance_bytes)
+        self._wake()
+        self._top_up()
+
+    def affords(self, size_bytes: int, purpose: Purpose) -> bool:
+        limit = self._allowance_bytes + purpose.value * self._reserve_bytes
+        return self.job is None or self._used_bytes() + size_bytes <= limit
+
+    def refusal(self, size_bytes: int) -> Refused:
+        return Refused(
+            f"job {self.job} has used {self._used_bytes()} bytes at site {self._host.config.site} "
+            f"and needs {size_bytes} more; its share of the byte cap is {self._allowance_bytes} "
+            f"and a reserve of {self._reserve_bytes}. Submit it again with a higher cap"
+        )
+
+    async def spend(self, peer: str, size_bytes: int, purpose: Purpose) -> None:
+        """Pay before a send. Past their limit messages wait, and all else raises `Refused`."""
+        while self.job is not None:
+            if self._settled or (self._closed and purpose is Purpose.MESSAGES):
+                raise Unavailable(f"node {self._host.config.node} no longer meters {self.job}")
+            if not self.affords(size_bytes, purpose):
+                if purpose is not Purpose.MESSAGES:
+                    raise self.refusal(size_bytes)
+                await self._wait_for_allowance(size_bytes)
+            elif self._spent_bytes + size_bytes > self._granted_bytes:
+                await self._wait_for_lease(size_bytes)
+            else:
+                break
+        self.adjust(peer, size_bytes)
+        self._top_up()
+
+    def adjust(self, peer: str, size_bytes: int) -> None:
+        """Correct a payment that was made on an upper bound."""
+        self._sent[peer] += size_bytes
+        self._spent_bytes += size_bytes
+        if size_bytes < 0:
+            self._wake()
+
+    def receive(self, peer: str, size_bytes: int) -> None:
+        self._received[peer] += size_bytes
+
+    async def exhausted(self) -> int:
+        """Wait until messages are held up by the allowance, and return one that frees them."""
+        while not self._blocked_bytes or self.affords(self._blocked_bytes, Purpose.MESSAGES):
+            await self._changed.wait()
+        return self._used_bytes() + self._blocked_bytes
+
+    def sent_bytes(self) -> dict[str, int]:
+        earlier = accounts.sent_bytes(self._account(), list(self._host.config.peers), self._holder)
+        return {peer: size + self._sent[peer] for peer, size in earlier.items()}
+
+    def received_bytes(self) -> dict[str, int]:
+        earlier = [h for name, h in self._account().holdings.items() if name != self._holder]
+        return {
+            peer: self._received[peer] + sum(h.received_bytes.get(peer, 0) for h in earlier)
+            for peer in self._host.config.peers
+        }
+
+    async def settle(self) -> None:
+        """Stop spending and give back the rest of the lease. If that fails, it stays spent."""
+        self._settled = True
+        self.close()
+        if self.job is not None and self._leasing is not None:
+            await self._leasing
+            with contextlib.suppress(Unavailable):
+                holding = self._holding(self._spent_bytes)
+                await self._table.propose(Settle(self.job, self._holder, holding))
+
+    def _account(self) -> Account:
+        return self._table.state.accounts.get(self.job or "") or Account()
+
+    def _used_bytes(self) -> int:
+        return self._account().granted_to_others(self._holder) + self._spent_bytes
+
+    def _holding(self, granted_bytes: int) -> Holding:
+        return Holding(granted_bytes, dict(self._sent), dict(self._received))
+
+    def _wake(self) -> None:
+        self._changed.set()
+        self._changed = asyncio.Event()
+
+    async def _wait_for_allowance(self, size_bytes: int) -> None:
+        self._blocked_bytes += size_bytes
+        self._wake()
+        try:
+            while not (self._closed or self.affords(size_bytes, Purpose.MESSAGES)):
+                await self._changed.wait()
+        finally:
+            self._blocked_bytes -= size_bytes
+
+    async def _wait_for_lease(self, size_bytes: int) -> None:
+        self._waiting_bytes += size_bytes
+        try:
+            self._top_up()
+            await self._changed.wait()
+        finally:
+            self._waiting_bytes -= size_bytes
+
+    def _next_lease_bytes(self) -> int | None:
+        """The holding to ask for, once less than half of a lease is left."""
+        needed = self._spent_bytes + self._waiting_bytes
+        ahead = min(
+            max(MIN_LEASE_BYTES, int(LEASE_SHARE * needed)),
+            MAX_LEASE_BYTES,
+            int(LEASE_SHARE * self._allowance_bytes),
+            self._allowance_bytes - self._used_bytes() - self._waiting_bytes,
+        )
+        ahead = max(ahead, RESERVE_LEASE_BYTES)
+        others = self._used_bytes() - self._spent_bytes
+        wanted = min(needed + ahead, self._allowance_bytes + self._reserve_bytes - others)
+        short = self._granted_bytes < min(wanted, needed + ahead // 2)
+        return wanted if short else None
+
+    def _top_up(self) -> None:
+        idle = self._leasing is None or self._leasing.done()
+        if self.job and idle and not self._settled and (wanted := self._next_lease_bytes()):
+            self._leasing = self._host.spawn(self._lease(self.job, wanted))
+
+    async def _lease(self, job: str, wanted_bytes: int) -> None:
+        lease = Lease(
+            job=job,
+            holder=self._holder,
+            holding=self._holding(wanted_bytes),
+            submitter=self.submitter,
+            allowance_bytes=self._allowance_bytes,
+            reserve_bytes=self._reserve_bytes,
+        )
+        try:
+            failpoint("border.before_lease")
+            granted = await self._table.propose(lease, int)
+            failpoint("border.after_lease")
+            self._granted_bytes = granted
+        except (Unavailable, OSError):
+            await asyncio.sleep(RETRY_S)
+        self._wake()

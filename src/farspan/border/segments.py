@@ -1,0 +1,168 @@
+"""A node's copies of the audit ledger. Segments only grow, so the longest copy is the best."""
+
+import asyncio
+import contextlib
+import os
+import threading
+from pathlib import Path
+
+from msgspec import Struct
+
+from farspan.disk import make_folder, sync_folder, writing_to
+from farspan.errors import NotFound, Unavailable
+from farspan.failpoints import failpoint
+from farspan.sitelog.host import Host
+from farspan.specs import Name
+from farspan.transport.api import Method
+
+SUFFIX = ".jsonl"
+TAIL_BYTES = 2**20  # how far back a power cut can have torn a file
+SYNC_S = 0.5
+REPAIR_S = 60.0
+
+
+class Piece(Struct, frozen=True):
+    """Whole lines of a segment."""
+
+    segment: Name
+    offset: int
+    lines: bytes = b""
+
+
+APPEND = Method[Piece, int]("audit.append", Piece, int)  # answers with the copy's length
+READ = Method[Piece, bytes]("audit.read", Piece, bytes)
+LENGTHS = Method[None, dict[str, int]]("audit.lengths", None, dict[Name, int])
+
+
+class Segments:
+    """Keepers hold every segment, and fetch what they missed from the others."""
+
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._folder = host.config.data_dir / "audit"
+        self._lock = threading.Lock()
+        self._lengths: dict[str, int] = {}
+        self._unsynced: set[str] = set()
+        self._appended = asyncio.Event()
+        host.rpc.serve(APPEND, self._append)
+        host.rpc.serve(READ, lambda piece: host.io(self._read, piece))
+        host.rpc.serve(LENGTHS, lambda _: host.io(self._list))
+        host.spawn(self._sync_for_ever())
+        host.spawn(self._repair_for_ever())
+
+    async def longest(self) -> dict[str, tuple[int, str]]:
+        """Each segment's length, and a node with all of it. Fails if lines might be missing."""
+        members = self._host.log.members()
+        nodes = self._host.log.live()
+        calls = [self._host.rpc.call(node, LENGTHS, None) for node in nodes]
+        answers = await asyncio.gather(*calls, return_exceptions=True)
+        heard = {node: a for node, a in zip(nodes, answers, strict=True) if isinstance(a, dict)}
+        silent = [node for node, member in members.items() if member.keeper and node not in heard]
+        if len(silent) > 1 or not heard:
+            raise Unavailable(f"the ledger may be incomplete without keepers {', '.join(silent)}")
+        best: dict[str, tuple[int, str]] = {}
+        for node, lengths in heard.items():
+            for segment, length in lengths.items():
+                best[segment] = max(best.get(segment, (0, node)), (length, node))
+        return dict(sorted(best.items()))
+
+    async def repair(self) -> None:
+        """Bring this node's copies up to date."""
+        best = await self.longest()
+        mine = await self._host.io(self._list)
+        for segment, (length, node) in best.items():
+            if (offset := mine.get(segment, 0)) < length:
+                lines = await self._host.rpc.call(node, READ, Piece(segment, offset))
+                await self._append(Piece(segment, offset, lines))
+
+    async def _append(self, piece: Piece) -> int:
+        self._appended.set()
+        return await self._host.io(self._write, piece)
+
+    def _path(self, segment: str) -> Path:
+        return self._folder / (segment + SUFFIX)
+
+    def _length(self, segment: str) -> int:
+        if segment not in self._lengths:
+            self._lengths[segment] = _trim(self._path(segment))
+        return self._lengths[segment]
+
+    def _write(self, piece: Piece) -> int:
+        path = self._path(piece.segment)
+        with self._lock, writing_to(path):
+            length = self._length(piece.segment)
+            if piece.offset <= length < piece.offset + len(piece.lines):
+                failpoint("border.before_ledger")
+                make_folder(self._folder)
+                del self._lengths[piece.segment]  # unknown if the write fails half way
+                with path.open("ab") as file:
+                    file.write(piece.lines[length - piece.offset :])
+                self._lengths[piece.segment] = length = piece.offset + len(piece.lines)
+                self._unsynced.add(piece.segment)
+                failpoint("border.after_ledger")
+            return length
+
+    def _read(self, piece: Piece) -> bytes:
+        with self._lock:
+            length = self._length(piece.segment)
+        if not length:
+            raise NotFound(f"node {self._host.config.node} has no ledger segment {piece.segment}")
+        return self._path(piece.segment).read_bytes()[piece.offset : length]
+
+    def _list(self) -> dict[str, int]:
+        lengths = {}
+        for segment in {*self._lengths, *(p.stem for p in self._folder.glob(f"*{SUFFIX}"))}:
+            with self._lock:
+                if not self._path(segment).exists():  # an operator removed a damaged copy
+                    self._lengths.pop(segment, None)
+                elif length := self._length(segment):
+                    lengths[segment] = length
+        return lengths
+
+    def _sync(self) -> None:
+        with self._lock:
+            segments, self._unsynced = self._unsynced, set()
+        for segment in segments:
+            with self._path(segment).open("ab") as file:
+                os.fsync(file.fileno())
+        sync_folder(self._folder)
+
+    async def _sync_for_ever(self) -> None:
+        while True:
+            await self._appended.wait()
+            await asyncio.sleep(SYNC_S)
+            self._appended.clear()
+            with contextlib.suppress(OSError):
+                await self._host.io(self._sync)
+            if self._unsynced:
+                self._appended.set()
+
+    async def _repair_for_ever(self) -> None:
+        log, node = self._host.log, self._host.config.node
+
+        def keeps() -> bool:
+            return log.caught_up and node in log.members() and log.members()[node].keeper
+
+        while True:
+            await log.until(keeps)
+            try:
+                await self.repair()
+                await asyncio.sleep(REPAIR_S)
+            except (Unavailable, NotFound):
+                await asyncio.sleep(REPAIR_S / 30)
+
+
+def _trim(path: Path) -> int:
+    """Cut off the half line or the zeros that a crash left, and return the file's length."""
+    try:
+        file = path.open("r+b")
+    except FileNotFoundError:
+        return 0
+    with file:
+        size = file.seek(0, os.SEEK_END)
+        start = file.seek(max(0, size - TAIL_BYTES))
+        whole = file.read().partition(b"\0")[0].rfind(b"\n") + 1
+        length = start + whole if whole else 0
+        if length < size:
+            file.truncate(length)
+        return length

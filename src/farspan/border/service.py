@@ -1,0 +1,228 @@
+"""The border as the rest of a node sees it. It runs on every node and is active on the leader."""
+
+import asyncio
+import contextlib
+import os
+from collections.abc import Awaitable, Callable, Collection
+from typing import Any, cast
+
+import msgspec
+from aiohttp import web
+
+from farspan.border import accounts
+from farspan.border.accounts import Account, Books, Command
+from farspan.border.api import RESERVE_BYTES, LinkState
+from farspan.border.audit import add_audit_routes
+from farspan.border.channel import READ_BUFFER_BYTES, Channel
+from farspan.border.dial import GATEWAY_HEADER, PATH
+from farspan.border.exchange import Exchange
+from farspan.border.frames import PROTOCOL, decode
+from farspan.border.frames import Request as RequestPacket
+from farspan.border.gateway import Gateway
+from farspan.border.ledger import Ledger
+from farspan.border.messages import MessageName, check_size
+from farspan.border.segments import Segments
+from farspan.border.store import Message, Store, Where, hashed
+from farspan.border.tap import Tap
+from farspan.errors import BadInput, FarspanError, Unavailable
+from farspan.sitelog.host import Host
+from farspan.transport.api import Answer, Method, Request
+
+CALL_TIMEOUT_S = 30.0
+WARM_TIMEOUT_S = 5.0
+RELAY_TIMEOUT_S = 60.0
+PROBE_BYTES = 512 * 2**10
+
+PROBE = Method[None, bytes]("border.probe", None, bytes)
+RELAY = Method[Where, Message]("border.relay", Where, Message)
+
+
+class Messages:
+    """Reads a job's messages on any node."""
+
+    def __init__(self, host: Host, store: Store, exchange: Callable[[str], Exchange]) -> None:
+        self._host = host
+        self._store = store
+        host.rpc.serve(RELAY, lambda where: exchange(where.job).read_message(where.name))
+
+    async def read(self, job: str, name: MessageName) -> bytes:
+        """This node's own copy, or else the gateway's. `Unavailable` if neither is to be had."""
+        where, log = Where(job, name), self._host.log
+        message = await self._store.read(where)
+        if message is None:
+            if log.leader is None:
+                raise Unavailable(f"site {self._host.config.site} has no gateway to read {name} at")
+            message = await self._host.rpc.call(log.leader, RELAY, where, RELAY_TIMEOUT_S)
+            self._store.remember(where, message)
+        return message.payload
+
+
+class Border:
+    """The one way out of a site. All that passes is metered, capped and in the audit ledger."""
+
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._table = host.log.table("border", Books, Command, Books(), accounts.apply)
+        self._store = Store(host)
+        self._ledger = Ledger(host)
+        self._tap = Tap(host, self._table)
+        self._handlers: dict[str, tuple[Method[Any, Any], Callable[..., Awaitable[Any]]]] = {}
+        self._gateway: Gateway | None = None
+        self.messages = Messages(host, self._store, self._open_exchange)
+        self.serve(PROBE, _probe)
+        add_audit_routes(host, Segments(host), self._ledger, self._tap)
+        host.api.route("GET", PATH, "peer", self._admit)
+        host.log.while_leader(self._lead)
+
+    def serve(
+        self, method: Method[Request, Answer], handler: Callable[[str, Request], Awaitable[Answer]]
+    ) -> None:
+        """List a method for other sites. The handler gets the calling site's proven name.
+
+        The text of a `FarspanError` that it raises crosses the border. The handler is cancelled
+        at the caller's timeout, or when the connection ends.
+        """
+        if method.name in self._handlers:
+            raise ValueError(f"method {method.name} is served twice")
+        self._handlers[method.name] = (method, handler)
+
+    async def call(
+        self,
+        site: str,
+        method: Method[Request, Answer],
+        request: Request,
+        *,
+        job: str | None = None,
+        timeout_s: float | None = CALL_TIMEOUT_S,
+    ) -> Answer:
+        """Call a site's gateway. After `Unavailable` the handler may or may not have run.
+
+        Nothing is sent into a link that is known to be dead. A job pays for its calls and their
+        answers, and gets `Refused` once its reserve is gone too. This site is called directly.
+        """
+        gateway = self._leading()
+        try:
+            async with asyncio.timeout(timeout_s):
+                if site == self._host.config.site:
+                    return cast(Answer, await self._handlers[method.name][1](site, request))
+                if site not in gateway.links:
+                    raise BadInput(f"{site!r} is not one of {', '.join(self._host.config.sites)}")
+                payload = msgspec.msgpack.encode(request)
+                check_size(f"the request of {method.name}", len(payload))
+                gateway.warm(job)
+                message = await hashed(self._host, payload)
+                answer = await gateway.links[site].call(method.name, message, job, timeout_s)
+        except TimeoutError:
+            problem = site in gateway.links and gateway.links[site].state().problem
+            raise Unavailable(
+                f"site {site} did not answer {method.name} within {timeout_s} s"
+                + (f" ({problem})" if problem else "")
+            ) from None
+        return cast(Answer, decode(answer, method.answer_type))
+
+    def exchange(
+        self, job: str, submitter: str, allowance_bytes: int, reserve_bytes: int = RESERVE_BYTES
+    ) -> Exchange:
+        """Open a job's exchange, or return the open one with its allowance raised.
+
+        Over all its gateways, the site sends at most `allowance_bytes` for the job's messages,
+        and at most `reserve_bytes` more for calls and upkeep.
+        """
+        gateway = self._leading()
+        gateway.meter(job).open(submitter, reserve_bytes)
+        exchange = gateway.open_exchange(job)
+        exchange.allow(allowance_bytes)
+        return exchange
+
+    def close(self, job: str) -> None:
+        """End a job's offers and requests. Its calls and its meter go on."""
+        if self._gateway is not None:
+            self._gateway.close_exchange(job)
+
+    def keep_only(self, jobs: Collection[str]) -> None:
+        """Close the exchanges of all other jobs, and delete their messages from this node."""
+        if self._gateway is not None:
+            self._gateway.unended_jobs = list(jobs)
+            for job in self._gateway.exchanges.keys() - set(jobs):
+                self._gateway.close_exchange(job)
+        self._store.keep_only(jobs)
+
+    def sent_bytes(self, job: str) -> dict[str, int]:
+        """A job's bytes to each site. Off the gateway, its unspent lease counts too."""
+        if self._gateway is not None and job in self._gateway.meters:
+            return self._gateway.meters[job].sent_bytes()
+        account = self._table.state.accounts.get(job) or Account()
+        return accounts.sent_bytes(account, list(self._host.config.peers))
+
+    def links(self) -> dict[str, LinkState]:
+        """What is known of each link, without waiting. Off the gateway, that is only its speed."""
+        states = {}
+        for peer in self._host.config.peers:
+            state = self._gateway.links[peer].state() if self._gateway else LinkState()
+            bytes_per_s = state.bytes_per_s or self._table.state.bytes_per_s.get(peer)
+            states[peer] = msgspec.structs.replace(state, bytes_per_s=bytes_per_s)
+        return states
+
+    async def warm(self, job: str | None = None) -> None:
+        """Connect to every site and time a round trip. Gives up on the silent after a while."""
+        gateway = self._leading()
+        gateway.warm(job)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(WARM_TIMEOUT_S):
+                for link in gateway.links.values():
+                    await link.measured()
+
+    async def measure(self, job: str | None = None) -> None:
+        """Pull `PROBE_BYTES` from each site whose speed is unknown. Jobs measure it for free."""
+
+        async def probe(site: str) -> None:
+            with contextlib.suppress(FarspanError):
+                await self.call(site, PROBE, None, job=job, timeout_s=WARM_TIMEOUT_S)
+
+        await asyncio.gather(*(probe(s) for s, to in self.links().items() if not to.bytes_per_s))
+
+    def _leading(self) -> Gateway:
+        if self._gateway is None:
+            raise Unavailable(f"node {self._host.config.node} is not its site's gateway")
+        return self._gateway
+
+    def _open_exchange(self, job: str) -> Exchange:
+        if (exchange := self._leading().exchanges.get(job)) is None:
+            raise Unavailable(f"job {job} is not open at site {self._host.config.site}'s gateway")
+        return exchange
+
+    async def _lead(self) -> None:
+        self._gateway = Gateway(self._host, self._table, self._store, self._ledger, self._tap)
+        try:
+            await self._gateway.run()
+        finally:
+            self._gateway = None
+
+    async def _admit(self, request: web.Request) -> web.StreamResponse:
+        """Take the connection over from HTTP, or name the node that would."""
+        if (asked := request.headers.get("Upgrade", "")) != PROTOCOL:
+            raise BadInput(f"this border speaks {PROTOCOL}, not {asked[:64]!r}")
+        transport, gateway = request.transport, self._gateway
+        if gateway is None or transport is None:
+            leader = self._host.log.leader
+            text = f"the gateway is {leader}" if leader else "the site has no gateway now"
+            return web.Response(status=421, text=text, headers={GATEWAY_HEADER: leader or ""})
+        certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+        reader = asyncio.StreamReader(READ_BUFFER_BYTES)
+        protocol = asyncio.StreamReaderProtocol(reader)
+        transport.set_protocol(protocol)
+        protocol.connection_made(transport)
+        writer = asyncio.StreamWriter(transport, protocol, reader, asyncio.get_running_loop())
+        writer.write(b"HTTP/1.1 101 Switching Protocols\r\n\r\n")
+        channel = Channel[RequestPacket](reader, writer, RequestPacket)
+        try:
+            identity = self._host.rpc.identity
+            await gateway.admit(lambda: identity.caller(certificate), channel, self._handlers)
+        finally:
+            channel.close()
+            request.protocol.connection_lost(None)
+        return web.Response()
+
+
+async def _probe(site: str, request: None) -> bytes:
+    return os.urandom(PROBE_BYTES)  # incompressible, in case something on the way compresses

@@ -1,0 +1,224 @@
+"""The asking end of one connection. Its requests die with it, and the next one asks again."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+from collections import defaultdict, deque
+from time import monotonic
+from typing import NamedTuple, Protocol
+
+from farspan.border.channel import Channel, Rate
+from farspan.border.customs import Customs, Parcel
+from farspan.border.dial import Connected
+from farspan.border.frames import (
+    MAX_NAMES_PER_WANT,
+    Answer,
+    Call,
+    Data,
+    Forget,
+    Ping,
+    Pong,
+    Reply,
+    Run,
+    Want,
+    decode,
+    wire_bytes,
+)
+from farspan.border.messages import CROSSING_KINDS, MessageName
+from farspan.border.meter import Meter, Purpose
+from farspan.border.store import Message, hashed
+from farspan.border.tasks import Tasks
+from farspan.errors import BadInput, FarspanError, Unavailable
+from farspan.sitelog.host import Host
+from farspan.transport.api import Failure
+
+PONG_BYTES = wire_bytes(Pong(2**60))
+MAX_OPEN_CALLS = 1024
+STORING_BYTES = 16 * 2**20  # past this much that waits for the disk, reading stops
+STORING_MESSAGES = 64
+CLOCK_SAMPLES = 8
+
+logger = logging.getLogger(__name__)
+
+
+class Receiver(Protocol):
+    """A job that wants messages."""
+
+    job: str
+    meter: Meter
+
+    async def accept(self, name: MessageName, message: Message) -> None: ...
+
+
+class Sample(NamedTuple):
+    round_trip_s: float
+    clock_offset_s: float
+
+
+class _OpenCall(NamedTuple):
+    method: str
+    meter: Meter
+    answer: asyncio.Future[tuple[bool, bytes] | None]  # None: the connection was lost
+
+
+class Session:
+    """`changed` is set when the connection ends or a ping is answered."""
+
+    def __init__(
+        self, host: Host, customs: Customs, found: Connected, rate: Rate, changed: asyncio.Event
+    ) -> None:
+        self.node = found.node
+        self.channel = Channel[Reply](found.reader, found.writer, Reply, rate)
+        self.samples: deque[Sample] = deque(maxlen=CLOCK_SAMPLES)
+        self.pinged_at: float | None = None
+        self._host = host
+        self._customs = customs
+        self._changed = changed
+        self._tasks = Tasks()
+        self._next_ticket = 0
+        self._calls: dict[int, _OpenCall] = {}
+        self._wants: dict[int, tuple[Receiver, MessageName]] = {}
+        self._unasked: dict[Receiver, deque[MessageName]] = {}
+        self._storing: dict[asyncio.Task[None], int] = {}
+        self._held_up = False
+        self._tasks.start(self._read_all())
+
+    def silent_s(self) -> float:
+        """How long a ping has gone without any sign of life."""
+        if self.pinged_at is None or self._held_up:
+            return 0.0
+        return monotonic() - max(self.pinged_at, self.channel.heard_at)
+
+    async def ping(self, meter: Meter) -> None:
+        await self._customs.send_upkeep(self.channel, meter, Purpose.UPKEEP, Ping(), PONG_BYTES)
+        self.pinged_at = monotonic()
+
+    async def call(
+        self, method: str, request: Message, meter: Meter, timeout_s: float | None
+    ) -> bytes:
+        if len(self._calls) >= MAX_OPEN_CALLS:
+            raise Unavailable(f"{MAX_OPEN_CALLS} calls to site {self._customs.peer} are open")
+        ticket = self._tickets(1)
+        answer = asyncio.get_running_loop().create_future()
+        self._calls[ticket] = _OpenCall(method, meter, answer)
+        parcel = Parcel(Call(ticket, method, meter.job, timeout_s), request, f"call:{method}")
+        try:
+            await self.channel.room()
+            await self._customs.send(self.channel, meter, Purpose.CALLS, [parcel])
+        except BaseException:
+            self._calls.pop(ticket, None)
+            raise
+        outcome = None if self.channel.closed else await answer
+        if outcome is None:
+            raise Unavailable(f"the connection to site {self._customs.peer} closed in {method}")
+        failed, payload = outcome
+        if failed:
+            raise decode(payload, Failure).rebuild()
+        return bytes(payload)
+
+    def want(self, receiver: Receiver, name: MessageName) -> None:
+        if receiver not in self._unasked:
+            self._unasked[receiver] = deque()
+            self._tasks.start(self._ask(receiver))
+        self._unasked[receiver].append(name)
+
+    def forget(self, receiver: Receiver, payer: Meter) -> None:
+        """Drop a job's wants, here and at the other site."""
+        self._unasked.get(receiver, deque()).clear()
+        kept = {ticket: want for ticket, want in self._wants.items() if want[0] is not receiver}
+        if len(kept) < len(self._wants):
+            self._wants = kept
+            self._tasks.start(self._send_forget(receiver.job, payer))
+
+    def close(self) -> None:
+        self.channel.close()
+        self._tasks.cancel()
+        for call in self._calls.values():
+            if not call.answer.done():
+                call.answer.set_result(None)
+        self._changed.set()
+
+    def _tickets(self, count: int) -> int:
+        self._next_ticket += count
+        return self._next_ticket - count
+
+    async def _send_forget(self, job: str, payer: Meter) -> None:
+        with contextlib.suppress(FarspanError):  # then they go with the connection
+            await self._customs.send_upkeep(self.channel, payer, Purpose.UPKEEP, Forget(job))
+
+    async def _ask(self, receiver: Receiver) -> None:
+        names = self._unasked[receiver]
+        with contextlib.suppress(Unavailable):  # the job has ended
+            while names:
+                groups: dict[tuple[str, int], list[MessageName]] = defaultdict(list)
+                count = min(len(names), MAX_NAMES_PER_WANT)
+                for name in (names.popleft() for _ in range(count)):
+                    groups[name.kind, name.round].append(name)
+                first = self._tickets(count)
+                for ticket, name in enumerate(itertools.chain(*groups.values()), first):
+                    self._wants[ticket] = (receiver, name)
+                runs = [
+                    Run(CROSSING_KINDS.index(kind), round_, [name.part for name in group])
+                    for (kind, round_), group in groups.items()
+                ]
+                want = Want(first, receiver.job, runs)
+                await self._customs.send_upkeep(
+                    self.channel, receiver.meter, Purpose.MESSAGES, want
+                )
+        del self._unasked[receiver]
+
+    async def _read_all(self) -> None:
+        try:
+            while True:
+                head, payload = await self.channel.receive()
+                if isinstance(head, Pong):
+                    self._on_pong(head)
+                elif isinstance(head, Answer):
+                    await self._on_answer(head, payload)
+                else:
+                    await self._on_data(head, payload)
+        except BadInput as error:
+            logger.error("dropping the connection to site %s: %s", self._customs.peer, error)
+        except Unavailable:
+            pass
+        finally:
+            self.close()
+
+    def _on_pong(self, pong: Pong) -> None:
+        if self.pinged_at is None:
+            raise BadInput("a pong came without a ping")
+        round_trip_s = monotonic() - self.pinged_at
+        offset_s = (pong.now_us - self._host.now_us()) / 1e6 + round_trip_s / 2
+        self.samples.append(Sample(round_trip_s, offset_s))
+        self.pinged_at = None
+        self._changed.set()
+
+    async def _on_answer(self, head: Answer, payload: bytes) -> None:
+        if head.ticket not in self._calls:
+            raise BadInput(f"an answer came for call {head.ticket}, which is not open")
+        message = await hashed(self._host, payload)
+        if (call := self._calls.pop(head.ticket, None)) is not None:
+            self._customs.note_arrival(call.meter, Parcel(head, message, f"answer:{call.method}"))
+            if not call.answer.done():
+                call.answer.set_result((head.failed, payload))
+
+    async def _on_data(self, head: Data, payload: bytes) -> None:
+        if head.ticket not in self._wants:  # its job has ended since
+            return
+        task = self._tasks.start(self._store(*self._wants.pop(head.ticket), head, payload))
+        self._storing[task] = len(payload)
+        task.add_done_callback(self._storing.pop)
+        while len(self._storing) > 1 and (
+            len(self._storing) > STORING_MESSAGES or sum(self._storing.values()) > STORING_BYTES
+        ):
+            self._held_up = True
+            await asyncio.wait(self._storing, return_when=asyncio.FIRST_COMPLETED)
+            self._held_up = False
+
+    async def _store(
+        self, receiver: Receiver, name: MessageName, head: Data, payload: bytes
+    ) -> None:
+        message = await hashed(self._host, payload)
+        self._customs.note_arrival(receiver.meter, Parcel(head, message, name))
+        await receiver.accept(name, message)

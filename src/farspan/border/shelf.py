@@ -1,0 +1,189 @@
+"""The gateway's index of one job's messages at its site. It keeps each on two nodes."""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import Callable
+
+from farspan.border.messages import MessageName
+from farspan.border.store import KEEP, NAMES, READ, Copies, Message, Store, Where
+from farspan.errors import Refused, Unavailable
+from farspan.sitelog.host import Host
+from farspan.transport.api import Answer, Method, Request
+
+COPIES = 2
+COPY_BATCH_BYTES = 4 * 2**20
+COPY_BATCH_MESSAGES = 256
+GATHER_S = 0.02
+RETRY_S = 0.5
+CALL_TIMEOUT_S = 30.0
+
+
+class Shelf:
+    """`on_loss` hears of a message whose last copy turns out to be gone."""
+
+    def __init__(
+        self, host: Host, store: Store, job: str, on_loss: Callable[[MessageName], None]
+    ) -> None:
+        self._host = host
+        self._store = store
+        self._job = job
+        self._on_loss = on_loss
+        self._node = host.config.node
+        self._holders: dict[MessageName, set[str]] = {}
+        self._digests: dict[MessageName, bytes] = {}
+        self._single: dict[MessageName, None] = {}  # an ordered set: those that may need a copy
+        self._loaded = asyncio.Event()
+        self._work = asyncio.Event()
+        self._live = self._processes()
+        self._turn = 0  # which other node takes copies
+
+    async def run(self) -> None:
+        """Learn what the site's nodes hold, then make second copies until cancelled."""
+        try:
+            await asyncio.gather(*map(self._load, [self._node, *self._live]))
+        finally:
+            self._loaded.set()
+        await asyncio.gather(self._copy_for_ever(), self._watch_nodes())
+
+    async def has(self, name: MessageName) -> bool:
+        await self._loaded.wait()
+        return bool(self._live_holders(name))
+
+    async def put(self, name: MessageName, message: Message) -> None:
+        """Store on this node or, if its disk fails, on another. A second copy follows."""
+        if await self.has(name) and name not in self._digests:
+            await self.read(name)
+        first = self._digests.setdefault(name, message.digest)
+        if first != message.digest:
+            raise Refused(
+                f"{name} of job {self._job} came out in two ways, as seen at site "
+                f"{self._host.config.site}: SHA-256 {first.hex()[:16]} and then "
+                f"{message.digest.hex()[:16]}. Check site {name.site}'s nodes for faulty "
+                "hardware or different releases, then submit the job again"
+            )
+        if self._node not in self._holders.get(name, ()):
+            await self._keep([self._node, *self._others()], [(name, message)])
+
+    async def read(self, name: MessageName) -> Message | None:
+        """The message, or None if no live node has an intact copy."""
+        await self._loaded.wait()
+        where = Where(self._job, name)
+        for node in self._live_holders(name):
+            message = None
+            if node == self._node:
+                message = await self._store.read(where)
+            else:
+                with contextlib.suppress(Unavailable):
+                    message = await self._call(node, READ, where)
+            if message is not None:
+                self._digests.setdefault(name, message.digest)
+                return message
+            self._holders[name].discard(node)
+            self._check(name)
+        self._on_loss(name)
+        return None
+
+    def _live_holders(self, name: MessageName) -> list[str]:
+        """This node first."""
+        holders = self._holders.get(name, set())
+        others = [node for node in self._live if node in holders] if holders else []
+        return [self._node, *others] if self._node in holders else others
+
+    def _others(self) -> list[str]:
+        """Other live nodes, likely next gateways first."""
+        members = self._host.log.members()
+        nodes = [node for node in self._live if node in members]
+        nodes.sort(key=lambda node: (members[node].draining, not members[node].keeper))
+        turn = self._turn % max(len(nodes), 1)
+        return nodes[turn:] + nodes[:turn]
+
+    def _check(self, name: MessageName) -> None:
+        self._single[name] = None
+        self._work.set()
+
+    async def _call(self, node: str, method: Method[Request, Answer], request: Request) -> Answer:
+        """Call a node, and give up as soon as it is known to be down."""
+        if node == self._node:
+            return await self._host.rpc.call(node, method, request, None)
+        call = asyncio.create_task(self._host.rpc.call(node, method, request, CALL_TIMEOUT_S))
+        down = asyncio.create_task(self._host.log.until_down(node))
+        try:
+            await asyncio.wait([call, down], return_when=asyncio.FIRST_COMPLETED)
+            if not call.done():
+                raise Unavailable(f"node {node} went down during {method.name}")
+            return call.result()
+        finally:
+            call.cancel()
+            down.cancel()
+
+    async def _load(self, node: str) -> None:
+        with contextlib.suppress(Unavailable):
+            for name in await self._call(node, NAMES, self._job):
+                self._holders.setdefault(name, set()).add(node)
+                self._check(name)
+
+    async def _keep(self, nodes: list[str], messages: list[tuple[MessageName, Message]]) -> None:
+        """Store the messages on the first of the nodes that can."""
+        problem = Unavailable("no other node is up to hold a copy")
+        for node in nodes:
+            try:
+                await self._call(node, KEEP, Copies(self._job, messages))
+            except Unavailable as error:
+                problem = error
+                self._turn += node != self._node
+                continue
+            for name, _ in messages:
+                self._holders.setdefault(name, set()).add(node)
+                self._check(name)
+            return
+        raise problem
+
+    async def _copy_for_ever(self) -> None:
+        while True:
+            await self._work.wait()
+            await asyncio.sleep(GATHER_S)
+            while self._single:
+                holder, batch = await self._next_batch()
+                try:
+                    if batch:
+                        await self._keep(
+                            [n for n in (self._node, *self._others()) if n != holder], batch
+                        )
+                except Unavailable:
+                    self._single.update((name, None) for name, _ in batch)
+                    await asyncio.sleep(RETRY_S)
+            self._work.clear()
+
+    async def _next_batch(self) -> tuple[str | None, list[tuple[MessageName, Message]]]:
+        """Some messages whose only live copy is on one and the same node."""
+        holder, size_bytes = None, 0
+        batch: list[tuple[MessageName, Message]] = []
+        for name in list(itertools.islice(self._single, COPY_BATCH_MESSAGES)):
+            holders = self._live_holders(name)
+            if len(holders) == 1 and holder not in (None, holders[0]):
+                continue
+            del self._single[name]
+            if len(holders) < COPIES and (message := await self.read(name)) is not None:
+                holder = holders[0]
+                batch.append((name, message))
+                if (size_bytes := size_bytes + len(message.payload)) > COPY_BATCH_BYTES:
+                    break
+        await asyncio.sleep(0)
+        return holder, batch
+
+    def _processes(self) -> dict[str, int]:
+        log = self._host.log
+        return {node: log.node_info(node).incarnation for node in log.live() if node != self._node}
+
+    async def _watch_nodes(self) -> None:
+        """A node that comes back may have an old or empty disk, so ask it again."""
+        while True:
+            await self._host.log.until(lambda: self._processes() != self._live)
+            before, self._live = self._live, self._processes()
+            changed = {node for node, _ in before.items() ^ self._live.items()}
+            for name, holders in self._holders.items():
+                if holders & changed:
+                    holders -= changed
+                    self._check(name)
+            await asyncio.gather(*map(self._load, changed & self._live.keys()))

@@ -1,0 +1,202 @@
+"""The answering end of one connection. It hands out offered messages and answers listed calls."""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Awaitable, Callable, Mapping
+from typing import Any
+
+import msgspec
+
+from farspan.border.channel import Channel
+from farspan.border.customs import Customs, Parcel
+from farspan.border.exchange import Exchange
+from farspan.border.frames import Answer, Call, Data, Ping, Pong, Request, Want, decode
+from farspan.border.messages import CROSSING_KINDS, MAX_MESSAGE_BYTES, MessageName, check_size
+from farspan.border.meter import Meter, Purpose
+from farspan.border.session import MAX_OPEN_CALLS
+from farspan.border.store import hashed
+from farspan.border.tasks import Tasks
+from farspan.errors import BadInput, FarspanError, Forbidden, Refused, Unavailable
+from farspan.sitelog.host import Host
+from farspan.transport.api import Failure, Method
+
+MAX_WANTS = 2**19
+MAX_WANTED_JOBS = 1024
+MAX_OPEN_CALL_BYTES = 2 * MAX_MESSAGE_BYTES
+BATCH_BYTES = 512 * 2**10  # one lease check and one ledger write cover this much
+BATCH_MESSAGES = 128
+
+Handlers = Mapping[str, tuple[Method[Any, Any], Callable[[str, Any], Awaitable[Any]]]]
+
+logger = logging.getLogger(__name__)
+
+
+class Visitor:
+    """What another site has asked for on one connection."""
+
+    def __init__(
+        self,
+        host: Host,
+        customs: Customs,
+        channel: Channel[Request],
+        exchanges: Mapping[str, Exchange],
+        meter_of: Callable[[str | None], Meter],
+        handlers: Handlers,
+    ) -> None:
+        self._host = host
+        self._customs = customs
+        self._peer = customs.peer
+        self._channel = channel
+        self._exchanges = exchanges
+        self._meter_of = meter_of
+        self._handlers = handlers
+        self._tasks = Tasks()
+        self._wants: dict[str, dict[MessageName, int]] = {}  # job -> not yet offered -> ticket
+        self._ready: dict[str, deque[tuple[MessageName, int]]] = {}
+        self._calls: dict[int, int] = {}  # ticket -> bytes
+
+    async def run(self, on_packet: Callable[[Request], None]) -> None:
+        """Serve until the connection ends, or until `on_packet` raises `Forbidden`."""
+        try:
+            while True:
+                head, payload = await self._channel.receive()
+                on_packet(head)
+                if isinstance(head, Want):
+                    self._on_want(head)
+                elif isinstance(head, Call):
+                    self._on_call(head, payload)
+                elif isinstance(head, Ping):
+                    await self._channel.room()
+                    self._channel.send(Pong(self._host.now_us()))  # the ping paid for it
+                else:
+                    self._wants.pop(head.job, None)
+                    self._ready.get(head.job, deque()).clear()
+        except (BadInput, Forbidden) as error:
+            logger.error("dropping the connection from site %s: %s", self._peer, error)
+        except Unavailable:
+            pass
+        finally:
+            self.close()
+
+    def close(self) -> None:
+        self._channel.close()
+        self._tasks.cancel()
+
+    def offered(self, job: str, name: MessageName) -> None:
+        """Send the message if it has been asked for."""
+        wants = self._wants.get(job, {})
+        if name not in wants:
+            return
+        if job not in self._ready:
+            self._ready[job] = deque()
+            self._tasks.start(self._pump(self._exchanges[job]))
+        self._ready[job].append((name, wants.pop(name)))
+        if not wants:
+            del self._wants[job]
+
+    def _on_want(self, want: Want) -> None:
+        site = self._host.config.site
+        names = [
+            MessageName(CROSSING_KINDS[run.kind], run.round, part, site)
+            for run in want.runs
+            for part in run.parts
+        ]
+        tickets = range(want.ticket, want.ticket + len(names))
+        self._wants.setdefault(want.job, {}).update(zip(names, tickets, strict=True))
+        count = sum(map(len, self._wants.values())) + sum(map(len, self._ready.values()))
+        if count > MAX_WANTS or len(self._wants) > MAX_WANTED_JOBS:
+            raise BadInput(
+                f"it wants {count} messages of {len(self._wants)} jobs; "
+                f"the limits are {MAX_WANTS} and {MAX_WANTED_JOBS}"
+            )
+        if (exchange := self._exchanges.get(want.job)) is not None:
+            for name in names:
+                if exchange.is_offered(name, self._peer):
+                    self.offered(want.job, name)
+
+    async def _pump(self, exchange: Exchange) -> None:
+        """Each job has its own, so that one which is out of bytes holds up no other."""
+        ready = self._ready[exchange.job]
+        try:
+            while ready:
+                await self._channel.room()
+                if parcels := await self._next_batch(exchange, ready):
+                    await self._customs.send(
+                        self._channel, exchange.meter, Purpose.MESSAGES, parcels
+                    )
+        except (FarspanError, OSError) as error:
+            if self._exchanges.get(exchange.job) is exchange:
+                logger.warning("cannot send to site %s: %s", self._peer, error)
+                self.close()  # it will connect and ask again
+        finally:
+            del self._ready[exchange.job]
+
+    async def _next_batch(
+        self, exchange: Exchange, ready: deque[tuple[MessageName, int]]
+    ) -> list[Parcel]:
+        parcels: list[Parcel] = []
+        size_bytes = 0
+        while ready and size_bytes < BATCH_BYTES and len(parcels) < BATCH_MESSAGES:
+            name, ticket = ready.popleft()
+            try:
+                message = await exchange.read_message(name)
+            except Unavailable:  # lost: the want stands until it is offered again
+                self._wants.setdefault(exchange.job, {})[name] = ticket
+                continue
+            parcels.append(Parcel(Data(ticket), message, name))
+            size_bytes += len(message.payload)
+        return parcels
+
+    def _on_call(self, call: Call, payload: bytes) -> None:
+        if call.ticket in self._calls:
+            raise BadInput(f"call {call.ticket} is already open")
+        self._calls[call.ticket] = len(payload)
+        size_bytes = sum(self._calls.values())
+        if len(self._calls) > MAX_OPEN_CALLS or size_bytes > MAX_OPEN_CALL_BYTES:
+            raise BadInput(
+                f"it has {len(self._calls)} calls of {size_bytes} bytes open; "
+                f"the limits are {MAX_OPEN_CALLS} and {MAX_OPEN_CALL_BYTES}"
+            )
+        self._tasks.start(self._answer(call, payload))
+
+    async def _answer(self, call: Call, payload: bytes) -> None:
+        method = call.method if call.method in self._handlers else "unlisted"
+        request = Parcel(call, await hashed(self._host, payload), f"call:{method}")
+        self._customs.note_arrival(self._meter_of(call.job), request)
+        try:
+            try:
+                answer = await self._handle(call, payload)
+                await self._reply(call, method, False, answer)
+            except FarspanError as error:
+                await self._reply(call, method, True, msgspec.msgpack.encode(Failure.of(error)))
+        except (FarspanError, OSError) as error:
+            logger.warning("cannot answer site %s: %s", self._peer, error)
+            if not isinstance(error, Refused):
+                self.close()
+        finally:
+            del self._calls[call.ticket]
+
+    async def _reply(self, call: Call, method: str, failed: bool, payload: bytes) -> None:
+        message = await hashed(self._host, payload)
+        parcel = Parcel(Answer(call.ticket, failed), message, f"answer:{method}")
+        await self._customs.send(self._channel, self._meter_of(call.job), Purpose.CALLS, [parcel])
+
+    async def _handle(self, call: Call, payload: bytes) -> bytes:
+        site = self._host.config.site
+        if call.method not in self._handlers:
+            raise Forbidden(f"the border of site {site} does not admit {call.method[:64]!r}")
+        method, handler = self._handlers[call.method]
+        request = decode(payload, method.request_type)
+        try:
+            async with asyncio.timeout(call.timeout_s):
+                answer = msgspec.msgpack.encode(await handler(self._peer, request))
+        except FarspanError:
+            raise
+        except TimeoutError as error:
+            raise Unavailable(f"site {site} ran out of time in {call.method}") from error
+        except Exception as error:  # its text could hold anything, so it stays in the site
+            logger.exception("%s failed", call.method)
+            raise FarspanError(f"{call.method} failed at site {site}; see its log") from error
+        check_size(f"the answer to {call.method}", len(answer))
+        return answer
