@@ -27,7 +27,7 @@ class JobsClient:
         return self._connection.call("GET", url("models"), list[ModelStatus])
 
     def wait_declared(self, model: str, timeout_s: float = 60.0) -> ModelStatus:
-        """At the home: wait until every site has the model, and its dataset if that is from here."""
+        """At the home: wait until all sites have the model, and its dataset if declared here."""
         deadline_s = time.monotonic() + timeout_s
         while True:
             wait = {"wait_s": _clamp(deadline_s - time.monotonic(), POLL_S)}

@@ -12,7 +12,6 @@ from farspan.jobs.planning import predict
 from farspan.jobs.protocol import CANCEL, SUBMIT, SURVEY, Capacity, Outcome, Submission, Survey
 from farspan.jobs.site import CALL_TIMEOUT_S, Site, race
 from farspan.jobs.state import Accept, Decide, Withdraw
-from farspan.specs import Cut
 
 JOIN_WAIT_S = 2.5
 """How long a submission waits for the sites to join. Those that do cut before it returns."""
@@ -98,7 +97,7 @@ class Admission:
         return request.parent
 
     async def cancel(self, request: tuple[str, str]) -> None:
-        """Cancel a job on someone's behalf, unless it has ended. Works without the home if it can."""
+        """Cancel a job on someone's behalf, unless it has ended; without the home, if it can."""
         site, (name, by) = self._site, request
         self._office.attend()
         home = site.state.job(name).charter.home
@@ -143,9 +142,7 @@ class Admission:
     async def _survey_for(self, _peer: str, survey: Survey) -> Capacity:
         site = self._site
         await race(site.border.measure(None), asyncio.sleep(SURVEY_TIMEOUT_S / 2))
-        columns = site.rows.dataset(survey.dataset).columns
-        now = Cut(survey.dataset, site.host.log.applied_index, site.host.now_us(), columns)
-        return site.capacity(now)
+        return site.capacity(survey.dataset)
 
 
 def _cancelled(by: str) -> Outcome:

@@ -34,7 +34,7 @@ class Chair:
         self._reports[site] = merged(self._reports.get(site), report)
         if site != self._site.name and report.outcome and report.outcome.committed:
             self._part.witnessed = True
-        self._site.notify()
+        self._site.news.fire()
 
     def all_joined(self) -> bool:
         return all(site in self._reports for site in self._site.peers)
@@ -64,7 +64,7 @@ class Chair:
                 await self._site.propose(command)
                 failpoint(f"jobs.after_{step}")
             else:
-                await self._site.news(CLOCK_CHECK_S)
+                await self._site.news.wait(CLOCK_CHECK_S)
 
     def _ruling(self) -> Command | None:
         site, job = self._site, self._job
@@ -80,7 +80,7 @@ class Chair:
     async def _keep_told(self, peer: str) -> None:
         reminder_s = FIRST_REMINDER_S
         while (told := await self._tell(peer)) and told.account is None:
-            if not await self._site.until(lambda: self._job.directive(peer) != told, reminder_s):  # noqa: B023
+            if not await self._site.until(lambda: self._job.directive(peer) != told, reminder_s):
                 reminder_s = min(2 * reminder_s, LONGEST_REMINDER_S)
 
     async def _tell(self, peer: str) -> Directive | None:

@@ -38,7 +38,7 @@ class Office:
                 if job.charter.home == site.name:
                     self.chairs[name] = Chair(site, name, part)
                 self._tasks.create_task(self._see_through(name))
-        site.notify()
+        site.news.fire()
 
     async def _run(self) -> None:
         try:

@@ -126,7 +126,7 @@ class Part:
                 if self._objection is None:
                     await asyncio.sleep(RETRY_S)
         self.doing = "waiting for the home to end the job"
-        self._site.notify()
+        self._site.news.fire()
         await self._site.propose(Withdraw(self._name, self._objection))
         await self._site.until(lambda: self._job.outcome)
 
@@ -191,7 +191,7 @@ class Part:
                 f"site {charter.dataset_owner}'s; declare it again under another name"
             )
         if site.name in request.keep_previous_cut:
-            return await site.rows.keep_previous_cut(name, self._name)
+            return await site.rows.cut(name, None, self._name, keep_previous=True)
         cutoff_us = self._job.submitted_us
         if request.cutoff_us is not None:
             cutoff_us = request.cutoff_us
@@ -232,7 +232,7 @@ class Part:
         site = self._site
         while True:
             self.needs_bytes = max(self.needs_bytes, await exchange.exhausted())
-            site.notify()
+            site.news.fire()
             await site.until(lambda: self._job.allowances[site.name] >= self.needs_bytes)
             exchange.allow(self._job.allowances[site.name])
             await asyncio.sleep(0)
@@ -243,7 +243,7 @@ class Part:
         assert plan is not None
         if charter.parent is not None:
             self.doing = f"copying version {charter.parent}"
-            await repair.obtain(site, charter.model.spec.name, charter.parent)
+            await repair.obtain(site, charter, charter.parent)
         order = self._order(plan, cut)
         self.doing = "computing"
         failpoint("jobs.before_run")
@@ -303,7 +303,7 @@ class Part:
         self.doing = doing
         self.trouble = self.obstacle = None
         self._since_s = time.monotonic()
-        self._site.notify()
+        self._site.news.fire()
 
     async def _end(self) -> None:
         site, charter, outcome = self._site, self._job.charter, self._job.outcome
@@ -314,7 +314,7 @@ class Part:
             self.doing = "waiting for a second site to have the decision"
             await site.until(lambda: self.witnessed)
             self.doing = "publishing"
-            await repair.obtain(site, charter.model.spec.name, charter.version)
+            await repair.obtain(site, charter, charter.version)
             failpoint("jobs.before_publish")
             await site.versions.publish(charter.model.spec.name, charter.version)
             failpoint("jobs.after_publish")

@@ -90,14 +90,23 @@ class RoundModel:
 
     def coordination_s(self, site: str) -> float:
         """Gathering at `site`, solving the small problem there, and sending its answer back."""
+        inwards, outwards = self._small_trips_s(site)
+        solve_s = 10 * (3 * self.width) ** 3 / (DENSE_FLOPS * self._speed[site])
+        return max(inwards, default=0) + solve_s + max(outwards, default=0)
+
+    def _small_trips_s(self, site: str) -> tuple[list[float], list[float]]:
         size = self._block_bytes if self._starred else 16 * self.width**2
-        inwards = [f"{other}>{site}" for other in self._others(site)]
-        outwards = [f"{site}>{other}" for other in self._others(site)]
-        waits = (
-            max((self._trip_s[link] / 2 + size / self._rate[link] for link in links), default=0)
-            for links in (inwards, outwards)
-        )
-        return sum(waits) + 10 * (3 * self.width) ** 3 / (DENSE_FLOPS * self._speed[site])
+
+        def trip_s(link: str) -> float:
+            return self._trip_s[link] / 2 + size / self._rate[link]
+
+        others = self._others(site)
+        return [trip_s(f"{o}>{site}") for o in others], [trip_s(f"{site}>{o}") for o in others]
+
+    def _centrality_s(self, site: str) -> float:
+        """The slowest link decides. The others break near ties, since any of them may be late."""
+        inwards, outwards = self._small_trips_s(site)
+        return self.coordination_s(site) + 0.2 * sum(inwards + outwards) / len(self.sites)
 
     def _loads_s(self, site: str, shares: dict[str, float], share: float) -> list[float]:
         """The time of everything that `site`'s share adds to."""
@@ -131,7 +140,7 @@ class RoundModel:
 
     def place(self, forced: str | None) -> tuple[str, dict[str, int]]:
         """The coordinator and the shares."""
-        coordinator = forced or min(self.sites, key=self.coordination_s)
+        coordinator = forced or min(self.sites, key=self._centrality_s)
         if self._starred:
             return coordinator, {site: int(site == coordinator) for site in self.sites}
         return coordinator, self.best_shares()

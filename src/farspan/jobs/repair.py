@@ -9,7 +9,9 @@ import logging
 from typing import TypeVar
 
 from farspan.errors import FarspanError, NotFound, Unavailable
+from farspan.jobs.protocol import Charter
 from farspan.jobs.site import Site
+from farspan.jobs.state import Shelter
 from farspan.specs import Name
 from farspan.transport.api import Method
 from farspan.versions.api import Manifest, StagedBlock
@@ -48,11 +50,13 @@ def serve(site: Site) -> None:
     site.host.log.while_leader(lambda: _keep_repaired(site))
 
 
-async def obtain(site: Site, model: str, number: int) -> None:
-    """Make sure that this site has a version that was committed."""
+async def obtain(site: Site, charter: Charter, number: int) -> None:
+    """Make sure that this site has a committed version of a job's model."""
+    model = charter.model.spec.name
     if site.versions.manifest(model, number):
         return
     manifest = await _from_any(site, MANIFEST, (model, number), MANIFEST_TIMEOUT_S)
+    await site.propose(Shelter(charter.job, manifest.job))
     blocks = [await _copy(site, manifest, index) for index in range(len(manifest.digests))]
     await site.versions.hold(manifest, blocks)
     await site.versions.publish(model, number)

@@ -9,7 +9,6 @@ from aiohttp import web
 from msgspec import Meta
 
 from farspan.border.service import Border
-from farspan.engine.service import Engine
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.jobs import repair
 from farspan.jobs.admission import Admission
@@ -17,7 +16,7 @@ from farspan.jobs.api import MAX_WAIT_S, Finding, JobRequest, JobStatus, Model, 
 from farspan.jobs.declarations import Declarations
 from farspan.jobs.office import Office
 from farspan.jobs.protocol import CANCEL, SUBMIT, Submission
-from farspan.jobs.site import Site
+from farspan.jobs.site import Engine, Site
 from farspan.jobs.state import Declare
 from farspan.jobs.status import status_of
 from farspan.jobs.why import Inspector, explain
@@ -184,8 +183,11 @@ class JobService:
             return json_response(why)
 
     def _parents(self) -> dict[str, tuple[str, int] | None]:
-        charters = (job.charter for job in self._site.state.open.values())
-        return {c.job: (c.model.spec.name, c.parent) if c.parent else None for c in charters}
+        """The jobs whose staged blocks must be kept, each with the version that it starts from."""
+        jobs = self._site.state.open.values()
+        charters = [job.charter for job in jobs if not job.outcome or job.outcome.committed]
+        parents = {c.job: (c.model.spec.name, c.parent) if c.parent else None for c in charters}
+        return {job.sheltered: None for job in jobs if job.sheltered} | parents
 
     def _undecided(self) -> set[str]:
         return {job.charter.job for job in self._site.state.undecided()}

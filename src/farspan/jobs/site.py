@@ -4,18 +4,21 @@ import asyncio
 import contextlib
 import math
 import statistics
-from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from collections.abc import Awaitable, Callable, Collection
+from typing import Protocol, TypeVar
 
+from farspan.border.exchange import Exchange
 from farspan.border.service import Border
-from farspan.engine.service import Engine
+from farspan.engine.order import Order, Progress
 from farspan.errors import Refused, Unavailable
 from farspan.jobs.protocol import Capacity, Link
 from farspan.jobs.state import Command, Jobs, apply
 from farspan.rows.service import RowService
 from farspan.sitelog.host import Host
-from farspan.specs import Cut
+from farspan.sitelog.wakeup import Wakeup
+from farspan.specs import Cut, Solution
 from farspan.transport.api import Method
+from farspan.versions.api import StagedBlock
 from farspan.versions.service import VersionService
 
 CALL_TIMEOUT_S = 5.0
@@ -23,6 +26,16 @@ RETRY_S = 0.2
 
 Request = TypeVar("Request")
 Answer = TypeVar("Answer")
+
+
+class Engine(Protocol):
+    """What a job needs of `farspan.engine`."""
+
+    async def run(
+        self, order: Order, exchange: Exchange, on_progress: Callable[[Progress], None], /
+    ) -> tuple[Solution, list[StagedBlock]]: ...
+
+    def keep_only(self, jobs: Collection[str], /) -> None: ...
 
 
 class Site:
@@ -39,7 +52,8 @@ class Site:
         self.name = host.config.site
         self.peers = [site for site in host.config.sites if site != self.name]
         self._table = host.log.table("jobs", Jobs, Command, Jobs(), apply)
-        self._news = asyncio.Event()
+        self.news = Wakeup()
+        """Fired on the leader for each change of its log, or of what it keeps in memory."""
 
     @property
     def state(self) -> Jobs:
@@ -48,22 +62,11 @@ class Site:
     async def propose(self, command: Command) -> None:
         await self._table.propose(command)
 
-    def notify(self) -> None:
-        """Wake the callers of `until`. The leader calls it for each change of its log, too."""
-        self._news.set()
-        self._news = asyncio.Event()
-
-    async def news(self, timeout_s: float) -> None:
-        """On the leader: wait for the next `notify`, or for the timeout."""
-        news = self._news
-        await self.until(news.is_set, timeout_s)
-
     async def until(self, condition: Callable[[], object], timeout_s: float | None = None) -> bool:
         """On the leader: wait until `condition` holds, and say whether it does."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
-                while not condition():
-                    await self._news.wait()
+                await self.news.until(condition)
         return bool(condition())
 
     async def call(
@@ -99,7 +102,8 @@ class Site:
             if link.reachable is False or link.silent_s > 1
         }
 
-    def capacity(self, cut: Cut) -> Capacity:
+    def capacity(self, cut: Cut | str) -> Capacity:
+        """With the size of a cut, or of a dataset as it is now."""
         nodes = [self.host.log.node_info(node) for node in self.host.log.live()]
         if not nodes:
             raise Unavailable(f"site {self.name} has no live node")

@@ -19,6 +19,7 @@ class Job(Struct, kw_only=True):
     submitted_us: int  # on this site's clock; the default cutoff
     allowances: dict[str, int]  # this site's; at the home, every site's
     plan: Plan | None = None
+    sheltered: str | None = None  # the job whose version it copies from another site
     promised: bool = False  # it may have reported that it holds the version
     outcome: Outcome | None = None
     account: Account | None = None
@@ -143,6 +144,12 @@ class Grant(_OnJob):
     limit_bytes: int
 
 
+class Shelter(_OnJob):
+    """Keep another job's staged blocks for as long as this one is open."""
+
+    other: str
+
+
 class Promise(_OnJob):
     """Give up the right to withdraw."""
 
@@ -176,6 +183,7 @@ Command = (
     | Follow
     | Fix
     | Grant
+    | Shelter
     | Promise
     | Decide
     | Withdraw
@@ -283,6 +291,8 @@ def _advance(job: Job, command: Command) -> None:
         case Grant(_, site, allowance, limit) if allowance > job.allowances[site]:
             if sum(job.allowances.values()) - job.allowances[site] + allowance <= limit:
                 job.allowances[site] = allowance
+        case Shelter(_, other):
+            job.sheltered = other
         case Promise() if job.outcome is None:
             job.promised = True
         case Decide(_, outcome):

@@ -1,0 +1,264 @@
+"""`farspan model` and `farspan job`."""
+
+from collections.abc import Callable
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from typer import Option
+
+from farspan.cli.common import JsonOption, ProfileOption, connect, note, printable, show, table
+from farspan.cli.options import SolverOptions, WeightingOptions, checked, grouped, parse_bytes
+from farspan.cli.units import describe_bytes, parse_seconds
+from farspan.client.jobs import JobsClient
+from farspan.errors import BadInput
+from farspan.jobs.api import JobRequest, JobStatus, ModelStatus, Prediction, Why
+from farspan.specs import ModelSpec
+
+app = typer.Typer()
+model_app = typer.Typer(help="Declare and list models.", no_args_is_help=True)
+job_app = typer.Typer(help="Compute a model's next version, and watch it.", no_args_is_help=True)
+app.add_typer(model_app, name="model")
+app.add_typer(job_app, name="job")
+
+Coordinator = Annotated[str | None, Option(help="A site. By default it is placed by measurement.")]
+Cap = Annotated[str | None, Option(help="The most bytes that may cross links, such as 20GB.")]
+Timeout = Annotated[str | None, Option(help="Stop waiting after this long, with exit code 75.")]
+
+
+def _client(profile: Path | None) -> JobsClient:
+    return JobsClient(connect(profile))
+
+
+@model_app.command("create")
+@grouped
+def create_model(
+    name: str,
+    dataset: Annotated[str, Option(help="A dataset that this site knows.")],
+    k: Annotated[int, Option("-k", help="The number of components.")],
+    weighting: WeightingOptions,
+    wait: Annotated[bool, Option(help="Wait until every site has the model.")] = True,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Declare a model to every site. This site becomes its home."""
+    client = _client(profile)
+    spec = checked(ModelSpec, name=name, dataset=dataset, k=k, weighting=weighting)
+    status = client.create_model(spec)
+    if wait:
+        status = client.wait_declared(name)
+    show(status, as_json, _models([status]))
+
+
+@model_app.command("list")
+def list_models(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """List the models that this site knows."""
+    models = _client(profile).models()
+    show(models, as_json, _models(models))
+
+
+@job_app.command()
+@grouped
+def submit(
+    model: str,
+    settings: SolverOptions,
+    job: Annotated[str | None, Option("--id", help="Makes a repeat find the first job.")] = None,
+    wait: Annotated[bool, Option("--wait", help="Wait until the version is readable.")] = False,
+    timeout: Timeout = None,
+    cutoff: Annotated[str | None, Option(help="An ISO 8601 time with a zone.")] = None,
+    seal: Annotated[str | None, Option(help="Wait until each site seals this label.")] = None,
+    keep_previous_cut: Annotated[
+        list[str] | None, Option(help="A site that takes part with its last snapshot.")
+    ] = None,
+    parent: Annotated[str, Option(help="A version number, latest or none.")] = "latest",
+    warm: Annotated[bool, Option("--warm", help="Start from the parent version.")] = False,
+    coordinator: Coordinator = None,
+    cap: Cap = None,
+    deadline: Annotated[str, Option(help="Refuse the job after this long, such as 6h.")] = "24h",
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Compute a new version from the rows that are saved now."""
+    request = checked(
+        JobRequest,
+        model=model,
+        settings=settings,
+        cutoff_us=_microseconds(cutoff) if cutoff else None,
+        wait_for_seal=seal,
+        keep_previous_cut=keep_previous_cut or (),
+        parent=int(parent) if parent.isdecimal() else parent,
+        warm=warm,
+        coordinator=coordinator,
+        cap_bytes=parse_bytes(cap) if cap else None,
+        deadline_s=parse_seconds(deadline),
+    )
+    client, timeout_s = _client(profile), parse_seconds(timeout) if timeout else None
+    status = client.submit(request, job)
+    if wait:
+        note(f"job {status.job} is submitted")
+        status = client.wait(status.job, timeout_s, _narrator())
+    show(status, as_json, _headline(status))
+
+
+@job_app.command("wait")
+def wait_for(
+    job: str, timeout: Timeout = None, profile: ProfileOption = None, as_json: JsonOption = False
+) -> None:
+    """Wait for a job. Exit code 0: committed; 3: refused or cancelled; 75: not yet."""
+    status = _client(profile).wait(job, parse_seconds(timeout) if timeout else None, _narrator())
+    show(status, as_json, _headline(status))
+
+
+@job_app.command("status")
+def show_status(job: str, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """Show one job as this site sees it."""
+    status = _client(profile).status(job)
+    show(status, as_json, _headline(status))
+
+
+@job_app.command("list")
+def list_jobs(
+    model: str | None = None,
+    limit: int = 20,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """List unfinished jobs, then finished ones, newest first."""
+    jobs = _client(profile).jobs(model, limit)
+    rows: list[list[object]] = [
+        [s.job, s.request.model, s.version, _time(s.submitted_us), s.submitter, _state(s)]
+        for s in jobs
+    ]
+    show(jobs, as_json, table(["job", "model", "version", "submitted", "by", "state"], rows))
+
+
+@job_app.command()
+def cancel(job: str, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """Stop a job at every site. It publishes nothing."""
+    status = _client(profile).cancel(job)
+    show(status, as_json, _headline(status))
+
+
+@job_app.command("why")
+def explain(job: str, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """Say which site, node or link holds a job up, and what to do."""
+    why = _client(profile).why(job)
+    show(why, as_json, _explanation(why))
+
+
+@job_app.command()
+@grouped
+def plan(
+    model: str,
+    settings: SolverOptions,
+    coordinator: Coordinator = None,
+    cap: Cap = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Measure the links, and predict a job's time, bytes and memory without running it."""
+    request = checked(
+        JobRequest,
+        model=model,
+        settings=settings,
+        coordinator=coordinator,
+        cap_bytes=parse_bytes(cap) if cap else None,
+    )
+    prediction = _client(profile).plan(request)
+    show(prediction, as_json, _prediction(prediction))
+
+
+def _microseconds(text: str) -> int:
+    try:
+        moment = datetime.fromisoformat(text)
+    except ValueError:
+        moment = None
+    if moment is None or moment.tzinfo is None:
+        raise BadInput(f"cutoff {text!r} is not a time with a zone, such as 2027-01-05T02:00Z")
+    return round(moment.timestamp() * 1e6)
+
+
+def _time(time_us: int) -> str:
+    return datetime.fromtimestamp(time_us / 1e6, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+
+
+def _models(models: list[ModelStatus]) -> str:
+    rows: list[list[object]] = []
+    for status in models:
+        spec = status.model.spec
+        notes = [f"not yet at {site}" for site in status.pending_sites]
+        notes += [f"{site} rejects it: {cause}" for site, cause in status.conflicts.items()]
+        rows.append([spec.name, spec.dataset, spec.k, status.model.home, "; ".join(notes)])
+    return table(["model", "dataset", "k", "home", ""], rows)
+
+
+def _state(status: JobStatus) -> str:
+    if status.state == "waiting" and status.waiting_for:
+        return f"waiting for {', '.join(status.waiting_for)}"
+    if status.state == "running" and status.progress and status.progress.round:
+        return f"running round {status.progress.round} of about {status.progress.rounds_estimate}"
+    return status.state
+
+
+def _headline(status: JobStatus) -> str:
+    text = f"job {status.job}: {_state(status)}"
+    if status.reason:
+        text += f": {status.reason}"
+    if status.state == "committed":
+        text += f" as version {status.version} of model {status.request.model}"
+        if status.seconds is None or status.wan_bytes is None:
+            text += "; not every site has confirmed it yet"
+        else:
+            text += f" in {status.seconds:.1f} s, sending {describe_bytes(status.wan_bytes)}"
+    return printable(text)
+
+
+def _narrator() -> Callable[[JobStatus], None]:
+    """Notes each change of an unfinished job's state."""
+    last = ""
+
+    def narrate(status: JobStatus) -> None:
+        nonlocal last
+        if not status.ended and _state(status) != last:
+            last = _state(status)
+            note(last)
+
+    return narrate
+
+
+def _explanation(why: Why) -> str:
+    status = why.status
+    lines = [
+        f"job {status.job}: {_state(status)}",
+        f"sent {describe_bytes(why.spent_bytes)} of a cap of {describe_bytes(status.cap_bytes)}",
+    ]
+    if not status.ended:
+        left = "" if why.seconds_left is None else f"about {why.seconds_left:.0f} s left; "
+        lines.append(f"{left}deadline {_time(status.deadline_us)}, in {why.deadline_in_s:.0f} s")
+        lines += ["", table(["site", "doing"], [list(stage) for stage in why.stages.items()])]
+    for finding in why.findings:
+        lines += ["", f"{finding.cause}", f"  {finding.advice}"]
+    if not why.findings and not status.ended:
+        lines += ["", "Nothing holds it up."]
+    return printable("\n".join(lines))
+
+
+def _prediction(prediction: Prediction) -> str:
+    total = sum(prediction.shares.values())
+    rows: list[list[object]] = [
+        [
+            site + (" (coordinator)" if site == prediction.coordinator else ""),
+            f"{share / total:.0%}",
+            describe_bytes(prediction.node_memory_bytes[site]),
+            describe_bytes(prediction.node_spill_bytes[site]),
+        ]
+        for site, share in prediction.shares.items()
+    ]
+    return (
+        f"modelled: {prediction.rounds} rounds in {prediction.seconds:.1f} s "
+        f"(links {prediction.link_seconds:.1f} s, compute {prediction.compute_seconds:.1f} s)\n"
+        f"{describe_bytes(prediction.wan_bytes)} between sites, "
+        f"under a cap of {describe_bytes(prediction.cap_bytes)}\n\n"
+        + table(["site", "share", "memory a node", "spilled to disk"], rows)
+    )

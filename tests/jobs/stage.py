@@ -1,0 +1,181 @@
+"""Three sites in one event loop, with every real service but the engine.
+
+The stand-in engine trades a few messages and publishes the pooled row count and column sums, so
+a test can see exactly which rows a job included, and can hold it at a gate.
+"""
+
+import asyncio
+import contextlib
+from collections import defaultdict
+from types import SimpleNamespace
+
+import numpy as np
+
+from farspan import failpoints
+from farspan.border.messages import MessageName
+from farspan.border.service import Border
+from farspan.client.jobs import JobsClient
+from farspan.client.rows import RowsClient
+from farspan.engine.order import Progress
+from farspan.jobs.api import JobRequest
+from farspan.jobs.service import JobService
+from farspan.rows.batch import Batch
+from farspan.rows.service import RowService
+from farspan.specs import ModelSpec, Quality, Solution
+from farspan.versions.block import Block
+from farspan.versions.service import VersionService
+from tests.support.site import Cluster, eventually
+
+SITES = ("a", "b", "c")
+COLUMNS = 16
+
+
+class Script:
+    """What the engines do. `hooks[site, step]` is awaited at "start" and at "end"."""
+
+    def __init__(self):
+        self.hooks = {}
+        self.orders = defaultdict(list)
+        self.kept = {}
+        self.rounds = 2
+        self.padding_bytes = 0
+        self.bias = defaultdict(float)
+
+    def gate(self, site, step):
+        """Holds a site at a step. Returns the events "it is there" and "let it go"."""
+        reached, opened = asyncio.Event(), asyncio.Event()
+
+        async def hook():
+            reached.set()
+            await opened.wait()
+
+        self.hooks[site, step] = hook
+        return reached, opened
+
+    def fail(self, site, step, error):
+        async def hook():
+            raise error
+
+        self.hooks[site, step] = hook
+
+
+class Adder:
+    def __init__(self, script, host, rows, versions):
+        self.script, self.config, self.rows, self.versions = script, host.config, rows, versions
+
+    async def run(self, order, exchange, on_progress):
+        site, script = self.config.site, self.script
+        script.orders[site].append(order)
+        await self._pass("start")
+        shard = await self.rows.shard(order.cut, 0, 1)
+        sums = np.bincount(shard.indices, shard.values, order.columns)
+        own = np.append(sums, len(shard.key_hashes)).tobytes()
+        for number in range(script.rounds):
+            on_progress(Progress(phase="adding", round=number + 1, rounds_estimate=script.rounds))
+            names = [MessageName("moments", number, 0, each) for each in order.sites]
+            mine = names[order.sites.index(site)]
+            await exchange.put(mine, own + bytes(script.padding_bytes))
+            exchange.offer(mine, order.sites)
+            await asyncio.gather(*map(exchange.fetch, names))
+        total = sum([np.frombuffer((await exchange.read(n))[: len(own)]) for n in names])
+        mean = (total[:-1] + script.bias[site]).astype(np.float32)
+        block = Block(np.eye(order.columns, order.model.k, dtype=np.float32), mean)
+        staged = await self.versions.stage(order.job, 0, block)
+        await self._pass("end")
+        return _solution(order, int(total[-1])), [staged]
+
+    def keep_only(self, jobs):
+        self.script.kept[self.config.site, self.config.node] = set(jobs)
+
+    async def _pass(self, step):
+        if hook := self.script.hooks.get((self.config.site, step)):
+            await hook()
+
+
+def _solution(order, rows):
+    return Solution(
+        rows=rows,
+        entries=rows,
+        columns=order.columns,
+        k=order.model.k,
+        rounds=1,
+        strip_width=64,
+        explained_variance=[1.0] * order.model.k,
+        total_variance=9.0,
+        quality=Quality(
+            missed_estimate=0.0, residuals=[], history=[], shield_entries=0, shield_cost=0.0
+        ),
+        arithmetic="test",
+    )
+
+
+class Blocking:
+    """Calls a blocking client's methods on a thread."""
+
+    def __init__(self, client):
+        self._client = client
+
+    def __getattr__(self, name):
+        return lambda *args, **kw: asyncio.to_thread(getattr(self._client, name), *args, **kw)
+
+
+class Stage:
+    def __init__(self, cluster, script):
+        self.cluster, self.script = cluster, script
+        links = {site: cluster[site].connect() for site in SITES}
+        self.jobs = {site: Blocking(JobsClient(link)) for site, link in links.items()}
+        self.rows = {site: Blocking(RowsClient(link)) for site, link in links.items()}
+
+    async def put(self, site, key):
+        batch = Batch([key], np.array([0, 1]), np.array([1], np.int32), np.ones(1, np.float32))
+        return await self.rows[site].put("d", key, batch)
+
+    async def submit(self, job="j", at="a", **request):
+        return await self.jobs[at].submit(JobRequest(model="m", **request), job)
+
+    async def wait(self, job="j", at="a"):
+        return await self.jobs[at].wait(job, timeout_s=60)
+
+    def services(self, site):
+        return next(iter(self.cluster[site].services.values()))
+
+    def manifest(self, site, number=1):
+        return self.services(site).versions.manifest("m", number)
+
+    def latest(self):
+        return [self.services(site).versions.latest("m") for site in SITES]
+
+    async def stop(self, site):
+        await asyncio.gather(*map(self.cluster[site].stop, list(self.cluster[site].hosts)))
+
+    async def start(self, site):
+        await self.cluster[site].restart(*self.cluster[site].nodes)
+
+    async def tidy(self):
+        """Wait until no site keeps a cut, scratch files or an unpublished version."""
+        for site in SITES:
+            await eventually(lambda: not self.services(site).rows.pinned_jobs())  # noqa: B023
+        await eventually(lambda: not any(self.script.kept.values()))
+
+
+@contextlib.asynccontextmanager
+async def staged(folder, **site_fields):
+    """Site a is the home of model m, and each site has one row."""
+    script = Script()
+
+    def build(host):
+        rows, versions, border = RowService(host), VersionService(host), Border(host)
+        jobs = JobService(host, rows, versions, border, Adder(script, host, rows, versions))
+        return SimpleNamespace(rows=rows, versions=versions, border=border, jobs=jobs)
+
+    try:
+        async with Cluster(folder, build, SITES, **site_fields) as cluster:
+            stage = Stage(cluster, script)
+            await stage.rows["a"].create_dataset("d", columns=COLUMNS)
+            await stage.jobs["a"].create_model(ModelSpec(name="m", dataset="d", k=2))
+            await stage.jobs["a"].wait_declared("m")
+            for site in SITES:
+                await stage.put(site, "first")
+            yield stage
+    finally:
+        failpoints.reset()

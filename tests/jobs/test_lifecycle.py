@@ -1,0 +1,261 @@
+"""The life of a job across three sites, with gates in place of the engine."""
+
+import asyncio
+import functools
+import inspect
+
+import pytest
+
+from farspan.config import Limits
+from farspan.errors import BadInput, Conflict, FarspanError, NotFound, NotReady, Refused
+from farspan.jobs import chair, repair
+from farspan.jobs.api import JobRequest
+from farspan.specs import ModelSpec
+from tests.jobs.stage import COLUMNS, SITES, staged
+from tests.support.site import eventually
+
+
+def on_stage(**site_fields):
+    def decorate(scenario):
+        @functools.wraps(scenario)
+        def test(tmp_path, **fixtures):
+            async def play():
+                async with asyncio.timeout(150), staged(tmp_path, **site_fields) as stage:
+                    await scenario(stage, **fixtures)
+
+            asyncio.run(play())
+
+        first, *others = inspect.signature(scenario).parameters.values()
+        test.__signature__ = inspect.Signature([first.replace(name="tmp_path"), *others])
+        return test
+
+    return decorate
+
+
+async def finding(stage, at, kind, subject):
+    while True:
+        why = await stage.jobs[at].why("j")
+        for found in why.findings:
+            if (found.kind, found.subject) == (kind, subject):
+                return why, found
+        await asyncio.sleep(0.1)
+
+
+@on_stage()
+async def test_a_job_from_any_site_commits_once_everywhere(stage):
+    first = await stage.submit(at="b")
+    await stage.put("c", "after")
+    assert (await stage.submit(at="c")).version == first.version == 1
+    with pytest.raises(Conflict, match="job id j is taken"):
+        await stage.submit(at="c", warm=True)
+    statuses = [await stage.wait(at=site) for site in SITES]
+    assert len({(s.seconds, s.wan_bytes, s.submitter) for s in statuses}) == 1
+    for site in SITES:
+        manifest = stage.manifest(site)
+        assert (manifest.solution.rows, sorted(manifest.cuts)) == (3, list(SITES))
+    with pytest.raises(Conflict, match="already committed"):
+        await stage.jobs["b"].cancel("j")
+
+    await stage.submit("k", warm=True, coordinator="c")
+    assert (await stage.wait("k")).parent == 1
+    order = stage.script.orders["b"][-1]
+    assert (order.parent, order.warm, order.coordinator) == (1, True, "c")
+    await eventually(lambda: stage.latest() == [2, 2, 2])
+    assert stage.manifest("a", 2).solution.rows == 4
+    assert [s.job for s in await stage.jobs["a"].jobs()] == ["k", "j"]
+    await stage.tidy()
+
+
+@on_stage()
+async def test_bad_requests_are_turned_away_before_anything_starts(stage):
+    with pytest.raises(NotFound, match="no model nope"):
+        await stage.jobs["b"].submit(JobRequest(model="nope"))
+    with pytest.raises(BadInput, match="no site x"):
+        await stage.submit(at="b", coordinator="x")
+    with pytest.raises(NotFound, match="no version 7"):
+        await stage.submit(parent=7)
+    with pytest.raises(Refused, match="over its byte cap of 1,000"):
+        await stage.submit(at="c", cap_bytes=1000)
+    with pytest.raises(BadInput, match=f"only {COLUMNS} columns"):
+        await stage.jobs["a"].create_model(ModelSpec(name="wide", dataset="d", k=COLUMNS + 1))
+    with pytest.raises(Conflict, match="exists with home a"):
+        await stage.jobs["b"].create_model(ModelSpec(name="m", dataset="d", k=3))
+    prediction = await stage.jobs["b"].plan(JobRequest(model="m"))
+    assert sorted(prediction.shares) == list(SITES) and prediction.seconds > 0
+    assert await stage.jobs["a"].jobs() == []
+
+
+@on_stage()
+async def test_an_error_at_any_site_reaches_the_submitter_and_publishes_nothing(stage):
+    for job, (site, step) in enumerate([("a", "start"), ("c", "start"), ("c", "end")]):
+        stage.script.hooks.clear()
+        stage.script.fail(site, step, ExceptionGroup("tasks", [Refused("3 rows are too few")]))
+        await stage.submit(f"j{job}", at="b")
+        with pytest.raises(Refused, match=f"site {site}: 3 rows are too few"):
+            await stage.wait(f"j{job}", at="b")
+
+    stage.script.fail("c", "end", KeyError("a user's key"))
+    await stage.submit("bug")
+    with pytest.raises(FarspanError, match=r"site c met an internal error \(KeyError\)") as caught:
+        await stage.wait("bug")
+    assert "user's key" not in str(caught.value)
+
+    stage.script.hooks.clear()
+    stage.script.bias["b"] = 1.0
+    await stage.submit("split")
+    with pytest.raises(FarspanError, match=r"different versions \(a, c against b"):
+        await stage.wait("split")
+    await stage.tidy()
+    assert stage.latest() == [None] * 3
+    assert not any(stage.manifest(site, number) for site in SITES for number in range(1, 6))
+
+
+@on_stage()
+async def test_nothing_is_readable_until_every_site_holds_it_and_cancel_discards_it(stage):
+    reached, _ = stage.script.gate("c", "end")
+    await stage.submit()
+    await reached.wait()
+    await eventually(lambda: stage.manifest("a") and stage.manifest("b"))
+    with pytest.raises(NotReady, match="job j is still"):
+        await stage.jobs["b"].wait("j", timeout_s=0.3)
+    assert (await stage.jobs["b"].cancel("j")).state == "cancelled"
+    with pytest.raises(Refused, match="cancelled by admin@b"):
+        await stage.wait(at="c")
+    await stage.tidy()
+    assert stage.latest() == [None] * 3 and not stage.manifest("a")
+
+
+@on_stage()
+async def test_a_job_waits_for_a_site_that_is_away_and_never_ends_without_it(stage):
+    await stage.stop("c")
+    await stage.submit("short", deadline_s=4)
+    await stage.submit()
+    why, _ = await finding(stage, "b", "site", "c")
+    assert why.status.state == "waiting" and why.stages["c"] == "no answer"
+    assert list((await stage.jobs["a"].status("j")).waiting_for) == ["c"]
+    with pytest.raises(Refused, match="4 s passed with the job waiting for site c"):
+        await stage.wait("short", at="b")
+    await stage.put("b", "after")
+    await stage.start("c")
+    await stage.wait()
+    assert stage.manifest("a", 2).solution.rows == 3
+    with pytest.raises(Refused, match="deadline"):
+        await stage.wait("short", at="c")
+    await stage.tidy()
+
+
+@on_stage()
+async def test_a_site_without_its_home_can_still_cancel_and_keep_the_deadline(stage):
+    stage.script.gate("a", "start")
+    await stage.submit(deadline_s=3)
+    await stage.submit("k")
+    await stage.stop("a")
+    assert (await stage.jobs["b"].cancel("k")).state == "cancelled"
+    with pytest.raises(Refused, match="waiting for site a"):
+        await stage.wait(at="b")
+    await stage.start("a")
+    with pytest.raises(Refused, match="cancelled by admin@b"):
+        await stage.wait("k", at="c")
+    await stage.tidy()
+
+
+@on_stage()
+async def test_a_job_waits_for_seals_and_sees_a_catalogue_grow(stage):
+    await stage.submit(wait_for_seal="night")
+    for site in "ab":
+        await stage.rows[site].seal("d", "night")
+    await stage.put("b", "after-its-seal")
+    _, found = await finding(stage, "a", "seal", "c")
+    assert "farspan rows seal d night" in found.advice
+    await stage.rows["a"].widen("d", 2 * COLUMNS)
+    await stage.jobs["a"].wait_declared("m")
+    await stage.put("c", "before-its-seal")
+    await stage.rows["c"].seal("d", "night")
+    await stage.wait()
+    solution = stage.manifest("a").solution
+    assert (solution.rows, solution.columns) == (4, 2 * COLUMNS)
+
+
+@on_stage()
+async def test_an_explicit_cutoff_may_lie_in_the_past_or_the_future(stage):
+    receipt = await stage.put("b", "second")
+    await stage.put("c", "third")
+    await stage.submit(cutoff_us=receipt.time_us)
+    await stage.submit("k", cutoff_us=receipt.time_us + 3 * 10**6)
+    late = await stage.put("a", "fourth")
+    await stage.wait()
+    await stage.wait("k")
+    assert stage.manifest("a").solution.rows == 4
+    in_time = late.time_us <= receipt.time_us + 3 * 10**6
+    assert stage.manifest("a", 2).solution.rows == 5 + in_time
+
+
+@on_stage(limits=Limits(max_queued_jobs=3))
+async def test_jobs_run_together_then_queue_with_their_own_cuts(stage, monkeypatch):
+    monkeypatch.setattr(chair, "MAX_RUNNING", 2)
+    _, opened = stage.script.gate("b", "end")
+    for job in ("one", "two", "j"):
+        await stage.submit(job)
+        await stage.put("c", job)
+    with pytest.raises(NotReady, match="3 unfinished jobs"):
+        await stage.submit("four", at="b")
+    await finding(stage, "a", "queue", "a")
+    await eventually(lambda: len(stage.script.orders["c"]) == 2)
+    opened.set()
+    for job in ("one", "two", "j"):
+        await stage.wait(job)
+    assert [stage.manifest("a", number).solution.rows for number in (1, 2, 3)] == [3, 4, 5]
+    assert stage.latest()[0] == 3
+
+
+@on_stage()
+async def test_a_job_may_use_most_of_its_cap_and_is_refused_before_passing_it(stage):
+    stage.script.padding_bytes, stage.script.rounds = 100_000, 10  # 6 MB over six links
+    await stage.submit(cap_bytes=8_000_000)
+    assert 6_000_000 < (await stage.wait()).wan_bytes < 6_200_000
+    await stage.submit("k", cap_bytes=5_000_000)
+    with pytest.raises(Refused, match="would pass the job's byte cap of 5,000,000"):
+        await stage.wait("k", at="b")
+    while (spent := (await stage.jobs["a"].status("k")).wan_bytes) is None:
+        await asyncio.sleep(0.05)
+    assert 3_000_000 < spent < 5_000_000
+    assert stage.latest()[0] == 1
+
+
+@on_stage()
+async def test_a_site_that_lost_a_version_gets_it_from_another(stage, monkeypatch):
+    monkeypatch.setattr(repair, "LOST_AFTER_S", 0.2)
+    await stage.submit()
+    await stage.wait(at="c")
+    wanted = await stage.services("a").versions.export_block("m", 1, 0)
+    await stage.stop("c")
+    for node in stage.cluster["c"].nodes:
+        for file in (stage.cluster["c"].data_dir(node) / "versions").rglob("*"):
+            if file.is_file():
+                file.unlink()
+    await stage.start("c")
+    while True:
+        try:
+            assert await stage.services("c").versions.export_block("m", 1, 0) == wanted
+            break
+        except FarspanError:
+            await asyncio.sleep(0.1)
+
+
+@on_stage()
+async def test_rival_declarations_are_reported_and_never_mixed(stage):
+    await stage.stop("a")
+    await stage.stop("b")
+    await stage.jobs["c"].create_model(ModelSpec(name="x", dataset="d", k=3))
+    assert (await stage.jobs["c"].models())[-1].pending_sites == ["a", "b"]
+    await stage.stop("c")
+    await stage.start("a")
+    await stage.start("b")
+    await stage.jobs["a"].create_model(ModelSpec(name="x", dataset="d", k=4))
+    await eventually(lambda: "x" in stage.services("b").jobs._site.state.models)
+    await stage.start("c")
+    with pytest.raises(Conflict, match="site c rejects the declaration: model x exists"):
+        await stage.jobs["a"].wait_declared("x")
+    await stage.jobs["a"].submit(JobRequest(model="x"), "j")
+    with pytest.raises(Refused, match="site c rejects the job: model x exists with home c"):
+        await stage.wait()
