@@ -19,14 +19,11 @@ from farspan.failpoints import FaultReport, Faults, Trap
 from farspan.node.api import AddNode, Health, MemberStatus
 from farspan.sim.layout import Layout
 from farspan.sim.links import Links
+from farspan.sim.overview import LinkView, NodeView, Overview
 from farspan.sim.processes import List, Nodes, Signal, Start, State, Throttle
-from farspan.sim.wan import Pair, Wan
+from farspan.sim.wan import SITE_NAMES, Pair, Wan
 from farspan.specs import MAX_SITES, Policy
 
-SITE_NAMES = (
-    "amsterdam", "boston", "chennai", "dakar", "edmonton", "fukuoka",
-    "geneva", "hanoi", "izmir", "jakarta", "kigali", "lima",
-)  # fmt: skip
 READY_TIMEOUT_S = 180.0
 POLL_S = 0.02
 LOG_TAIL_CHARACTERS = 2000
@@ -145,6 +142,17 @@ class Federation:
     def link_bytes(self) -> dict[Pair, int]:
         """The links' own count since the start, by sender and receiver."""
         return self.links.sent_bytes()
+
+    def overview(self) -> Overview:
+        nodes = []
+        for site, addresses in self.layout.addresses.items():
+            for node, address in addresses.items():
+                state = self.state(site, node)
+                word = "down" if state.pid is None else "paused" if state.paused else "running"
+                faults = {k: v for k, v in self._levels.get((site, node), {}).items() if v}
+                nodes.append(NodeView(site, node, address, state.pid, word, faults))
+        counts = self.link_bytes().items()
+        return Overview(nodes, [LinkView(*p, self.links.conditions[p], n) for p, n in counts])
 
     def wait_ready(self, site: str | None = None, timeout_s: float = READY_TIMEOUT_S) -> None:
         """Wait until every node that should be running has caught up with its site."""

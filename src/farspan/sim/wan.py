@@ -1,10 +1,15 @@
-"""What the emulated links between sites are like."""
+"""The simulated sites' names, and what the links between them are like."""
 
 import random
 from collections.abc import Sequence
 from itertools import combinations
 
 from msgspec import Struct
+
+SITE_NAMES = (
+    "amsterdam", "boston", "chennai", "dakar", "edmonton", "fukuoka",
+    "geneva", "hanoi", "izmir", "jakarta", "kigali", "lima",
+)  # fmt: skip
 
 Pair = tuple[str, str]
 """A directed link: the site that sends, and the site that receives."""

@@ -1,0 +1,153 @@
+"""`farspan fit`: principal components of some files, each at a simulated site of its own."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import msgspec
+import typer
+from typer import Argument, Option
+
+from farspan.cli.common import JsonOption, show
+from farspan.cli.options import (
+    ReadingOptions,
+    SolverOptions,
+    WeightingOptions,
+    checked,
+    grouped,
+    parse_bytes,
+)
+from farspan.cli.progress import Steps
+from farspan.cli.sim import ShapeOptions, running
+from farspan.errors import BadInput, Refused
+from farspan.jobs.api import JobRequest
+from farspan.sim.wan import SITE_NAMES
+from farspan.specs import MAX_COLUMNS, ModelSpec
+
+if TYPE_CHECKING:
+    from farspan.sim.fit import Inputs
+
+NAME = "fit"  # of the dataset and the model
+
+app = typer.Typer()
+
+
+@app.command("fit")
+@grouped
+def fit_files(
+    *,
+    files: Annotated[list[Path], Argument(help="One file or folder for each site.")],
+    k: Annotated[int, Option("-k", help="The number of components.")],
+    out: Annotated[Path, Option(metavar="DIR", help="Where to write the result.")],
+    settings: SolverOptions,
+    weighting: WeightingOptions,
+    coordinator: Annotated[
+        str | None, Option(help="A site's name, or a file's position from 1. Default: measured.")
+    ] = None,
+    cap: Annotated[
+        str | None, Option(metavar="SIZE", help="Refuse to send more between sites, as in 500MB.")
+    ] = None,
+    shape: ShapeOptions,
+    folder: Annotated[
+        Path | None, Option(help="A new folder in which to keep the nodes' logs and data.")
+    ] = None,
+    columns: Annotated[
+        int | None, Option(min=1, max=MAX_COLUMNS, help="The width. Items are then column numbers.")
+    ] = None,
+    reading: ReadingOptions,
+    as_json: JsonOption = False,
+) -> None:
+    """Start one site for each file, load it, run one job, write the result, and stop."""
+    from farspan.inputs.sources import open_sources
+    from farspan.sim.fit import read_inputs
+
+    if len(files) > len(SITE_NAMES):
+        raise BadInput(
+            f"there are {len(files)} files, but a federation has {len(SITE_NAMES)} sites at most"
+        )
+    sites = SITE_NAMES[: len(files)]
+    model = checked(ModelSpec, name=NAME, dataset=NAME, k=k, weighting=weighting)
+    request = checked(
+        JobRequest,
+        model=NAME,
+        settings=settings,
+        coordinator=_site(coordinator, sites) if coordinator else None,
+        cap_bytes=parse_bytes(cap) if cap else None,
+    )
+    if out.exists() and not out.is_dir():
+        raise BadInput(f"--out must be a folder, but {out} is a file")
+    if folder is not None and folder.exists() and (folder.is_file() or any(folder.iterdir())):
+        raise BadInput(f"--folder must be new or empty, but {folder} is in use")
+    with Steps(quiet=as_json) as steps:
+        steps.show("reading", 0.0)
+        sources = [open_sources(file, reading) for file in files]
+        inputs = read_inputs(sources, k, columns, reading.index_base)
+        steps.show("reading", 1.0, inputs.columns.describe())
+        try:
+            manifest = fit_and_export(inputs, model, request, shape, folder, out, steps)
+        except Refused as error:
+            named = [f"{s} holds {f}" for s, f in zip(sites, files, strict=True) if s in str(error)]
+            raise Refused(f"{error} ({'; '.join(named)})" if named else str(error)) from None
+    show(manifest, as_json, f"{summary(manifest)}\nThe result is in {out}.")
+
+
+def fit_and_export(
+    inputs: "Inputs",
+    model: ModelSpec,
+    request: JobRequest,
+    shape: dict[str, Any],
+    folder: Path | None,
+    out: Path,
+    steps: Steps,
+) -> dict[str, Any]:
+    """Run the job on a federation of its own, write the result, and return its manifest."""
+    from farspan.client.export import export
+    from farspan.sim.fit import fit
+
+    sites = len(inputs.sites)
+    steps.show("starting", 0.0, words := f"{sites} sites of {shape['nodes']} nodes")
+    with running(folder, sites, shape) as federation:
+        steps.show("starting", 1.0, words)
+        fitted = fit(federation, inputs, model, request, steps.show)
+        account = {
+            "sites": federation.sites,
+            "seconds": fitted.status.seconds,
+            "wan_bytes": fitted.status.wan_bytes,
+            "link_bytes": fitted.status.link_bytes,
+            "wan_bytes_counted_by_links": fitted.counted_bytes,
+        }
+        with fitted.model:
+            export(fitted.model, out, "npy", account)
+    return msgspec.json.decode((out / "manifest.json").read_bytes(), type=dict[str, Any])
+
+
+def summary(manifest: dict[str, Any]) -> str:
+    """A few lines on a result's size, quality and cost."""
+    k, quality, wan_bytes = manifest["k"], manifest["quality"], manifest["wan_bytes"]
+    share = sum(manifest["explained_variance"]) / (manifest["total_variance"] or 1)
+    lines = [
+        f"{k} components of {manifest['rows']:,} rows x {manifest['columns']:,} columns explain "
+        f"{share:.2%} of the variance, "
+        f"an estimated {quality['missed_estimate']:.3%} short of the best.",
+        f"{manifest['rounds']} rounds took {manifest['seconds']:.1f} s from submission to readable "
+        "at every site.",
+    ]
+    if peers := len(manifest["sites"]) - 1:
+        bits = wan_bytes * 8 / (peers * manifest["columns"] * k)
+        lines.append(f"{wan_bytes / 1e6:,.1f} MB crossed between sites: {bits:.1f} bits per entry.")
+    if quality["shield_entries"]:
+        lines.append(
+            f"The privacy shield kept {quality['shield_entries']:,} entries out of the rounds, "
+            f"which cost about {quality['shield_cost']:.3%} more."
+        )
+    return "\n".join(lines)
+
+
+def _site(choice: str, sites: Sequence[str]) -> str:
+    by_position = {str(position): site for position, site in enumerate(sites, 1)}
+    if (site := by_position.get(choice, choice)) not in sites:
+        raise BadInput(
+            f"the coordinator is {choice!r}; it must be from 1 to {len(sites)}, "
+            f"or one of {', '.join(sites)}"
+        )
+    return site

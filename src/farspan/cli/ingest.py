@@ -1,0 +1,64 @@
+"""`farspan ingest`: load files into a dataset at your site."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+from typer import Argument, Option
+
+from farspan.cli.common import JsonOption, ProfileOption, connect, show
+from farspan.cli.options import ReadingOptions, grouped
+from farspan.cli.progress import Steps
+
+app = typer.Typer()
+
+
+@app.command("ingest")
+@grouped
+def ingest_files(
+    *,
+    dataset: Annotated[str, Argument()],
+    files: Annotated[list[Path], Argument(help="Files or folders, which form one load.")],
+    op: Annotated[
+        Literal["replace", "add", "erase"], Option(help="What to do to each row in the files.")
+    ] = "replace",
+    load_id: Annotated[
+        str | None, Option("--id", help="Names this load. Default: a digest of its content.")
+    ] = None,
+    key_prefix: Annotated[str, Option(help="Goes before every row key or row number.")] = "",
+    seal: Annotated[
+        str | None, Option(metavar="LABEL", help="Then tell jobs that this load is complete.")
+    ] = None,
+    reading: ReadingOptions,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Load Parquet, Arrow, CSV, TSV, svmlight, Matrix Market, npz or npy files.
+
+    Everything is checked before anything is saved. After a crash, run the same command again.
+    """
+    from farspan.client.loading import ingest
+    from farspan.client.rows import RowsClient
+
+    with connect(profile) as connection, Steps(quiet=as_json) as steps:
+        loaded = ingest(
+            connection,
+            dataset,
+            files,
+            op=op,
+            load_id=load_id,
+            key_prefix=key_prefix,
+            options=reading,
+            on_progress=lambda stage, share: steps.show(stage, share, f"{int(share * 10)}0%"),
+        )
+        if seal is not None:
+            RowsClient(connection).seal(dataset, seal)
+    done = {"replace": "saved", "add": "added to", "erase": "erased"}[op]
+    lines = [f"{dataset}: {done} {loaded.rows:,} rows with {loaded.entries:,} entries"]
+    if loaded.batches_found:
+        lines.append(
+            f"{loaded.batches_found} of {loaded.batches} batches were there from an earlier run, "
+            "and were not loaded twice"
+            + ("; to add the same content again, give it a new --id" if op == "add" else "")
+        )
+    show(loaded, as_json, "\n".join(lines))

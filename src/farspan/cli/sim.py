@@ -1,0 +1,214 @@
+"""`farspan sim`: a federation on this machine, and faults to watch it ride out."""
+
+import signal
+import sys
+import tempfile
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, Literal
+
+import msgspec
+import typer
+from typer import Argument, Option
+
+from farspan.cli.common import JsonOption, show, table
+from farspan.cli.options import Group, grouped, parse_bytes
+from farspan.errors import BadInput
+from farspan.sim.control import Action, command, controlled
+from farspan.sim.overview import Overview
+from farspan.sim.wan import Wan
+from farspan.specs import Policy
+
+if TYPE_CHECKING:
+    from farspan.sim.federation import Federation
+
+FOLDER = Path(".farspan")
+
+app = typer.Typer()
+sim = typer.Typer(help="Run a federation on this machine, and break it.", no_args_is_help=True)
+app.add_typer(sim, name="sim")
+
+Folder = Annotated[Path, Option(envvar="FARSPAN_SIM", help="The federation's folder.")]
+Target = Annotated[str, Argument(metavar="SITE[/NODE]", help="A node, or all nodes of a site.")]
+Site = Annotated[str, Argument()]
+Other = Annotated[str | None, Argument(help="Default: every other site.")]
+Undo = Annotated[bool, Option("--undo", help="End this fault.")]
+OneWay = Annotated[bool, Option("--one-way", help="Stop only what the first one sends.")]
+
+
+def _shape(
+    nodes: Annotated[int, Option(help="Nodes at each site.")] = 3,
+    threads: Annotated[
+        int | None, Option(min=1, help="Of each node. Default: a share of the cores.")
+    ] = None,
+    memory: Annotated[
+        str | None, Option(metavar="SIZE", help="Each node's budget, such as 2GiB.")
+    ] = None,
+    wan: Annotated[
+        Literal["default", "none"], Option(help="default: round trips of 80 to 250 ms, and a cap.")
+    ] = "default",
+    mbit: Annotated[float, Option(min=0.01, help="The cap on each directed pair of sites.")] = 50.0,
+    uplink: Annotated[bool, Option("--uplink", help="Cap all that a site sends instead.")] = False,
+    policy: Annotated[
+        Literal["default", "open"], Option(help="open: no privacy guards at any site.")
+    ] = "default",
+) -> dict[str, Any]:
+    return {
+        "nodes": nodes,
+        "threads": threads,
+        "memory_bytes": parse_bytes(memory) if memory else None,
+        "wan": Wan(mbit_s=mbit, uplink=uplink) if wan == "default" else None,
+        "policy": Policy() if policy == "default" else policy,
+    }
+
+
+ShapeOptions = Annotated[dict[str, Any], Group(_shape)]
+
+
+@contextmanager
+def running(folder: Path | None, sites: int, shape: dict[str, Any]) -> Iterator["Federation"]:
+    """A federation that takes `farspan sim` commands. With no folder, it leaves no files."""
+    from farspan.sim.federation import Federation
+
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    with ExitStack() as stack:
+        home = folder or stack.enter_context(tempfile.TemporaryDirectory(prefix="farspan-"))
+        federation = stack.enter_context(Federation(home, sites, **shape))
+        stack.enter_context(controlled(federation))
+        yield federation
+
+
+@sim.command()
+@grouped
+def up(
+    *,
+    sites: Annotated[int, Option(help="From 1 to 12.")] = 6,
+    shape: ShapeOptions,
+    folder: Folder = FOLDER,
+) -> None:
+    """Run until Ctrl-C. The folder keeps the rows and versions for the next time."""
+    with running(folder, sites, shape) as federation:
+        rows = [[s, len(federation.nodes(s)), federation.profile(s)] for s in federation.sites]
+        print(table(["site", "nodes", "profile"], rows))
+        print(f"\nIn another terminal:\n  export FARSPAN_PROFILE={rows[0][2]}\n  farspan status")
+        print("\nReady. Ctrl-C stops every node.", flush=True)
+        signal.pause()
+
+
+@sim.command()
+def status(folder: Folder = FOLDER, as_json: JsonOption = False) -> None:
+    """Show each process, and each link with its own count of bytes."""
+    overview = msgspec.convert(command(folder, "overview"), Overview)
+    nodes: list[list[object]] = [
+        [f"{n.site}/{n.node}", n.address, n.pid or "", n.state, " ".join(n.faults)]
+        for n in overview.nodes
+    ]
+    links: list[list[object]] = [
+        [
+            f"{link.source} -> {link.target}",
+            f"{link.conditions.delay_ms:.0f}",
+            "cut" if link.conditions.cut else link.conditions.mbit_s or "",
+            f"{link.sent_bytes:,}",
+        ]
+        for link in overview.links
+    ]
+    text = table(["node", "address", "pid", "state", "faults"], nodes)
+    show(overview, as_json, f"{text}\n\n{table(['link', 'delay ms', 'Mbit/s', 'bytes'], links)}")
+
+
+def _on_nodes(folder: Path, action: Action, target: str, *arguments: float | bool) -> None:
+    site, _, node = target.partition("/")
+    command(folder, action, site, node or None, *arguments)
+
+
+def _add_plain_command(action: Action, help: str) -> None:
+    @sim.command(action.replace("_", "-"), help=help)
+    def run(target: Target, folder: Folder = FOLDER) -> None:
+        _on_nodes(folder, action, target)
+
+
+_add_plain_command("kill", "Crash a node.")
+_add_plain_command("stop", "Ask a node to stop, as an operator would.")
+_add_plain_command("start", "Start a node that is down.")
+_add_plain_command("restart", "Crash a node, and start it again.")
+_add_plain_command("pause", "Freeze a node.")
+_add_plain_command("resume", "Let a frozen node go on.")
+_add_plain_command("wipe", "Restart a node with an empty disk.")
+_add_plain_command("snapshot", "Copy a node's disk, for roll-back.")
+_add_plain_command("roll_back", "Restart a node with the disk of its last snapshot.")
+
+
+@sim.command()
+def fill_disk(target: Target, undo: Undo = False, folder: Folder = FOLDER) -> None:
+    """Make a node's writes fail for lack of space."""
+    _on_nodes(folder, "fill_disk", target, not undo)
+
+
+@sim.command()
+def skew_clock(
+    target: Target,
+    seconds: Annotated[float, Option(help="Ahead, or behind if negative. 0 ends it.")],
+    folder: Folder = FOLDER,
+) -> None:
+    """Shift a node's wall clock."""
+    _on_nodes(folder, "skew_clock", target, seconds)
+
+
+@sim.command()
+def slow_cpu(
+    target: Target,
+    share: Annotated[float, Option(help="Of the time that it may run. 1 ends it.")],
+    folder: Folder = FOLDER,
+) -> None:
+    """Slow a node down."""
+    _on_nodes(folder, "slow_cpu", target, share)
+
+
+@sim.command()
+def isolate(
+    target: Annotated[str, Argument(metavar="SITE/NODE")],
+    one_way: OneWay = False,
+    undo: Undo = False,
+    folder: Folder = FOLDER,
+) -> None:
+    """Part a node from the rest of its own site."""
+    if "/" not in target.rstrip("/"):
+        raise BadInput(f"name one node, such as {target}/n0; `farspan sim cut` parts a whole site")
+    _on_nodes(folder, "isolate", target, not undo, one_way)
+
+
+@sim.command()
+def add_node(site: Site, folder: Folder = FOLDER) -> None:
+    """Give a site one more node."""
+    print(f"{site}/{command(folder, 'add_node', site)}")
+
+
+@sim.command()
+def cut(site: Site, other: Other = None, one_way: OneWay = False, folder: Folder = FOLDER) -> None:
+    """Hold all bytes between sites until they heal."""
+    command(folder, "cut", site, other, one_way)
+
+
+@sim.command()
+def slow(
+    site: Site,
+    other: Other = None,
+    mbit: Annotated[float | None, Option(help="The new cap, each way.")] = None,
+    round_trip_ms: Annotated[float | None, Option(help="The new round trip.")] = None,
+    folder: Folder = FOLDER,
+) -> None:
+    """Change the links between sites."""
+    if mbit is None and round_trip_ms is None:
+        raise BadInput("give --mbit, --round-trip-ms or both")
+    command(folder, "slow", site, other, mbit, round_trip_ms)
+
+
+@sim.command()
+def heal(
+    site: Annotated[str | None, Argument(help="Default: every link.")] = None,
+    other: Other = None,
+    folder: Folder = FOLDER,
+) -> None:
+    """Undo cut and slow."""
+    command(folder, "heal", site, other)

@@ -1,0 +1,116 @@
+"""Loads files, matrices and tables into a dataset, so that a rerun loads nothing twice."""
+
+import re
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import Any, Literal, TypeAlias
+
+from msgspec import Struct
+
+from farspan.client.connection import Connection
+from farspan.client.rows import RowsClient
+from farspan.errors import BadInput, Conflict
+from farspan.inputs.columns import Columns
+from farspan.inputs.options import ReadOptions
+from farspan.inputs.sources import open_sources
+from farspan.inputs.staging import Staged
+from farspan.rows.api import Receipt
+from farspan.rows.batch import Op
+
+SENDERS = 6
+MAX_RELOADS = 10_000
+LOAD_ID = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.@=+-]{0,149}")
+
+OnProgress: TypeAlias = Callable[[Literal["reading", "saving"], float], None]
+"""Is told the stage, and the share of it that is done."""
+
+
+class Loaded(Struct, frozen=True):
+    """What the site now holds of a load. Entries are counted after summing duplicates."""
+
+    dataset: str
+    load_id: str
+    op: Op
+    rows: int
+    entries: int
+    batches: int
+    batches_found: int  # saved by an earlier run, and so not sent again
+
+
+def _silent(stage: str, share: float) -> None:
+    pass
+
+
+def ingest(
+    connection: Connection,
+    dataset: str,
+    data: Any,
+    *,
+    op: Op = "replace",
+    load_id: str | None = None,
+    key_prefix: str = "",
+    options: ReadOptions = ReadOptions(),  # noqa: B008
+    on_progress: OnProgress = _silent,
+) -> Loaded:
+    """Load `data`: a file, a folder, a matrix, an Arrow table or data frame, or a list of these.
+
+    All of it is checked before any is sent. Calling again with the same content, and the same
+    `load_id` if there is one, sends only the batches that the site lacks.
+    """
+    if load_id is not None and not LOAD_ID.fullmatch(load_id):
+        raise BadInput(f"the load's id is {load_id!r}; it must match {LOAD_ID.pattern}")
+    sources = open_sources(data, options)
+    client = RowsClient(connection)
+    declared = client.dataset(dataset)
+    by_name = declared.catalogue_digest and any(source.kind == "table" for source in sources)
+    items = client.catalogue(dataset) if by_name and op != "erase" else None
+    columns = Columns(declared.columns, items, options.index_base)
+    staged = Staged(sources, columns, op, key_prefix, partial(on_progress, "reading"))
+    return save(client, dataset, staged, load_id, on_progress)
+
+
+def save(
+    client: RowsClient,
+    dataset: str,
+    staged: Staged,
+    load_id: str | None = None,
+    on_progress: OnProgress = _silent,
+) -> Loaded:
+    """Send the batches that have no receipt yet. The last one goes last, and so marks the end."""
+    own_id = load_id is None
+    load_id = load_id or _own_id(client, dataset, staged)
+    receipts: list[Receipt] = []
+    found: list[int] = []
+
+    def send(number: int) -> None:
+        receipt = client.receipt(dataset, f"{load_id}:{number}")
+        if receipt is not None:
+            found.append(number)
+        if receipt is None or not own_id:  # the site checks a chosen id against the content
+            receipt = client.put(dataset, f"{load_id}:{number}", staged.batch(number))
+        receipts.append(receipt)
+        on_progress("saving", len(receipts) / len(staged))
+
+    numbers = range(len(staged))
+    with ThreadPoolExecutor(SENDERS) as pool:
+        list(pool.map(send, numbers[:-1]))
+        list(pool.map(send, numbers[-1:]))
+    rows, entries = sum(r.rows for r in receipts), sum(r.entries for r in receipts)
+    return Loaded(dataset, load_id, staged.op, rows, entries, len(staged), len(found))
+
+
+def _own_id(client: RowsClient, dataset: str, staged: Staged) -> str:
+    """An id that follows from the content.
+
+    To add the same content twice takes two ids from the caller. But to replace or erase rows again,
+    once other loads may have changed them, is a new load: skipping it would leave the wrong rows.
+    """
+    for reload in range(MAX_RELOADS):
+        load_id = f"{staged.digest[:32]}.{reload}"
+        if staged.op == "add" or not len(staged):
+            return load_id
+        end = client.receipt(dataset, f"{load_id}:{len(staged) - 1}")
+        if end is None or end.index >= client.holdings(dataset).last_receipt_index:
+            return load_id
+    raise Conflict(f"this content was loaded {MAX_RELOADS} times; give the load an id of its own")

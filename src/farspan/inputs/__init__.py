@@ -1,0 +1,1 @@
+"""Files and matrices, read as batches of keyed rows."""

@@ -1,0 +1,149 @@
+"""Matrices in memory, npy files, and scipy's npz files, which are streamed.
+
+No scipy routine sees a file's indices: those routines trust them, and a bad one corrupts memory.
+"""
+
+import zipfile
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+from typing import Any, TypeAlias
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from farspan.errors import BadInput
+from farspan.inputs.entries import CHUNK_ENTRIES, Entries, Source, check_position, empty_rows
+from farspan.inputs.options import ReadOptions
+from farspan.rows.texts import check_offsets
+
+Array: TypeAlias = NDArray[Any]
+Pieces: TypeAlias = Callable[[str], Iterator[Array]]
+"""Streams one of a sparse matrix's arrays, by scipy's name for it, in chunks of equal size."""
+
+LAYOUTS = ("csr", "csc", "coo")
+
+
+def open_matrix(matrix: Any, name: str = "the matrix") -> Source:
+    """A scipy sparse matrix or array in any layout, or a dense array."""
+    if not hasattr(matrix, "tocoo"):
+        return _open_dense(np.asarray(matrix), name)
+    if matrix.format not in LAYOUTS:
+        matrix = matrix.tocoo()
+
+    def pieces(member: str) -> Iterator[Array]:
+        array = getattr(matrix, member)
+        return (array[i : i + CHUNK_ENTRIES] for i in range(0, len(array), CHUNK_ENTRIES))
+
+    shape = _check_shape(matrix.shape, name)
+    read = partial(_read_sparse, name, matrix.format, shape, len(matrix.data), pieces)
+    return Source(name, "matrix", read, shape[1])
+
+
+def open_npy(path: Path, options: ReadOptions) -> Source:
+    return _open_dense(np.lib.format.open_memmap(path, mode="r"), str(path))
+
+
+def open_npz(path: Path, options: ReadOptions) -> Source:
+    with zipfile.ZipFile(path) as archive:
+        members = {name.removesuffix(".npy") for name in archive.namelist()}
+        if not {"format", "shape", "data"} <= members:
+            raise BadInput(
+                f"{path} holds {sorted(members)}, not a matrix from scipy.sparse.save_npz"
+            )
+        layout = np.load(archive.open("format.npy")).astype(str).item()
+        shape = _check_shape(np.load(archive.open("shape.npy")), str(path))
+        entries, _ = _read_npy_header(archive.open("data.npy"))
+    needed = {"row", "col"} if layout == "coo" else {"indices", "indptr"}
+    if layout not in LAYOUTS or not needed <= members:
+        raise BadInput(
+            f"{path} is a {layout} matrix with the arrays {sorted(members)}; "
+            "save it as CSR, CSC or COO: save_npz(path, matrix.tocsr())"
+        )
+    read = partial(_read_sparse, str(path), layout, shape, entries, partial(_npz_pieces, path))
+    return Source(str(path), "matrix", read, shape[1])
+
+
+def _check_shape(shape: Any, name: str) -> tuple[int, int]:
+    if np.shape(shape) != (2,) or min(shape) < 0:
+        raise BadInput(f"{name} has the shape {shape}; it must have rows and columns")
+    return int(shape[0]), int(shape[1])
+
+
+def _read_npy_header(file: Any) -> tuple[int, np.dtype[Any]]:
+    npy = np.lib.format
+    read = (
+        npy.read_array_header_1_0 if npy.read_magic(file) == (1, 0) else npy.read_array_header_2_0
+    )
+    shape, _, dtype = read(file)
+    return int(np.prod(shape)), dtype
+
+
+def _npz_pieces(path: Path, member: str) -> Iterator[Array]:
+    with zipfile.ZipFile(path) as archive, archive.open(f"{member}.npy") as file:
+        _, dtype = _read_npy_header(file)
+        while data := file.read(CHUNK_ENTRIES * dtype.itemsize):
+            yield np.frombuffer(data, dtype)
+
+
+def _read_sparse(
+    name: str, layout: str, shape: tuple[int, int], entries: int, pieces: Pieces
+) -> Iterator[Entries]:
+    if layout == "coo":
+        majors, minors = pieces("row"), pieces("col")
+    else:
+        indptr = np.concatenate([np.zeros(0, np.int64), *pieces("indptr")], dtype=np.int64)
+        check_offsets(indptr, entries, f"{name}: indptr")
+        if len(indptr) != shape[layout == "csc"] + 1:
+            raise BadInput(f"{name}: indptr has {len(indptr)} values, but the shape is {shape}")
+        majors, minors = _expand(indptr), pieces("indices")
+    seen = 0
+    for major, minor, values in zip(majors, minors, pieces("data"), strict=True):
+        if not len(major) == len(minor) == len(values) or {major.dtype.kind, minor.dtype.kind} - {
+            "i",
+            "u",
+        }:
+            raise BadInput(f"{name}: it must have one integer row and column for each value")
+        seen += len(values)
+        rows, columns = (minor, major) if layout == "csc" else (major, minor)
+        yield _entries(name, shape, rows, columns, values, seen / entries)
+    yield from empty_rows(shape[0], name)
+
+
+def _expand(indptr: Array) -> Iterator[Array]:
+    """The row of each entry of a CSR matrix, chunk by chunk."""
+    for start in range(0, int(indptr[-1]), CHUNK_ENTRIES):
+        stop = min(start + CHUNK_ENTRIES, int(indptr[-1]))
+        first, last = np.searchsorted(indptr, [start, stop - 1], side="right") - 1
+        lengths = np.diff(np.clip(indptr[first : last + 2], start, stop))
+        yield np.repeat(np.arange(first, last + 1), lengths)
+
+
+def _open_dense(array: Array, name: str) -> Source:
+    shape = _check_shape(array.shape, name)
+
+    def read() -> Iterator[Entries]:
+        step = max(1, CHUNK_ENTRIES // max(1, shape[1]))
+        for start in range(0, shape[0], step):
+            part = array[start : start + step]
+            rows, columns = np.nonzero(part)
+            done = (start + len(part)) / shape[0]
+            yield _entries(name, shape, start + rows, columns, part[rows, columns], done)
+        yield from empty_rows(shape[0], name)
+
+    return Source(name, "matrix", read, shape[1])
+
+
+def _entries(
+    name: str, shape: tuple[int, int], rows: Array, columns: Array, values: Array, done: float
+) -> Entries:
+    def where(entry: int) -> str:
+        return f"{name}, row {rows[entry]}, column {columns[entry]}"
+
+    if values.dtype.kind not in "biuf":
+        raise BadInput(f"{name}: its values must be real numbers, not {values.dtype}")
+    check_position(rows, 0, shape[0], "row", where)
+    check_position(columns, 0, shape[1], "column", where)
+    keys, items = (pa.array(np.asarray(numbers, np.int64)) for numbers in (rows, columns))
+    return Entries(keys, items, values, where, done)

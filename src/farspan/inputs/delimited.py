@@ -1,0 +1,98 @@
+"""CSV and TSV files. Every field is read as text, so `007` and `NA` stay what they are."""
+
+import re
+from collections.abc import Iterator
+from dataclasses import replace
+from functools import reduce
+from itertools import islice
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+
+from farspan.errors import BadInput
+from farspan.inputs.dialect import Dialect, Numbers, records, sniff
+from farspan.inputs.entries import Entries, Source
+from farspan.inputs.lines import Block, read_blocks
+from farspan.inputs.options import ReadOptions
+from farspan.inputs.roles import choose_columns
+from farspan.inputs.tables import table_entries
+
+HEAD_CHARACTERS = 2**17
+PADDING = " \t\xa0\ufeff"
+
+
+def open_delimited(path: Path, options: ReadOptions) -> Source:
+    head = next(read_blocks(path, options.encoding, HEAD_CHARACTERS), None)
+    dialect = sniff(head, options) if head else None
+    if dialect is None:
+        return Source(str(path), "table", lambda: iter(()))
+    positions = choose_columns(str(path), dialect.names, options)
+
+    def read() -> Iterator[Entries]:
+        numbers = Numbers(dialect.delimiter, options.decimal)
+        for block in read_blocks(path, options.encoding):
+            body = block.skip(dialect.skipped_lines) if block.first_line == 1 else block
+            if body.text and not body.text.isspace():
+                yield _parse(body, dialect, positions, numbers)
+
+    return Source(str(path), "table", read)
+
+
+def _parse(block: Block, dialect: Dialect, positions: list[int], numbers: Numbers) -> Entries:
+    try:
+        columns = _split(block, dialect, positions)
+    except pa.ArrowInvalid:
+        block = replace(block, text=_empty_blank_lines(block.text, dialect.delimiter))
+        _check_widths(block, dialect)
+        columns = _split(block, dialect, positions)
+    noise = _all_equal(columns, [""] * len(columns))
+    if dialect.has_header:  # files that were joined end to end repeat it
+        noise = pc.or_(noise, _all_equal(columns, [dialect.names[i] for i in positions]))
+    kept = np.flatnonzero(~noise.to_numpy(zero_copy_only=False))
+    if noise.true_count:
+        columns = [column.take(kept) for column in columns]
+
+    def where(entry: int) -> str:
+        found = islice(records(block, dialect.delimiter), int(kept[entry]), None)
+        return block.place(next(found)[0])
+
+    columns[2:] = [numbers.parse(texts, where) for texts in columns[2:]]
+    return table_entries(columns, where, block.done)
+
+
+def _split(block: Block, dialect: Dialect, positions: list[int]) -> list[pa.Array]:
+    names = [str(i) for i in range(len(dialect.names))]
+    table = pyarrow.csv.read_csv(
+        pa.py_buffer(block.text.encode()),
+        pyarrow.csv.ReadOptions(column_names=names),
+        pyarrow.csv.ParseOptions(dialect.delimiter, newlines_in_values='"' in block.text),
+        pyarrow.csv.ConvertOptions(
+            column_types=dict.fromkeys(names, pa.large_string()),
+            include_columns=[names[i] for i in positions],
+            check_utf8=False,
+        ),
+    )
+    columns = [column.combine_chunks() for column in table.columns]
+    if any(pad in block.text for pad in PADDING.replace(dialect.delimiter, "")):
+        return [pc.utf8_trim(column, PADDING) for column in columns]
+    return columns
+
+
+def _all_equal(columns: list[pa.Array], texts: list[str]) -> pa.Array:
+    return reduce(pc.and_, map(pc.equal, columns, texts))
+
+
+def _empty_blank_lines(text: str, delimiter: str) -> str:
+    return re.sub(rf"^[{PADDING}\x1a{re.escape(delimiter)}]+$", "", text, flags=re.MULTILINE)
+
+
+def _check_widths(block: Block, dialect: Dialect) -> None:
+    for line, fields in records(block, dialect.delimiter):
+        if len(fields) != len(dialect.names):
+            raise BadInput(
+                f"{block.place(line)}: expected {len(dialect.names)} fields between "
+                f"{dialect.delimiter!r}, not {len(fields)}: {fields!r:.120}"
+            )

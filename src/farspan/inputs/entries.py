@@ -1,0 +1,85 @@
+"""The form that every reader produces: a stream of entries that remember where they stood."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Any, Literal, TypeAlias
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from farspan.errors import BadInput
+
+CHUNK_ENTRIES = 2**20
+
+Where: TypeAlias = Callable[[int], str]
+"""Names the file and the line of an entry, given its position in a chunk."""
+
+
+@dataclass(frozen=True)
+class Entries:
+    """A chunk of a source. A row may go on in any other chunk."""
+
+    keys: pa.Array  # text or integers: one per entry, or, with `rows`, one per row
+    items: pa.Array  # text or integers, one per entry
+    values: NDArray[Any]
+    where: Where
+    done: float  # the share of the source that has been read
+    rows: NDArray[Any] | None = None  # each entry's position in `keys`
+
+
+@dataclass(frozen=True)
+class Source:
+    """A file or a matrix, which can be read any number of times.
+
+    A table has row keys, and items that may be names. The rows of the other kinds are numbered
+    from 0. A matrix numbers its columns from 0, and svmlight does not say from where.
+    """
+
+    name: str
+    kind: Literal["table", "matrix", "svmlight"]
+    read: Callable[[], Iterator[Entries]]
+    columns: int | None = None  # the width, if the source states one
+
+
+def reject(wrong: NDArray[np.bool_], where: Where, cause: Callable[[int], str]) -> None:
+    """Raise BadInput for the first entry that is wrong, if there is one."""
+    if wrong.any():
+        first = int(wrong.argmax())
+        raise BadInput(f"{where(first)}: {cause(first)}")
+
+
+def convert(array: pa.Array, to: pa.DataType, where: Where, what: str, hint: str = "") -> pa.Array:
+    """Cast to a number type, or raise BadInput for the first value that does not fit."""
+    exact = pa.types.is_integer(to)
+    try:
+        return array.cast(to, safe=exact)
+    except pa.ArrowInvalid:
+        start, stop = 0, len(array)
+    while stop - start > 1:
+        middle = (start + stop) // 2
+        try:
+            array[start:middle].cast(to, safe=exact)
+            start = middle
+        except pa.ArrowInvalid:
+            stop = middle
+    kind = "a whole number" if exact else "a number"
+    raise BadInput(f"{where(start)}: the {what} {array[start].as_py()!r:.80} is not {kind}{hint}")
+
+
+def empty_rows(count: int, name: str) -> Iterator[Entries]:
+    """Rows 0 to `count` with no entries, so that every row of a matrix counts."""
+    nothing = np.zeros(0, np.int32)
+    for start in range(0, count, CHUNK_ENTRIES):
+        keys = pa.array(np.arange(start, min(start + CHUNK_ENTRIES, count)))
+        yield Entries(keys, pa.array(nothing), nothing, lambda _: name, 1.0, rows=nothing)
+
+
+def check_position(numbers: NDArray[Any], first: int, count: int, what: str, where: Where) -> None:
+    """Raise BadInput unless every number is one of the `count` from `first` on."""
+    last = first + count - 1
+    reject(
+        (numbers < first) | (numbers > last),
+        where,
+        lambda i: f"{what} {numbers[i]} is out of range; it must be from {first} to {last}",
+    )

@@ -1,0 +1,22 @@
+"""What a user may say about input files. Whatever is left out must be plain from the file."""
+
+from typing import Literal
+
+from farspan.specs import Spec
+
+Format = Literal["parquet", "arrow", "csv", "svmlight", "mtx", "npz", "npy"]
+NO_COLUMN = "none"
+
+
+class ReadOptions(Spec, frozen=True, kw_only=True):
+    """Applies alike to all files of a load. A column is a name, or a position from 1."""
+
+    format: Format | None = None
+    user_column: str | None = None
+    item_column: str | None = None
+    value_column: str | None = None  # NO_COLUMN: every line counts 1
+    index_base: int | None = None  # the first column's number, in svmlight files and tables
+    header: bool | None = None
+    delimiter: str | None = None
+    decimal: Literal[".", ","] | None = None
+    encoding: str = "utf-8-sig"

@@ -1,0 +1,200 @@
+"""Turns sources of any size and order into batches of whole rows, in bounded memory.
+
+A user's lines may be anywhere in a file, and `replace` needs them in one batch. So each chunk is
+checked, sorted by a hash of the row key, and written to a temporary file as a run. A batch is then
+one range of hashes from every run. Nothing is sent until everything has been checked.
+"""
+
+import hashlib
+import mmap
+import os
+import tempfile
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import replace
+from typing import Any, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from farspan.errors import BadInput, Unavailable
+from farspan.inputs.columns import Columns
+from farspan.inputs.entries import Entries, Source, reject
+from farspan.inputs.ids import as_texts, check_ids, distinct, hash_texts
+from farspan.rows.batch import MAX_VALUE, Batch, Op
+from farspan.rows.texts import Texts, offsets_of
+
+BATCH_BYTES = 24 * 2**20
+ENTRY_BYTES = 12
+ROW_BYTES = 32  # more than a row takes, which also keeps a batch within its limit of rows
+BUCKET_BITS = 18
+THREADS = min(6, os.cpu_count() or 1)
+
+
+class _Run(NamedTuple):
+    buckets: NDArray[Any]  # the top bits of each row's hash, ascending
+    key_offsets: NDArray[Any]
+    key_data: NDArray[Any]
+    indptr: NDArray[Any]
+    indices: NDArray[Any]
+    values: NDArray[Any]
+
+
+class Staged:
+    """A checked load. The same sources always give the same batches and the same digest.
+
+    Rows that have no keys are numbered from 0, on through all sources. Every key gets `key_prefix`.
+    """
+
+    def __init__(
+        self,
+        sources: Sequence[Source],
+        columns: Columns,
+        op: Op = "replace",
+        key_prefix: str = "",
+        on_progress: Callable[[float], None] = lambda share: None,
+    ) -> None:
+        self.op = op
+        self.entries = 0
+        self._columns = columns
+        self._key_prefix = key_prefix
+        digest = hashlib.sha256(op.encode())
+        sizes = np.zeros(2**BUCKET_BITS, np.int64)
+        layouts = []
+        try:
+            with tempfile.TemporaryFile() as file:  # it has no name, so a crash leaves no rows
+                for run, run_digest in self._sort_all(sources, on_progress):
+                    layouts.append([_append(file, array) for array in run])
+                    digest.update(run_digest)
+                    self.entries += len(run.indices)
+                    row_bytes = np.diff(run.indptr * ENTRY_BYTES + run.key_offsets) + ROW_BYTES
+                    np.add.at(sizes, run.buckets, row_bytes)
+                file.flush()
+                view = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) if layouts else b""
+        except OSError as error:
+            raise Unavailable(
+                f"cannot sort the load in {tempfile.gettempdir()}: {error.strerror}; "
+                f"set TMPDIR to a folder with {ENTRY_BYTES} free bytes for each entry"
+            ) from error
+        self._runs = [_Run(*(np.frombuffer(view, *at) for at in layout)) for layout in layouts]
+        self.digest = digest.hexdigest()
+        used = np.flatnonzero(sizes)
+        batch_of = (np.cumsum(sizes[used]) - sizes[used]) // BATCH_BYTES
+        self._bounds = np.append(used[np.diff(batch_of, prepend=-1) > 0], len(sizes))
+
+    def __len__(self) -> int:
+        return len(self._bounds) - 1
+
+    def batch(self, number: int) -> Batch:
+        keys, lengths, indices, values = [], [], [], []
+        for run in self._runs:
+            start, stop = run.buckets.searchsorted(self._bounds[number : number + 2].astype("i4"))
+            indptr = run.indptr[start : stop + 1]
+            keys.append(Texts(run.key_offsets, run.key_data).slice(start, stop))
+            lengths.append(np.diff(indptr))
+            indices.append(run.indices[indptr[0] : indptr[-1]])
+            values.append(run.values[indptr[0] : indptr[-1]])
+        arrays = (
+            offsets_of(np.concatenate(lengths)),
+            np.concatenate(indices),
+            np.concatenate(values),
+        )
+        return Batch(Texts.join(keys), *arrays, self.op)
+
+    def _sort_all(
+        self, sources: Sequence[Source], on_progress: Callable[[float], None]
+    ) -> Iterator[tuple[_Run, bytes]]:
+        """Sort chunks on several threads, in order, so that the first error is the one raised."""
+        pending: deque[Future[tuple[_Run, bytes]]] = deque()
+        with ThreadPoolExecutor(THREADS) as pool:
+            try:
+                for source, entries in _numbered_on(sources, on_progress):
+                    pending.append(pool.submit(self._sort, source, entries))
+                    if len(pending) > THREADS:
+                        yield pending.popleft().result()
+            except BadInput:
+                pool.shutdown(cancel_futures=True)
+                raise
+            while pending:
+                yield pending.popleft().result()
+
+    def _sort(self, source: Source, entries: Entries) -> tuple[_Run, bytes]:
+        keys, rows = (
+            distinct(entries.keys) if entries.rows is None else (entries.keys, entries.rows)
+        )
+        keys = keys.cast(pa.large_string())
+        check_ids(as_texts(keys), rows, "user", entries.where)
+        if self._key_prefix:
+            keys = pc.binary_replace_slice(keys, 0, 0, self._key_prefix)
+        if self.op == "erase":
+            rows, indices, values = rows[:0], np.zeros(0, np.int32), np.zeros(0, np.float32)
+        else:
+            indices, values = self._columns.of(source, entries), _checked_values(entries)
+        buckets = (hash_texts(as_texts(keys)) >> np.uint64(64 - BUCKET_BITS)).astype(np.int32)
+        row_order = _stable_order(buckets)
+        ranks = np.empty_like(row_order)
+        ranks[row_order] = np.arange(len(row_order))
+        entry_order = _stable_order(ranks[rows])
+        texts = as_texts(keys.take(row_order))
+        indptr = offsets_of(np.bincount(rows, minlength=len(keys))[row_order])
+        run = _Run(
+            buckets[row_order],
+            texts.offsets,
+            texts.data,
+            indptr,
+            indices[entry_order],
+            values[entry_order],
+        )
+        digest = hashlib.sha256()
+        for array in run:
+            digest.update(array.data)
+        return run, digest.digest()
+
+
+def _numbered_on(
+    sources: Sequence[Source], on_progress: Callable[[float], None]
+) -> Iterator[tuple[Source, Entries]]:
+    """All chunks, with each source's row numbers starting where those of the last one ended."""
+    rows = 0
+    for position, source in enumerate(sources):
+        first_row = rows
+        for entries in source.read():
+            on_progress((position + entries.done) / len(sources))
+            if not len(entries.keys):
+                continue
+            if source.kind != "table":
+                entries = replace(entries, keys=pc.add(entries.keys, first_row))
+                rows = max(rows, pc.max(entries.keys).as_py() + 1)
+            yield source, entries
+
+
+def _checked_values(entries: Entries) -> NDArray[Any]:
+    values = entries.values
+    if values.dtype != np.float32:
+        values = values.astype(np.float64, copy=False)
+    reject(
+        ~(np.abs(values) <= MAX_VALUE),
+        entries.where,
+        lambda i: f"the value is {values[i]}; it must be a number within {MAX_VALUE:g} of zero",
+    )
+    return values
+
+
+def _stable_order(numbers: NDArray[Any]) -> NDArray[np.int64]:
+    """A stable argsort of numbers below 2**31. A plain sort is several times faster than one."""
+    packed = numbers.astype(np.int64) << 32
+    packed |= np.arange(len(packed))
+    packed.sort()
+    packed &= 2**32 - 1
+    return packed
+
+
+def _append(file: Any, array: NDArray[Any]) -> tuple[np.dtype[Any], int, int]:
+    """Write an array at an aligned place, and return what `np.frombuffer` needs to find it."""
+    file.write(bytes(-file.tell() % 8))
+    offset = file.tell()
+    file.write(array.data)
+    return array.dtype, len(array), offset
