@@ -191,7 +191,7 @@ class Part:
                 f"site {charter.dataset_owner}'s; declare it again under another name"
             )
         if site.name in request.keep_previous_cut:
-            return await site.rows.cut(name, None, self._name, keep_previous=True)
+            return await site.rows.keep_previous_cut(name, self._name)
         cutoff_us = self._job.submitted_us
         if request.cutoff_us is not None:
             cutoff_us = request.cutoff_us
