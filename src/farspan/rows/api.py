@@ -3,7 +3,7 @@
 from typing import Annotated, Any, NamedTuple
 
 import numpy as np
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 from numpy.typing import NDArray
 
 from farspan.rows.batch import Op
@@ -11,6 +11,8 @@ from farspan.specs import MAX_COLUMNS, Name, Spec
 
 ERASE_WITHIN_S = 24 * 3600  # the default deadline for an erased row to leave every disk
 MAX_ERASE_WITHIN_S = 30 * 24 * 3600
+MAX_ITEMS = 2**17  # names in one request
+MAX_ITEM_BYTES = 4 * 2**20
 
 BatchId = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.:@=+-]{0,199}\Z")]
 RowId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{16}\Z")]
@@ -67,6 +69,7 @@ class Holdings(Struct, frozen=True):
 
     dataset: Dataset
     batches: int
+    last_receipt_index: int  # 0 if there is none
     segments: int
     stored_bytes: int  # of one copy
     short_of_copies: int  # files with fewer than two copies on live nodes
@@ -109,6 +112,33 @@ class Items(Spec, frozen=True, kw_only=True):
 
     first: Annotated[int, Meta(ge=0, le=MAX_COLUMNS)] = 0
     names: list[str]
+
+
+class Lookup(Spec, frozen=True, kw_only=True):
+    """Asks for the columns of some names, and the names of some columns."""
+
+    names: Annotated[list[str], Meta(max_length=MAX_ITEMS)] = field(default_factory=list)
+    columns: Annotated[list[int], Meta(max_length=MAX_ITEMS)] = field(default_factory=list)
+
+
+class Found(Struct, frozen=True):
+    """The answer to a `Lookup`, in its order."""
+
+    columns: list[int | None]  # None for a name that is not in the catalogue
+    names: list[str]
+
+
+class JsonRow(Spec, frozen=True, kw_only=True):
+    key: str | int
+    columns: list[Annotated[int, Meta(ge=0, lt=MAX_COLUMNS)]] = field(default_factory=list)
+    values: list[float] = field(default_factory=list)
+
+
+class JsonBatch(Spec, frozen=True, kw_only=True):
+    """A small batch, for clients that do not write the binary form."""
+
+    op: Op = "replace"
+    rows: list[JsonRow]
 
 
 class QuarantineRequest(Spec, frozen=True, kw_only=True):

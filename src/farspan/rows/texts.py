@@ -12,8 +12,6 @@ from farspan.errors import BadInput
 
 MAX_TEXT_BYTES = 1024
 
-TextsLike: TypeAlias = "Texts | Sequence[str] | Sequence[int] | NDArray[Any]"
-
 
 @dataclass(frozen=True, eq=False)
 class Texts:
@@ -23,7 +21,7 @@ class Texts:
     data: NDArray[np.uint8]
 
     @staticmethod
-    def of(texts: TextsLike) -> "Texts":
+    def of(texts: "TextsLike") -> "Texts":
         """Pack strings or integers. An integer is the same as its decimal text."""
         if isinstance(texts, Texts):
             return texts
@@ -84,6 +82,9 @@ class Texts:
             and np.array_equal(self.offsets, other.offsets)
             and np.array_equal(self.data, other.data)
         )
+
+
+TextsLike: TypeAlias = Texts | Sequence[str] | Sequence[int] | NDArray[Any]
 
 
 def offsets_of(lengths: NDArray[Any]) -> NDArray[np.int64]:

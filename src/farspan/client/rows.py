@@ -1,0 +1,173 @@
+"""Declaring datasets and loading rows at one site."""
+
+import itertools
+import secrets
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from farspan.client.connection import Connection, url
+from farspan.errors import BadInput, Conflict
+from farspan.rows.api import (
+    ERASE_WITHIN_S,
+    MAX_ITEM_BYTES,
+    MAX_ITEMS,
+    BlockingRow,
+    Dataset,
+    Found,
+    Holdings,
+    Items,
+    Lookup,
+    Quarantine,
+    QuarantineRequest,
+    Receipt,
+    Seal,
+    Width,
+)
+from farspan.rows.batch import Batch
+from farspan.rows.texts import Texts, TextsLike
+
+SLOW_BYTES_PER_S = 1e6  # a node may stay silent for longer while it stores a large batch
+
+
+class RowsClient:
+    """Every method is safe to call again after an error, and from several threads."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+        self._turns = itertools.count()
+
+    def create_dataset(
+        self, name: str, columns: int | None = None, items: TextsLike | None = None
+    ) -> Dataset:
+        """Declare a dataset with integer columns, or with a catalogue of item names.
+
+        This site becomes its owner. Declaring it again with more columns, or with a longer list
+        that starts with the same items, extends it.
+        """
+        if items is not None and columns is None:
+            return self._put_items(name, 0, Texts.of(items))
+        if columns is not None and items is None:
+            return self.widen(name, columns)
+        raise BadInput("a dataset needs either a number of columns or a list of items")
+
+    def widen(self, name: str, columns: int) -> Dataset:
+        """Give a dataset of integer columns at least this many."""
+        width = Width(columns=int(columns))
+        return self._connection.call("PUT", url("datasets", name), Dataset, json=width)
+
+    def add_items(self, name: str, items: TextsLike) -> Dataset:
+        """Append those of the items that the catalogue lacks, in order."""
+        names = list(dict.fromkeys(Texts.of(items)))
+        while True:
+            before = self.dataset(name)
+            columns = self.columns_of(name, names)
+            names = [item for item, column in zip(names, columns, strict=True) if column is None]
+            if not names:
+                return self.dataset(name)
+            try:
+                return self._put_items(name, before.columns, Texts.of(names))
+            except Conflict:
+                if self.dataset(name) == before:  # else another loader was quicker
+                    raise
+
+    def dataset(self, name: str) -> Dataset:
+        return self._connection.call("GET", url("datasets", name), Dataset)
+
+    def datasets(self) -> list[Dataset]:
+        return self._connection.call("GET", url("datasets"), list[Dataset])
+
+    def holdings(self, name: str) -> Holdings:
+        """What this site stores of a dataset, with its seals and erasures."""
+        return self._connection.call("GET", url("datasets", name, "holdings"), Holdings)
+
+    def catalogue(self, name: str) -> list[str]:
+        """Every item's name, by column."""
+        names: list[str] = []
+        path = url("datasets", name, "items")
+        while page := self._connection.call("GET", path, Items, query={"first": len(names)}).names:
+            names += page
+        return names
+
+    def columns_of(self, name: str, items: Sequence[str]) -> list[int | None]:
+        """The column of each item, or None if the catalogue lacks it."""
+        lookups = (Lookup(names=page.names) for page in _pages(0, Texts.of(items)))
+        return [column for lookup in lookups for column in self._look_up(name, lookup).columns]
+
+    def names_of(self, name: str, columns: Sequence[int]) -> list[str]:
+        """The item in each column."""
+        starts = range(0, len(columns), MAX_ITEMS)
+        lookups = (Lookup(columns=[*map(int, columns[at : at + MAX_ITEMS])]) for at in starts)
+        return [item for lookup in lookups for item in self._look_up(name, lookup).names]
+
+    def put(
+        self, dataset: str, batch_id: str, batch: Batch, erase_within_s: float | None = None
+    ) -> Receipt:
+        """Save a batch on two nodes. The same id and rows get the same receipt, and load once."""
+        body = batch.encode()
+        return self._connection.call(
+            "PUT",
+            url("datasets", dataset, "batches", batch_id),
+            Receipt,
+            body=body,
+            query={"erase_within_s": erase_within_s},
+            timeout_s=self._connection.timeout_s + len(body) / SLOW_BYTES_PER_S,
+            spread=next(self._turns) if batch.entries > 2**16 else 0,
+        )
+
+    def receipt(self, dataset: str, batch_id: str) -> Receipt | None:
+        """The batch's receipt, if it is saved."""
+        path = url("datasets", dataset, "batches", batch_id)
+        receipt: Receipt | None = self._connection.call("GET", path, Receipt | None)
+        return receipt
+
+    def erase(
+        self,
+        dataset: str,
+        keys: TextsLike,
+        within_s: float = ERASE_WITHIN_S,
+        batch_id: str | None = None,
+    ) -> Receipt:
+        """Remove rows from every later cut now, and from every disk within the given time."""
+        batch_id = batch_id or f"erase-{secrets.token_hex(8)}"
+        return self.put(dataset, batch_id, Batch.erasing(keys), within_s)
+
+    def seal(self, dataset: str, label: str) -> Seal:
+        """Tell jobs that wait for the load called `label` that this site's part is complete."""
+        return self._connection.call("PUT", url("datasets", dataset, "seals", label), Seal)
+
+    def blocking_rows(self, dataset: str) -> list[BlockingRow]:
+        """The rows that lately made this site refuse a job."""
+        return self._connection.call("GET", url("datasets", dataset, "blocking"), list[BlockingRow])
+
+    def quarantine(
+        self, dataset: str, key: str | int, reason: str = "", lift: bool = False
+    ) -> Quarantine:
+        """Leave a row out of later cuts, on the record. With `lift`, let it back in."""
+        request = QuarantineRequest(key=str(key), reason=reason, lift=lift)
+        path = url("datasets", dataset, "quarantines")
+        return self._connection.call("POST", path, Quarantine, json=request)
+
+    def quarantines(self, dataset: str) -> list[Quarantine]:
+        path = url("datasets", dataset, "quarantines")
+        return self._connection.call("GET", path, list[Quarantine])
+
+    def _put_items(self, name: str, first: int, texts: Texts) -> Dataset:
+        if not len(texts):
+            raise BadInput("a catalogue needs at least one item")
+        texts.check("item name")
+        for page in _pages(first, texts):
+            now = self._connection.call("PUT", url("datasets", name, "items"), Dataset, json=page)
+        return now
+
+    def _look_up(self, name: str, lookup: Lookup) -> Found:
+        return self._connection.call("POST", url("datasets", name, "lookup"), Found, json=lookup)
+
+
+def _pages(first: int, texts: Texts) -> Iterator[Items]:
+    start = 0
+    while start < len(texts):
+        fitting = np.searchsorted(texts.offsets, texts.offsets[start] + MAX_ITEM_BYTES, "right") - 1
+        stop = min(max(int(fitting), start + 1), start + MAX_ITEMS)
+        yield Items(first=first + start, names=list(texts.slice(start, stop)))
+        start = stop

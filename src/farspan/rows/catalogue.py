@@ -1,0 +1,249 @@
+"""Datasets' declarations: their widths, their catalogues of item names, and looking names up."""
+
+import asyncio
+import bisect
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from farspan.codec import exact
+from farspan.errors import BadInput, Conflict, Forbidden, NotFound, TooLarge
+from farspan.rows.api import MAX_ITEM_BYTES, MAX_ITEMS, Dataset, Items
+from farspan.rows.commands import Declare, Yield
+from farspan.rows.segment import Bytes, digest_of, hash_keys
+from farspan.rows.state import Ledger, Piece
+from farspan.rows.store import Store, Want
+from farspan.rows.texts import Texts, offsets_of
+from farspan.specs import MAX_COLUMNS
+
+CACHED_S = 300.0  # how long names stay in memory after their last use
+
+_VERSION = 1
+
+
+class Declaration(Struct, array_like=True):
+    """One step of a dataset's declaration, as it crosses to other sites."""
+
+    version: int
+    dataset: Dataset  # after this step
+    first: int
+    names: bytes
+
+
+class Names:
+    """One piece of a catalogue, indexed by hash."""
+
+    def __init__(self, texts: Texts) -> None:
+        self.texts = texts
+        hashes = hash_keys(texts)
+        self._order = np.argsort(hashes, kind="stable").astype(np.int32)
+        self._hashes = hashes[self._order]
+
+    def matches(self, other: "Names") -> list[tuple[int, int]]:
+        """Pairs of equal names: (position in `other`, first position here)."""
+        at = np.minimum(np.searchsorted(self._hashes, other._hashes), len(self._hashes) - 1)
+        maybe = self._hashes[at] == other._hashes
+        if other is self:
+            maybe &= at != np.arange(len(at))
+        pairs = []
+        for theirs, start in zip(other._order[maybe].tolist(), at[maybe].tolist(), strict=True):
+            name, stop = (
+                other.texts[theirs],
+                self._hashes.searchsorted(self._hashes[start], "right"),
+            )
+            equal = [ours for ours in self._order[start:stop].tolist() if self.texts[ours] == name]
+            if not (other is self and equal[0] == theirs):
+                pairs += [(theirs, ours) for ours in equal[:1]]
+        return pairs
+
+
+class Catalogues:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._host = store.host
+        self._cache: dict[str, Names] = {}  # by file
+        self._expiry: asyncio.TimerHandle | None = None
+        self._loading = asyncio.Lock()
+
+    async def set_width(self, name: str, columns: int) -> Dataset:
+        """Declare a dataset of integer columns, or widen it. It never narrows."""
+        return await self._store.table.propose(
+            Declare(Dataset(name, self._host.config.site, columns)), Dataset
+        )
+
+    async def add_items(self, name: str, items: Items) -> Dataset:
+        """Name the columns from `items.first` on. Names that are already there must agree."""
+        site = self._host.config.site
+        texts = await self._host.compute(Texts.of, items.names)
+        await self._host.compute(_check, texts)
+        await self._host.log.sync()
+        ledger = self._store.state.ledgers.get(name) or Ledger(Dataset(name, site, 0, ""))
+        old, pieces = ledger.dataset, list(ledger.pieces)
+        if old.catalogue_digest is None:
+            raise Conflict(f"dataset {name} is already declared, with integer ids for columns")
+        if items.first > old.columns:
+            raise Conflict(f"dataset {name} has {old.columns} items, so none can be {items.first}")
+        known = min(old.columns - items.first, len(texts))
+        if await self._slice(pieces, items.first, items.first + known) != texts.slice(0, known):
+            raise Conflict(f"dataset {name} already has other names for items from {items.first}")
+        if known == len(texts):
+            return old
+        if old.owner != site:
+            raise Forbidden(f"only its owner, site {old.owner}, can add items to dataset {name}")
+        new = texts.slice(known, len(texts))
+        if old.columns + len(new) > MAX_COLUMNS:
+            raise TooLarge(f"dataset {name} would have more than {MAX_COLUMNS} items")
+        await self._host.compute(_check_distinct, new, await self._load(pieces))
+        packed = await self._host.compute(_pack, new)
+        digest = _chain(old.catalogue_digest, new)
+        return await self._append(Dataset(name, site, old.columns + len(new), digest), old, packed)
+
+    async def export(self, name: str, known_columns: int) -> bytes:
+        """The next step of the declaration, for a site that has this many columns of it."""
+        ledger = self._store.state.ledger(name)
+        if not ledger.pieces:
+            return msgspec.msgpack.encode(Declaration(_VERSION, ledger.dataset, 0, b""))
+        piece = ledger.pieces[_piece_at(ledger.pieces, known_columns)]
+        dataset = Dataset(name, ledger.dataset.owner, piece.stop, piece.digest)
+        (packed,) = await self._store.read([Want(piece.file)])
+        return msgspec.msgpack.encode(Declaration(_VERSION, dataset, piece.first, packed.tobytes()))
+
+    async def adopt(self, site: str, payload: bytes) -> Dataset:
+        """Take in a step that `site` exported. The answer's columns say where to go on."""
+        try:
+            step = msgspec.msgpack.decode(payload, type=Declaration)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise BadInput(f"site {site} sent a malformed declaration: {error}") from None
+        new = step.dataset
+        if step.version != _VERSION:
+            raise BadInput(f"the declaration has format {step.version}, not {_VERSION}")
+        if new.owner != site:
+            raise Forbidden(f"site {site} cannot declare a dataset for site {new.owner}")
+        await self._host.log.sync()
+        ledger = self._store.state.ledgers.get(new.name)
+        old = ledger.dataset if ledger else Dataset(new.name, site, 0, "")
+        if new.catalogue_digest is None or new.columns <= old.columns:
+            now = await self._store.table.propose(Declare(new), Dataset)
+            if now.owner > site:
+                now = await self._store.table.propose(Yield(new), Dataset)
+            return now
+        if step.first > old.columns:
+            return old
+        texts = await self._host.compute(_unpack, step.names)
+        digest = _chain(old.catalogue_digest or "", texts)
+        if (new.columns, new.catalogue_digest) != (old.columns + len(texts), digest):
+            raise Conflict(f"site {old.owner} declared dataset {new.name} with other items")
+        return await self._append(new, old, step.names)
+
+    async def page(self, name: str, first: int) -> Items:
+        """Some names from column `first` on; none past the end."""
+        pieces = self._pieces(name)
+        stop = pieces[_piece_at(pieces, first)].stop
+        texts = await self._slice(pieces, first, stop)
+        return Items(first=first, names=await self._host.compute(lambda: list(texts)))
+
+    async def names_of(self, name: str, columns: Sequence[int]) -> list[str]:
+        pieces = self._pieces(name)
+        if columns and not 0 <= min(columns) <= max(columns) < pieces[-1].stop:
+            raise NotFound(f"dataset {name} has columns 0 to {pieces[-1].stop - 1} only")
+        loaded = await self._load(pieces)
+
+        def name_of(column: int) -> str:
+            piece = _piece_at(pieces, column)
+            return loaded[piece].texts[column - pieces[piece].first]
+
+        return await self._host.io(lambda: [name_of(column) for column in columns])
+
+    async def columns_of(self, name: str, names: Sequence[str]) -> list[int | None]:
+        """None for a name that is not in the catalogue."""
+        pieces = self._pieces(name)
+        loaded = await self._load(pieces)
+
+        def find() -> list[int | None]:
+            wanted = Names(Texts.of(names))
+            columns: list[int | None] = [None] * len(names)
+            for piece, known in zip(pieces, loaded, strict=True):
+                for position, item in known.matches(wanted):
+                    columns[position] = piece.first + item
+            return columns
+
+        return await self._host.io(find)  # a reader must not queue behind a job's arithmetic
+
+    def _pieces(self, name: str) -> list[Piece]:
+        pieces = self._store.state.ledger(name).pieces
+        if not pieces:
+            raise NotFound(f"dataset {name} has integer columns, and no catalogue")
+        return list(pieces)
+
+    async def _append(self, new: Dataset, old: Dataset, packed: bytes) -> Dataset:
+        file = await self._store.save(np.frombuffer(packed, np.uint8), digest_of(packed))
+        return await self._store.table.propose(Declare(new, old.columns, file), Dataset)
+
+    async def _slice(self, pieces: Sequence[Piece], start: int, stop: int) -> Texts:
+        needed = [piece for piece in pieces if max(start, piece.first) < min(stop, piece.stop)]
+        parts = [
+            names.texts.slice(max(start - piece.first, 0), stop - piece.first)
+            for piece, names in zip(needed, await self._load(needed), strict=True)
+        ]
+        return Texts.join(parts)
+
+    async def _load(self, pieces: Sequence[Piece]) -> list[Names]:
+        cache = self._cache
+        for piece in pieces:
+            if piece.file not in cache:
+                async with self._loading:
+                    if piece.file not in cache:
+                        (packed,) = await self._store.read([Want(piece.file)])
+                        cache[piece.file] = await self._host.io(_index, packed)
+        if self._expiry:
+            self._expiry.cancel()
+        self._expiry = asyncio.get_running_loop().call_later(CACHED_S, self._drop_cache)
+        return [cache[piece.file] for piece in pieces]
+
+    def _drop_cache(self) -> None:
+        self._cache = {}
+
+
+def _piece_at(pieces: Sequence[Piece], column: int) -> int:
+    return max(0, bisect.bisect_right(pieces, column, key=lambda piece: piece.first) - 1)
+
+
+def _check(texts: Texts) -> None:
+    if not len(texts):
+        raise BadInput("a catalogue needs at least one item")
+    if len(texts) > MAX_ITEMS or len(texts.data) > MAX_ITEM_BYTES:
+        raise TooLarge(
+            f"{len(texts)} names in {len(texts.data)} bytes are too many for one request; "
+            f"the limits are {MAX_ITEMS} names and {MAX_ITEM_BYTES} bytes"
+        )
+    texts.check("item name")
+
+
+def _check_distinct(texts: Texts, earlier: Sequence[Names]) -> None:
+    new = Names(texts)
+    for names in [new, *earlier]:
+        for position, _ in names.matches(new):
+            raise BadInput(f"item {texts[position]!r} would be in the catalogue twice")
+
+
+def _chain(digest: str, texts: Texts) -> str:
+    return digest_of(b"".join([digest.encode(), texts.offsets.data, texts.data.data]))
+
+
+def _pack(texts: Texts) -> bytes:
+    return exact.pack(np.diff(texts.offsets).astype(np.uint16), texts.data)
+
+
+def _unpack(packed: bytes) -> Texts:
+    arrays = exact.unpack(packed, MAX_ITEM_BYTES + 2 * MAX_ITEMS)
+    if [(array.dtype, array.ndim) for array in arrays] != [(np.uint16, 1), (np.uint8, 1)]:
+        raise BadInput("a piece of a catalogue must hold lengths and bytes")
+    texts = Texts(offsets_of(arrays[0]), arrays[1])
+    _check(texts)
+    return texts
+
+
+def _index(packed: Bytes) -> Names:
+    return Names(_unpack(packed.tobytes()))

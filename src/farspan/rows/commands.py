@@ -1,0 +1,367 @@
+"""The changes to the row service's table. Each is deterministic, and safe to apply twice."""
+
+from itertools import islice
+from typing import Any
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from farspan.errors import Conflict, Forbidden, NotFound, Refused, TooLarge, Unavailable
+from farspan.rows import fingerprint
+from farspan.rows.api import BlockingRow, Dataset, Quarantine, Receipt
+from farspan.rows.batch import Op
+from farspan.rows.records import SLOTS
+from farspan.rows.state import File, Ledger, Piece, Purge, Segment, State
+from farspan.sitelog.table import Entry
+from farspan.specs import Cut
+
+MAX_DATASETS = 1000
+MAX_QUARANTINES = 10_000
+KEPT_RECEIPTS = 100_000  # a dataset; a retry of an older batch would load it again
+KEPT_SEALS = 1000
+KEPT_PURGES = 1000  # finished ones
+KEPT_FINGERPRINTS = 2000
+KEPT_BLOCKING_ROWS = 100
+
+
+class Change(Struct, tag=True):
+    def apply(self, state: State, entry: Entry) -> Any:
+        raise NotImplementedError
+
+
+class Declare(Change):
+    """Create or widen a dataset. A catalogue grows by one piece, which starts at `first`."""
+
+    dataset: Dataset
+    first: int = 0
+    file: File | None = None
+
+    def apply(self, state: State, entry: Entry) -> Dataset:
+        new = self.dataset
+        ledger = state.ledgers.get(new.name)
+        if ledger is None and len(state.ledgers) >= MAX_DATASETS:
+            raise TooLarge(f"this site has {MAX_DATASETS} datasets, which is the limit")
+        if ledger is not None and not self._is_news(ledger):
+            return ledger.dataset
+        ledger = ledger or Ledger(replace(new, columns=0))
+        if new.catalogue_digest is not None:
+            if self.file is None or self.first != ledger.dataset.columns:
+                raise Conflict(
+                    f"the catalogue of dataset {new.name} has {ledger.dataset.columns} items, "
+                    f"so new ones cannot start at {self.first}"
+                )
+            _check_fresh(state, self.file)
+            file = _add_file(state, self.file)
+            ledger.pieces.append(Piece(file, self.first, new.columns, new.catalogue_digest))
+        ledger.dataset = new
+        state.ledgers[new.name] = ledger
+        return new
+
+    def _is_news(self, ledger: Ledger) -> bool:
+        old, new = ledger.dataset, self.dataset
+        if (old.catalogue_digest is None) != (new.catalogue_digest is None):
+            kind = "integer ids" if old.catalogue_digest is None else "a catalogue of names"
+            raise Conflict(f"dataset {old.name} is already declared, with {kind} for columns")
+        if new.columns > old.columns:
+            if new.owner != old.owner:
+                raise Forbidden(f"only its owner, site {old.owner}, can widen dataset {old.name}")
+            return True
+        if new.catalogue_digest not in [None, *(piece.digest for piece in ledger.pieces)]:
+            raise Conflict(f"site {old.owner} declared dataset {old.name} with other items")
+        return False
+
+
+class Yield(Change):
+    """Two sites declared the same dataset, unknown to each other. The first by name owns it."""
+
+    dataset: Dataset
+
+    def apply(self, state: State, entry: Entry) -> Dataset:
+        ledger = state.ledger(self.dataset.name)
+        if replace(ledger.dataset, owner=self.dataset.owner) == self.dataset:
+            ledger.dataset = min(ledger.dataset, self.dataset, key=lambda each: each.owner)
+        return ledger.dataset
+
+
+class Record(Change):
+    """Give a batch its receipt."""
+
+    dataset: str
+    batch_id: str
+    op: Op
+    file: File
+    rows: int
+    entries: int
+    erase_within_us: int
+
+    def apply(self, state: State, entry: Entry) -> Receipt:
+        ledger = state.ledger(self.dataset)
+        if receipt := ledger.receipt_for(self.batch_id, self.file.digest):
+            return receipt
+        _check_fresh(state, self.file)
+        now = ledger.stamp(entry.time_us)
+        segment = Segment(0, SLOTS, SLOTS, now, now, self.rows, self.entries)
+        ledger.segments[_add_file(state, self.file)] = segment
+        deadline_us = None
+        if self.op == "erase":
+            deadline_us = now + self.erase_within_us
+            due_us = now + self.erase_within_us // 2 if self.erase_within_us else 0
+            ledger.purges[self.batch_id] = Purge(now, self.rows, due_us, deadline_us)
+        receipt = ledger.receipts[self.batch_id] = Receipt(
+            self.dataset,
+            self.batch_id,
+            self.op,
+            index=entry.index,
+            time_us=now,
+            rows=self.rows,
+            entries=self.entries,
+            digest=self.file.digest,
+            erased_by_us=deadline_us,
+        )
+        _keep_newest(ledger.receipts, KEPT_RECEIPTS)
+        return receipt
+
+
+class SetSeal(Change):
+    dataset: str
+    label: str
+
+    def apply(self, state: State, entry: Entry) -> int:
+        ledger = state.ledger(self.dataset)
+        if self.label not in ledger.seals:
+            ledger.seals[self.label] = ledger.stamp(entry.time_us)
+            _keep_newest(ledger.seals, KEPT_SEALS)
+        return ledger.seals[self.label]
+
+
+class Pin(Change):
+    """Make a job's cut. Without a cutoff, it takes every receipt so far."""
+
+    job: str
+    dataset: str
+    cutoff_us: int | None
+    keep_previous: bool
+
+    def apply(self, state: State, entry: Entry) -> Cut:
+        if self.job not in state.pins:
+            ledger = state.ledger(self.dataset)
+            cut = self._previous(ledger) if self.keep_previous else self._new(ledger, entry)
+            state.check_readable(self.dataset, cut.cutoff_us)
+            ledger.clock_us = max(ledger.clock_us, cut.cutoff_us)
+            state.pins[self.job] = cut
+        return state.pins[self.job]
+
+    def _previous(self, ledger: Ledger) -> Cut:
+        if ledger.previous is None:
+            raise Refused(
+                f"there is no previous cut of dataset {self.dataset} to keep: none was "
+                "summarised, or an erasure has removed it; submit the job without keeping it"
+            )
+        return ledger.previous
+
+    def _new(self, ledger: Ledger, entry: Entry) -> Cut:
+        now_us = max(entry.time_us, ledger.clock_us)
+        cutoff_us = now_us if self.cutoff_us is None else self.cutoff_us
+        included = (r.index for r in reversed(ledger.receipts.values()) if r.time_us <= cutoff_us)
+        return Cut(self.dataset, next(included, 0), cutoff_us, ledger.dataset.columns)
+
+
+class Release(Change):
+    job: str
+
+    def apply(self, state: State, entry: Entry) -> None:
+        state.pins.pop(self.job, None)
+
+
+class Summarise(Change):
+    """The changed-rows guard. It runs in the log, so that two jobs cannot pass it side by side."""
+
+    site: str
+    cut: Cut
+    fingerprint: bytes
+    min_changed_rows: int
+
+    def apply(self, state: State, entry: Entry) -> None:
+        state.check_readable(self.cut.dataset, self.cut.cutoff_us)
+        changed = min(fingerprint.changed_rows(self.fingerprint, state.fingerprints), default=None)
+        if changed and changed < self.min_changed_rows:
+            raise Refused(
+                f"site {self.site} refuses: fewer than {self.min_changed_rows} non-empty rows of "
+                f"dataset {self.cut.dataset} differ from a snapshot that it has already "
+                "summarised, so the two means would reveal them. Load more changes, keep this "
+                "site's previous cut for the job, or lower min_changed_rows in its policy"
+            )
+        if changed != 0:
+            state.fingerprints.append(self.fingerprint)
+            del state.fingerprints[:-KEPT_FINGERPRINTS]
+        ledger = state.ledger(self.cut.dataset)
+        if ledger.previous is None or ledger.previous.cutoff_us < self.cut.cutoff_us:
+            ledger.previous = self.cut
+
+
+class NoteBlocking(Change):
+    row: BlockingRow
+
+    def apply(self, state: State, entry: Entry) -> None:
+        if all((row.job, row.row_id) != (self.row.job, self.row.row_id) for row in state.blocking):
+            state.blocking.append(replace(self.row, time_us=entry.time_us))
+            del state.blocking[:-KEPT_BLOCKING_ROWS]
+
+
+class SetQuarantine(Change):
+    dataset: str
+    row_id: str
+    by: str
+    reason: str
+    lift: bool
+
+    def apply(self, state: State, entry: Entry) -> Quarantine:
+        ledger = state.ledger(self.dataset)
+        history = ledger.quarantines
+        last = next((each for each in reversed(history) if each.row_id == self.row_id), None)
+        if last and self.lift == (last.until_us is not None):
+            return last
+        if self.lift:
+            if last is None:
+                raise NotFound(f"row {self.row_id} of dataset {self.dataset} is not quarantined")
+            lifted = replace(last, until_us=ledger.stamp(entry.time_us), lifted_by=self.by)
+            history[history.index(last)] = lifted
+            return lifted
+        if len(history) >= MAX_QUARANTINES:
+            raise TooLarge(f"dataset {self.dataset} has {MAX_QUARANTINES} quarantine records")
+        history.append(Quarantine(self.row_id, self.by, self.reason, ledger.stamp(entry.time_us)))
+        return history[-1]
+
+
+class Forget(Change):
+    """Give up history, so that compaction may fold it."""
+
+    dataset: str
+    horizon_us: int
+    erased_us: int
+
+    def apply(self, state: State, entry: Entry) -> None:
+        ledger = state.ledger(self.dataset)
+        ledger.erased_us = max(ledger.erased_us, self.erased_us)
+        ledger.horizon_us = max(ledger.horizon_us, self.horizon_us, self.erased_us)
+        if ledger.previous and ledger.previous.cutoff_us < ledger.erased_us:
+            ledger.previous = None
+
+
+class Swap(Change):
+    """One step of compaction: `outputs` take over the slots of `inputs` that are below `stop`."""
+
+    dataset: str
+    generation: int
+    inputs: list[str]
+    stop: int
+    outputs: list[tuple[File, Segment]]
+    compacted: tuple[int, int] | None  # on the last step of a full compaction
+
+    def apply(self, state: State, entry: Entry) -> None:
+        ledger = state.ledger(self.dataset)
+        if ledger.generation != self.generation:
+            raise Unavailable(f"another compaction of dataset {self.dataset} came first")
+        for file, _ in self.outputs:
+            _check_fresh(state, file)
+        ledger.generation += 1
+        for name in self.inputs:
+            segment = ledger.segments[name]
+            segment.start = max(segment.start, self.stop)
+            if segment.start >= segment.stop:
+                del ledger.segments[name], state.files[name]
+        for file, segment in self.outputs:
+            ledger.segments[_add_file(state, file)] = segment
+        if self.compacted:
+            ledger.compacted = self.compacted
+            for purge in ledger.purges.values():
+                if not purge.rewritten_index and purge.time_us <= self.compacted[1]:
+                    purge.rewritten_index, purge.rewritten_epoch = entry.index, state.epoch
+            finished = [name for name, purge in ledger.purges.items() if purge.rewritten_index]
+            for name in finished[:-KEPT_PURGES]:
+                del ledger.purges[name]
+
+
+class Mark(Change):
+    """A node's finding about its own copies, which are given as {file id: copy}."""
+
+    node: str
+    copies: dict[str, str]
+    damaged: bool
+
+    def apply(self, state: State, entry: Entry) -> None:
+        for name, copy in self.copies.items():
+            file = state.files.get(name)
+            if file and file.copies.get(self.node) == copy:
+                others = [node for node in file.damaged if node != self.node]
+                file.damaged = [*others, self.node] if self.damaged else others
+
+
+class Recopied(Change):
+    """Replace a file's copies with two that were just verified, unless they changed meanwhile."""
+
+    file: str
+    before: dict[str, str]
+    after: dict[str, str]
+
+    def apply(self, state: State, entry: Entry) -> None:
+        file = state.files.get(self.file)
+        new = set(self.after.values()) - set(self.before.values())
+        if file and file.copies == self.before and not any(map(state.expired, new)):
+            file.copies, file.damaged = self.after, []
+
+
+class EndEpoch(Change):
+    epoch: int
+
+    def apply(self, state: State, entry: Entry) -> None:
+        state.epoch = max(state.epoch, self.epoch + 1)
+
+
+class Swept(Change):
+    """The node has deleted every file that the log had retired by `index`."""
+
+    node: str
+    index: int
+
+    def apply(self, state: State, entry: Entry) -> None:
+        state.swept[self.node] = max(self.index, state.swept.get(self.node, 0))
+
+
+Command = (
+    Declare
+    | Yield
+    | Record
+    | SetSeal
+    | Pin
+    | Release
+    | Summarise
+    | NoteBlocking
+    | SetQuarantine
+    | Forget
+    | Swap
+    | Mark
+    | Recopied
+    | EndEpoch
+    | Swept
+)
+
+
+def apply(state: State, command: Command, entry: Entry) -> Any:
+    return command.apply(state, entry)
+
+
+def _check_fresh(state: State, file: File) -> None:
+    if any(map(state.expired, file.copies.values())):
+        raise Unavailable("storing the copies took too long; try again")
+
+
+def _add_file(state: State, file: File) -> str:
+    name = min(file.copies.values())
+    state.files[name] = file
+    return name
+
+
+def _keep_newest(records: dict[str, Any], count: int) -> None:
+    for name in list(islice(records, max(0, len(records) - count))):
+        del records[name]

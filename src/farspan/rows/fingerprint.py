@@ -1,0 +1,61 @@
+"""A small additive sketch of a snapshot, from which the changed-rows guard counts differences.
+
+Each non-empty row adds a hash of its key and entries to one cell in each of a few tables. Two
+snapshots differ in at least as many rows as any one table has differing cells. So the count can
+only err towards refusal: exactly 10 changed rows count as fewer about once in 20,000 times.
+"""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from farspan.kernels.jit import frozen, kernel
+from farspan.rows.api import RowShard
+from farspan.rows.records import mix
+
+TABLES = 4
+CELLS = 512
+
+Fingerprint = NDArray[np.uint32]
+
+
+def fingerprint(shard: RowShard) -> Fingerprint:
+    """Shape (TABLES, CELLS). A snapshot's fingerprint is the wrapping sum of its shards'."""
+    cells = np.zeros((TABLES, CELLS), np.uint32)
+    _sketch(*map(frozen, shard), cells)
+    return cells
+
+
+def encode(summed: NDArray[Any]) -> bytes:
+    return summed.astype("<u4").reshape(TABLES, CELLS).tobytes()
+
+
+def changed_rows(new: bytes, earlier: Sequence[bytes]) -> list[int]:
+    """A lower bound on the number of non-empty rows in which `new` differs from each other."""
+    cells = np.frombuffer(b"".join([new, *earlier]), "<u4").reshape(-1, TABLES, CELLS)
+    counts: list[int] = (cells[1:] != cells[0]).sum(axis=2).max(axis=1).tolist()
+    return counts
+
+
+@kernel
+def _sketch(
+    key_hashes: NDArray[np.uint64],
+    indptr: NDArray[np.int64],
+    indices: NDArray[np.int32],
+    values: NDArray[Any],
+    cells: Fingerprint,
+) -> None:
+    for row, key_hash in enumerate(key_hashes):
+        columns = indices[indptr[row] : indptr[row + 1]]
+        numbers = values[indptr[row] : indptr[row + 1]]
+        if len(columns) == 0:
+            continue
+        content = key_hash
+        for i in range(len(columns)):
+            column = np.uint64(columns[i]) * np.uint64(0x9E3779B97F4A7C15)
+            content += mix(np.float64(numbers[i]).view(np.uint64) + column)
+        for table in range(TABLES):
+            cell = (key_hash >> np.uint64(16 * table)) % np.uint64(CELLS)
+            cells[table, cell] += np.uint32(mix(content))

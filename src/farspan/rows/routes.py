@@ -1,0 +1,159 @@
+"""The HTTP endpoints under /v1/datasets."""
+
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import TYPE_CHECKING, Annotated
+
+import numpy as np
+from aiohttp import web
+from msgspec import Meta
+
+from farspan.errors import BadInput, NotFound
+from farspan.rows.api import (
+    ERASE_WITHIN_S,
+    MAX_ERASE_WITHIN_S,
+    BatchId,
+    Found,
+    Items,
+    JsonBatch,
+    Lookup,
+    QuarantineRequest,
+    Width,
+)
+from farspan.rows.batch import MAX_BATCH_BYTES, Batch
+from farspan.rows.texts import offsets_of
+from farspan.specs import Spec
+from farspan.transport.api import ANY_CLIENT, Role
+from farspan.transport.http import (
+    caller,
+    json_response,
+    path_name,
+    path_value,
+    query,
+    read_body,
+    read_json,
+)
+
+if TYPE_CHECKING:
+    from farspan.rows.service import RowService
+
+Endpoint = Callable[[web.Request, str], Awaitable[object]]
+
+
+class _PutQuery(Spec, frozen=True, kw_only=True):
+    erase_within_s: Annotated[float, Meta(ge=0, le=MAX_ERASE_WITHIN_S)] = ERASE_WITHIN_S
+
+
+class _PageQuery(Spec, frozen=True, kw_only=True):
+    first: Annotated[int, Meta(ge=0)] = 0
+
+
+def add_routes(rows: "RowService") -> None:
+    host, catalogues = rows.host, rows.catalogues
+
+    def route(
+        verb: str, path: str, role: Role | tuple[Role, ...]
+    ) -> Callable[[Endpoint], Endpoint]:
+        """Serve an endpoint of one dataset. A GET sees every change acknowledged before it."""
+
+        def register(endpoint: Endpoint) -> Endpoint:
+            async def handle(request: web.Request) -> web.Response:
+                dataset = path_name(request, "dataset")
+                if verb == "GET":
+                    await host.log.sync()
+                return json_response(await endpoint(request, dataset))
+
+            host.api.route(verb, "/v1/datasets/{dataset}" + path, role, handle)
+            return endpoint
+
+        return register
+
+    async def list_datasets(request: web.Request) -> web.Response:
+        await host.log.sync()
+        return json_response(rows.datasets())
+
+    host.api.route("GET", "/v1/datasets", ANY_CLIENT, list_datasets)
+
+    @route("GET", "", ANY_CLIENT)
+    async def describe(request: web.Request, dataset: str) -> object:
+        return rows.dataset(dataset)
+
+    @route("PUT", "", "loader")
+    async def set_width(request: web.Request, dataset: str) -> object:
+        return await catalogues.set_width(dataset, (await read_json(request, Width)).columns)
+
+    @route("PUT", "/items", "loader")
+    async def add_items(request: web.Request, dataset: str) -> object:
+        return await catalogues.add_items(dataset, await read_json(request, Items))
+
+    @route("GET", "/items", ANY_CLIENT)
+    async def list_items(request: web.Request, dataset: str) -> object:
+        return await catalogues.page(dataset, query(request, _PageQuery).first)
+
+    @route("POST", "/lookup", ANY_CLIENT)
+    async def look_up(request: web.Request, dataset: str) -> object:
+        lookup = await read_json(request, Lookup)
+
+        async def find() -> Found:
+            columns = await catalogues.columns_of(dataset, lookup.names)
+            return Found(columns, await catalogues.names_of(dataset, lookup.columns))
+
+        # A catalogue only grows, so a hit is right even on a node that lags or has no leader.
+        with suppress(NotFound):
+            if None not in (found := await find()).columns:
+                return found
+        await host.log.sync()
+        return await find()
+
+    @route("PUT", "/batches/{batch}", "loader")
+    async def put_batch(request: web.Request, dataset: str) -> object:
+        batch_id, options = _batch_id(request), query(request, _PutQuery)
+        if request.content_type == "application/json":
+            batch = await host.io(_from_json, await read_json(request, JsonBatch))
+        else:
+            batch = await host.io(Batch.decode, await read_body(request, MAX_BATCH_BYTES))
+        return await rows.put(dataset, batch_id, batch, options.erase_within_s)
+
+    @route("GET", "/batches/{batch}", "loader")
+    async def get_receipt(request: web.Request, dataset: str) -> object:
+        return rows.receipt(dataset, _batch_id(request))
+
+    @route("PUT", "/seals/{label}", "loader")
+    async def seal(request: web.Request, dataset: str) -> object:
+        return await rows.seal(dataset, path_name(request, "label"))
+
+    @route("GET", "/holdings", ("loader", "submitter"))
+    async def holdings(request: web.Request, dataset: str) -> object:
+        return rows.holdings(dataset)
+
+    @route("GET", "/blocking", "admin")
+    async def blocking_rows(request: web.Request, dataset: str) -> object:
+        return await rows.blocking_rows(dataset)
+
+    @route("GET", "/quarantines", "admin")
+    async def quarantines(request: web.Request, dataset: str) -> object:
+        return rows.quarantines(dataset)
+
+    @route("POST", "/quarantines", "admin")
+    async def quarantine(request: web.Request, dataset: str) -> object:
+        wanted = await read_json(request, QuarantineRequest)
+        return await rows.quarantine(dataset, wanted, caller(request).name)
+
+
+def _batch_id(request: web.Request) -> str:
+    return str(path_value(request, "batch", BatchId))  # type: ignore[arg-type]
+
+
+def _from_json(batch: JsonBatch) -> Batch:
+    for number, row in enumerate(batch.rows):
+        if len(row.columns) != len(row.values):
+            raise BadInput(
+                f"row {number} has {len(row.columns)} columns and {len(row.values)} values"
+            )
+    return Batch(
+        [str(row.key) for row in batch.rows],
+        offsets_of(np.array([len(row.columns) for row in batch.rows], np.int64)),
+        [column for row in batch.rows for column in row.columns],
+        [value for row in batch.rows for value in row.values],
+        batch.op,
+    )

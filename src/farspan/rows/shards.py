@@ -1,0 +1,142 @@
+"""Builds shards from the segments that overlap them, in parts of bounded size."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from itertools import pairwise
+from typing import TypeVar
+
+import numpy as np
+
+from farspan.errors import BadInput, Unavailable
+from farspan.rows import segment
+from farspan.rows.api import RowShard
+from farspan.rows.records import SLOTS
+from farspan.rows.segment import Run
+from farspan.rows.state import Segment, State
+from farspan.rows.store import Store, Want
+from farspan.rows.texts import offsets_of
+from farspan.specs import Cut
+
+PART_BYTES = 32 * 2**20  # of stored rows; a part needs about four times that while it is built
+PARTS_IN_MEMORY_BUDGET = 16
+READ_ATTEMPTS = 8  # each after compaction or repair has moved files under the reader
+
+Result = TypeVar("Result")
+
+
+class Shards:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        config = store.host.config
+        budget_bytes = config.memory_bytes // PARTS_IN_MEMORY_BUDGET
+        self.part_bytes = max(2**20, min(PART_BYTES, budget_bytes // 2))
+        parts = min(budget_bytes // self.part_bytes, config.threads + 2)
+        self._room = asyncio.Semaphore(max(1, parts))
+
+    async def shard(self, cut: Cut, index: int, count: int) -> RowShard:
+        """Shard `index` of `count`, which is a power of two."""
+        if not 0 <= index < count <= SLOTS or count & (count - 1):
+            raise BadInput(
+                f"there is no shard {index} of {count}; the count must be a power of two"
+            )
+        store = self._store
+        if cut not in store.state.pins.values():
+            await store.host.log.sync()
+        start, stop = SLOTS * index // count, SLOTS * (index + 1) // count
+        files = overlapping(store.state, cut.dataset, start, stop, cut.cutoff_us)
+        ranges = split(start, stop, stored_bytes(store.state, files, start, stop), self.part_bytes)
+        without = store.state.ledger(cut.dataset).quarantined(cut.cutoff_us)
+
+        def build(runs: list[Run]) -> RowShard:
+            return segment.snapshot(runs, cut.cutoff_us, cut.columns, without)
+
+        parts = await gather_all(
+            self._latest(cut.dataset, *slots, cut.cutoff_us, build) for slots in ranges
+        )
+        return parts[0] if len(parts) == 1 else await store.host.compute(_stack, parts)
+
+    async def key_of(self, dataset: str, key_hash: int) -> str | None:
+        """The key behind a hash, unless that row is erased."""
+        slot = key_hash >> 32
+        return await self._latest(
+            dataset, slot, slot + 1, segment.FOREVER_US, lambda runs: segment.key_of(runs, key_hash)
+        )
+
+    async def process(
+        self, files: dict[str, Segment], start: int, stop: int, work: Callable[[list[Run]], Result]
+    ) -> Result:
+        """Fetch these segments' records in a range of slots, and run `work` on them."""
+        store = self._store
+        slots = [(max(start, part.start), min(stop, part.stop)) for part in files.values()]
+        stamps = [part.first_us for part in files.values()]
+        wants = [Want(*want) for want in zip(files, slots, strict=True)]
+        async with self._room:
+            contents = await store.read(wants, self.part_bytes)
+            runs = [Run(c, *s, t) for c, s, t in zip(contents, slots, stamps, strict=True)]
+            return await store.host.compute(work, runs)
+
+    async def _latest(
+        self,
+        dataset: str,
+        start: int,
+        stop: int,
+        until_us: int,
+        work: Callable[[list[Run]], Result],
+    ) -> Result:
+        store, attempts = self._store, READ_ATTEMPTS
+        while True:
+            store.state.check_readable(dataset, until_us)
+            files = overlapping(store.state, dataset, start, stop, until_us)
+            before = _copies(store.state, files)
+            try:
+                return await self.process(files, start, stop, work)
+            except Unavailable:
+                attempts -= 1
+                await store.host.log.sync()
+                if not attempts or _copies(store.state, files) == before:
+                    raise
+
+
+def overlapping(
+    state: State, dataset: str, start: int, stop: int, until_us: int
+) -> dict[str, Segment]:
+    """The segments that may have versions up to `until_us` in these slots, by file."""
+    return {
+        file: part
+        for file, part in state.ledger(dataset).segments.items()
+        if part.first_us <= until_us and part.overlaps(start, stop)
+    }
+
+
+def stored_bytes(state: State, files: dict[str, Segment], start: int, stop: int) -> int:
+    """About how much of these segments lies in a range of slots."""
+    return sum(
+        state.files[file].size_bytes * (min(stop, part.stop) - max(start, part.start)) // part.slots
+        for file, part in files.items()
+    )
+
+
+def split(start: int, stop: int, size_bytes: int, part_bytes: int) -> list[tuple[int, int]]:
+    """Halve a range of slots until each part has at most about `part_bytes`."""
+    parts = min(1 << (size_bytes // part_bytes).bit_length(), stop - start)
+    return list(pairwise(start + (stop - start) * part // parts for part in range(parts + 1)))
+
+
+async def gather_all(work: Iterable[Awaitable[Result]]) -> list[Result]:
+    """Like `asyncio.gather`, but the first failure cancels the rest."""
+    tasks = [asyncio.ensure_future(each) for each in work]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+def _copies(state: State, files: Iterable[str]) -> list[dict[str, str] | None]:
+    return [state.files[file].copies if file in state.files else None for file in files]
+
+
+def _stack(parts: Sequence[RowShard]) -> RowShard:
+    hashes, indptrs, indices, values = zip(*parts, strict=True)
+    indptr = offsets_of(np.concatenate([np.diff(each) for each in indptrs]))
+    return RowShard(np.concatenate(hashes), indptr, np.concatenate(indices), np.concatenate(values))

@@ -1,0 +1,139 @@
+"""The row service's table in the site log. It holds no row key and no entry."""
+
+from msgspec import Struct
+
+from farspan.errors import Conflict, NotFound, Refused
+from farspan.rows.api import BlockingRow, Dataset, Quarantine, Receipt
+from farspan.specs import Cut
+
+
+class File(Struct):
+    """Immutable bytes, of which two nodes each have a copy."""
+
+    digest: str
+    size_bytes: int
+    copies: dict[str, str]  # node -> the copy's file name there, which is never used again
+    damaged: list[str] = []  # nodes whose copy is missing or corrupt
+
+
+class Segment(Struct):
+    """A file of row versions. Only those in the slots from `start` to `stop` count."""
+
+    start: int
+    stop: int
+    slots: int  # that the file spans; compaction moves `start` up
+    first_us: int
+    last_us: int
+    rows: int
+    entries: int
+
+    def overlaps(self, start: int, stop: int) -> bool:
+        return self.start < stop and start < self.stop
+
+
+class Piece(Struct, frozen=True):
+    """A file of item names, for the columns from `first` to `stop`."""
+
+    file: str
+    first: int
+    stop: int
+    digest: str  # of the catalogue up to here
+
+
+class Purge(Struct):
+    """An erasure on its way to every disk."""
+
+    time_us: int
+    rows: int
+    due_us: int  # when rewriting starts, and older cuts stop being readable
+    deadline_us: int
+    rewritten_index: int = 0  # the log entry that retired the last file with these rows
+    rewritten_epoch: int = 0
+
+
+class Ledger(Struct):
+    """All that a site knows of one dataset."""
+
+    dataset: Dataset
+    pieces: list[Piece] = []
+    receipts: dict[str, Receipt] = {}  # by batch id, oldest first
+    segments: dict[str, Segment] = {}  # by file id
+    seals: dict[str, int] = {}
+    purges: dict[str, Purge] = {}  # by batch id
+    quarantines: list[Quarantine] = []
+    previous: Cut | None = None  # the cut that was last summarised
+    clock_us: int = 0  # every later change is stamped after this
+    horizon_us: int = 0  # versions up to here may be folded, except across fences
+    erased_us: int = 0  # no cut before this erasure is readable
+    compacted: tuple[int, int] = (0, 0)  # the two fields above, as of the last full compaction
+    generation: int = 0  # counts compaction steps
+
+    def stamp(self, time_us: int) -> int:
+        """The time of a new change: after every earlier change and cutoff."""
+        self.clock_us = max(time_us, self.clock_us + 1)
+        return self.clock_us
+
+    def receipt_for(self, batch_id: str, digest: str) -> Receipt | None:
+        """The receipt that a retry gets, if the batch is already saved."""
+        receipt = self.receipts.get(batch_id)
+        if receipt and receipt.digest != digest:
+            raise Conflict(
+                f"batch id {batch_id} of dataset {self.dataset.name} is taken by other content"
+            )
+        return receipt
+
+    def quarantined(self, cutoff_us: int) -> list[int]:
+        """The key hashes that a cut leaves out."""
+        return [
+            int(record.row_id, 16)
+            for record in self.quarantines
+            if record.from_us <= cutoff_us < (record.until_us or cutoff_us + 1)
+        ]
+
+
+class State(Struct):
+    """Copies are written before the log names them, each under the current `epoch`.
+
+    The log accepts a copy for two epochs. After that, a node can safely delete it if it is unnamed.
+    """
+
+    epoch: int = 0
+    files: dict[str, File] = {}
+    ledgers: dict[str, Ledger] = {}
+    pins: dict[str, Cut] = {}  # by job
+    fingerprints: list[bytes] = []  # of the snapshots that this site has summarised
+    blocking: list[BlockingRow] = []
+    swept: dict[str, int] = {}  # node -> index of its last clean sweep
+
+    def ledger(self, dataset: str) -> Ledger:
+        if dataset not in self.ledgers:
+            raise NotFound(f"dataset {dataset} is not declared at this site")
+        return self.ledgers[dataset]
+
+    def expired(self, copy: str) -> bool:
+        return epoch_of(copy) < self.epoch - 1
+
+    def fences(self, dataset: str) -> list[int]:
+        """The cutoffs that compaction must keep readable."""
+        ledger = self.ledger(dataset)
+        cuts = [cut for cut in [*self.pins.values(), ledger.previous] if cut]
+        cutoffs = {cut.cutoff_us for cut in cuts if cut.dataset == dataset}
+        return sorted(cutoff for cutoff in cutoffs if cutoff >= ledger.erased_us)
+
+    def check_readable(self, dataset: str, cutoff_us: int) -> None:
+        """Raise Refused unless the rows at this cutoff can still be rebuilt exactly."""
+        ledger = self.ledger(dataset)
+        if cutoff_us < ledger.erased_us:
+            raise Refused(
+                f"the cut of dataset {dataset} at {cutoff_us} us is older than an erasure that "
+                f"is due, from {ledger.erased_us} us; submit a new job"
+            )
+        if cutoff_us < ledger.horizon_us and cutoff_us not in self.fences(dataset):
+            raise Refused(
+                f"the cutoff {cutoff_us} us is older than the history of dataset {dataset}, "
+                f"which starts at {ledger.horizon_us} us; submit a job with a later cutoff"
+            )
+
+
+def epoch_of(copy: str) -> int:
+    return int(copy.partition("-")[0])

@@ -1,0 +1,129 @@
+"""Keeps one node's disk in line with the log: deletes garbage, and reports lost or bad copies."""
+
+import asyncio
+import logging
+import math
+import random
+import re
+import time
+from contextlib import suppress
+
+from farspan.disk import sync_folder
+from farspan.errors import Unavailable
+from farspan.failpoints import failpoint
+from farspan.rows.commands import EndEpoch, Mark, Swept
+from farspan.rows.state import epoch_of
+from farspan.rows.store import COPY_PATTERN, Read, Store
+from farspan.rows.timing import Timing
+
+logger = logging.getLogger(__name__)
+
+
+class Sweeper:
+    """It deletes a copy only if the log has dropped it, or can no longer accept it.
+
+    Both stay true for ever once they are true, so a stale view of the log is safe to act on.
+    """
+
+    def __init__(self, store: Store, timing: Timing) -> None:
+        self._store = store
+        self._host = store.host
+        self._timing = timing
+        self._named: set[str] = set()  # copies that the log named at the last sweep
+        self._epoch_seen = (-1, 0.0)  # the epoch, and since when
+
+    async def run(self) -> None:
+        await self._host.log.until(lambda: self._host.log.caught_up)
+        await asyncio.gather(self._keep_sweeping(), self._keep_scrubbing())
+
+    async def _keep_sweeping(self) -> None:
+        store, swept_at, swept_s = self._store, -1, -math.inf
+        while True:
+            index = self._host.log.applied_index
+            changed = index != swept_at and self._mine().keys() != self._named
+            overdue = time.monotonic() > swept_s + self._timing.sweep_s
+            if changed or overdue or store.suspects or self._unconfirmed_epochs():
+                try:
+                    await self._sweep()
+                    swept_s = time.monotonic()
+                except (Unavailable, OSError) as error:
+                    logger.warning("sweeping the rows folder failed: %s", error)
+                    swept_s = -math.inf
+            swept_at = index
+            await asyncio.sleep(self._timing.tick_s)
+
+    async def _sweep(self) -> None:
+        store, node = self._store, self._host.config.node
+        # The log is read first: whatever it names was on the disk before the listing.
+        index, epoch, mine = self._host.log.applied_index, store.state.epoch, self._mine()
+        unconfirmed = self._unconfirmed_epochs()
+        names = await self._host.io(self._list)
+        copies = {name for name in names if re.match(COPY_PATTERN, name)}
+        unnamed = copies - mine.keys()
+        garbage = {copy for copy in unnamed if copy in self._named or epoch_of(copy) < epoch - 1}
+        await self._host.io(self._delete, garbage)
+        self._named = set(mine)
+        waiting = unnamed - garbage
+        suspects, store.suspects = store.suspects, set()
+        for copy in (suspects | (mine.keys() - copies)) & mine.keys():
+            file = store.state.files.get(mine[copy])
+            if file and node not in file.damaged:
+                await self._verify(mine[copy], copy)
+        if unconfirmed and all(epoch_of(copy) > max(unconfirmed) for copy in waiting):
+            await store.table.propose(Swept(node, index))
+        await self._age(epoch, bool(waiting))
+
+    async def _age(self, epoch: int, wanted: bool) -> None:
+        """End the epoch once it has lasted long enough, if some copy waits to expire."""
+        if self._epoch_seen[0] != epoch or not wanted:
+            self._epoch_seen = (epoch if wanted else -1, time.monotonic())
+        elif time.monotonic() > self._epoch_seen[1] + self._timing.epoch_s:
+            await self._store.table.propose(EndEpoch(epoch))
+
+    async def _keep_scrubbing(self) -> None:
+        """Read every copy now and then, slowly, so that rot is found while the other is good."""
+        timing = self._timing
+        while True:
+            mine = list(self._mine().items())
+            random.shuffle(mine)
+            await asyncio.sleep(timing.sweep_s)
+            for copy, name in mine:
+                with suppress(Unavailable):
+                    size_bytes = await self._verify(name, copy)
+                    await asyncio.sleep(size_bytes / timing.scrub_bytes_per_s)
+                await asyncio.sleep(min(timing.scrub_every_s / len(mine), 60 * timing.tick_s))
+
+    async def _verify(self, name: str, copy: str) -> int:
+        """Read a whole copy, correct the log's view of it, and return its size."""
+        store, node = self._store, self._host.config.node
+        file = store.state.files.get(name)
+        if file is None or file.copies.get(node) != copy:
+            return 0
+        damaged = await self._host.io(store.read_copy, Read(copy, file.digest, None)) is None
+        if damaged != (node in file.damaged):
+            logger.warning("copy %s of rows is %s", copy, "damaged" if damaged else "back")
+            await store.table.propose(Mark(node, {name: copy}, damaged))
+        return file.size_bytes
+
+    def _mine(self) -> dict[str, str]:
+        """The copies that the log places on this node, and the file that each is of."""
+        node, files = self._host.config.node, self._store.state.files
+        return {file.copies[node]: name for name, file in files.items() if node in file.copies}
+
+    def _unconfirmed_epochs(self) -> list[int]:
+        """The epochs in which erasures were rewritten that this node has yet to confirm."""
+        state = self._store.state
+        confirmed = state.swept.get(self._host.config.node, 0)
+        purges = (purge for ledger in state.ledgers.values() for purge in ledger.purges.values())
+        return [purge.rewritten_epoch for purge in purges if purge.rewritten_index > confirmed]
+
+    def _list(self) -> list[str]:
+        folder = self._store.folder
+        return [path.name for path in folder.iterdir()] if folder.is_dir() else []
+
+    def _delete(self, names: set[str]) -> None:
+        for name in names:
+            failpoint("rows.before_delete")
+            (self._store.folder / name).unlink(missing_ok=True)
+        if names:
+            sync_folder(self._store.folder)

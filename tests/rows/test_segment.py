@@ -1,0 +1,193 @@
+import numpy as np
+import pytest
+
+from farspan.errors import BadInput, TooLarge, Unavailable
+from farspan.rows import records, segment
+from farspan.rows.batch import MAX_BATCH_ROWS, Batch
+from farspan.rows.fingerprint import changed_rows, encode, fingerprint
+from farspan.rows.records import SLOTS
+from farspan.rows.segment import FOREVER_US, Damaged, Run
+from farspan.rows.texts import Texts
+from tests.rows.support import COLUMNS, expected_rows, hash_of, random_batch, rows_of
+
+
+def run_of(content, stamp_us, start=0, stop=SLOTS) -> Run:
+    data = bytes(content)
+    pages = segment.read_pages(lambda size, at: data[at : at + size], len(data), start, stop)
+    return Run(pages, start, stop, stamp_us)
+
+
+def runs_of(batches, start=0, stop=SLOTS) -> list[Run]:
+    built = map(segment.from_batch, batches)
+    return [run_of(each.content, stamp, start, stop) for stamp, each in enumerate(built, 1)]
+
+
+def shard_of(batches, columns=COLUMNS):
+    return segment.snapshot(runs_of(batches), FOREVER_US, columns, ())
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_every_cut_matches_the_model(seed):
+    rng = np.random.default_rng(seed)
+    batches = [random_batch(rng) for _ in range(12)]
+    runs = runs_of(batches)
+    rng.shuffle(runs)
+    for cutoff in range(len(batches) + 1):
+        shard = segment.snapshot(runs, cutoff, COLUMNS, ())
+        assert rows_of(shard) == expected_rows(batches[:cutoff])
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_merging_keeps_fenced_and_recent_cuts(seed):
+    rng = np.random.default_rng(seed)
+    batches = [random_batch(rng) for _ in range(16)]
+    runs = runs_of(batches)
+    joined = run_of(segment.merge(runs[::2], 0, SLOTS, [], -1).content, 1)
+    merged = segment.merge([joined, *runs[1::2]], 0, SLOTS, fences=[3, 7], horizon_us=12)
+    assert merged.rows < sum(segment.from_batch(batch).rows for batch in batches)
+    for cutoff in [3, 7, 12, 13, 14, 15, 16]:
+        shard = segment.snapshot([run_of(merged.content, 1)], cutoff, COLUMNS, ())
+        assert rows_of(shard) == expected_rows(batches[:cutoff])
+
+
+def test_shards_do_not_depend_on_batching_or_order():
+    rng = np.random.default_rng(0)
+    keys, columns = rng.integers(3000, size=60_000), rng.integers(8, size=60_000)
+    values = rng.normal(size=60_000) * 10.0 ** rng.integers(-9, 9, size=60_000)
+
+    def load(pieces, count):
+        parts = np.array_split(rng.permutation(len(keys)), pieces)
+        batches = [Batch(keys[p], range(len(p) + 1), columns[p], values[p], "add") for p in parts]
+        ranges = [(SLOTS * i // count, SLOTS * (i + 1) // count) for i in range(count)]
+        return [segment.snapshot(runs_of(batches, *r), FOREVER_US, 8, ()) for r in ranges]
+
+    assert rows_of(*load(1, 1)) == rows_of(*load(7, 4)) == rows_of(*load(2, 64))
+
+
+def test_values_are_float64_only_when_the_content_needs_it():
+    def one(value, op):
+        return Batch(["a"], [0, 1], [0], [value], op)
+
+    assert shard_of([one(0.1, "replace"), one(3, "replace")]).values.dtype == np.float32
+    assert shard_of([one(2**24, "add"), one(1, "add")]).values.tolist() == [2**24 + 1]
+    assert shard_of([one(0.1, "add"), one(-0.1, "add")]).indptr.tolist() == [0, 0]
+
+
+def test_keys_with_the_same_hash_stay_distinct_rows():
+    def long(text):
+        return np.uint64(int.from_bytes(text, "little"))
+
+    def state(block):
+        return np.uint64(records.mix(np.uint64(records.mix(np.uint64(16))) ^ long(block)))
+
+    for number in range(10_000):
+        head = b"%08d" % number
+        tail = int(state(b"aaaaaaaa") ^ long(b"bbbbbbbb") ^ state(head)).to_bytes(8, "little")
+        if tail.isascii():
+            break
+    keys = ["aaaaaaaabbbbbbbb", (head + tail).decode()]
+    assert hash_of(keys[0]) == hash_of(keys[1])
+    for order in (keys, keys[::-1]):
+        batches = [Batch([key], [0, 1], [keys.index(key)], [1], "add") for key in order * 2]
+        shard = shard_of(batches)
+        assert shard.values.tolist() == [2, 2]
+        assert shard.indices.tolist() == shard_of(batches[::-1]).indices.tolist()
+        assert shard_of([*batches, Batch.erasing(keys[:1])]).indices.tolist() == [1]
+
+
+def test_the_key_hash_is_fixed():
+    assert hash_of("7") == 18250073992074597700
+    assert hash_of("a key of several blocks") == 12836873706935580589
+
+
+def test_integer_keys_equal_their_decimal_text():
+    numbers = [0, 7, -1, 10, 2**31, 2**63 - 1, -(2**63)]
+    assert Texts.of(np.array(numbers)) == Texts.of(numbers) == Texts.of([*map(str, numbers)])
+    assert list(Texts.of(np.array([2**64 - 1], np.uint64))) == [str(2**64 - 1)]
+    assert hash_of("007") != hash_of("7")
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ((["a", "b"], [0, 1, 2], [1, 2], [1, np.nan]), "row 1 .* value nan"),
+        ((["a"], [0, 1], [1], [np.inf]), "value inf"),
+        ((["a"], [0, 1], [1], [1e31]), "value 1e"),
+        ((["a"], [0, 1], [-1], [1]), "column -1"),
+        ((["a"], [0, 1], [2**32 + 1], [1]), "column 4294967297"),
+        ((["a"], [0, 1], [0.5], [1]), "integers"),
+        ((["a"], [0, 2], [1], [1]), "indptr must rise"),
+        ((["a", "b"], [0, 1], [1], [1]), "do not form"),
+        (([""], [0, 0], [], []), "0 bytes"),
+        ((["\ud800"], [0, 0], [], []), "UTF-8"),
+        (([1.5], [0, 0], [], []), "not float"),
+        (("ab", [0, 0, 0], [], []), "single text"),
+        ((["a"], [0, 1], [1], [1], "erase"), "keys only"),
+    ],
+)
+def test_a_bad_batch_names_its_fault(arguments, message):
+    with pytest.raises(BadInput, match=message):
+        Batch(*arguments)
+
+
+def test_a_batch_past_the_limits_is_refused():
+    with pytest.raises(TooLarge):
+        Batch.erasing(range(MAX_BATCH_ROWS + 1)).encode()
+
+
+def mutate(rng, data: bytes) -> bytes:
+    changed = bytearray(data)
+    for _ in range(rng.integers(1, 4)):
+        at = rng.integers(len(data) if rng.random() < 0.5 else min(64, len(data)))
+        changed[at] = rng.choice([0, 255, 128, rng.integers(256)])
+    return bytes(changed[: rng.integers(len(data))] if rng.random() < 0.1 else changed)
+
+
+def test_fuzzed_batches_are_refused_or_stored_faithfully():
+    rng, accepted = np.random.default_rng(1), 0
+    for _ in range(2000):
+        try:
+            batch = Batch.decode(mutate(rng, random_batch(rng, rows=4).encode()))
+        except BadInput:
+            continue
+        accepted += 1
+        assert rows_of(shard_of([batch], 2**26)) == expected_rows([batch])
+    assert 100 < accepted < 1900
+
+
+def test_a_fuzzed_segment_never_reads_as_other_rows():
+    rng = np.random.default_rng(2)
+    content = segment.from_batch(random_batch(rng, "replace")).content.tobytes()
+    for _ in range(3000):
+        if (changed := mutate(rng, content)) != content:
+            with pytest.raises(Damaged):
+                run_of(changed, 1)
+
+
+def test_fuzzed_records_behind_a_valid_checksum_cannot_reach_a_kernel():
+    rng, refused = np.random.default_rng(3), 0
+    for _ in range(2000):
+        runs = runs_of([random_batch(rng, op, rows=6, keys=6) for op in ("replace", "add")])
+        changed = np.frombuffer(mutate(rng, runs[0].content.tobytes()), np.uint8)
+        runs[0] = runs[0]._replace(content=changed)
+        try:
+            segment.merge(runs, 0, SLOTS, [], FOREVER_US)
+            shard = segment.snapshot(runs, FOREVER_US, COLUMNS, ())
+        except Unavailable:
+            refused += 1
+            continue
+        assert np.all((shard.indices >= 0) & (shard.indices < COLUMNS))
+        assert np.all(np.isfinite(shard.values) & (shard.values != 0))
+    assert refused > 100
+
+
+@pytest.mark.parametrize("changed", [0, 1, 9, 10])
+def test_the_fingerprint_counts_changed_rows_that_are_not_empty(changed):
+    def sketch(*batches):
+        halves = [runs_of(batches, 0, SLOTS // 2), runs_of(batches, SLOTS // 2, SLOTS)]
+        return encode(sum(fingerprint(segment.snapshot(h, FOREVER_US, 9, ())) for h in halves))
+
+    base = Batch(range(5000), range(5001), np.zeros(5000, int), np.ones(5000))
+    moved = Batch(range(changed), range(changed + 1), np.ones(changed, int), np.ones(changed))
+    empty = Batch(range(6000, 6020), np.zeros(21, int), [], [])
+    assert changed_rows(sketch(base, moved, empty), [sketch(base)]) == [changed]
