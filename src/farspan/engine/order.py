@@ -2,7 +2,7 @@
 
 from msgspec import Struct, field
 
-from farspan.specs import Cut, ModelSpec, SolverSettings
+from farspan.specs import Cut, ModelSpec, RoundTimes, SolverSettings
 
 
 class Order(Struct, frozen=True, kw_only=True):
@@ -20,22 +20,6 @@ class Order(Struct, frozen=True, kw_only=True):
     warm: bool = False  # start from the parent
 
 
-class RoundTimes(Struct, kw_only=True):
-    """Where one phase's wall time went at one site.
-
-    `compute_s`, `disk_s` and `local_network_s` are averages over the site's threads or nodes.
-    They overlap with each other and with `links_s`, the time spent waiting on other sites.
-    """
-
-    name: str
-    wall_s: float = 0.0
-    compute_s: float = 0.0
-    disk_s: float = 0.0
-    local_network_s: float = 0.0
-    links_s: float = 0.0
-    sent_bytes: int = 0
-
-
 class Progress(Struct, kw_only=True):
     """How far a site has come."""
 
@@ -43,5 +27,6 @@ class Progress(Struct, kw_only=True):
     round: int = 0
     rounds_estimate: int = 0
     missed_estimate: float | None = None
+    trouble: str | None = None  # why the last attempt ended, until the next one gets going
     waiting_on_nodes: dict[str, float] = field(default_factory=dict)  # oldest task's age, seconds
     timeline: list[RoundTimes] = field(default_factory=list)

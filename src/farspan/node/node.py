@@ -4,6 +4,8 @@ import socket
 
 from farspan.border.service import Border
 from farspan.config import NodeConfig
+from farspan.engine.service import Engine
+from farspan.jobs.service import JobService
 from farspan.node import arithmetic
 from farspan.node.credentials import Credentials
 from farspan.node.members import Members
@@ -27,6 +29,8 @@ class Node:
         self.rows = RowService(host)
         self.versions = VersionService(host)
         self.border = Border(host)
+        self.engine = Engine(host, self.rows, self.versions)
+        self.jobs = JobService(host, self.rows, self.versions, self.border, self.engine)
         self.metrics = Metrics(host, self.process)
         Credentials(host)
         Members(host, self._needed_for)

@@ -1,0 +1,82 @@
+"""The checks that a site makes before it lets a summary leave."""
+
+from typing import NoReturn
+
+import numpy as np
+
+from farspan.engine.crew import Crew, summed
+from farspan.engine.scratch import Arrays
+from farspan.engine.tasks import Op, Task
+from farspan.engine.workspace import Workspace
+from farspan.errors import Refused
+from farspan.rows.service import RowService
+from farspan.solver.arrays import Array, reciprocal
+from farspan.solver.start import principal_axes
+
+
+class Guards:
+    """Applies this site's own policy."""
+
+    def __init__(self, space: Workspace, crew: Crew, rows: RowService) -> None:
+        self._space = space
+        self._crew = crew
+        self._rows = rows
+        self._policy = space.host.config.policy
+
+    async def check_snapshot(self, filled_rows: int, fingerprint: Array) -> None:
+        """Refuse a snapshot that is too small, or too like an earlier one, to hide a row."""
+        fewest = self._policy.min_rows_per_direction * self._space.layout.guarded_directions
+        if 0 < filled_rows < fewest:
+            raise Refused(
+                f"site {self._space.site} has fewer than the {fewest} non-empty rows that its "
+                f"policy needs for k = {self._space.layout.k}, so its summary would span its rows. "
+                "Load more rows there, ask for fewer components, or have it change its policy"
+            )
+        await self._rows.clear_for_summary(self._space.order.cut, fingerprint)
+
+    async def check_directions(self, task: Task, survey: Arrays) -> None:
+        """Refuse if a column of X'Z is nearly one row that makes up most of that column of Z.
+
+        `survey` holds (shards, directions) sums of squares, largest squares, their rows and keys.
+        """
+        squares, largest, rows, keys = survey
+        total = squares.sum(axis=0)
+        directions = np.flatnonzero(
+            2 * largest.max(axis=0) > np.maximum(total, 1e-11 * total.max())
+        )
+        if self._policy.max_row_cosine is None or not len(directions):
+            return
+        shards = largest[:, directions].argmax(axis=0)
+        suspects = np.column_stack([directions, shards, rows[shards, directions]])
+        lengths = np.r_[np.sqrt(total[directions]), np.ones(len(directions))]
+        probe = Task(Op.PROBE, task.round, local=task.local, arrays=[lengths, suspects])
+        both, direction, row = summed(await self._crew.on_strips(probe))
+        await self._check(
+            keys[shards, directions], abs(both) * reciprocal(np.sqrt(direction * row))
+        )
+
+    async def check_scatter(self, scatter: Array) -> None:
+        """The same for the leading eigenvectors of a narrow site's scatter matrix."""
+        if self._policy.max_row_cosine is None or not scatter.any():
+            return
+        _, axes = await self._space.compute(
+            principal_axes, scatter, self._space.layout.guarded_directions
+        )
+        replies = await self._crew.on_shards(
+            Task(Op.CLOSEST_ROWS, arrays=[np.ascontiguousarray(axes)])
+        )
+        await self._check(*map(np.concatenate, zip(*replies, strict=True)))
+
+    async def _check(self, key_hashes: Array, cosines: Array) -> None:
+        if cosines.max(initial=0) >= (self._policy.max_row_cosine or 2):
+            await self._refuse(int(key_hashes[cosines.argmax()]), float(cosines.max()))
+
+    async def _refuse(self, key_hash: int, cosine: float) -> NoReturn:
+        order = self._space.order
+        cause = f"one row makes up most of a direction that would be sent (cosine {cosine:.3f})"
+        await self._rows.note_blocking_row(order.job, order.cut, key_hash, cause)
+        raise Refused(
+            f"site {self._space.site}: {cause}, so the summary would reveal that row. Use a "
+            "weighting that tames heavy rows (log1p, binary or clipped row norms), or have that "
+            "site's operator look the row up with `farspan rows blocking` and quarantine it"
+        )

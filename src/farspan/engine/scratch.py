@@ -1,0 +1,109 @@
+"""A node's cache of job state: in memory up to a budget, then in mapped files.
+
+Everything here can be rebuilt from batches and messages, so nothing is synced, and a restarted
+node starts empty.
+"""
+
+import itertools
+import mmap
+import shutil
+import threading
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.errors import Unavailable
+from farspan.failpoints import failpoint
+from farspan.solver.arrays import Array
+
+Arrays = Sequence[Array]
+
+_ALIGNMENT = 64
+_SMALL_BYTES = 2**16  # always kept in memory
+_REST_S = 20.0  # a node whose disk failed takes no work for this long
+
+
+class Key(NamedTuple):
+    """Names a value that never changes. `unit` is a shard or a strip."""
+
+    job: str
+    kind: str
+    round: int
+    unit: int
+
+
+class _Item(NamedTuple):
+    arrays: Arrays
+    resident_bytes: int
+
+
+class Scratch:
+    """Thread-safe. `put` and `drop` may block on the disk."""
+
+    def __init__(self, folder: Path, resident_budget_bytes: int) -> None:
+        shutil.rmtree(folder, ignore_errors=True)
+        self._folder = folder
+        self._free_bytes = resident_budget_bytes
+        self._items: dict[Key, _Item] = {}
+        self._lock = threading.Lock()
+        self._numbers = itertools.count()
+        self._failure: tuple[float, str] | None = None
+
+    def get(self, key: Key) -> Arrays | None:
+        """The value, if it is here. Spilled arrays are read-only."""
+        item = self._items.get(key)
+        return None if item is None else item.arrays
+
+    def put(self, key: Key, arrays: Arrays) -> Arrays:
+        """Keep a value, and return it as `get` would."""
+        size_bytes = sum(array.nbytes for array in arrays)
+        with self._lock:
+            resident = size_bytes <= max(self._free_bytes, _SMALL_BYTES)
+            self._free_bytes -= size_bytes * resident
+        item = _Item(arrays, size_bytes) if resident else _Item(self._spill(arrays), 0)
+        with self._lock:
+            if (kept := self._items.setdefault(key, item)) is not item:
+                self._free_bytes += item.resident_bytes
+        return kept.arrays
+
+    def drop(self, *keys: Key) -> None:
+        """Forget values. Whoever still holds their arrays may go on using them."""
+        with self._lock:
+            items = [self._items.pop(key) for key in keys if key in self._items]
+            self._free_bytes += sum(item.resident_bytes for item in items)
+
+    def drop_where(self, unwanted: Callable[[Key], bool]) -> None:
+        """Forget every value whose key is unwanted."""
+        with self._lock:
+            keys = list(self._items)
+        for key in filter(unwanted, keys):
+            self.drop(key)
+
+    def check(self) -> None:
+        """Raise if the disk has failed lately."""
+        if self._failure and time.monotonic() < self._failure[0] + _REST_S:
+            raise Unavailable(self._failure[1])
+
+    def _spill(self, arrays: Arrays) -> Arrays:
+        """The file has no name once it is mapped, so its space returns with the last array."""
+        path, offsets = self._folder / str(next(self._numbers)), []
+        try:
+            failpoint("engine.spill")
+            self._folder.mkdir(parents=True, exist_ok=True)
+            with path.open("w+b") as file:
+                path.unlink()
+                for array in arrays:
+                    offsets.append(file.tell() + file.write(bytes(-file.tell() % _ALIGNMENT)))
+                    file.write(np.ascontiguousarray(array).reshape(-1).view(np.uint8).data)
+                file.flush()
+                mapped = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        except OSError as error:
+            self._failure = time.monotonic(), f"cannot write job scratch: {error.strerror}"
+            raise Unavailable(self._failure[1]) from error
+        return [
+            np.frombuffer(mapped, array.dtype, array.size, offset).reshape(array.shape)
+            for array, offset in zip(arrays, offsets, strict=True)
+        ]

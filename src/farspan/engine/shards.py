@@ -1,0 +1,209 @@
+"""A node's shards: assembled from batches, counted, and laid out for the products."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple, TypeVar
+
+import numpy as np
+
+from farspan.engine.concurrency import together
+from farspan.engine.scratch import Arrays
+from farspan.engine.tasks import Task
+from farspan.engine.workspace import Workspace
+from farspan.errors import BadInput, Refused
+from farspan.kernels.sparse import Tiles, lay_out
+from farspan.kernels.tally import tally
+from farspan.rows.fingerprint import fingerprint
+from farspan.rows.service import RowService
+from farspan.solver import narrow
+from farspan.solver.arrays import Array
+from farspan.solver.exact import to_limbs
+from farspan.solver.moments import site_counts
+from farspan.solver.prepare import Prepared, Rows, prepare, row_sums, shortening
+from farspan.solver.weighting import weigh
+from farspan.solver.wire import arrays_of, lower
+
+T = TypeVar("T")
+
+_BUILD_BYTES_PER_ENTRY = 64
+
+
+class Shard(NamedTuple):
+    """A shard as the products see it. Its scores have a row for each key, then each hidden row."""
+
+    key_hashes: Array
+    weights: Array  # of its rows in the local SVD
+    hidden_rows: Array
+    hidden_squares: Array
+    hidden_entries: Array
+    shown: Tiles
+    hidden: Tiles
+
+    @property
+    def rows(self) -> int:
+        """The rows of the snapshot in this shard."""
+        return len(self.key_hashes)
+
+
+class Shards:
+    """Scratch holds each shard's raw rows until it is laid out."""
+
+    def __init__(self, space: Workspace, rows: RowService) -> None:
+        self._space = space
+        self._rows = rows
+        self._count = len(space.assignment.shard_nodes)
+        entries = rows.size_bound(space.order.cut)[1] // self._count
+        self._slots = asyncio.Semaphore(space.fitting(entries * _BUILD_BYTES_PER_ENTRY, spare=1))
+
+    async def census(self, task: Task) -> Arrays:
+        """This node's (rows, rows with entries, entries), and the fingerprint of its rows."""
+
+        async def count(shard: int) -> Arrays:
+            return (await self._raw(shard))[4:]
+
+        sizes, prints = zip(*await self._each(count), strict=True)
+        return [np.sum(sizes, axis=0), np.sum(prints, axis=0, dtype=prints[0].dtype)]
+
+    async def tally(self, task: Task) -> Arrays:
+        """(shard, column, count, sum, spread) of one strip, shard by shard.
+
+        `task.round` is 1 for the weighted values, and 0 for the raw ones that IDF is counted from.
+        """
+        space, span = self._space, self._space.layout.span(task.part)
+
+        async def of_shard(shard: int) -> Arrays:
+            async def make() -> Arrays:
+                rows = (
+                    await self._weighted(shard)
+                    if task.round
+                    else Rows(*(await self._raw(shard))[1:4])
+                )
+                return await space.compute(tally, rows.indices, rows.values, space.layout.columns)
+
+            return await space.cached("tally", task.round, shard, make)
+
+        def cut(tallies: list[Arrays]) -> Arrays:
+            parts, ends = [], np.array([span.start, span.stop], np.int32)
+            for shard, (columns, *moments) in zip(space.shards, tallies, strict=True):
+                part = slice(*np.searchsorted(columns, ends))
+                number = np.full(part.stop - part.start, shard, np.int32)
+                parts.append([number, columns[part] - ends[0], *(m[part] for m in moments)])
+            return [np.concatenate(field) for field in zip(*parts, strict=True)]
+
+        tallies = await space.shared.run(("tallies", task.round), lambda: self._each(of_shard))
+        return await space.compute(cut, tallies)
+
+    async def scatter(self, task: Task) -> Arrays:
+        """The limbs of these shards' scatter matrix."""
+        columns = (await self._space.shape()).columns
+
+        async def one(shard: int) -> Array:
+            rows = (await self._prepared(shard)).shown
+            return await self._space.compute(
+                lambda: to_limbs(lower(narrow.scatter(rows, columns)), 4)
+            )
+
+        return [np.sum(await self._each(one), axis=0)]
+
+    async def closest_rows(self, task: Task) -> Arrays:
+        """The key hashes and cosines of rows that make up most of a direction of the scatter."""
+        columns = (await self._space.shape()).columns
+
+        async def one(shard: int) -> Arrays:
+            rows = (await self._prepared(shard)).shown
+            found, cosines = await self._space.compute(
+                narrow.closest_rows, rows, columns, task.arrays[0]
+            )
+            return (await self._raw(shard))[0][found], cosines
+
+        return [np.concatenate(field) for field in zip(*await self._each(one), strict=True)]
+
+    async def laid_out(self) -> dict[int, Shard]:
+        """All of this node's shards. Waits for the moments."""
+
+        async def make() -> dict[int, Shard]:
+            await self._space.shape()
+            for weighted in (0, 1):
+                self._space.shared.forget(("tallies", weighted))
+            await self._space.drop_kinds("tally")
+            return dict(zip(self._space.shards, await self._each(self._lay_out), strict=True))
+
+        return await self._space.shared.run("laid out", make)
+
+    async def idf(self) -> Array | None:
+        """Every item's IDF, if the model uses it."""
+
+        async def read() -> Array:
+            return np.concatenate([arrays_of(p)[0] for p in await self._space.broadcasts("idf")])
+
+        wanted = self._space.order.model.weighting.idf
+        return await self._space.shared.run("idf", read) if wanted else None
+
+    async def _each(self, work: Callable[[int], Awaitable[T]]) -> list[T]:
+        async def one(shard: int) -> T:
+            async with self._slots:
+                return await work(shard)
+
+        return await together(map(one, self._space.shards))
+
+    async def _raw(self, shard: int) -> Arrays:
+        async def assemble() -> Arrays:
+            rows = await self._rows.shard(self._space.order.cut, shard, self._count)
+            size = [len(rows.key_hashes), np.count_nonzero(np.diff(rows.indptr)), len(rows.indices)]
+            stamp = await self._space.compute(fingerprint, rows)
+            return rows.key_hashes, rows.indptr, rows.indices, rows.values, np.array(size), stamp
+
+        return await self._space.cached("raw", self._count, shard, assemble)
+
+    async def _weighted(self, shard: int) -> Rows:
+        indptr, indices, values = (await self._raw(shard))[1:4]
+        weighting, idf = self._space.order.model.weighting, await self.idf()
+        try:
+            values = await self._space.compute(weigh, indptr, indices, values, weighting, idf)
+        except BadInput as error:
+            raise Refused(f"site {self._space.site}: {error}") from error
+        return Rows(indptr, indices, values)
+
+    async def _support(self) -> Array | None:
+        async def read() -> Array:
+            payloads = await self._space.broadcasts("moments")
+            return await self._space.compute(
+                lambda: np.concatenate([site_counts(p).astype(np.int32) for p in payloads])
+            )
+
+        policy = self._space.host.config.policy
+        needed = policy.shield or policy.min_support
+        return await self._space.shared.run("support", read) if needed else None
+
+    async def _prepared(self, shard: int) -> Prepared:
+        shape, policy = await self._space.shape(), self._space.host.config.policy
+        rows, support = await self._weighted(shard), await self._support()
+        return await self._space.compute(
+            prepare, rows, shape.columns, support, policy, shape.narrow, shape.dtype
+        )
+
+    async def _lay_out(self, shard: int) -> Shard:
+        space, layout = self._space, self._space.layout
+        shape = await space.shape()
+
+        def build(key_hashes: Array, parts: Prepared) -> Arrays:
+            shown, hidden = (
+                lay_out(*rows, layout.columns, layout.strip_width) for rows in parts[:2]
+            )
+            weights = np.ones(len(key_hashes), shape.dtype)
+            if space.host.config.policy.shorten_long_rows:
+                weights = shortening(parts.shown, shape.columns)
+            squares = row_sums(parts.hidden, np.square(parts.hidden.values))
+            entries = np.array([len(parts.hidden.values)])
+            return key_hashes, weights, parts.hidden_rows, squares, entries, *shown, *hidden
+
+        async def make() -> Arrays:
+            return await space.compute(
+                build, (await self._raw(shard))[0], await self._prepared(shard)
+            )
+
+        arrays = await space.cached("shard", 0, shard, make)
+        await space.drop("raw", self._count, shard)
+        split = len(arrays) - len(Tiles._fields)
+        keys, weights, rows, squares, entries, *shown = arrays[:split]
+        return Shard(keys, weights, rows, squares, entries, Tiles(*shown), Tiles(*arrays[split:]))

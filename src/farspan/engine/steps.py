@@ -1,0 +1,90 @@
+"""Any strip of the matrices that a site multiplies its rows by, built from messages."""
+
+import numpy as np
+
+from farspan.engine.workspace import Workspace
+from farspan.solver import narrow
+from farspan.solver.arrays import Array, noise
+from farspan.solver.coding import Coder
+from farspan.solver.wire import unpack_matrix
+from farspan.versions.service import VersionService
+
+_LOCAL_NOISE, _START_NOISE = 0, 1  # seeds' second words
+
+
+class Steps:
+    """Every node of every site builds the same bits."""
+
+    def __init__(self, space: Workspace, versions: VersionService) -> None:
+        self._space = space
+        self._layout = space.layout
+        self._versions = versions
+
+    async def coder(self, strip: int) -> Coder:
+        """Waits for the moments."""
+
+        async def make() -> Coder:
+            scale = (await self._space.shape()).columns.item_scale(self._layout.span(strip))
+            return Coder(self._layout, scale, len(self._space.order.sites))
+
+        return await self._space.shared.run(("coder", strip), make)
+
+    async def parent(self, strip: int) -> Array:
+        """The parent version's components, with zeros for items that came later."""
+        order, span = self._space.order, self._layout.span(strip)
+        assert order.parent is not None
+        block = await self._versions.items(order.model.name, order.parent, span.start, span.stop)
+        return np.pad(
+            block.components, ((0, span.stop - span.start - len(block.components)), (0, 0))
+        )
+
+    async def local(self, number: int, strip: int) -> Array:
+        """What pass `number` of the local SVD multiplies by."""
+        rank, coder = self._layout.summary_rank, await self.coder(strip)
+        if number:
+            payload = await self._space.broadcast("local", number, strip)
+            own = await self._space.compute(coder.decode, payload, rank)
+        else:
+            shape, seed = (len(coder.item_scale), rank), self._layout.settings.seed
+            own = await self._space.compute(noise, shape, seed, _LOCAL_NOISE, strip)
+        return await self._after_parent(own, strip)
+
+    async def step(self, round: int, strip: int) -> Array:
+        """A round's new directions: the merged start in round 0, and then the EM steps."""
+        space, layout = self._space, self._layout
+        shape, coder = await space.shape(), await self.coder(strip)
+        if shape.narrow:
+            vectors, span = await space.decision("mix"), layout.span(strip)
+            return await space.compute(narrow.strip_of, vectors, shape.columns, span, layout.k)
+        payload = await space.broadcast("step", round, strip)
+        if round:
+            return await space.compute(coder.decode, payload, layout.width)
+        blank = np.r_[~(await self.mix()).any(axis=0), np.ones(layout.scouts, bool)]
+
+        def start() -> Array:
+            """Noise fills the scouts, and whatever the summaries' rank leaves empty."""
+            merged = np.pad(
+                coder.decode(payload, layout.summary_rank), ((0, 0), (0, layout.scouts))
+            )
+            filler = noise(
+                (len(merged), int(blank.sum())), layout.settings.seed, _START_NOISE, strip
+            )
+            merged[:, blank] = filler * coder.item_scale[:, None]
+            return merged
+
+        return await self._after_parent(await space.compute(start), strip)
+
+    async def mix(self) -> Array:
+        """How the sites' summaries merge into the start."""
+
+        async def read() -> Array:
+            return await self._space.compute(unpack_matrix, await self._space.decision("mix"))
+
+        return await self._space.shared.run("merged mix", read)
+
+    async def _after_parent(self, own: Array, strip: int) -> Array:
+        shape = await self._space.shape()
+        if not self._layout.inherited:
+            return own.astype(shape.dtype, copy=False)
+        parent, used = await self.parent(strip), shape.columns.used[self._layout.span(strip)]
+        return await self._space.compute(lambda: np.hstack([parent * used[:, None], own]))

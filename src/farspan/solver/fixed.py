@@ -1,0 +1,27 @@
+"""The fixed-point form in which shards' parts of X'Z add up to the same bits in any order."""
+
+from typing import Any
+
+import numpy as np
+
+from farspan.solver.arrays import Array, reciprocal
+
+
+class FixedPoint:
+    """Scales one strip of X'Z by its bound |x_i' z_j| <= |x_i| |z_j|, which no part can pass."""
+
+    def __init__(self, item_lengths: Array, score_lengths: Array, dtype: Any) -> None:
+        self._integer, bits = (np.int32, 30) if dtype == np.float32 else (np.int64, 62)
+        # Lengths this far below the largest column's, which is about 1, only need to stay finite.
+        self.item_scale: Array = (1 / np.maximum(item_lengths, 2.0**-40)).astype(dtype)
+        self.score_scale: Array = (2.0**bits / np.maximum(score_lengths, 2.0**-40)).astype(dtype)
+
+    def zeros(self) -> Array:
+        """An empty sum."""
+        return np.zeros((len(self.item_scale), len(self.score_scale)), self._integer)
+
+    def value(self, total: Array) -> Array:
+        """A sum, as floats."""
+        value: Array = np.multiply(total, reciprocal(self.score_scale), dtype=self.item_scale.dtype)
+        value *= reciprocal(self.item_scale)[:, None]
+        return value

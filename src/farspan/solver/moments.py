@@ -1,0 +1,137 @@
+"""The federation's mean and spread of every column, and the scales that follow from them."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.codec.exact import pack
+from farspan.errors import Refused
+from farspan.solver.arrays import Array
+from farspan.solver.wire import arrays_of
+
+UNUSED = -(2**15)  # the level of a column that does not vary
+_EVENNESS_16THS = 3  # rounding steps follow spread ** (3 / 8), so rare items get finer ones
+_LOWEST_LEVEL = -80  # relative to the top, below which steps get no finer
+
+
+class Tally(NamedTuple):
+    """Moments of the stored entries of some columns. `spread` is about their own mean."""
+
+    entries: Array
+    total: Array
+    spread: Array
+
+
+def merge(columns: Array, parts: Tally, width: int) -> Tally:
+    """Add up partial tallies, in the order given. Part i belongs to `columns[i]`."""
+    count = np.bincount(columns, parts.entries, width).astype(np.float64)
+    total = np.bincount(columns, parts.total, width).astype(np.float64)
+    with np.errstate(over="ignore", invalid="ignore"):
+        off = parts.total / np.maximum(parts.entries, 1) - (total / np.maximum(count, 1))[columns]
+        spread = np.bincount(columns, parts.spread + parts.entries * off * off, width)
+    return Tally(count.astype(np.int64), total, spread.astype(np.float64))
+
+
+def _shorten(x: Array) -> Array:
+    """Keep 28 bits of each float64's mantissa. Counts lose nothing, and the rest packs smaller."""
+    shortened: Array = ((x.view(np.int64) + (1 << 23)) & -(1 << 24)).view(np.float64)
+    return shortened
+
+
+def pack_tally(tally: Tally, rows: int, entries: int, counts_only: bool) -> bytes:
+    """One site's moments of one strip, with the size of its whole snapshot."""
+    zeros = np.zeros(len(tally.entries))
+    total, spread = (zeros, zeros) if counts_only else (tally.total, _shorten(tally.spread))
+    return pack(np.array([rows, entries]), tally.entries, total, spread)
+
+
+def site_counts(payload: bytes) -> Array:
+    """How many of a site's rows have each column of a strip."""
+    return arrays_of(payload)[1]
+
+
+def pool(payloads: Sequence[bytes]) -> tuple[Array, Tally]:
+    """Every site's (rows, entries), and their joint tally of one strip."""
+    sizes, *parts = zip(*map(arrays_of, payloads), strict=True)
+    width = len(parts[0][0])
+    columns = np.tile(np.arange(width), len(payloads))
+    return np.array(sizes), merge(columns, Tally(*map(np.concatenate, parts)), width)
+
+
+def pack_mean(payloads: Sequence[bytes], centre: bool) -> bytes:
+    """What every site needs to know about one strip, from all sites' tallies of it."""
+    sizes, (count, total, spread) = pool(payloads)
+    rows, entries = sizes.sum(axis=0)
+    with np.errstate(over="ignore", invalid="ignore"):
+        square = total * (total / np.maximum(count, 1))
+        spread = spread + square * (1 - count / max(rows, 1) if centre else 1)
+    if not np.isfinite(spread).all():
+        raise Refused("the values are too large to square in float64; divide them by a constant")
+    if not centre:
+        total = np.zeros_like(total)
+    spread[spread <= 1e-26 * square] = 0  # a constant column, but for the rounding of its mean
+    fraction, exponent = np.frexp(spread)
+    level = np.where(spread > 0, 2 * exponent - (fraction < 0.7071), UNUSED).astype(np.int16)
+    full = (2 * count > rows) & centre
+    smallest = sizes[sizes[:, 1] > 0, 0].min(initial=rows)
+    return pack(
+        np.array([rows, entries, smallest]),
+        np.array([spread.sum()]),
+        np.where(full, total, _shorten(total)),
+        level,
+        np.flatnonzero(full).astype(np.uint16),
+    )
+
+
+def _power_of_two(sixteenths: Array) -> Array:
+    roots = np.cumprod(np.r_[1.0, np.full(15, np.sqrt(np.sqrt(np.sqrt(np.sqrt(2.0)))))])
+    power: Array = np.ldexp(roots[sixteenths % 16], sixteenths // 16)
+    return power
+
+
+class Columns:
+    """What every node knows about all columns.
+
+    The rounds see the values times 2 ** `exponent`, so that no column's spread is over 1.
+    A column's spread is at most 2 ** (level / 2). Columns that are more than half full are
+    centred in the stored entries, and all others by rank-one corrections.
+    """
+
+    def __init__(self, payloads: Sequence[bytes], strip_width: int) -> None:
+        sizes, spreads, totals, levels, fulls = zip(*map(arrays_of, payloads), strict=True)
+        self.rows, self.entries, self.smallest_site_rows = map(int, sizes[0])
+        self.total_spread = float(np.concatenate(spreads).sum())
+        self.mean: Array = np.concatenate(totals) / max(self.rows, 1)
+        self.level: Array = np.concatenate(levels)
+        self.used: Array = self.level != UNUSED
+        self.used_count = int(self.used.sum())
+        full = np.concatenate([f.astype(np.int64) + i * strip_width for i, f in enumerate(fulls)])
+        self.full: Array = full[self.used[full]]
+        self._top = int(self.level.max()) if self.used_count else 0
+        self.exponent = -self._top // 4
+        self.centre: Array = np.where(self.used, np.ldexp(self.mean, self.exponent), 0)
+        self.centre[self.full] = 0
+        self.centre_square = float(np.square(self.centre).sum())
+
+    def item_scale(self, span: slice) -> Array:
+        """The float32 size of each column's rounding steps, relative to the others'."""
+        level = np.maximum(self.level[span].astype(np.int64) - self._top, _LOWEST_LEVEL)
+        return (_power_of_two(level * _EVENNESS_16THS) * self.used[span]).astype(np.float32)
+
+    def length_bound(self, span: slice) -> Array:
+        """An upper bound on the length of each stored column, or 0 if it is unused."""
+        level = np.where(self.used[span], self.level[span].astype(np.int64), self._top)
+        bound: Array = _power_of_two(4 * level + 16 * self.exponent + 8) * self.used[span]
+        return bound
+
+    def check_range(self, k: int, octaves: int) -> None:
+        """Refuse columns whose scales differ by more than the arithmetic can resolve."""
+        levels = np.sort(self.level[self.used])[-k:].astype(np.int64)
+        if len(levels) and levels[-1] - levels[0] > 2 * octaves:
+            raise Refused(
+                f"the variance of column {int(self.level.argmax())} is about "
+                f"2^{(levels[-1] - levels[0]) // 2} times that of columns that the top {k} "
+                f"components need, and the limit is 2^{octaves}; rescale that column, use a "
+                "weighting such as log1p, or ask for fewer components"
+            )

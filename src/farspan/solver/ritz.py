@@ -1,0 +1,86 @@
+"""The coordinator's step: the best subspace within a round's basis."""
+
+import numpy as np
+from msgspec import Struct, msgpack
+
+from farspan.solver.arrays import Array, reciprocal
+from farspan.solver.layout import Layout
+from farspan.solver.wire import FULL_BITS, arrays_of, pack_matrix, unpack_matrix
+
+NULL = 1e-11  # an eigenvalue below this share of the largest counts as zero
+_WIDE_RANGE = 1e3  # of eigenvalues, beyond which small matrices need float64
+_SHORTEST_SQUARE = 1e-9  # shorter basis vectors are not measured well enough to use
+_INDEPENDENT = 1e-4
+_MIX_BITS = 12
+_GRAM_BITS = 20
+
+
+class Ritz(Struct, frozen=True, array_like=True, kw_only=True):
+    """The coordinator's message: how to mix the basis into the next W, and whether to stop."""
+
+    mix: bytes
+    spectrum: bytes  # packed eigenvalues, and the relative residuals of the last step
+    precise: bool
+    final: bool
+    missed: float | None
+
+    def y(self) -> Array:
+        """The mix (basis, width), in values that float32 holds exactly."""
+        return unpack_matrix(self.mix).astype(np.float32).astype(np.float64)
+
+    def values(self) -> Array:
+        """The Ritz values, in float64: m in falling order, then the scouts'."""
+        return arrays_of(self.spectrum)[0].astype(np.float64)
+
+    def residuals(self) -> Array:
+        """The first k components' residuals relative to their eigenvalues; final round only."""
+        return arrays_of(self.spectrum)[1].astype(np.float64)
+
+
+def unpack_ritz(payload: bytes) -> Ritz:
+    """Decode the coordinator's message."""
+    return msgpack.decode(payload, type=Ritz)
+
+
+def gram_bits(precise: bool) -> int:
+    """How finely a site rounds its Gram rows."""
+    return FULL_BITS if precise else _GRAM_BITS
+
+
+def needs_precision(values: Array, layout: Layout) -> bool:
+    """Whether float32 errors in the leading components would drown the last ones."""
+    exacting = layout.textbook or layout.settings.loss < 1e-4
+    return exacting or bool(values[0] >= _WIDE_RANGE * values[layout.m - 1])
+
+
+def pack_mix(y: Array, overlap: Array, exact: bool) -> bytes:
+    """Round the mix. The Gram matrices follow the rounded one, so this cannot corrupt them."""
+    size = reciprocal(np.sqrt(np.maximum(np.diag(overlap), _SHORTEST_SQUARE)))
+    return pack_matrix(y, size, FULL_BITS - 8 if exact else _MIX_BITS)
+
+
+def _eigenpairs(a: Array, b: Array, count: int) -> tuple[Array, Array]:
+    """The top pairs of the pencil (a, b) outside b's near-null space, padded with zeros."""
+    squares = np.diag(b)
+    scale = reciprocal(np.sqrt(np.where(squares > _SHORTEST_SQUARE, squares, 0)))
+    size, axes = np.linalg.eigh(b * scale * scale[:, None])
+    keep = size > _INDEPENDENT
+    basis = scale[:, None] * axes[:, keep] / np.sqrt(size[keep])
+    values, vectors = np.linalg.eigh(basis.T @ a @ basis)
+    values, vectors = values[::-1][:count], basis @ vectors[:, ::-1][:, :count]
+    missing = count - len(values)
+    return np.pad(np.maximum(values, 0), (0, missing)), np.pad(vectors, ((0, 0), (0, missing)))
+
+
+def best_subspace(scatter: Array, overlap: Array, layout: Layout) -> tuple[Array, Array]:
+    """Ritz values (width,) and their mix (basis, width), given basis' C basis and basis' basis."""
+    values, y = _eigenpairs(scatter, overlap, layout.m)
+    if not layout.scouts:
+        return values, y
+    # Scouts climb on their own, outside W, so that truncation cannot discard them.
+    theirs = np.arange(len(y)) % layout.width >= layout.m
+    outside = np.eye(len(y))[:, theirs] - y @ (y.T @ overlap[:, theirs])
+    scout_values, pick = _eigenpairs(
+        outside.T @ scatter @ outside, outside.T @ overlap @ outside, layout.scouts
+    )
+    return np.r_[values, scout_values], np.hstack([y, outside @ pick])

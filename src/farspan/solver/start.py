@@ -1,0 +1,65 @@
+"""The start: each site's truncated SVD, and their merge through one Gram matrix."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from farspan.codec.exact import pack
+from farspan.solver.arrays import Array, reciprocal
+from farspan.solver.layout import Layout
+from farspan.solver.wire import FULL_BITS, arrays_of, fold, from_lower, lower, pack_matrix, unfold
+
+_NEGLIGIBLE = 1e-12  # share of the largest eigenvalue
+_MERGE_BITS = 10
+
+
+def local_passes(layout: Layout) -> int:
+    """Passes over a site's rows that its truncated SVD makes."""
+    return 4 if layout.textbook else 2
+
+
+def principal_axes(gram: Array, count: int) -> tuple[Array, Array]:
+    """The top singular values of A, given A'A, and the mix that makes A's unit singular vectors.
+
+    Both are zero beyond A's rank.
+    """
+    squares, axes = np.linalg.eigh(gram)
+    squares, axes = squares[::-1][:count], axes[:, ::-1][:, :count]
+    values = np.sqrt(np.where(squares > _NEGLIGIBLE * abs(squares[0]), squares, 0))
+    return values, axes * reciprocal(values)
+
+
+def whitening(gram: Array, inherited: int) -> Array:
+    """The mix that makes scores orthonormal, and orthogonal to their first `inherited` columns."""
+    rest = np.eye(len(gram))[:, inherited:]
+    if inherited:
+        known = principal_axes(gram[:inherited, :inherited], inherited)[1]
+        rest[:inherited] = -known @ (known.T @ gram[:inherited, inherited:])
+    mix: Array = rest @ principal_axes(rest.T @ gram @ rest, rest.shape[1])[1]
+    return mix
+
+
+def _grid(layout: Layout) -> float:
+    bits = FULL_BITS - 8 if layout.textbook else _MERGE_BITS
+    return float(2 ** (bits + layout.strips.bit_length() // 2))
+
+
+def merge_term(stack: Array, layout: Layout) -> Array:
+    """One strip's term of the Gram matrix of all sites' unit singular vectors, in integers."""
+    return np.rint(lower(stack.T @ stack) * _grid(layout)).astype(np.int64)
+
+
+def pack_merge(total: Array, singular_values: Array) -> bytes:
+    """The sum of a site's strips' terms, and its own singular values."""
+    return pack(fold(total), singular_values.astype(np.float32))
+
+
+def merged_mix(payloads: Sequence[bytes], layout: Layout) -> bytes:
+    """The mix of all sites' vectors that gives the top singular vectors of their stack."""
+    terms, values = zip(*map(arrays_of, payloads), strict=True)
+    weight = np.concatenate(values).astype(np.float64)
+    total = np.sum([unfold(term) for term in terms], axis=0) / _grid(layout)
+    gram = from_lower(total, len(weight), len(weight)) * weight * weight[:, None]
+    mix = principal_axes(gram, layout.summary_rank)[1] * weight[:, None]
+    bits = FULL_BITS - 8 if layout.textbook else _MERGE_BITS
+    return pack_matrix(mix, np.ones(len(mix)), bits)
