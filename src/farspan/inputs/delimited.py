@@ -68,7 +68,7 @@ def _split(block: Block, dialect: Dialect, positions: list[int]) -> list[pa.Arra
     table = pyarrow.csv.read_csv(
         pa.py_buffer(block.text.encode()),
         pyarrow.csv.ReadOptions(column_names=names),
-        pyarrow.csv.ParseOptions(dialect.delimiter, newlines_in_values='"' in block.text),
+        pyarrow.csv.ParseOptions(delimiter=dialect.delimiter, newlines_in_values='"' in block.text),
         pyarrow.csv.ConvertOptions(
             column_types=dict.fromkeys(names, pa.large_string()),
             include_columns=[names[i] for i in positions],

@@ -1,0 +1,199 @@
+"""Matrices and tables in every format, written by the libraries that users write them with."""
+
+import gzip
+import re
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.feather
+import pyarrow.parquet as pq
+import pytest
+import scipy.io
+import scipy.sparse as sp
+from sklearn.datasets import dump_svmlight_file
+
+from farspan.errors import BadInput
+from farspan.inputs import arrays, tables
+from farspan.inputs.columns import Columns, agree_on_columns
+from farspan.inputs.options import ReadOptions
+from farspan.inputs.sources import open_sources
+from farspan.inputs.staging import Staged
+from tests.inputs.support import dense_rows, read, write
+
+DENSE = np.round(np.random.default_rng(0).normal(size=(9, 6)), 3)
+DENSE[np.abs(DENSE) < 0.7] = 0
+DENSE[[2, 7, 8]] = 0  # an empty row in the middle, and two at the end
+MATRIX = sp.csr_matrix(DENSE)
+BANNER = "%%MatrixMarket matrix coordinate real general\n"
+
+
+def as_table():
+    rows, columns = np.indices(DENSE.shape).reshape(2, -1)
+    return pa.table({"user": rows, "item": columns, "value": DENSE.ravel()})
+
+
+def write_stream(path):
+    with pa.ipc.new_stream(path, as_table().schema) as writer:
+        writer.write_table(as_table(), max_chunksize=5)
+
+
+WRITERS = {
+    "csr.npz": lambda path: sp.save_npz(path, MATRIX),
+    "csc.npz": lambda path: sp.save_npz(path, sp.csc_array(MATRIX), compressed=False),
+    "coo.npz": lambda path: sp.save_npz(path, sp.coo_array(MATRIX)),
+    "dense.npy": lambda path: np.save(path, np.asfortranarray(DENSE)),
+    "sparse.mtx": lambda path: scipy.io.mmwrite(path, MATRIX, comment="two\nlines"),
+    "array.mtx": lambda path: scipy.io.mmwrite(path, DENSE),
+    "zero.svm": lambda path: dump_svmlight_file(MATRIX, np.zeros(9), str(path), comment="c"),
+    "one.svm": lambda path: dump_svmlight_file(
+        MATRIX, np.ones(9), str(path), zero_based=False, query_id=np.arange(9)
+    ),
+    "t.parquet": lambda path: pq.write_table(as_table(), path, row_group_size=10),
+    "t.feather": lambda path: pyarrow.feather.write_feather(as_table(), path),
+    "t.arrows": write_stream,
+    "t.csv": lambda path: pa.csv.write_csv(as_table(), path),
+}
+
+
+@pytest.fixture(autouse=True)
+def small_chunks(monkeypatch):
+    for module in (arrays, tables):
+        monkeypatch.setattr(module, "CHUNK_ENTRIES", 7)
+
+
+@pytest.mark.parametrize("name", WRITERS)
+def test_every_format_gives_the_same_rows(tmp_path, name):
+    WRITERS[name](tmp_path / name)
+    assert read(tmp_path / name, columns=6) == dense_rows(DENSE)
+
+
+@pytest.mark.parametrize("name", ["sparse.mtx", "zero.svm", "t.csv"])
+def test_text_may_be_gzipped_with_a_bom_and_crlf(tmp_path, name):
+    WRITERS[name](tmp_path / name)
+    text = b"\xef\xbb\xbf" + (tmp_path / name).read_bytes().replace(b"\n", b"\r\n")
+    assert read(write(tmp_path, f"{name}.gz", gzip.compress(text)), 6) == dense_rows(DENSE)
+
+
+@pytest.mark.parametrize("name", WRITERS)
+def test_a_damaged_file_is_named_or_read_but_never_crashes(tmp_path, name):
+    WRITERS[name](tmp_path / name)
+    whole, random = (tmp_path / name).read_bytes(), np.random.default_rng(1)
+    for _ in range(25):
+        damaged = bytearray(whole[: random.integers(len(whole) // 2, 2 * len(whole))])
+        damaged[random.integers(len(damaged))] = random.integers(256)
+        try:
+            read(write(tmp_path, name, bytes(damaged)), columns=6)
+        except BadInput as error:
+            assert name in str(error)
+
+
+@pytest.mark.parametrize("layout", ["csr", "csc", "coo", "lil", "dok", "bsr", "dia"])
+def test_scipy_matrices(layout):
+    assert read(MATRIX.asformat(layout)) == dense_rows(DENSE)
+
+
+def test_duplicates_sum_past_the_range_of_their_type():
+    values = np.array([2**31 - 1, 2**31 - 1, 3], np.int32)
+    assert read(sp.coo_matrix((values, ([0, 0, 0], [1, 1, 1])))) == {"0": {1: 2**32 + 1}}
+    table = pa.table({"user": ["u"], "item": ["i"], "count": [2**40 + 1]})
+    assert read(table) == {"u": {"i": 2**40 + 1}}
+
+
+@pytest.mark.parametrize("dense", [False, True])
+@pytest.mark.parametrize(("symmetry", "sign"), [("symmetric", 1), ("skew-symmetric", -1)])
+def test_matrix_market_mirrors_its_triangle(tmp_path, dense, symmetry, sign):
+    square = DENSE[:6] + sign * DENSE[:6].T
+    scipy.io.mmwrite(
+        tmp_path / "m.mtx", square if dense else sp.coo_matrix(square), symmetry=symmetry
+    )
+    assert read(tmp_path / "m.mtx") == dense_rows(square)
+
+
+def test_matrix_market_pattern(tmp_path):
+    text = "%%MatrixMarket matrix coordinate pattern symmetric\n\n3 3 2\n2 1\n 1\t1 \n\n"
+    assert read(write(tmp_path, "m.mtx", text)) == {"0": {0: 1, 1: 1}, "1": {0: 1}, "2": {}}
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "message"),
+    [
+        ("m.mtx", BANNER + "2 2 2\n1 1 1\n\n1 3 1\n", "line 5: column 3 is out of range"),
+        ("m.mtx", BANNER + "2 2 1\n0 1 1\n", "line 3: row 0 is out of range"),
+        ("m.mtx", BANNER + "2 2 2\n1 1 1\n", "promises 2 entries, but the file has 1"),
+        ("m.mtx", BANNER + "2 2 1\n1 1\n", "line 3: expected 3 numbers, not 2"),
+        ("m.mtx", BANNER + "%\n2 2 1\n1 1 inf\n", "line 4: the value is inf"),
+        ("m.mtx", BANNER.replace("real", "complex"), "line 1: expected a real"),
+        ("m.svm", "# c\n1 1:2\n\n1 2:nan\n", "line 4: the value is nan"),
+        ("m.svm", "1 1:2\n1 2:1 3\n", "line 2: expected index:value, not '3'"),
+        ("m.svm", "1 1:2\n1 x:1\n", "line 2: the index 'x' is not a whole number"),
+        ("m.svm", "1 1:2\n1 4294967297:1\n", "line 2: column 4294967297 is out of range"),
+        ("m.dat", "1 1:2\n", "give --format"),
+    ],
+)
+def test_errors_name_the_file_and_line(tmp_path, name, text, message):
+    with pytest.raises(BadInput, match=f"{name}.*{re.escape(message)}"):
+        read(write(tmp_path, name, text))
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        ({"indices": [0, 5]}, "row 1, column 5: column 5 is out of range"),
+        ({"indices": [0, -1]}, "column -1 is out of range"),
+        ({"indices": [0]}, "one integer row and column for each value"),
+        ({"indptr": [0, 3, 2]}, "indptr must rise"),
+        ({"indptr": [0, 2]}, "indptr has 2 values"),
+        ({"data": [1, np.nan]}, "row 1, column 1: the value is nan"),
+        ({"data": [1, 1j]}, "must be real numbers"),
+        ({"format": "bsr"}, "save it as CSR"),
+    ],
+)
+def test_an_npz_is_not_trusted(tmp_path, change, message):
+    good = {
+        "format": "csr",
+        "shape": (2, 2),
+        "indptr": [0, 1, 2],
+        "indices": [0, 1],
+        "data": [1, 1],
+    }
+    np.savez(tmp_path / "m.npz", **good | change)
+    with pytest.raises(BadInput, match=message):
+        read(tmp_path / "m.npz")
+
+
+def test_base_and_width_are_decided_once_for_all_files(tmp_path):
+    files = [write(tmp_path, "a.svm", "0 1:1\n"), write(tmp_path, "b.svm", "0 0:2 4:3\n")]
+    assert read(files) == {"0": {1: 1}, "1": {0: 2, 4: 3}}
+    assert agree_on_columns(open_sources(files, ReadOptions()), None, None).count == 5
+    assert read(files[0]) == {"0": {0: 1}}
+
+
+def test_one_site_alone_never_guesses_the_base(tmp_path):
+    sources = open_sources(write(tmp_path, "a.svm", "0 1:1\n"), ReadOptions())
+    with pytest.raises(BadInput, match="--index-base"):
+        Staged(sources, Columns(5))
+
+
+def test_matrices_of_different_widths_need_a_stated_width():
+    with pytest.raises(BadInput, match="--columns 3"):
+        read([np.ones((1, 2)), np.ones((1, 3))])
+    assert read([np.eye(1, 2), np.eye(1, 3, 2)], columns=3) == {"0": {0: 1}, "1": {2: 1}}
+
+
+def test_tables_are_read_by_name_whatever_the_types():
+    users = pa.DictionaryArray.from_arrays([1, 1], ["unused", "007"])
+    table = pa.table({"ts": [5, 6], "Item ID": [7.0, 10.0], "clicks": [True, True], "uid": users})
+    assert read(table) == {"007": {"7": 1, "10": 1}}
+
+
+def test_a_gap_in_a_table_names_its_row(tmp_path):
+    pq.write_table(pa.table({"user": range(20), "item": [*range(19), None]}), tmp_path / "t.pq")
+    with pytest.raises(BadInput, match=r"t\.pq, row 20: the item is missing"):
+        read(tmp_path / "t.pq")
+
+
+def test_a_folder_is_one_load(tmp_path):
+    write(tmp_path, "_SUCCESS", "")
+    write(tmp_path, "part-0.csv", "user,item\nu,a\n")
+    write(tmp_path, "part-1.csv", "user,item\nu,b\n")
+    assert read(tmp_path) == {"u": {"a": 1, "b": 1}}
