@@ -78,8 +78,8 @@ class Inspector:
             if age_s > SLOW_TASK_S and node in log.live() and len(tasks) < len(log.live()):
                 cause = f"node {node} of site {site} has spent {age_s:.0f} s on one task"
                 yield Finding("node", f"{site}/{node}", cause, "Check its load, memory and disk.")
-        if part.trouble:
-            yield Finding("error", site, f"site {site} tries again after: {part.trouble}", _GOES_ON)
+        if trouble := part.trouble or (part.progress and part.progress.trouble):
+            yield Finding("error", site, f"site {site} tries again after: {trouble}", _GOES_ON)
         if part.obstacle:
             yield part.obstacle
         if job.outcome is None and part.needs_bytes > job.allowances[site]:
