@@ -90,6 +90,18 @@ class FederationConfig(Spec, frozen=True, kw_only=True):
     trust_dir: str = "trust"  # public; <trust_dir>/<site>.pem
     failpoints: bool = False  # lets an admin crash the node: for tests only
 
+    def __post_init__(self) -> None:
+        owners: dict[object, str] = {}  # by site too, since two sites' private networks may overlap
+        for site, home in self.sites.items():
+            for node, entry in home.nodes.items():
+                name = f"{site}/{node}"
+                if (owner := owners.setdefault((site, split_address(entry.address)), name)) != name:
+                    raise BadInput(f"nodes {owner} and {name} share the address {entry.address}")
+        for site, home in self.sites.items():
+            routed = {f"{other}/{node}" for other, nodes in home.routes.items() for node in nodes}
+            if unknown := sorted(routed - set(owners.values())):
+                raise BadInput(f"site {site} has routes to unknown nodes: {', '.join(unknown)}")
+
     def site_entry(self, site: str) -> SiteEntry:
         return _choose("site", site, self.sites)
 

@@ -102,7 +102,7 @@ class Channel(asyncio.Protocol):
 
     def send(self, frame: Frame) -> None:
         transport = self._transport
-        if transport is None or transport.is_closing() or self._cut:
+        if transport is None or transport.is_closing() or self._cut or not self._trusted():
             return
         if level(f"rpc.cut.{self._node}"):
             self._cut = True  # like TCP, never deliver a frame after losing an earlier one
@@ -126,15 +126,25 @@ class Channel(asyncio.Protocol):
         self.data_received(b"")
 
     def data_received(self, data: bytes) -> None:
-        if self.closed:
+        if self.closed or not self._trusted():
             return
         try:
-            self.peer()
             for frame in self._reader.feed(data):
                 self._on_frame(frame)
-        except FarspanError as error:
-            logger.warning("closed a node connection: %s", error)
-            self.close(str(error))
+        except BadInput as error:
+            self._reject(error)
 
     def connection_lost(self, error: Exception | None) -> None:
         self.close(repr(error) if error else self.reason)
+
+    def _trusted(self) -> bool:
+        """Checked at each use, since a certificate can expire or be revoked at any time."""
+        try:
+            self.peer()
+        except Forbidden as error:
+            self._reject(error)
+        return not self.closed
+
+    def _reject(self, error: FarspanError) -> None:
+        logger.warning("closed a node connection: %s", error)
+        self.close(str(error))
