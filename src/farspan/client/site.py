@@ -1,13 +1,16 @@
 """One object for everything that a program does at its site."""
 
 from pathlib import Path
-from typing import Self
+from typing import TYPE_CHECKING, Any, Self
 
 from farspan.client.connection import Connection
 from farspan.client.jobs import JobsClient
 from farspan.client.model import Model
 from farspan.client.rows import RowsClient
 from farspan.client.versions import CACHE_BYTES, VersionsClient
+
+if TYPE_CHECKING:
+    from farspan.client.loading import Loaded
 
 
 class Client:
@@ -18,6 +21,12 @@ class Client:
         self.rows = RowsClient(self.connection)
         self.jobs = JobsClient(self.connection)
         self.versions = VersionsClient(self.connection)
+
+    def ingest(self, dataset: str, data: Any, **options: Any) -> "Loaded":
+        """Load files, matrices or tables. The options are those of `loading.ingest`."""
+        from farspan.client.loading import ingest
+
+        return ingest(self.connection, dataset, data, **options)
 
     def model(
         self,
