@@ -13,6 +13,7 @@ MODULES = [
     "fit",
     "sim",
     "ingest",
+    "rows",
     "deploy",
     "credentials",
     "versions",

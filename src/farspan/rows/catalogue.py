@@ -238,7 +238,7 @@ def _pack(texts: Texts) -> bytes:
 
 def _unpack(packed: bytes) -> Texts:
     arrays = exact.unpack(packed, MAX_ITEM_BYTES + 2 * MAX_ITEMS)
-    if [(array.dtype, array.ndim) for array in arrays] != [(np.uint16, 1), (np.uint8, 1)]:
+    if [(array.dtype.name, array.ndim) for array in arrays] != [("uint16", 1), ("uint8", 1)]:
         raise BadInput("a piece of a catalogue must hold lengths and bytes")
     texts = Texts(offsets_of(arrays[0]), arrays[1])
     _check(texts)

@@ -24,7 +24,8 @@ Fingerprint = NDArray[np.uint32]
 def fingerprint(shard: RowShard) -> Fingerprint:
     """Shape (TABLES, CELLS). A snapshot's fingerprint is the wrapping sum of its shards'."""
     cells = np.zeros((TABLES, CELLS), np.uint32)
-    _sketch(*map(frozen, shard), cells)
+    hashes, indptr, indices, values = shard
+    _sketch(frozen(hashes), frozen(indptr), frozen(indices), frozen(values), cells)
     return cells
 
 

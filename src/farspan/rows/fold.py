@@ -142,7 +142,7 @@ def _merge(words: Words, target: int, versions: Offsets, rounded: bool, scratch:
     for word in range(columns_at(words, last) - last):
         words[target + word] = words[last + word]
     words[target + FLAGS] = words[versions[0] + FLAGS] & (KEY_BYTES | ADD)
-    return write_entries(words, target, order[:count], terms[:count])
+    return int(write_entries(words, target, order[:count], terms[:count]))
 
 
 @kernel

@@ -61,7 +61,7 @@ def columns_at(words: Words, record: int) -> int:
 @kernel
 def end_of(words: Words, record: int) -> int:
     entry_words = 3 if words[record + FLAGS] & WIDE else 2
-    return columns_at(words, record) + entry_words * int(np.int64(words[record + ENTRIES]))
+    return int(columns_at(words, record) + entry_words * np.int64(words[record + ENTRIES]))
 
 
 @kernel
@@ -102,7 +102,7 @@ def write_entries(words: Words, record: int, columns: NDArray[Any], values: NDAr
             stored[i] = np.float32(values[i]).view(np.uint32)
     words[record + ENTRIES] = count
     words[record + FLAGS] |= (WIDE if wide else 0) | (0 if untidy else TIDY)
-    return end_of(words, record)
+    return int(end_of(words, record))
 
 
 @kernel

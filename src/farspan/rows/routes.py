@@ -141,7 +141,7 @@ def add_routes(rows: "RowService") -> None:
 
 
 def _batch_id(request: web.Request) -> str:
-    return str(path_value(request, "batch", BatchId))  # type: ignore[arg-type]
+    return str(path_value(request, "batch", BatchId))
 
 
 def _from_json(batch: JsonBatch) -> Batch:

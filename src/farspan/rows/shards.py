@@ -29,7 +29,7 @@ class Shards:
         self._store = store
         config = store.host.config
         budget_bytes = config.memory_bytes // PARTS_IN_MEMORY_BUDGET
-        self.part_bytes = max(2**20, min(PART_BYTES, budget_bytes // 2))
+        self.part_bytes = min(PART_BYTES, max(2**20, budget_bytes // 2))
         parts = min(budget_bytes // self.part_bytes, config.threads + 2)
         self._room = asyncio.Semaphore(max(1, parts))
 

@@ -47,8 +47,10 @@ class Want(NamedTuple):
     slots: tuple[int, int] | None = None
 
 
-WRITE = Method("rows.write", Write, type(None))
-READ = Method("rows.read", list[Read], list[np.ndarray | None])
+WRITE: Method[Write, None] = Method("rows.write", Write, type(None))
+READ: Method[list[Read], list[Bytes | None]] = Method(
+    "rows.read", list[Read], list[np.ndarray | None]
+)
 
 
 class Store:
@@ -80,7 +82,8 @@ class Store:
         random.shuffle(spare)
         writing: dict[asyncio.Task[None], tuple[str, str]] = {}
         copies: dict[str, str] = {}
-        causes, slow = [], 0
+        causes: list[str] = []
+        slow = 0
         try:
             while len(copies) < count:
                 if len(copies) + len(writing) + len(spare) < count:

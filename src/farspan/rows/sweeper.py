@@ -65,10 +65,12 @@ class Sweeper:
         self._named = set(mine)
         waiting = unnamed - garbage
         suspects, store.suspects = store.suspects, set()
-        for copy in (suspects | (mine.keys() - copies)) & mine.keys():
-            file = store.state.files.get(mine[copy])
-            if file and node not in file.damaged:
-                await self._verify(mine[copy], copy)
+        trusted = {copy: name for copy, name in mine.items() if not self._marked(name)}
+        if lost := {name: copy for copy, name in trusted.items() if copy not in copies}:
+            logger.warning("%d copies of rows are missing from this node's disk", len(lost))
+            await store.table.propose(Mark(node, lost, damaged=True))
+        for copy in suspects & copies & trusted.keys():
+            await self._verify(mine[copy], copy)
         if unconfirmed and all(epoch_of(copy) > max(unconfirmed) for copy in waiting):
             await store.table.propose(Swept(node, index))
         await self._age(epoch, bool(waiting))
@@ -104,6 +106,10 @@ class Sweeper:
             logger.warning("copy %s of rows is %s", copy, "damaged" if damaged else "back")
             await store.table.propose(Mark(node, {name: copy}, damaged))
         return file.size_bytes
+
+    def _marked(self, name: str) -> bool:
+        file = self._store.state.files.get(name)
+        return file is None or self._host.config.node in file.damaged
 
     def _mine(self) -> dict[str, str]:
         """The copies that the log places on this node, and the file that each is of."""

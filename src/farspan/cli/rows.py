@@ -1,0 +1,216 @@
+"""``farspan dataset`` and ``farspan rows``."""
+
+import time
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from farspan.cli.common import JsonOption, ProfileOption, connect, show, table
+from farspan.errors import BadInput, NotReady
+
+if TYPE_CHECKING:
+    from farspan.client.rows import RowsClient
+    from farspan.rows.api import Dataset, Erasure, Quarantine
+
+POLL_S = 0.5
+
+app = typer.Typer()
+datasets = typer.Typer(help="Declare datasets and see what a site holds.", no_args_is_help=True)
+rows = typer.Typer(help="Seal loads, and erase or quarantine rows.", no_args_is_help=True)
+app.add_typer(datasets, name="dataset")
+app.add_typer(rows, name="rows")
+
+ItemsOption = Annotated[Path | None, typer.Option(help="A UTF-8 file with one item name a line.")]
+ColumnsOption = Annotated[int | None, typer.Option(help="The width, for integer item ids.")]
+
+
+@datasets.command()
+def create(
+    name: str,
+    columns: ColumnsOption = None,
+    items: ItemsOption = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Declare a dataset to all sites. This site becomes its owner."""
+    dataset = _client(profile).create_dataset(name, columns, _lines(items) if items else None)
+    show(dataset, as_json, _describe(dataset))
+
+
+@datasets.command()
+def extend(
+    name: str,
+    columns: ColumnsOption = None,
+    items: ItemsOption = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Widen a dataset, or add the items that its catalogue lacks. Run it at the owner."""
+    client = _client(profile)
+    client.dataset(name)
+    if items and columns is None:
+        dataset = client.add_items(name, _lines(items))
+    elif columns is not None and not items:
+        dataset = client.widen(name, columns)
+    else:
+        raise BadInput("pass either --columns or --items")
+    show(dataset, as_json, _describe(dataset))
+
+
+@datasets.command("list")
+def list_datasets(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """List the datasets that this site knows."""
+    found = _client(profile).datasets()
+    lines: list[list[object]] = [[d.name, d.owner, d.columns, _kind(d)] for d in found]
+    show(found, as_json, table(["dataset", "owner", "columns", "kind"], lines))
+
+
+@datasets.command("show")
+def show_dataset(name: str, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """Show what this site stores of a dataset, and whether every file has two copies."""
+    held = _client(profile).holdings(name)
+    lines = [
+        _describe(held.dataset),
+        f"{held.batches:,} batches in {held.segments:,} files, {held.stored_bytes / 1e6:,.1f} MB",
+        f"{held.short_of_copies} files short of a copy, {held.unreadable} with none reachable",
+        f"{sum(not erasure.done for erasure in held.erasures)} erasures under way",
+        *(f"last sealed: {seal.label} at {_when(seal.time_us)}" for seal in held.seals[-1:]),
+    ]
+    show(held, as_json, "\n".join(lines))
+
+
+@datasets.command("items")
+def list_items(name: str, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """Print the catalogue, one name a line, in column order."""
+    names = _client(profile).catalogue(name)
+    show(names, as_json, "\n".join(names))
+
+
+@rows.command()
+def seal(
+    dataset: str, label: str, profile: ProfileOption = None, as_json: JsonOption = False
+) -> None:
+    """Say that this site's part of the load called LABEL is complete."""
+    sealed = _client(profile).seal(dataset, label)
+    show(sealed, as_json, f"sealed {label} of dataset {dataset} at {_when(sealed.time_us)}")
+
+
+@rows.command()
+def erase(
+    dataset: str,
+    keys: Annotated[list[str] | None, typer.Argument(help="Row keys.")] = None,
+    keys_file: Annotated[Path | None, typer.Option(help="A file with one key a line.")] = None,
+    within_hours: Annotated[
+        float,
+        typer.Option(min=0, help="The deadline. Jobs with older cuts are refused at half of it."),
+    ] = 24,
+    wait_s: Annotated[float, typer.Option(help="Wait this long for every disk to confirm.")] = 0,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Remove rows from every later snapshot now, and from every disk by a deadline."""
+    erased = [*(keys or []), *(_lines(keys_file) if keys_file else [])]
+    if not erased:
+        raise BadInput("name at least one key, or pass --keys-file")
+    client = _client(profile)
+    receipt = client.erase(dataset, erased, within_hours * 3600)
+    give_up_s = time.monotonic() + wait_s
+    while True:
+        erasure = next(
+            e for e in client.holdings(dataset).erasures if e.batch_id == receipt.batch_id
+        )
+        if erasure.done or time.monotonic() >= give_up_s:
+            break
+        time.sleep(POLL_S)
+    if wait_s and not erasure.done:
+        raise NotReady(f"erasure {erasure.batch_id} is saved, but is {_progress(erasure)}")
+    show(erasure, as_json, _erasure_table([erasure]))
+
+
+@rows.command()
+def erasures(dataset: str, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """List erasures, their deadlines, and the nodes that have yet to confirm them."""
+    found = _client(profile).holdings(dataset).erasures
+    show(found, as_json, _erasure_table(found))
+
+
+@rows.command()
+def blocking(dataset: str, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """Show the keys of the rows that made this site refuse jobs."""
+    found = _client(profile).blocking_rows(dataset)
+    lines: list[list[object]] = [[r.job, r.key or "(erased)", r.row_id, r.reason] for r in found]
+    show(found, as_json, table(["job", "key", "row id", "reason"], lines))
+
+
+@rows.command()
+def quarantine(
+    dataset: str,
+    key: str,
+    reason: Annotated[str, typer.Option(help="Kept for good, so leave the key out of it.")] = "",
+    lift: Annotated[bool, typer.Option("--lift", help="Let the row back in.")] = False,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Leave a row out of later snapshots, on the record."""
+    record = _client(profile).quarantine(dataset, key, reason, lift)
+    show(record, as_json, _quarantine_table([record]))
+
+
+@rows.command()
+def quarantines(dataset: str, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """List who quarantined which rows, when and why."""
+    found = _client(profile).quarantines(dataset)
+    show(found, as_json, _quarantine_table(found))
+
+
+def _client(profile: Path | None) -> "RowsClient":
+    from farspan.client.rows import RowsClient
+
+    return RowsClient(connect(profile))
+
+
+def _lines(path: Path) -> list[str]:
+    try:
+        return [line for line in path.read_text("utf-8-sig").split("\n") if line]
+    except (OSError, UnicodeDecodeError) as error:
+        raise BadInput(f"cannot read {path}: {error}") from error
+
+
+def _when(time_us: int) -> str:
+    return f"{datetime.fromtimestamp(time_us / 1e6, UTC):%Y-%m-%d %H:%M:%S} UTC"
+
+
+def _kind(dataset: "Dataset") -> str:
+    return "integer ids" if dataset.catalogue_digest is None else "named items"
+
+
+def _describe(dataset: "Dataset") -> str:
+    return (
+        f"dataset {dataset.name}: {dataset.columns:,} columns ({_kind(dataset)}), "
+        f"owned by site {dataset.owner}"
+    )
+
+
+def _progress(erasure: "Erasure") -> str:
+    if not erasure.rewritten:
+        return "still on disk"
+    return f"waiting for {', '.join(erasure.waiting_for)}" if erasure.waiting_for else "done"
+
+
+def _erasure_table(found: list["Erasure"]) -> str:
+    return table(
+        ["erasure", "rows", "deadline", "state"],
+        [[e.batch_id, e.rows, _when(e.deadline_us), _progress(e)] for e in found],
+    )
+
+
+def _quarantine_table(found: list["Quarantine"]) -> str:
+    def lifted(record: "Quarantine") -> str:
+        return f"{_when(record.until_us)} by {record.lifted_by}" if record.until_us else "no"
+
+    return table(
+        ["row id", "since", "by", "lifted", "reason"],
+        [[q.row_id, _when(q.from_us), q.by, lifted(q), q.reason] for q in found],
+    )

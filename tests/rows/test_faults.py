@@ -1,0 +1,265 @@
+import asyncio
+import shutil
+from asyncio import to_thread
+
+import numpy as np
+import pytest
+
+from farspan import failpoints
+from farspan.errors import Refused, Unavailable
+from farspan.failpoints import Faults, Trap
+from farspan.rows import compaction, shards
+from farspan.rows.batch import Batch
+from farspan.rows.fingerprint import fingerprint
+from tests.rows.support import COLUMNS, expected_rows, quick_service, random_batch, snapshot
+from tests.support.site import Cluster, eventually
+
+
+@pytest.fixture(autouse=True)
+def no_faults_left():
+    yield
+    failpoints.reset()
+
+
+@pytest.fixture
+def eager_compaction(monkeypatch):
+    """Small data then takes the paths of large data: many parts, steps and joins."""
+    monkeypatch.setattr(compaction, "LEAST_NEW_BYTES", 1)
+    monkeypatch.setattr(compaction, "SMALL_SEGMENTS", 3)
+    monkeypatch.setattr(shards, "PART_BYTES", 16 * 1024)
+
+
+async def load(service, count, seed=0, **shape) -> list[Batch]:
+    rng = np.random.default_rng(seed)
+    await service.catalogues.set_width("d", COLUMNS)
+    batches = [random_batch(rng, **shape) for _ in range(count)]
+    for number, batch in enumerate(batches):
+        await service.put("d", f"{seed}-{number}", batch)
+    return batches
+
+
+def copies_on(site, node) -> set[str]:
+    return {path.name for path in (site.data_dir(node) / "rows").glob("*-*")}
+
+
+async def healed(site) -> None:
+    """Wait until every file is intact on two running nodes, which hold nothing else."""
+
+    def in_order() -> bool:
+        rows = next(iter(site.services.values()))
+        files = rows.store.state.files.values()
+        return all(not f.damaged and len(f.copies.keys() & site.hosts) == 2 for f in files) and all(
+            copies_on(site, node) == {f.copies[node] for f in files if node in f.copies}
+            for node in site.hosts
+        )
+
+    await eventually(in_order)
+
+
+def disks_with(site, text: bytes) -> set[str]:
+    return {
+        node
+        for node in site.nodes
+        for path in site.data_dir(node).rglob("*")
+        if path.is_file() and text in path.read_bytes()
+    }
+
+
+def test_rows_outlive_the_loss_of_every_disk_in_turn(tmp_path):
+    async def main():
+        async with Cluster(tmp_path, quick_service()) as cluster:
+            site = cluster.site
+            batches = await load(site.services["n0"], 10)
+            cut = await site.services["n0"].cut("d", None, "job")
+            for node, other in [("n0", "n1"), ("n1", "n2"), ("n2", "n0")]:
+                await site.restart(node, wipe=True)
+                assert await snapshot(site.services[other], cut) == expected_rows(batches)
+                await healed(site)
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("found_by", ["reading", "scrubbing"])
+def test_corrupt_copies_are_passed_over_and_made_again(tmp_path, found_by):
+    async def main():
+        timing = {"scrub_every_s": 0.1} if found_by == "scrubbing" else {"sweep_s": 600}
+        async with Cluster(tmp_path, quick_service(**timing)) as cluster:
+            site, rows = cluster.site, cluster.site.services["n0"]
+            batches = await load(rows, 20)
+            spoilt = copies_on(site, "n0")
+            assert spoilt
+            for name in spoilt:
+                path = site.data_dir("n0") / "rows" / name
+                content = bytearray(path.read_bytes())
+                content[-1] ^= 1
+                path.write_bytes(content)
+            cut = await rows.cut("d", None, "job")
+            if found_by == "reading":
+                assert await snapshot(rows, cut) == expected_rows(batches)
+            await eventually(lambda: not spoilt & copies_on(site, "n0"))
+            await healed(site)
+            assert await snapshot(rows, cut) == expected_rows(batches)
+
+    asyncio.run(main())
+
+
+def test_a_shard_is_unavailable_rather_than_partial(tmp_path):
+    async def main():
+        async with Cluster(tmp_path, quick_service(scrub_every_s=0.1)) as cluster:
+            site, rows = cluster.site, cluster.site.services["n0"]
+            batches = await load(rows, 5)
+            cut = await rows.cut("d", None, "job")
+            file = next(iter(rows.store.state.files.values()))
+            paths = [site.data_dir(node) / "rows" / copy for node, copy in file.copies.items()]
+            content = paths[0].read_bytes()
+            for path in paths:
+                path.unlink()
+            with pytest.raises(Unavailable, match="no intact copy"):
+                await rows.shard(cut, 0, 1)
+            await eventually(lambda: rows.holdings("d").unreadable == 1)
+            paths[0].write_bytes(content)  # the operator restores a backup
+            await healed(site)
+            assert await snapshot(rows, cut) == expected_rows(batches)
+
+    asyncio.run(main())
+
+
+def test_without_two_copies_there_is_no_receipt_and_no_garbage(tmp_path):
+    async def main():
+        async with Cluster(tmp_path, quick_service()) as cluster:
+            site, rows = cluster.site, cluster.site.services["n0"]
+            (batch,) = await load(rows, 1, op="add")
+            for fault in [
+                Faults(levels={"disk.full": 1}),
+                Faults({"rows.before_copy": Trap("enospc", at_hit=2, times=None)}),
+                Faults({"rows.after_copy": Trap("raise", at_hit=2, times=None)}),
+                Faults({"rows.before_receipt": Trap("raise")}),
+            ]:
+                failpoints.arm(fault)
+                with pytest.raises(Unavailable):
+                    await rows.put("d", "again", batch)
+                failpoints.reset()
+                assert rows.receipt("d", "again") is None
+            failpoints.arm(Faults({"rows.before_copy": Trap("enospc")}))  # the third node steps in
+            failpoints.arm(Faults({"rows.after_receipt": Trap("raise")}))
+            with pytest.raises(Unavailable, match="after_receipt"):
+                await rows.put("d", "again", batch)
+            await site.services["n1"].put("d", "again", batch)
+            await healed(site)
+            assert await snapshot(rows, await rows.cut("d", None, "j")) == expected_rows(
+                [batch] * 2
+            )
+
+    asyncio.run(main())
+
+
+def test_a_stalled_writer_gets_no_receipt_for_copies_that_were_swept(tmp_path):
+    async def main():
+        async with Cluster(tmp_path, quick_service(epoch_s=0.2)) as cluster:
+            site, rows = cluster.site, cluster.site.services["n0"]
+            await rows.catalogues.set_width("d", COLUMNS)
+            save = rows.store.save
+
+            async def save_and_stall(*arguments):
+                file = await save(*arguments)
+                await healed(site)
+                return file
+
+            rows.store.save = save_and_stall
+            with pytest.raises(Unavailable, match="took too long"):
+                await rows.put("d", "late", Batch(["a"], [0, 1], [0], [1]))
+
+    asyncio.run(main())
+
+
+def test_a_draining_node_and_a_dead_one_hand_their_rows_on(tmp_path):
+    async def main():
+        async with Cluster(tmp_path, quick_service(), nodes=4) as cluster:
+            site, rows = cluster.site, cluster.site.services["n0"]
+            batches = await load(rows, 20)
+            assert rows.batches_needing("n3")
+            await rows.host.log.drain_node("n3")
+            await eventually(lambda: rows.batches_needing("n3") == 0)
+            await site.stop("n2")
+            batches += await load(rows, 5, seed=1)
+            await healed(site)
+            assert rows.batches_needing("n3") == 0
+            assert await snapshot(rows, await rows.cut("d", None, "j")) == expected_rows(batches)
+
+    asyncio.run(main())
+
+
+def test_many_nights_stay_right_and_small_while_compaction_fails(tmp_path, eager_compaction):
+    async def main():
+        async with Cluster(tmp_path, quick_service(history_s=0), policy="open") as cluster:
+            site, history, largest = cluster.site, [], 0
+            for night in range(40):
+                rows = site.services[f"n{night % 3}"]
+                point = ["before_swap", "after_swap", "before_delete"][night % 3]
+                failpoints.arm(Faults({f"rows.{point}": Trap("raise", at_hit=2)}))
+                last_night = expected_rows(history)
+                history += await load(rows, 5, seed=night, rows=200, keys=400)
+                if night:
+                    kept = await rows.keep_previous_cut("d", "kept")
+                    assert await snapshot(rows, kept) == last_night
+                    await rows.release("kept")
+                cut = await rows.cut("d", None, f"job{night}")
+                assert await snapshot(rows, cut, 4) == expected_rows(history)
+                await rows.clear_for_summary(cut, fingerprint(await rows.shard(cut, 0, 1)))
+                await rows.release(f"job{night}")
+                await eventually(lambda rows=rows: rows.holdings("d").stored_bytes < 400_000)
+                largest = max(largest, rows.holdings("d").segments)
+            assert largest < 40
+            assert {"rows.before_swap", "rows.after_swap"} <= failpoints.report().fired.keys()
+            with pytest.raises(Refused, match="older than the history"):
+                await rows.cut("d", rows.receipt("d", "3-0").time_us, "late")
+            await healed(site)
+
+    asyncio.run(main())
+
+
+def test_an_erased_key_leaves_every_disk_even_an_offline_or_restored_one(
+    tmp_path, eager_compaction
+):
+    key = "planted-key-1234"
+
+    async def main():
+        async with Cluster(tmp_path / "site", quick_service()) as cluster:
+            site, rows = cluster.site, cluster.site.services["n0"]
+            batches = await load(rows, 10, op="add", rows=300, keys=1000)
+            for number in range(30):
+                await rows.put("d", f"p{number}", Batch([key], [0, 1], [number], [1], "add"))
+            running = await rows.cut("d", None, "running")
+            await rows.clear_for_summary(running, fingerprint(await rows.shard(running, 0, 1)))
+            await site.stop("n2")
+            backup = await to_thread(shutil.copytree, site.data_dir("n2"), tmp_path / "backup")
+            assert "n2" in disks_with(site, key.encode())
+
+            def erasure(name):
+                return next(e for e in rows.holdings("d").erasures if e.batch_id == name)
+
+            await rows.put("d", "unhurried", Batch.erasing([key]))
+            later = await rows.cut("d", None, "later")
+            assert await snapshot(rows, later) == expected_rows(batches)
+            assert len(await snapshot(rows, running)) == len(expected_rows(batches)) + 1
+
+            await rows.put("d", "urgent", Batch.erasing(["somebody else"]), erase_within_s=0)
+            await eventually(lambda: erasure("urgent").waiting_for == ["n2"])
+            assert disks_with(site, key.encode()) == {"n2"}
+            with pytest.raises(Refused, match="erasure"):
+                await rows.shard(running, 0, 1)
+            assert rows.previous_cut("d") is None
+
+            await site.restart("n2")
+            await eventually(lambda: erasure("unhurried").done)
+            assert not disks_with(site, key.encode())
+
+            await site.stop("n2")
+            shutil.rmtree(site.data_dir("n2"))
+            shutil.copytree(backup, site.data_dir("n2"))
+            await site.restart("n2")
+            await healed(site)
+            assert not disks_with(site, key.encode())
+            assert await snapshot(rows, await rows.cut("d", None, "j")) == expected_rows(batches)
+
+    asyncio.run(main())
