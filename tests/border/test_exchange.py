@@ -120,7 +120,7 @@ def test_a_message_is_written_once_read_anywhere_and_dropped_with_its_job(tmp_pa
                 assert await border.messages.read("j", name) == b"first"
 
             def files():
-                return [f for n in site.nodes for f in site.data_dir(n).glob("messages/*/res*")]
+                return [f for n in site.nodes for f in site.data_dir(n).glob("messages/j/*.pack")]
 
             await eventually(lambda: len(files()) == 2)
             for border in site.services.values():

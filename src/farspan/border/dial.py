@@ -53,51 +53,68 @@ class Dialler:
         self._peer = customs.peer
         self._addresses = host.config.peers[customs.peer]
         self._nodes = deque(self._addresses)  # in the order to try them
+        self._known = False  # whether the gateway has ever been known
+        self._attempts: dict[asyncio.Task[Connected | str | None], str] = {}
         self._news = asyncio.Event()
 
-    def prefer(self, node: str | None) -> None:
+    def prefer(self, node: str) -> None:
         """Try this node next, and at once."""
         self._move(node, self._nodes.appendleft)
-        self._news.set()
+        self._known = True
+        if node not in self._attempts.values():
+            self._news.set()
 
     async def dial(self, avoid: str | None) -> Connected:
         """Try the site's nodes in turn, and follow their word on who leads, until one accepts."""
-        attempts: dict[asyncio.Task[Connected | str | None], str] = {}
-        failures = 0
         self._move(avoid, self._nodes.append)
+        # With no clue and no cap to mind, asking several at once saves three round trips.
+        for _ in range(1 if self._known or self._payer().job else MAX_ATTEMPTS):
+            self._start_attempt()
+        failures, grace_s = 0, 0.0
         try:
             while True:
-                if not any(task.done() for task in attempts):
-                    self._news.clear()
-                node = next((node for node in self._nodes if node not in attempts.values()), None)
-                if node is not None and not self._news.is_set():
-                    if len(attempts) >= MAX_ATTEMPTS:
-                        oldest = next(iter(attempts))
-                        oldest.cancel()
-                        del attempts[oldest]
-                    self._move(node, self._nodes.append)
-                    attempts[task := asyncio.create_task(self._attempt(node))] = node
-                    task.add_done_callback(lambda task: None if task.cancelled() else self._news.set())
-                full = len(attempts) >= MAX_ATTEMPTS
-                await wait_at_most(self._news, FULL_STAGGER_S if full else STAGGER_S)
-                failed = [task for task in attempts if task.done()]
-                for task in failed:
-                    node = attempts.pop(task)
-                    outcome = task.result()
-                    if isinstance(outcome, Connected):
-                        self.problem = None
-                        self.prefer(node)
+                full = len(self._attempts) >= MAX_ATTEMPTS
+                await self._wait(FULL_STAGGER_S if full else STAGGER_S)
+                ended = [task for task in self._attempts if task.done()]
+                for task in ended:
+                    del self._attempts[task]
+                    if isinstance(outcome := task.result(), Connected):
+                        self.problem, grace_s = None, STAGGER_S
+                        self.prefer(outcome.node)
                         return outcome
                     self._move(outcome, self._nodes.appendleft)
                     failures += 1
-                if failed and failures > MAX_ATTEMPTS:
-                    self._news.clear()
-                    pause_s = min(MAX_PAUSE_S, MIN_PAUSE_S * (failures - MAX_ATTEMPTS))
-                    await wait_at_most(self._news, pause_s)
+                if ended and self._nodes[0] in self._attempts.values():
+                    continue
+                if ended and failures > MAX_ATTEMPTS:
+                    await self._wait(min(MAX_PAUSE_S, MIN_PAUSE_S * (failures - MAX_ATTEMPTS)))
+                if not any(task.done() for task in self._attempts):
+                    self._start_attempt()
         finally:
-            for task in attempts:
-                if not task.cancel() and isinstance(spare := task.result(), Connected):
-                    spare.writer.transport.abort()
+            # An attempt that ends by itself is metered exactly, and a cancelled one at its bound.
+            for task in self._attempts:
+                asyncio.get_running_loop().call_later(grace_s, task.cancel)
+                task.add_done_callback(_discard)
+            self._attempts = {}
+
+    async def _wait(self, timeout_s: float) -> None:
+        """Wait for an attempt to end, or for word of the gateway."""
+        if not any(task.done() for task in self._attempts):
+            self._news.clear()
+            await wait_at_most(self._news, timeout_s)
+
+    def _start_attempt(self) -> None:
+        node = next((node for node in self._nodes if node not in self._attempts.values()), None)
+        if node is None:
+            return
+        if len(self._attempts) >= MAX_ATTEMPTS:
+            oldest = next(iter(self._attempts))
+            oldest.cancel()
+            del self._attempts[oldest]
+        self._move(node, self._nodes.append)
+        task = asyncio.create_task(self._attempt(node))
+        task.add_done_callback(lambda _: self._news.set() if task in self._attempts else None)
+        self._attempts[task] = node
 
     def _move(self, node: str | None, place: Callable[[str], None]) -> None:
         if node is not None and node in self._nodes:
@@ -164,6 +181,11 @@ class Dialler:
             body = (await reader.readexactly(size)).decode(errors="replace")
             self.problem = f"node {node}: {body or status.decode(errors='replace')}"
             return headers.get(GATEWAY_HEADER)
+
+
+def _discard(attempt: asyncio.Task[Connected | str | None]) -> None:
+    if not attempt.cancelled() and isinstance(spare := attempt.result(), Connected):
+        spare.writer.transport.abort()
 
 
 def _carried_bytes(sock: socket.socket) -> int:

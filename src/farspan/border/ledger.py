@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 from collections.abc import Iterable
+from time import monotonic
 
 import msgspec
 
@@ -14,7 +15,8 @@ from farspan.sitelog.host import Host
 
 SEGMENT_BYTES = 4 * 2**20
 COPIES = 2
-GATHER_S = 0.2  # how long a line that nobody waits for may stay in memory
+GATHER_S = 0.5  # how long a line that nobody waits for may stay in memory
+HEDGE_S = 0.05
 RETRY_S = 0.25
 CALL_TIMEOUT_S = 5.0
 
@@ -29,32 +31,43 @@ class _Segment:
         self._name = f"{host.now_us():017d}-{secrets.token_hex(4)}"
         self.lines = bytearray(LEDGER_HEADER)
         self._copied: dict[str, int] = {}
-        self._copying: set[str] = set()
+        self._due: dict[str, int] = {}  # for each keeper that is being written to
         self._progress = asyncio.Event()
 
-    async def flush(self) -> None:
-        """Wait until the lines so far are on two nodes."""
+    async def flush(self, hurry: bool) -> None:
+        """Wait until two keepers have the lines. In a hurry, ask a third only if one is slow."""
         length = len(self.lines)
+        started_at = monotonic()
         while sum(copied >= length for copied in self._copied.values()) < COPIES:
-            live = self._host.log.live()
-            for node, member in self._host.log.members().items():
-                if member.keeper and node in live and node not in self._copying:
-                    self._copying.add(node)
-                    self._host.spawn(self._copy(node))
-            await wait_at_most(self._progress, RETRY_S)
+            few = hurry and monotonic() - started_at < HEDGE_S
+            self._copy_to(self._keepers()[: COPIES if few else None], length)
+            await wait_at_most(self._progress, HEDGE_S if few else RETRY_S)
+        if not hurry:
+            self._copy_to(self._keepers(), length)
+
+    def _keepers(self) -> list[str]:
+        """The live ones, the most up to date first."""
+        log = self._host.log
+        keepers = {node for node, member in log.members().items() if member.keeper}
+        return sorted(keepers & set(log.live()), key=lambda node: -self._copied.get(node, 0))
+
+    def _copy_to(self, nodes: list[str], length: int) -> None:
+        for node in nodes:
+            if node not in self._due:
+                self._host.spawn(self._copy(node))
+            self._due[node] = max(length, self._due.get(node, 0))
 
     async def _copy(self, node: str) -> None:
         try:
-            while (offset := self._copied.get(node, 0)) < len(self.lines):
+            while (offset := self._copied.get(node, 0)) < self._due[node]:
                 piece = Piece(self._name, offset, bytes(self.lines[offset:]))
-                length = await self._host.rpc.call(node, APPEND, piece, CALL_TIMEOUT_S)
-                self._copied[node] = length
+                self._copied[node] = await self._host.rpc.call(node, APPEND, piece, CALL_TIMEOUT_S)
                 self._progress.set()
                 self._progress = asyncio.Event()
         except FarspanError:
             await asyncio.sleep(RETRY_S)
         finally:
-            self._copying.discard(node)
+            del self._due[node]
 
 
 class Ledger:
@@ -67,23 +80,23 @@ class Ledger:
 
     async def record(self, crossings: Iterable[Crossing]) -> None:
         """Add lines, and wait until two nodes have them."""
-        await self._add(crossings).flush()
+        await self._add(crossings).flush(hurry=True)
 
     def note(self, crossing: Crossing) -> None:
         """Add a line for something that arrived, or that holds none of the site's data."""
-        segment = self._add([crossing])
-        if self._gathering is not segment:
-            self._gathering = segment
-            self._host.spawn(self._flush_soon(segment))
+        self._add([crossing])
 
     async def flush(self) -> None:
         if len(self._segment.lines) > len(LEDGER_HEADER):
-            await self._segment.flush()
+            await self._segment.flush(hurry=False)
 
     def _add(self, crossings: Iterable[Crossing]) -> _Segment:
         if len(self._segment.lines) > SEGMENT_BYTES:
             self._segment = _Segment(self._host)
         self._segment.lines += _encode_lines(crossings)
+        if self._gathering is not self._segment:
+            self._gathering = self._segment
+            self._host.spawn(self._flush_soon(self._segment))
         return self._segment
 
     async def _flush_soon(self, segment: _Segment) -> None:
@@ -91,6 +104,6 @@ class Ledger:
         while flushed_bytes < len(segment.lines):
             await asyncio.sleep(GATHER_S)
             flushed_bytes = len(segment.lines)
-            await segment.flush()
+            await segment.flush(hurry=False)
         if self._gathering is segment:
             self._gathering = None

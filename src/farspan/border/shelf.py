@@ -1,4 +1,7 @@
-"""The gateway's index of one job's messages at its site. It keeps each on two nodes."""
+"""The gateway's index of one job's messages at its site.
+
+A new message can be read and sent at once, from memory. It goes to two disks in the background.
+"""
 
 import asyncio
 import contextlib
@@ -6,15 +9,16 @@ import itertools
 from collections.abc import Callable
 
 from farspan.border.messages import MessageName
-from farspan.border.store import KEEP, NAMES, READ, Copies, Message, Store, Where
+from farspan.border.store import KEEP, NAMES, READ, Message, Pack, Store, Where
 from farspan.errors import Refused, Unavailable
 from farspan.sitelog.host import Host
 from farspan.transport.api import Answer, Method, Request
 
 COPIES = 2
 COPY_BATCH_BYTES = 4 * 2**20
-COPY_BATCH_MESSAGES = 256
-GATHER_S = 0.02
+COPY_BATCH_MESSAGES = 1024
+UNWRITTEN_BYTES = 32 * 2**20  # past this, `put` waits for a disk
+GATHER_S = 0.05
 RETRY_S = 0.5
 CALL_TIMEOUT_S = 30.0
 
@@ -32,6 +36,11 @@ class Shelf:
         self._node = host.config.node
         self._holders: dict[MessageName, set[str]] = {}
         self._digests: dict[MessageName, bytes] = {}
+        self._unwritten: dict[MessageName, Message] = {}
+        self._unwritten_bytes = 0
+        self._put = asyncio.Event()
+        self._written = asyncio.Event()
+        self._problem: Unavailable | None = None  # why no disk took the last batch
         self._single: dict[MessageName, None] = {}  # an ordered set: those that may need a copy
         self._loaded = asyncio.Event()
         self._work = asyncio.Event()
@@ -44,14 +53,20 @@ class Shelf:
             await asyncio.gather(*map(self._load, [self._node, *self._live]))
         finally:
             self._loaded.set()
-        await asyncio.gather(self._copy_for_ever(), self._watch_nodes())
+        try:
+            async with asyncio.TaskGroup() as group:
+                for work in (self._write_for_ever, self._copy_for_ever, self._watch_nodes):
+                    group.create_task(work())
+        finally:
+            self._problem = Unavailable(f"job {self._job}'s messages are no longer kept")
+            self._written.set()
 
     async def has(self, name: MessageName) -> bool:
         await self._loaded.wait()
-        return bool(self._live_holders(name))
+        return name in self._unwritten or bool(self._live_holders(name))
 
     async def put(self, name: MessageName, message: Message) -> None:
-        """Store on this node or, if its disk fails, on another. A second copy follows."""
+        """Raises `Unavailable` only if memory is full and no node's disk takes more."""
         if await self.has(name) and name not in self._digests:
             await self.read(name)
         first = self._digests.setdefault(name, message.digest)
@@ -62,12 +77,21 @@ class Shelf:
                 f"{message.digest.hex()[:16]}. Check site {name.site}'s nodes for faulty "
                 "hardware or different releases, then submit the job again"
             )
-        if self._node not in self._holders.get(name, ()):
-            await self._keep([self._node, *self._others()], [(name, message)])
+        while self._unwritten_bytes > UNWRITTEN_BYTES:
+            if self._problem is not None:
+                raise Unavailable(f"cannot store {name}: {self._problem}")
+            self._written.clear()
+            await self._written.wait()
+        if name not in self._unwritten and not self._live_holders(name):
+            self._unwritten[name] = message
+            self._unwritten_bytes += message.memory_bytes
+            self._put.set()
 
     async def read(self, name: MessageName) -> Message | None:
         """The message, or None if no live node has an intact copy."""
         await self._loaded.wait()
+        if name in self._unwritten:
+            return self._unwritten[name]
         where = Where(self._job, name)
         for node in self._live_holders(name):
             message = None
@@ -81,6 +105,8 @@ class Shelf:
                 return message
             self._holders[name].discard(node)
             self._check(name)
+        if await self.has(name):  # put again meanwhile
+            return await self.read(name)
         self._on_loss(name)
         return None
 
@@ -128,7 +154,7 @@ class Shelf:
         problem = Unavailable("no other node is up to hold a copy")
         for node in nodes:
             try:
-                await self._call(node, KEEP, Copies(self._job, messages))
+                await self._call(node, KEEP, Pack(self._job, messages))
             except Unavailable as error:
                 problem = error
                 self._turn += node != self._node
@@ -139,10 +165,30 @@ class Shelf:
             return
         raise problem
 
+    async def _write_for_ever(self) -> None:
+        """The first copy goes to this node's disk or, if that fails, to another's."""
+        while True:
+            await self._put.wait()
+            if self._unwritten_bytes < COPY_BATCH_BYTES:
+                await asyncio.sleep(GATHER_S)
+            batch = list(itertools.islice(self._unwritten.items(), COPY_BATCH_MESSAGES))
+            try:
+                await self._keep([self._node, *self._others()], batch)
+            except Unavailable as error:
+                self._problem = error
+                self._written.set()
+                await asyncio.sleep(RETRY_S)
+                continue
+            for name, _ in batch:
+                self._unwritten_bytes -= self._unwritten.pop(name).memory_bytes
+            self._problem = None
+            self._written.set()
+            if not self._unwritten:
+                self._put.clear()
+
     async def _copy_for_ever(self) -> None:
         while True:
             await self._work.wait()
-            await asyncio.sleep(GATHER_S)
             while self._single:
                 holder, batch = await self._next_batch()
                 try:

@@ -25,7 +25,8 @@ MAX_WANTS = 2**19
 MAX_WANTED_JOBS = 1024
 MAX_OPEN_CALL_BYTES = 2 * MAX_MESSAGE_BYTES
 BATCH_BYTES = 512 * 2**10  # one lease check and one ledger write cover this much
-BATCH_MESSAGES = 128
+BATCH_MESSAGES = 512
+GATHER_S = 0.005  # after a small batch, so that a trickle of messages does not cost a write each
 
 Handlers = Mapping[str, tuple[Method[Any, Any], Callable[[str, Any], Awaitable[Any]]]]
 
@@ -125,6 +126,8 @@ class Visitor:
                     await self._customs.send(
                         self._channel, exchange.meter, Purpose.MESSAGES, parcels
                     )
+                if not ready:
+                    await asyncio.sleep(GATHER_S)
         except (FarspanError, OSError) as error:
             if self._exchanges.get(exchange.job) is exchange:
                 logger.warning("cannot send to site %s: %s", self._peer, error)
