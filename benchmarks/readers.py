@@ -126,9 +126,8 @@ def bulk(federation, client, pool):
     site = federation.sites[0]
     model, start_s = client.model(MODEL, cache_bytes=0), time.monotonic()
     size = sum(block.components.nbytes for _, block in model.blocks())
-    print(
-        f"one Model reads {size / 1e6:.0f} MB at {size / 1e6 / (time.monotonic() - start_s):.0f} MB/s"
-    )
+    rate = size / (time.monotonic() - start_s)
+    print(f"one Model reads {size / 1e6:.0f} MB at {rate / 1e6:.0f} MB/s")
     source = (federation.profile(site, "reader"), federation.address(site, "n0"))
     blocks = len(model.manifest.digests)
     pulls = [pool.submit(pull_blocks, *source, model.version, blocks) for _ in range(4)]

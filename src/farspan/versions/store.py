@@ -12,7 +12,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from farspan.disk import remove_leftovers, write_durably
+from farspan.disk import remove_leftovers, write_durably, writing_to
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.versions.block import HEADER_BYTES, digest_of, intact
@@ -72,9 +72,10 @@ class BlockStore:
 
     def write(self, name: str, payload: NDArray[np.uint8]) -> None:
         """Store a block durably."""
-        failpoint("versions.before_write")
-        write_durably(self._path(name), payload)
-        failpoint("versions.after_write")
+        with writing_to(self._folder):
+            failpoint("versions.before_write")
+            write_durably(self._path(name), payload)
+            failpoint("versions.after_write")
 
     def read(self, name: str) -> NDArray[np.uint8]:
         """A whole block."""
