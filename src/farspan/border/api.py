@@ -39,7 +39,7 @@ class Total(Struct, kw_only=True):
     """The ledger's sum for one job, peer, kind and direction."""
 
     job: str | None
-    submitter: str | None
+    submitter: str | None = None
     peer: str
     kind: str
     direction: str

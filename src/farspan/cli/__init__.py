@@ -14,6 +14,7 @@ MODULES = [
     "sim",
     "ingest",
     "rows",
+    "audit",
     "deploy",
     "credentials",
     "versions",
@@ -44,3 +45,6 @@ def main(arguments: list[str] | None = None) -> None:
             print_json(Failure.of(error))
         note(f"farspan: {error}")
         sys.exit(error.exit_code)
+    except OSError as error:
+        note(f"farspan: {error}")
+        sys.exit(FarspanError.exit_code)
