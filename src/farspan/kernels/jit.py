@@ -36,6 +36,12 @@ def inlined(function: Compiled) -> Compiled:
     return compiled
 
 
+@inlined
+def element(array: Array, index: int) -> Any:
+    """array[index] without numba's test for negative indices."""
+    return array[np.uint64(index)]
+
+
 def frozen(array: Array, dtype: DTypeLike | None = None) -> Array:
     """A read-only, contiguous form of `array`, copied only if it must be.
 

@@ -8,21 +8,14 @@ Both apply the same multiply-adds to each element in the same order.
 
 import numpy as np
 
-from farspan.kernels.jit import LINE_BYTES, Array, inlined, kernel
+from farspan.kernels.jit import LINE_BYTES, Array, element, inlined, kernel
 from farspan.kernels.layout import COLUMN_BITS, COLUMN_MASK, ROW_BITS, ROW_MASK, SLAB
 from farspan.kernels.vectors import load, load_first, multiply_add, prefetch, store, store_first
 
-PANEL_BYTES = 4 * LINE_BYTES
+PANEL_BYTES = 2 * LINE_BYTES
 AHEAD_BYTES = 4096  # of dense rows that are asked for before they are needed
 AHEAD_TARGETS = 4
 SCORE_BLOCK_BYTES = 256 << 10  # of scores that stay in the L2 cache across strips
-
-
-@inlined
-def _at(array: Array, index: int) -> int:
-    """array[index] without numba's test for negative indices."""
-    value: int = array[np.uint64(index)]
-    return value
 
 
 @inlined
@@ -80,13 +73,13 @@ def _sweep(
 ) -> None:
     lanes, stride, entry = size // panel.itemsize, target.shape[1], 0
     while entry < len(keys):
-        row = _at(keys, entry) >> bits
+        row = element(keys, entry) >> bits
         to, limit = row * stride + first, (row + 1) << bits
         _prefetch_row(target, to + AHEAD_TARGETS * stride, lanes)
         total = load(target, to, size) if width == lanes else load_first(target, to, size, width)
-        while entry < len(keys) and _at(keys, entry) < limit:
-            source = load(panel, (_at(keys, entry) & (SLAB - 1)) * lanes, size)
-            total = multiply_add(_at(values, entry), source, total)
+        while entry < len(keys) and element(keys, entry) < limit:
+            source = load(panel, (element(keys, entry) & (SLAB - 1)) * lanes, size)
+            total = multiply_add(element(values, entry), source, total)
             entry += 1
         if width == lanes:
             store(target, to, total)
@@ -116,12 +109,8 @@ def _add_slab(
             store(panel, row * lines * lanes + j, load_first(source, at, 64, width - j))
     if lines == 1:
         _sweep(keys, values, bits, panel, target, target_first, width, 64)
-    elif lines == 2:
-        _sweep(keys, values, bits, panel, target, target_first, width, 128)
-    elif lines == 3:
-        _sweep(keys, values, bits, panel, target, target_first, width, 192)
     else:
-        _sweep(keys, values, bits, panel, target, target_first, width, 256)
+        _sweep(keys, values, bits, panel, target, target_first, width, 128)
 
 
 @inlined
@@ -130,7 +119,7 @@ def _slab_end(keys: Array, low: int, mask: int, source_stop: int) -> int:
     high = len(keys)
     while low < high:
         middle = (low + high) >> 1
-        if _at(keys, middle) & mask < source_stop:
+        if element(keys, middle) & mask < source_stop:
             low = middle + 1
         else:
             high = middle
@@ -160,11 +149,13 @@ def add_thin_scores(
         limit = (low + block) << COLUMN_BITS
         for strip in range(len(starts) - 1):
             entry, stop, base = cursors[strip], starts[strip + 1], strip * strip_width
-            while entry < stop and _at(keys, entry) < limit:
-                key, later = _at(keys, entry), _at(keys, min(entry + ahead, stop - 1))
+            while entry < stop and element(keys, entry) < limit:
+                key, later = element(keys, entry), element(keys, min(entry + ahead, stop - 1))
                 _prefetch_row(z, (later >> COLUMN_BITS) * m, m)
                 to, at = (key >> COLUMN_BITS) * m, (base + (key & COLUMN_MASK)) * m
-                _add_row(z, to, _at(values, entry), w, at, m, (base + (later & COLUMN_MASK)) * m)
+                _add_row(
+                    z, to, element(values, entry), w, at, m, (base + (later & COLUMN_MASK)) * m
+                )
                 entry += 1
             cursors[strip] = entry
 
@@ -226,11 +217,11 @@ def add_thin_loadings(
     m, ahead, entry = z.shape[1], _entries_ahead(z), 0
     sums.fill(0)
     while entry < len(keys):
-        item = _at(keys, entry) >> ROW_BITS
-        _prefetch_row(out, (_at(keys, min(entry + ahead, len(keys) - 1)) >> ROW_BITS) * m, m)
-        while entry < len(keys) and _at(keys, entry) >> ROW_BITS == item:
-            row, later = _at(keys, entry), _at(keys, min(entry + ahead, len(keys) - 1))
+        item = element(keys, entry) >> ROW_BITS
+        _prefetch_row(out, (element(keys, min(entry + ahead, len(keys) - 1)) >> ROW_BITS) * m, m)
+        while entry < len(keys) and element(keys, entry) >> ROW_BITS == item:
+            row, later = element(keys, entry), element(keys, min(entry + ahead, len(keys) - 1))
             at = (row & ROW_MASK) * m
-            _add_row(sums, 0, _at(values, entry), z, at, m, (later & ROW_MASK) * m)
+            _add_row(sums, 0, element(values, entry), z, at, m, (later & ROW_MASK) * m)
             entry += 1
         _add_rounded(sums, item_scale[item], score_scale, out[item], top)

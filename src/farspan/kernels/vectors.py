@@ -32,25 +32,26 @@ class _VectorModel(models.PrimitiveModel):  # type: ignore[misc]
         super().__init__(manager, vector, ir.VectorType(element, vector.lanes))
 
 
-def _operation(typer: Compiled) -> Compiled:
-    operation: Compiled = intrinsic(prefer_literal=True)(typer)
-    return operation
+def operation(typer: Compiled) -> Compiled:
+    """Declare an operation: `typer` returns its signature and a builder of its code."""
+    declared: Compiled = intrinsic(prefer_literal=True)(typer)
+    return declared
 
 
-def _address(context: Any, builder: Any, array_type: Any, array: Any, offset: Any) -> Any:
+def address_of(context: Any, builder: Any, array_type: Any, array: Any, offset: Any) -> Any:
     return builder.gep(context.make_array(array_type)(context, builder, array).data, [offset])
 
 
-def _call(builder: Any, name: str, result: Any, *arguments: Any) -> Any:
+def call_llvm(builder: Any, name: str, result: Any, *arguments: Any) -> Any:
     signature = ir.FunctionType(result, [argument.type for argument in arguments])
     return builder.call(cgutils.get_or_insert_function(builder.module, signature, name), arguments)
 
 
-def _suffix(vector: Vector) -> str:
-    return f"v{vector.lanes}f{vector.dtype.bitwidth}"
+def suffix(vector: Vector) -> str:
+    return f"v{vector.lanes}{vector.dtype.name[0]}{vector.dtype.bitwidth}"
 
 
-def _spread(builder: Any, value: Any, lanes: int) -> Any:
+def spread(builder: Any, value: Any, lanes: int) -> Any:
     empty = ir.Constant(ir.VectorType(value.type, lanes), None)
     first = builder.insert_element(empty, value, _I32(0))
     return builder.shuffle_vector(first, empty, ir.Constant(ir.VectorType(_I32, lanes), None))
@@ -58,84 +59,86 @@ def _spread(builder: Any, value: Any, lanes: int) -> Any:
 
 def _first_lanes(builder: Any, count: Any, lanes: int) -> Any:
     numbers = ir.Constant(ir.VectorType(_I32, lanes), list(range(lanes)))
-    return builder.icmp_signed("<", numbers, _spread(builder, builder.trunc(count, _I32), lanes))
+    return builder.icmp_signed("<", numbers, spread(builder, builder.trunc(count, _I32), lanes))
 
 
 def _vector_of(array: Any, size_bytes: Any) -> Vector:
     return Vector(array.dtype, 8 * size_bytes.literal_value // array.dtype.bitwidth)
 
 
-@_operation
+@operation
 def load(_: Any, array: Any, offset: Any, size_bytes: Any) -> Any:
     """The vector of `size_bytes` (a constant) at `offset`."""
     vector = _vector_of(array, size_bytes)
 
     def build(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
-        address = _address(context, builder, array, *arguments[:2])
+        address = address_of(context, builder, array, *arguments[:2])
         pointer = builder.bitcast(address, context.get_value_type(vector).as_pointer())
         return builder.load(pointer, align=1)
 
     return vector(array, types.intp, size_bytes), build
 
 
-@_operation
+@operation
 def store(_: Any, array: Any, offset: Any, vector: Any) -> Any:
     """Write a vector at `offset`."""
 
     def build(context: Any, builder: Any, _: Any, arguments: Any) -> None:
-        address, value = _address(context, builder, array, *arguments[:2]), arguments[2]
+        address, value = address_of(context, builder, array, *arguments[:2]), arguments[2]
         builder.store(value, builder.bitcast(address, value.type.as_pointer()), align=1)
 
     return types.void(array, types.intp, vector), build
 
 
-@_operation
+@operation
 def load_first(_: Any, array: Any, offset: Any, size_bytes: Any, count: Any) -> Any:
     """Like `load`, but lanes from `count` on are zero, and their memory is not touched."""
     vector = _vector_of(array, size_bytes)
 
     def build(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
-        address = _address(context, builder, array, *arguments[:2])
+        address = address_of(context, builder, array, *arguments[:2])
         mask = _first_lanes(builder, arguments[3], vector.lanes)
         zeros = ir.Constant(context.get_value_type(vector), None)
-        name = f"llvm.masked.load.{_suffix(vector)}.p0"
-        return _call(builder, name, zeros.type, address, _I32(1), mask, zeros)
+        name = f"llvm.masked.load.{suffix(vector)}.p0"
+        return call_llvm(builder, name, zeros.type, address, _I32(1), mask, zeros)
 
     return vector(array, types.intp, size_bytes, types.intp), build
 
 
-@_operation
+@operation
 def store_first(_: Any, array: Any, offset: Any, vector: Any, count: Any) -> Any:
     """Like `store`, for the first `count` lanes only."""
 
     def build(context: Any, builder: Any, _: Any, arguments: Any) -> None:
-        address = _address(context, builder, array, *arguments[:2])
+        address = address_of(context, builder, array, *arguments[:2])
         mask = _first_lanes(builder, arguments[3], vector.lanes)
-        name = f"llvm.masked.store.{_suffix(vector)}.p0"
-        _call(builder, name, ir.VoidType(), arguments[2], address, _I32(1), mask)
+        name = f"llvm.masked.store.{suffix(vector)}.p0"
+        call_llvm(builder, name, ir.VoidType(), arguments[2], address, _I32(1), mask)
 
     return types.void(array, types.intp, vector, types.intp), build
 
 
-@_operation
+@operation
 def multiply_add(_: Any, factor: Any, vector: Any, total: Any) -> Any:
     """factor * vector + total for a scalar factor, rounded once."""
 
     def build(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
-        factors = _spread(builder, arguments[0], vector.lanes)
-        return _call(builder, f"llvm.fma.{_suffix(vector)}", factors.type, factors, *arguments[1:])
+        factors = spread(builder, arguments[0], vector.lanes)
+        return call_llvm(
+            builder, f"llvm.fma.{suffix(vector)}", factors.type, factors, *arguments[1:]
+        )
 
     return vector(vector.dtype, vector, vector), build
 
 
-@_operation
+@operation
 def prefetch(_: Any, array: Any, offset: Any) -> Any:
     """Ask for the cache line at `offset`, which may lie outside the array."""
 
     def build(context: Any, builder: Any, _: Any, arguments: Any) -> None:
-        address = _address(context, builder, array, *arguments)
+        address = address_of(context, builder, array, *arguments)
         pointer = builder.bitcast(address, cgutils.voidptr_t)
         read, keep, data = _I32(0), _I32(3), _I32(1)
-        _call(builder, "llvm.prefetch.p0", ir.VoidType(), pointer, read, keep, data)
+        call_llvm(builder, "llvm.prefetch.p0", ir.VoidType(), pointer, read, keep, data)
 
     return types.void(array, types.intp), build

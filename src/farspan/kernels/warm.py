@@ -1,12 +1,21 @@
-"""Compiles every kernel once, so that nodes load them from numba's cache."""
+"""Compiles the kernels once, so that nodes load them from numba's cache."""
 
 import numpy as np
 
-from farspan.kernels import sparse
+from farspan.kernels import sparse, tally
+
+_SIDE = 64
 
 
 def compile_all() -> None:
-    """Fill numba's cache."""
-    one = np.ones((1, 1), np.float32)
-    tiles = sparse.lay_out(np.array([0, 1]), np.zeros(1, np.int32), one[0], 1, 64)
-    sparse.add_scores(tiles, 0, one, one.copy())
+    """Run both products on a crowded and a thin strip, in both precisions."""
+    tally.tally(np.zeros(1, np.int32), np.ones(1), 1)
+    row = np.arange(_SIDE, dtype=np.int32)
+    indices = np.r_[np.tile(row, _SIDE), _SIDE]
+    indptr = np.r_[np.arange(_SIDE) * _SIDE, len(indices)]
+    for real, fixed in ((np.float32, np.int32), (np.float64, np.int64)):
+        tiles = sparse.lay_out(indptr, indices, np.ones(len(indices), real), 2 * _SIDE, _SIDE)
+        z = np.zeros((_SIDE, 1), real)
+        sparse.add_scores(tiles, 0, np.ones((2 * _SIDE, 1), real), z)
+        for strip in range(2):
+            sparse.add_loadings(tiles, strip, z, np.ones(_SIDE), np.ones(1), z.astype(fixed))

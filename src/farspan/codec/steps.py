@@ -1,0 +1,123 @@
+"""Chooses each column's step size so that rounding leaves the error that was asked for.
+
+A step is a float32 with three bits of mantissa. Its code is the top bits of that float, so codes
+rise with steps, eight to the octave. Arrays by column are padded to whole vectors.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from farspan.kernels.jit import Array, inlined, kernel
+from farspan.kernels.lanes import LANES, absolute, bits_of, lane_max, maximum, minimum, repeated
+from farspan.kernels.vectors import load, load_first, store
+
+CODE_SHIFT = 20
+OCTAVE = 8
+LOWEST_CODE, HIGHEST_CODE = OCTAVE, 254 * OCTAVE  # the normal float32 numbers
+SYMBOL_BITS = 20
+LARGEST_VALUE = 2.0**120
+SAMPLE_ROWS = 256
+
+_AIM = 1.03  # of the squared error: a little too much, since the search rounds down
+_SAMPLE_TOLERANCE = 1.3
+
+
+@inlined
+def step_of(code: int) -> Any:
+    return np.int32(code << CODE_SHIFT).view(np.float32)
+
+
+@inlined
+def code_of(value: float) -> int:
+    return int(np.float32(value).view(np.int32)) >> CODE_SHIFT
+
+
+@inlined
+def row_part(a: Array, row: int, j: int) -> Any:
+    """One vector of a row, with zeros past its end."""
+    return load_first(a, row * a.shape[1] + j, 64, a.shape[1] - j)
+
+
+@kernel
+def survey(a: Array, item_scale: Array, rows: Array, weights: Array, peaks: Array) -> int:
+    """List the rows that have anything to send, and their weights. Returns how many.
+
+    `peaks` (int32) gets the bits of each column's largest size. Those of NaN are above all others.
+    """
+    count = 0
+    for row in range(len(a)):
+        if item_scale[row] > 0:
+            weight = np.float32(min(1 / np.float64(item_scale[row]), LARGEST_VALUE * 128))
+            top = repeated(0)
+            for j in range(0, a.shape[1], LANES):
+                size = bits_of(absolute(row_part(a, row, j) * weight))
+                store(peaks, j, maximum(size, load(peaks, j, 64)))
+                top = maximum(top, size)
+            rows[count], weights[count] = row, weight
+            count += lane_max(top) > 0
+    return count
+
+
+@kernel
+def _forecast_errors(
+    a: Array, rows: Array, weights: Array, stride: int, codes: Array, scratch: Array
+) -> None:
+    """Put each column's likely squared error, in squared steps, in scratch[1].
+
+    As measured on the trellis, values under half a step are dropped, and larger ones are off by
+    half a step on average.
+    """
+    inverse, totals = scratch[0], scratch[1]
+    for j in range(len(codes)):
+        inverse[j], totals[j] = 1 / step_of(codes[j]), 0
+    for index in range(0, len(rows), stride):
+        for j in range(0, a.shape[1], LANES):
+            x = absolute(row_part(a, rows[index], j) * weights[index]) * load(inverse, j, 64)
+            store(totals, j, load(totals, j, 64) + minimum(x * x, 0.25))
+
+
+@inlined
+def _excess(scratch: Array, codes: Array, error: Array, j: int, share: float) -> Any:
+    ratio = np.float64(step_of(codes[j])) / error[j]
+    return scratch[1, j] * ratio * ratio / share
+
+
+@kernel
+def choose(
+    a: Array, rows: Array, weights: Array, peaks: Array, error: Array, codes: Array, scratch: Array
+) -> None:
+    """Bisect for each column's code in codes[0]. The other rows of `codes` are scratch.
+
+    A sample of rows is tried first, and all rows decide if the sample turns out to mislead.
+    """
+    low, high, middle = codes[0], codes[1], codes[2]
+    for stride in (max(1, len(rows) // SAMPLE_ROWS), np.int64(1)):
+        share = ((len(rows) + stride - 1) // stride) / len(rows)
+        for j in range(len(error)):
+            peak = peaks[j] >> CODE_SHIFT
+            high[j] = max(peak + OCTAVE + 1, LOWEST_CODE) + 1  # rounds the column to zeros
+            safe = code_of(min(2 * error[j] / np.sqrt(len(rows)), LARGEST_VALUE * 4))
+            low[j] = min(max(safe, peak + 1 - SYMBOL_BITS * OCTAVE, LOWEST_CODE), high[j] - 1)
+        while True:
+            unsettled = False
+            for j in range(len(error)):
+                middle[j] = (low[j] + high[j]) >> 1
+                unsettled |= middle[j] > low[j]
+            if not unsettled:
+                break
+            _forecast_errors(a, rows, weights, stride, middle, scratch)
+            for j in range(len(error)):
+                if _excess(scratch, middle, error, j, share) <= _AIM:
+                    low[j] = middle[j]
+                else:
+                    high[j] = max(middle[j], low[j] + 1)
+        if stride == 1:
+            return
+        _forecast_errors(a, rows, weights, np.int64(1), low, scratch)
+        misled = False
+        for j in range(len(error)):
+            finest = low[j] <= max((peaks[j] >> CODE_SHIFT) + 1 - SYMBOL_BITS * OCTAVE, LOWEST_CODE)
+            misled |= not finest and _excess(scratch, low, error, j, 1.0) > _SAMPLE_TOLERANCE
+        if not misled:
+            return

@@ -1,0 +1,140 @@
+"""Trellis-coded rounding: each column takes the cheapest path through an eight-state machine.
+
+In an even state a value's size is rounded to 0, 2, 4, ... steps, and in an odd state to
+0, 1, 3, 5, .... The index on that grid is the value's level, and the level's parity picks the next
+state. Searching all paths (Viterbi) gives the error of a finer grid for the bits of a coarser one.
+Each vector lane is one column, and paths run down the rows.
+"""
+
+from typing import Any
+
+from farspan.codec.steps import row_part
+from farspan.kernels.jit import Array, inlined, kernel
+from farspan.kernels.lanes import (
+    LANES,
+    absolute,
+    bits_of,
+    from_bits,
+    lane_max,
+    lane_sum,
+    maximum,
+    minimum,
+    repeated,
+    square_root,
+    to_float,
+    to_int,
+    where,
+)
+from farspan.kernels.vectors import load, store
+
+STATES = 8
+ROOT_UNIT = 16  # square roots are summed in fixed point
+
+_FEEDBACK, _INPUT = 5, 2  # Ungerboeck's eight-state code, 13 and 04 in octal
+_DEAD_ROW_BITS = 0x3F99999A  # 1.2 steps: a row with nothing larger is dropped
+# What a path pays for bits, in squared steps: by size up to a limit, and for a zero on the odd
+# grid, where zeros are rarer.
+_SIZE_PRICE, _PRICED_SIZE, _ODD_ZERO_PRICE = 0.35, 6, 0.25
+
+
+@inlined
+def next_state(state: Any, level: Any) -> Any:
+    return (state >> 1) ^ ((state & 1) * _FEEDBACK) ^ ((level & 1) * _INPUT)
+
+
+@inlined
+def size_of(level: Any, odd: Any) -> Any:
+    """The size in steps of a level on the even or odd grid."""
+    return to_float(maximum(level + level - odd, 0))
+
+
+@inlined
+def _prices(x: Any, whole: Any, odd: int) -> Any:
+    """The price of the nearest even and the nearest odd level on one grid."""
+    below = (whole + odd) >> 1
+    low, high = size_of(below, odd), size_of(below + 1, odd)
+    down = (x - low) * (x - low) + minimum(low, _PRICED_SIZE) * _SIZE_PRICE
+    up = (x - high) * (x - high) + minimum(high, _PRICED_SIZE) * _SIZE_PRICE
+    if odd:
+        down = where(below > 0, down, down + _ODD_ZERO_PRICE)
+    swap = (below & 1) > 0
+    return where(swap, up, down), where(swap, down, up)
+
+
+@inlined
+def _merge(costs: Array, at: int, state: int, by_even: Any, by_odd: Any) -> Any:
+    """Keep the cheaper way into `state`. Returns its bit of the choices: set for an odd level."""
+    store(costs, at + state * LANES, minimum(by_odd, by_even))
+    return where(by_odd < by_even, 1 << state, 0)
+
+
+@kernel
+def search(
+    a: Array, rows: Array, weights: Array, inverse: Array, costs: Array, words: Array
+) -> int:
+    """Run the paths forwards, keeping in `rows` only those that are not dropped. Returns how many.
+
+    A word gets a value's whole steps, its sign, and the way into each state. `costs` is
+    (vectors, STATES, LANES), and starts as 0 for state 0 and infinity for the rest.
+    """
+    count, width = 0, words.shape[1]
+    for index in range(len(rows)):
+        row, weight, top = rows[index], weights[index], repeated(0)
+        for j in range(0, width, LANES):
+            top = maximum(
+                top, bits_of(absolute(row_part(a, row, j) * weight) * load(inverse, j, 64))
+            )
+        if lane_max(top) < _DEAD_ROW_BITS:
+            continue
+        for j in range(0, width, LANES):
+            signed = row_part(a, row, j) * weight * load(inverse, j, 64)
+            x, at = absolute(signed), j * STATES
+            whole = to_int(x)
+            even0, even1 = _prices(x, whole, 0)
+            odd0, odd1 = _prices(x, whole, 1)
+            # Costs are kept relative to one state, so that float32 holds them for any length.
+            base = load(costs, at, 64)
+            c1, c2 = load(costs, at + LANES, 64) - base, load(costs, at + 2 * LANES, 64) - base
+            c3, c4 = load(costs, at + 3 * LANES, 64) - base, load(costs, at + 4 * LANES, 64) - base
+            c5, c6 = load(costs, at + 5 * LANES, 64) - base, load(costs, at + 6 * LANES, 64) - base
+            c7 = load(costs, at + 7 * LANES, 64) - base
+            choices = (
+                _merge(costs, at, 0, even0, c4 + even1)
+                | _merge(costs, at, 1, c2 + even0, c6 + even1)
+                | _merge(costs, at, 2, c4 + even0, even1)
+                | _merge(costs, at, 3, c6 + even0, c2 + even1)
+                | _merge(costs, at, 4, c3 + odd0, c7 + odd1)
+                | _merge(costs, at, 5, c1 + odd0, c5 + odd1)
+                | _merge(costs, at, 6, c7 + odd0, c3 + odd1)
+                | _merge(costs, at, 7, c5 + odd0, c1 + odd1)
+            )
+            store(words, count * width + j, whole << 9 | bits_of(signed) >> 31 << 8 | choices)
+        rows[count] = row
+        count += 1
+    return count
+
+
+@kernel
+def trace(costs: Array, states: Array, words: Array, root_sums: Array) -> None:
+    """Follow the best paths backwards. A word becomes level << 2 | odd grid << 1 | sign.
+
+    `root_sums` gets each row's sum of the square roots of its sizes, in 1 / ROOT_UNIT.
+    """
+    width = words.shape[1]
+    for j in range(0, width, LANES):
+        best, state = from_bits(repeated(0x7F800000)), repeated(0)
+        for candidate in range(STATES):
+            cost = load(costs, j * STATES + candidate * LANES, 64)
+            best, state = minimum(cost, best), where(cost < best, candidate, state)
+        store(states, j, state)
+    for index in range(len(words) - 1, -1, -1):
+        total = repeated(0)
+        for j in range(0, width, LANES):
+            word, state = load(words, index * width + j, 64), load(states, j, 64)
+            parity, odd = word >> state & 1, state >> 2
+            store(states, j, (state ^ (odd * _FEEDBACK) ^ (parity * _INPUT)) << 1 | odd)
+            below = ((word >> 9) + odd) >> 1
+            level = below + ((below ^ parity) & 1)
+            store(words, index * width + j, level << 2 | odd << 1 | word >> 8 & minimum(level, 1))
+            total = total + to_int(square_root(size_of(level, odd)) * ROOT_UNIT)
+        root_sums[index] = lane_sum(total)
