@@ -1,5 +1,6 @@
 """The federation's configuration file, one node's view of it, and a client's profile."""
 
+import datetime
 import os
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar
@@ -145,6 +146,7 @@ class Profile(Spec, frozen=True, kw_only=True):
     version: int = FORMAT_VERSION
     site: Name
     addresses: Annotated[list[Address], Meta(min_length=1)]
+    expires: datetime.datetime | None = None  # repeats what the certificate says
     credentials: str
     authority: str
 

@@ -1,5 +1,6 @@
 import asyncio
 import http.client
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -171,11 +172,32 @@ def test_the_client_rides_out_dead_and_unavailable_nodes(run):
     run(test)
 
 
-def test_a_silent_node_is_passed_over(run):
+def test_a_silent_node_is_tried_last_afterwards(run):
     def test(connection, routes, wait):
+        silent = connection.addresses[0]
         with pytest.raises(Unavailable, match="timed out"):
-            connection.request("POST", url("hold"), timeout_s=0.1)
-        wait(eventually(lambda: routes.held == 3))
+            connection.request("POST", url("hold"), timeout_s=0.1, address=silent)
+        replies = [connection.request("POST", url("json"), spread=turn) for turn in range(3)]
+        assert {reply.address for reply in replies} == set(connection.addresses) - {silent}
+
+    run(test)
+
+
+def test_a_profile_that_cannot_work_says_why(run, tmp_path):
+    def test(connection, routes, wait):
+        ours, theirs = connection.profile.read_text(), Layout(tmp_path / "other").profile("a")
+        key, other_key = (
+            re.search("credentials = .*?authority", text, re.S)[0]
+            for text in (ours, theirs.read_text())
+        )
+        for text, error, cause in [
+            (ours.replace(key, other_key), Unavailable, "may not trust"),
+            (re.sub("expires = ....", "expires = 2020", ours), Forbidden, "expired on 2020"),
+            (ours.replace("PRIVATE KEY", "KEY"), BadInput, "damaged"),
+        ]:
+            theirs.write_text(text)
+            with pytest.raises(error, match=cause):
+                Connection(theirs, retry_s=0).request("POST", url("json"))
 
     run(test)
 

@@ -128,7 +128,7 @@ def test_a_call_reaches_only_the_node_that_it_names(layout):
                     await rpc.call("n1", PING, 1)
             assert not any(server.rpc.calls for server in ours + theirs)
             connection = Connection(layout.profile("a"))
-            with pytest.raises(Forbidden, match="not a node of site a"):
+            with pytest.raises(Forbidden, match="does not trust site a"):
                 await asyncio.to_thread(
                     connection.request, "GET", "/", address=layout.address("b", "n0")
                 )

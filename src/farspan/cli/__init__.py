@@ -10,6 +10,7 @@ from farspan.errors import FarspanError
 from farspan.transport.api import Failure
 
 MODULES = [
+    "demo",
     "fit",
     "sim",
     "ingest",

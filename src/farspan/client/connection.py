@@ -22,6 +22,8 @@ CONNECT_TIMEOUT_S = 3.0
 FIRST_PAUSE_S = 0.02
 LONGEST_PAUSE_S = 0.5
 MAX_IDLE_PER_NODE = 32
+AVOID_BUSY_S = 1.0  # for how long a node that failed is tried last
+AVOID_SILENT_S = 30.0
 
 T = TypeVar("T")
 
@@ -60,7 +62,9 @@ class Connection:
         self._context = _context(self.profile, settings)
         self._lock = threading.Lock()
         self._idle: dict[str, list[http.client.HTTPSConnection]] = {}
-        self._preferred = random.SystemRandom().randrange(len(self.addresses))
+        self._pid = os.getpid()
+        self._avoid_until_s: dict[str, float] = {}
+        self._first = random.SystemRandom().randrange(len(self.addresses))
 
     def request(
         self,
@@ -94,15 +98,20 @@ class Connection:
         deadline = time.monotonic() + (self.retry_s if retry_s is None else retry_s)
         pause_s = FIRST_PAUSE_S
         while True:
-            causes = []
+            errors: dict[str, Unavailable] = {}
             for target in [address] if address else self._in_order(spread):
                 try:
                     return self._attempt(target, verb, path, buffers, headers, timeout_s)
                 except Unavailable as error:
-                    causes.append(f"{target}: {error}")
-                    self._pass_over(target)
+                    errors[target] = error
+                    silent = isinstance(error.__cause__, TimeoutError)
+                    avoid_s = AVOID_SILENT_S if silent else AVOID_BUSY_S
+                    self._avoid_until_s[target] = time.monotonic() + avoid_s
+            causes = "; ".join(f"{target}: {error}" for target, error in errors.items())
+            if all(isinstance(e.__cause__, ssl.SSLCertVerificationError) for e in errors.values()):
+                raise Forbidden(f"{self.profile} does not trust site {self.site} ({causes})")
             if time.monotonic() + pause_s > deadline:
-                raise Unavailable(f"site {self.site} is unavailable ({'; '.join(causes)})")
+                raise Unavailable(f"site {self.site} is unavailable ({causes})")
             time.sleep(pause_s)
             pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
 
@@ -132,13 +141,11 @@ class Connection:
         self.close()
 
     def _in_order(self, spread: int) -> list[str]:
-        first = (self._preferred + spread) % len(self.addresses)
-        return self.addresses[first:] + self.addresses[:first]
-
-    def _pass_over(self, address: str) -> None:
-        with self._lock:
-            if self.addresses[self._preferred] == address:
-                self._preferred = (self._preferred + 1) % len(self.addresses)
+        first, now_s = (self._first + spread) % len(self.addresses), time.monotonic()
+        return sorted(
+            self.addresses[first:] + self.addresses[:first],
+            key=lambda address: max(now_s, self._avoid_until_s.get(address, now_s)),
+        )
 
     def _attempt(
         self,
@@ -150,17 +157,19 @@ class Connection:
         timeout_s: float | None,
     ) -> Reply:
         link = self._borrow(address)
+        just_shook_hands = False
         try:
             if link.sock is None:
                 link.connect()
+                just_shook_hands = True
             link.sock.settimeout(timeout_s or self.timeout_s)
             link.request(verb, path, buffers or None, headers)
             response = link.getresponse()
             body = response.read()
         except BaseException as error:
             link.close()
-            if isinstance(error, ssl.SSLCertVerificationError):
-                raise Forbidden(f"{address} is not a node of site {self.site}: {error}") from error
+            if just_shook_hands and isinstance(error, ssl.SSLError | ConnectionError):
+                raise Unavailable(f"it hung up, and may not trust {self.profile}") from error
             if isinstance(error, OSError | http.client.HTTPException):
                 raise Unavailable(str(error) or type(error).__name__) from error
             raise
@@ -170,6 +179,8 @@ class Connection:
         return Reply(body, response.headers, address)
 
     def _borrow(self, address: str) -> http.client.HTTPSConnection:
+        if self._pid != os.getpid():  # a forked child must not share its parent's TLS streams
+            self._pid, self._lock, self._idle = os.getpid(), threading.Lock(), {}
         with self._lock:
             idle = self._idle.get(address, [])
             while idle:
@@ -193,6 +204,8 @@ class Connection:
 
 def _context(path: Path, profile: Profile) -> ssl.SSLContext:
     """Only the site's nodes hold server certificates, so their host names need no check."""
+    if profile.expires and profile.expires.timestamp() < time.time():
+        raise Forbidden(f"{path} expired on {profile.expires:%Y-%m-%d}; ask for a new profile")
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname = False

@@ -5,6 +5,7 @@ import time
 
 import numpy as np
 
+VERSION = 1  # raise it with any change to kernels, codec or solver that changes a job's bits
 PROBE_SHAPE = (1031, 131)  # odd sizes reach the kernels' edge cases too
 REFERENCE_FLOPS = 50e9
 
@@ -15,7 +16,7 @@ def _probe() -> np.ndarray:
 
 
 def fingerprint() -> str:
-    """A hash of the BLAS and LAPACK results that a job's bits depend on."""
+    """The version, and a hash of the library results that a job's bits depend on."""
     double = _probe()
     single = double.astype(np.float32)
     gram = double.T @ double
@@ -26,7 +27,8 @@ def fingerprint() -> str:
         *np.linalg.eigh(gram),
         np.linalg.cholesky(gram),
     ]
-    return hashlib.sha256(b"".join(result.tobytes() for result in results)).hexdigest()[:16]
+    digest = hashlib.sha256(b"".join(result.tobytes() for result in results))
+    return f"{VERSION}-{digest.hexdigest()[:16]}"
 
 
 def speed() -> float:

@@ -5,15 +5,27 @@ import logging
 
 from aiohttp import web
 
-from farspan.errors import BadInput, TooLarge
+from farspan.errors import BadInput, TooLarge, Unavailable
 from farspan.node.api import Revocation, Revoke
 from farspan.sitelog.host import Host
 from farspan.sitelog.table import Entry
 from farspan.transport.api import ANY_CLIENT, Caller
-from farspan.transport.http import caller, json_response, read_json
+from farspan.transport.http import Route, caller, json_response, read_json
 
 RELOAD_S = 5.0
 MAX_REVOCATIONS = 100_000
+
+# What an operator needs when a site cannot catch up. None of it gives rows or versions.
+RESCUE_PATHS = {
+    "/",
+    "/static/{name}",
+    "/metrics",
+    "/v1/status",
+    "/v1/health",
+    "/v1/recover",
+    "/v1/restart",
+    "/v1/faults",
+}
 
 logger = logging.getLogger(__name__)
 
@@ -36,6 +48,7 @@ class Credentials:
         self._identity = host.rpc.identity
         self._table = host.log.table("revoked", dict[str, Revocation], Revocation, {}, _apply)
         self._identity.is_revoked = self._is_revoked
+        host.api.admit = self._admit
         host.api.route("GET", "/v1/whoami", ANY_CLIENT, self._whoami)
         host.api.route("GET", "/v1/revocations", "admin", self._list)
         host.api.route("POST", "/v1/revocations", "admin", self._revoke)
@@ -43,6 +56,12 @@ class Credentials:
 
     def _is_revoked(self, who: Caller) -> bool:
         return f"{who.site}/{who.serial}" in self._table.state
+
+    def _admit(self, route: Route) -> None:
+        """A node that has just started may have an old disk, and so not know of a revocation."""
+        log = self._host.log
+        if not log.caught_up and route.path not in RESCUE_PATHS:
+            raise Unavailable(log.trouble() or f"node {self._host.config.node} is catching up")
 
     async def _whoami(self, request: web.Request) -> web.Response:
         return json_response(caller(request))

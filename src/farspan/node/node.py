@@ -11,6 +11,7 @@ from farspan.node.credentials import Credentials
 from farspan.node.members import Members
 from farspan.node.metrics import Metrics
 from farspan.node.process import Process
+from farspan.node.status import Status
 from farspan.rows.service import RowService
 from farspan.sitelog.host import Host
 from farspan.transport.server import Server
@@ -31,7 +32,8 @@ class Node:
         self.border = Border(host)
         self.engine = Engine(host, self.rows, self.versions)
         self.jobs = JobService(host, self.rows, self.versions, self.border, self.engine)
-        self.metrics = Metrics(host, self.process)
+        status = Status(host, self.process, self.rows, self.versions, self.border, self.jobs)
+        Metrics(host, self.process, status)
         Credentials(host)
         Members(host, self._needed_for)
 

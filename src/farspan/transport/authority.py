@@ -84,13 +84,16 @@ class Authority:
         """Write a client's profile, with a fresh key and certificate inside."""
         if not roles or not set(roles) <= set(ANY_CLIENT):
             raise BadInput(f"roles are {list(roles)}; choose among {', '.join(ANY_CLIENT)}")
+        credentials = self.issue(name, roles, days)
+        expires = x509.load_pem_x509_certificate(credentials).not_valid_after_utc
         # OpenSSL skips the text around PEM blocks, so this file is its own key file. It takes the
         # first certificate as the client's.
         text = (
             f"version = {FORMAT_VERSION}\n"
             f"site = {json.dumps(self.site)}\n"
             f"addresses = {json.dumps([entry.address for entry in self.nodes.values()])}\n"
-            f"credentials = '''\n{self.issue(name, roles, days).decode()}'''\n"
+            f"expires = {expires.isoformat()}\n"
+            f"credentials = '''\n{credentials.decode()}'''\n"
             f"authority = '''\n{self.ca_file.read_text()}'''\n"
         )
         write_durably(path, text.encode())

@@ -1,5 +1,6 @@
 """The HTTPS API for clients and other sites. Every route names the roles that may use it."""
 
+import asyncio
 import logging
 import time
 from collections.abc import Awaitable, Callable, Sequence
@@ -28,6 +29,8 @@ __all__ = [
 ]
 
 IDLE_CONNECTION_S = 3600.0
+STALLED_BODY_S = 60.0
+CLIENT_LEFT = 499  # nginx's status, for metrics only
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 T = TypeVar("T")
@@ -45,10 +48,14 @@ class Route(NamedTuple):
 
 
 class Api:
-    """The routes of one node. ``observe`` hears of each request: route, status and seconds."""
+    """The routes of one node.
+
+    ``admit`` may refuse an authorised request, and ``observe`` hears of each one's status and time.
+    """
 
     def __init__(self, config: NodeConfig, identity: Identity) -> None:
         self.routes: list[Route] = []
+        self.admit: Callable[[Route], None] = lambda route: None
         self.observe: Callable[[Route, int, float], None] = lambda route, status, seconds: None
         self._identity = identity
         self._limits = config.limits
@@ -70,11 +77,15 @@ class Api:
             status = 500
             try:
                 self._authorise(request, route)
+                self.admit(route)
                 response = await self._within_limits(request, handler)
                 status = response.status
                 return response
             except (FarspanError, web.HTTPException) as error:
                 status = error.status
+                raise
+            except asyncio.CancelledError:
+                status = CLIENT_LEFT
                 raise
             finally:
                 self.observe(route, status, time.monotonic() - started_s)
@@ -108,7 +119,9 @@ class Api:
             raise Forbidden(f"a page from {origin} may not call this node")
 
     async def _within_limits(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        size = request.content_length or 0
+        size = request.content_length
+        if size is None:
+            size = self._limits.max_request_bytes if request.body_exists else 0
         _check_size(size, self._limits.max_request_bytes)
         if size and self._buffered_bytes > self._limits.max_buffered_bytes:
             raise Unavailable(
@@ -160,10 +173,11 @@ async def read_body(request: web.Request, max_bytes: int | None = None) -> bytes
     _check_size(request.content_length or 0, limit)
     chunks = []
     size = 0
-    async for chunk in request.content.iter_any():
-        size += len(chunk)
+    while not request.content.at_eof():
+        async with asyncio.timeout(STALLED_BODY_S):
+            chunks.append(await request.content.readany())
+        size += len(chunks[-1])
         _check_size(size, limit)
-        chunks.append(chunk)
     return b"".join(chunks)
 
 
