@@ -96,8 +96,8 @@ def test_a_late_site_cuts_at_the_submission_on_its_own_clock(
 ):
     _, at_home = home_with_job(deadline_s=100)
     log, job = follower(at_home, int(age_s * SECOND_US), (5000 - node_behind_log_s) * SECOND_US)
-    assert job.submitted_us == pytest.approx(log.now_us - cutoff_ago_s * SECOND_US, abs=10)
-    assert job.deadline_us == job.submitted_us + 100 * SECOND_US
+    assert job.cutoff_us == pytest.approx(log.now_us - cutoff_ago_s * SECOND_US, abs=10)
+    assert job.deadline_us == pytest.approx((5100 - node_behind_log_s - age_s) * SECOND_US, abs=1)
 
 
 def test_old_jobs_are_forgotten_in_order_and_numbers_go_on(monkeypatch):

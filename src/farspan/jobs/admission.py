@@ -75,6 +75,7 @@ class Admission:
             estimate_bytes=estimate_bytes,
             allowances=budget.first_allowances(cap_bytes, sites),
             queue_limit=site.host.config.limits.max_queued_jobs,
+            now_us=site.host.now_us(),
         )
 
     def _size_up(self, request: JobRequest, model: Model, columns: int) -> tuple[int, int]:

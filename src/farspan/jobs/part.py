@@ -192,7 +192,7 @@ class Part:
             )
         if site.name in request.keep_previous_cut:
             return await site.rows.keep_previous_cut(name, self._name)
-        cutoff_us = self._job.submitted_us
+        cutoff_us = self._job.cutoff_us
         if request.cutoff_us is not None:
             cutoff_us = request.cutoff_us
             self._await("cutoff", "the job's cutoff time", "Wait, or submit without a cutoff.")
@@ -248,6 +248,7 @@ class Part:
         self.doing = "computing"
         failpoint("jobs.before_run")
         solution, blocks = await site.engine.run(order, exchange, self._note)
+        kept = sorted(charter.request.keep_previous_cut)
         manifest = Manifest(
             model=order.model,
             version=charter.version,
@@ -255,12 +256,12 @@ class Part:
             settings=order.settings,
             solution=solution,
             digests=[block.digest for block in blocks],
-            cutoff_us=min(each.cutoff_us for each in plan.cuts.values()),
+            cutoff_us=min(plan.cuts[each].cutoff_us for each in (site.name, *kept)),
             parent=order.parent,
             warm=order.warm,
             coordinator=plan.coordinator,
             cuts=plan.cuts,
-            kept_previous_cut=sorted(charter.request.keep_previous_cut),
+            kept_previous_cut=kept,
             timeline={site.name: self.progress.timeline if self.progress else []},
         )
         failpoint("jobs.before_hold")

@@ -16,7 +16,8 @@ class Job(Struct, kw_only=True):
     """A job at this site."""
 
     charter: Charter
-    submitted_us: int  # on this site's clock; the default cutoff
+    submitted_us: int  # on the clock of this site's nodes
+    cutoff_us: int  # the same moment on its log's clock, which never goes back
     allowances: dict[str, int]  # this site's; at the home, every site's
     plan: Plan | None = None
     sheltered: str | None = None  # the job whose version it copies from another site
@@ -115,6 +116,7 @@ class Accept(Struct, tag=True, kw_only=True):
     estimate_bytes: int
     allowances: dict[str, int]
     queue_limit: int
+    now_us: int
 
 
 class Follow(Struct, tag=True):
@@ -245,12 +247,15 @@ def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
         submitter=submission.submitter,
         version=number,
         parent=command.parent,
-        submitted_us=entry.time_us,
+        submitted_us=command.now_us,
         cap_bytes=command.cap_bytes,
         estimate_bytes=command.estimate_bytes,
     )
     state.open[charter.job] = Job(
-        charter=charter, submitted_us=entry.time_us, allowances=command.allowances
+        charter=charter,
+        submitted_us=command.now_us,
+        cutoff_us=entry.time_us,
+        allowances=command.allowances,
     )
 
 
@@ -260,7 +265,10 @@ def _follow(state: Jobs, command: Follow, entry: Entry) -> None:
     if job is None:
         _declare(state, charter.model)
         job = state.open[charter.job] = Job(
-            charter=charter, submitted_us=_submitted_us(command, entry), allowances={}
+            charter=charter,
+            submitted_us=command.now_us - command.age_us,
+            cutoff_us=_cutoff_us(command, entry),
+            allowances={},
         )
     elif job.charter != charter:
         raise Conflict(
@@ -273,7 +281,7 @@ def _follow(state: Jobs, command: Follow, entry: Entry) -> None:
     job.account = job.account or directive.account
 
 
-def _submitted_us(command: Follow, entry: Entry) -> int:
+def _cutoff_us(command: Follow, entry: Entry) -> int:
     """A time on the log's clock that no receipt from before the submission is later than.
 
     While the submitter still waits for its answer, that is now. Later it is the job's age ago,

@@ -1,0 +1,307 @@
+"""Jobs on real processes and the real engine, while leaders die, sites restart and links fail."""
+
+import json
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count
+
+import pytest
+import scipy.sparse
+
+from farspan.client.site import Client
+from farspan.errors import NotFound, NotReady, Refused
+from farspan.failpoints import Trap
+from farspan.jobs import budget
+from farspan.jobs.api import JobRequest
+from farspan.rows.batch import Batch
+from farspan.sim.federation import Federation
+from farspan.sim.wan import Wan
+from farspan.specs import ModelSpec, Policy, SolverSettings
+
+HOME, NEAR, FAR = SITES = ["a", "b", "c"]
+ROWS, COLUMNS = 300, 200
+PATIENCE_S = 120
+LONG = SolverSettings(rounds=1000)  # still running whenever the test looks
+
+
+def until(condition):
+    deadline_s = time.monotonic() + PATIENCE_S
+    while not (value := condition()):
+        assert time.monotonic() < deadline_s
+        time.sleep(0.05)
+    return value
+
+
+class World:
+    """Three sites with rows, and the failure-free twin of every job on model m."""
+
+    def __init__(self, federation):
+        self.fed = federation
+        self.at = {site: Client(federation.connect(site)) for site in SITES}
+        self._numbers = count()
+        self.declare("m")
+        self.twin = self.digests(self.wait(self.submit()))
+
+    def declare(self, name, rows=(ROWS, ROWS, ROWS)):
+        self.at[HOME].rows.create_dataset(name, columns=COLUMNS)
+        self.at[HOME].jobs.create_model(ModelSpec(name=name, dataset=name, k=4))
+        self.at[HOME].jobs.wait_declared(name)
+        for site, number in zip(SITES, rows, strict=True):
+            self.put(name, site, number)
+
+    def put(self, dataset, site, rows):
+        batch = next(self._numbers)
+        matrix = scipy.sparse.random_array((rows, COLUMNS), density=0.1, rng=batch).tocsr()
+        matrix.data *= 1 + 3 * (matrix.indices < 4)
+        keys = [f"{batch}-{row}" for row in range(rows)]
+        self.at[site].rows.put(dataset, f"b{batch}", Batch.from_matrix(keys, matrix))
+
+    def submit(self, at=HOME, model="m", **fields):
+        self.sent_before = self.sent()
+        request = JobRequest(model=model, parent="none", **fields)
+        return self.at[at].jobs.submit(request, f"j{next(self._numbers)}")
+
+    def wait(self, status, at=HOME):
+        return self.at[at].jobs.wait(status.job, PATIENCE_S, linger_s=PATIENCE_S)
+
+    def manifest(self, status, site=HOME):
+        return self.at[site].model(status.request.model, status.version).manifest
+
+    def digests(self, status):
+        (same,) = {tuple(self.manifest(status, site).digests) for site in SITES}
+        return same
+
+    def sent(self):
+        return sum(self.fed.link_bytes().values())
+
+    def running(self, **fields):
+        status = self.submit(settings=LONG, **fields)
+        until(lambda: (now := self.at[HOME].jobs.status(status.job).progress) and now.round)
+        return status
+
+    def finding(self, status, kind, subject, at=HOME):
+        def look():
+            findings = self.at[at].jobs.why(status.job).findings
+            return [f for f in findings if (f.kind, f.subject) == (kind, subject)]
+
+        return until(look)[0]
+
+    def unpublished(self, status):
+        for site in SITES:
+            with pytest.raises((NotReady, NotFound)):
+                self.manifest(status, site)
+
+    def mend(self):
+        self.fed.heal()
+        for site in SITES:
+            self.fed.resume(site)
+            self.fed.start(site)
+        self.fed.wait_ready()
+        for status in self.at[HOME].jobs.jobs():
+            if not status.ended:
+                self.at[HOME].jobs.cancel(status.job)
+        until(lambda: all(s.wan_bytes for s in self.at[HOME].jobs.jobs(limit=3)))
+
+
+def federation(folder):
+    wan = Wan(min_round_trip_ms=10, max_round_trip_ms=30)
+    guarded = {NEAR: {"policy": Policy(shield=False, max_row_cosine=None)}}
+    return Federation(folder, SITES, 3, wan, policy="open", threads=1, overrides=guarded)
+
+
+@pytest.fixture(scope="module")
+def _world(tmp_path_factory):
+    with federation(tmp_path_factory.mktemp("jobs")) as fed:
+        yield World(fed)
+
+
+@pytest.fixture
+def world(_world):
+    yield _world
+    _world.mend()
+
+
+HOME_STEPS = ["after_accept", "before_fix", "after_fix", "after_hold", "before_decide"]
+HOME_STEPS += ["after_decide", "before_publish", "after_tally", "before_close"]
+SITE_STEPS = ["before_follow", "after_follow", "after_cut", "before_hold", "after_hold"]
+SITE_STEPS += ["before_publish", "after_publish"]
+
+
+@pytest.mark.parametrize(
+    ("site", "step"), [(HOME, step) for step in HOME_STEPS] + [(FAR, step) for step in SITE_STEPS]
+)
+def test_a_leader_may_die_at_any_step(world, site, step):
+    leader = world.fed.leader(site)
+    world.fed.arm(site, leader, {f"jobs.{step}": Trap("crash")})
+    status = world.wait(world.submit(at=NEAR), at=NEAR)
+    until(lambda: world.fed.state(site, leader).pid is None)
+    assert world.digests(status) == world.twin
+    assert [s.job for s in world.at[HOME].jobs.jobs()].count(status.job) == 1
+
+
+@pytest.mark.parametrize("step", ["before_decide", "after_decide"])
+def test_a_paused_home_leader_that_wakes_changes_nothing(world, step):
+    leader = world.fed.leader(HOME)
+    world.fed.arm(HOME, leader, {f"jobs.{step}": Trap("pause")})
+    status = world.wait(world.submit(at=NEAR), at=NEAR)
+    assert world.fed.state(HOME, leader).paused
+    world.fed.resume(HOME, leader)
+    world.fed.wait_ready()
+    assert world.wait(status).seconds == status.seconds
+    assert world.digests(status) == world.twin
+
+
+@pytest.mark.parametrize(
+    ("step", "restarted"),
+    [("before_hold", [FAR]), ("before_decide", SITES), ("after_decide", SITES)],
+)
+def test_whole_sites_may_restart(world, step, restarted):
+    site = restarted[0]
+    leader = world.fed.leader(site)
+    world.fed.arm(site, leader, {f"jobs.{step}": Trap("pause")})
+    status = world.submit(at=NEAR)
+    until(lambda: world.fed.state(site, leader).paused)
+    for each in restarted:
+        world.fed.kill(each)
+    for each in restarted:
+        world.fed.start(each)
+    assert world.digests(world.wait(status)) == world.twin
+
+
+def test_the_home_shows_a_version_only_once_a_second_site_has_the_decision(world):
+    leader = world.fed.leader(HOME)
+    world.fed.arm(HOME, leader, {"jobs.before_decide": Trap("pause")})
+    status = world.submit(at=NEAR)
+    until(lambda: world.fed.state(HOME, leader).paused)
+    world.fed.cut(HOME)
+    world.fed.resume(HOME, leader)
+    world.finding(status, "site", HOME, at=NEAR)
+    world.unpublished(status)
+    world.fed.heal(HOME, NEAR)
+    early = world.at[HOME].jobs.wait(status.job, PATIENCE_S, linger_s=0)
+    assert early.seconds is None and world.manifest(early).digests == list(world.twin)
+    world.fed.heal()
+    assert world.digests(world.wait(status)) == world.twin
+
+
+def test_cuts_follow_the_submission_whatever_the_clocks_and_however_late(tmp_path):
+    def rows_in(status):
+        return world.manifest(world.wait(status)).solution.rows - 3 * ROWS
+
+    def put_everywhere():
+        for site in SITES:
+            world.put("m", site, 10)
+
+    with federation(tmp_path) as fed:
+        world = World(fed)
+        fed.skew_clock(HOME, offset_s=300)
+        fed.skew_clock(FAR, offset_s=600)
+        put_everywhere()
+        prompt = world.submit()
+        put_everywhere()
+        assert rows_in(prompt) == 30
+
+        put_everywhere()
+        fed.cut(HOME)
+        late = world.submit()
+        put_everywhere()
+        time.sleep(2)
+        fed.heal()
+        assert rows_in(late) == 90
+
+        for site in SITES:
+            fed.skew_clock(site, offset_s=0)
+        put_everywhere()
+        after_a_step_back = world.submit()
+        put_everywhere()
+        assert rows_in(after_a_step_back) == 150
+        with pytest.raises(Refused, match="deadline"):
+            world.wait(world.submit(wait_for_seal="never", deadline_s=1))
+
+
+def test_a_cut_off_site_ends_the_job_at_its_deadline(world):
+    status = world.running(deadline_s=10, cap_bytes=10**8)
+    world.fed.cut(FAR, one_way=True)
+    for site in (HOME, FAR):
+        with pytest.raises(Refused, match="deadline of 10 s passed with the job waiting for site"):
+            world.wait(status, at=site)
+    assert "waiting for site c." in world.at[HOME].jobs.status(status.job).reason
+    world.unpublished(status)
+
+
+def test_the_links_never_carry_more_than_the_cap_through_crashes(world):
+    estimate_bytes = world.at[HOME].jobs.plan(JobRequest(model="m")).wan_bytes
+    cap_bytes = estimate_bytes - budget.spendable(0, len(SITES))
+    for site in SITES:
+        world.fed.arm(site, world.fed.leader(site), {"border.after_lease": Trap("crash", 5)})
+    status = world.submit(cap_bytes=cap_bytes, settings=SolverSettings(loss=1e-6))
+    ended = until(lambda: (now := world.at[HOME].jobs.status(status.job)).wan_bytes and now)
+    assert ended.state == "committed" or "byte cap" in ended.reason
+    assert world.sent() - world.sent_before <= cap_bytes
+    assert all(any(world.fed.state(s, n).pid is None for n in world.fed.nodes(s)) for s in SITES)
+
+
+def test_a_guard_at_one_site_refuses_promptly_and_the_previous_cut_is_a_way_on(world):
+    world.declare("tiny", rows=(ROWS, 5, ROWS))
+    status = world.submit(at=FAR, model="tiny")
+    with pytest.raises(Refused, match=f"site {NEAR}"):
+        world.wait(status, at=FAR)
+    world.unpublished(status)
+
+    world.put("tiny", NEAR, ROWS)
+    world.wait(world.submit(model="tiny"))
+    world.put("tiny", NEAR, 1)
+    with pytest.raises(Refused, match="previous cut"):
+        world.wait(world.submit(model="tiny"))
+    manifest = world.manifest(world.wait(world.submit(model="tiny", keep_previous_cut=(NEAR,))))
+    assert (manifest.solution.rows, manifest.kept_previous_cut) == (3 * ROWS + 5, [NEAR])
+
+
+def test_why_names_each_fault(world):
+    status = world.running()
+    world.fed.cut(NEAR, FAR)
+    world.finding(status, "link", f"{NEAR}->{FAR}")
+    world.fed.cut(FAR)
+    assert "down or cut off" in world.finding(status, "site", FAR).cause
+    assert "probably cut off" in world.finding(status, "site", FAR, at=FAR).cause
+    world.fed.heal()
+    follower = next(n for n in world.fed.nodes(NEAR) if n != world.fed.leader(NEAR))
+    world.fed.pause(NEAR, follower)
+    world.finding(status, "node", f"{NEAR}/{follower}")
+    world.fed.resume(NEAR)
+    world.fed.slow(HOME, FAR, round_trip_ms=1500)
+    assert "round trip" in world.finding(status, "link", f"{HOME}->{FAR}").cause
+    world.fed.heal()
+    try:
+        world.fed.fill_disk(FAR)
+        until(lambda: "space" in str(world.at[FAR].jobs.why(status.job).findings))
+    finally:
+        world.fed.fill_disk(FAR, full=False)
+
+
+def test_several_jobs_at_once_each_match_the_twin(world):
+    with ThreadPoolExecutor(3) as pool:
+        statuses = list(pool.map(lambda at: world.wait(world.submit(at, coordinator=at)), SITES))
+    assert {world.digests(status) for status in statuses} == {world.twin}
+    assert len({status.version for status in statuses}) == 3
+
+
+def test_the_commands_tell_a_scheduler_whether_to_retry(world):
+    def farspan(*words):
+        profile = ["--profile", str(world.fed.profile(FAR, "submitter"))]
+        command = [sys.executable, "-m", "farspan.cli", *words, *profile]
+        return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+
+    assert farspan("model", "create", "cli", "--dataset", "m", "-k", "2").returncode == 0
+    assert "(coordinator)" in farspan("job", "plan", "cli").stdout
+    done = farspan("job", "submit", "cli", "--id", "night", "--wait", "--json")
+    assert (done.returncode, json.loads(done.stdout)["state"]) == (0, "committed")
+    assert farspan("job", "submit", "cli", "--cap", "1kB").returncode == 3
+    assert farspan("job", "submit", "cli", "--cutoff", "yesterday").returncode == 2
+    waiting = ["job", "submit", "cli", "--id", "w", "--seal", "n1", "--wait", "--timeout", "0.1s"]
+    assert farspan(*waiting).returncode == 75
+    assert "waiting for seal n1" in farspan("job", "why", "w").stdout
+    assert farspan("job", "cancel", "w").returncode == 0
+    assert farspan("job", "wait", "w").returncode == 3
