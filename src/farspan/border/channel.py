@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 import socket
-from collections import deque
+from collections import Counter, deque
+from collections.abc import Callable
 from time import monotonic
 from typing import Any, Generic, cast
 
@@ -12,11 +13,13 @@ from farspan.errors import Unavailable
 
 READ_BUFFER_BYTES = 2**20
 UNSENT_BYTES = 256 * 2**10  # in each layer below the lanes, where an urgent frame cannot overtake
-QUEUED_BYTES = 2 * 2**20  # past this, `room` waits
+QUEUED_BYTES = 2**20  # past this, `room` waits
 JOIN_IN_THREAD_FRAMES = 16
 
 RATE_MIN_BYTES = 192 * 2**10
 RATE_MEMORY_BYTES = 8 * 2**20
+
+Refund = Callable[[int], None]
 
 
 class Rate:
@@ -48,14 +51,15 @@ class Channel(Generic[Head]):
         rate: Rate | None = None,
     ) -> None:
         self.heard_at = monotonic()
+        self.on_frame: Callable[[], None] = lambda: None
         self.closed = False
         self._reader = reader
         self._writer = writer
         self._assembler = Assembler[Head](heads)
         self._rate = rate or Rate()
         self._more = False
-        self._urgent: deque[Frame] = deque()
-        self._bulk: deque[Frame] = deque()
+        self._urgent: deque[tuple[Frame, Refund | None]] = deque()
+        self._bulk: deque[tuple[Frame, Refund | None]] = deque()
         self._queued_bytes = 0
         self._work = asyncio.Event()
         self._room = asyncio.Event()
@@ -66,14 +70,24 @@ class Channel(Generic[Head]):
                 sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
         self._writing = asyncio.create_task(self._write_all())
 
-    def send(self, packet: Packet, payload: bytes = b"", *, in_turn: bool = False) -> None:
-        """Queue a packet. With `in_turn`, it overtakes nothing, however small."""
-        if self.closed:
-            return
+    def send(
+        self,
+        packet: Packet,
+        payload: bytes = b"",
+        *,
+        in_turn: bool = False,
+        refund: Refund | None = None,
+    ) -> None:
+        """Queue a packet. With `in_turn`, it overtakes nothing, however small.
+
+        If the connection closes first, `refund` hears how many of its bytes were never written.
+        """
         for frame in split(packet, payload):
-            (self._bulk if in_turn or frame.flags & BULK else self._urgent).append(frame)
+            (self._bulk if in_turn or frame.flags & BULK else self._urgent).append((frame, refund))
         self._queued_bytes += len(payload)
         self._work.set()
+        if self.closed:
+            self._refund_queued()
 
     async def room(self) -> None:
         """Wait until the queue is short enough to add to."""
@@ -94,6 +108,7 @@ class Channel(Generic[Head]):
             if self._more:
                 self._rate.add(size, now - self.heard_at)
             self.heard_at, self._more = now, bool(flags & MORE)
+            self.on_frame()
             whole = self._assembler.add(flags, head_bytes, body)
         head, chunks = whole
         if len(chunks) < JOIN_IN_THREAD_FRAMES:
@@ -107,6 +122,17 @@ class Channel(Generic[Head]):
         self._writing.cancel()
         self._room.set()
         cast(asyncio.Transport, self._writer.transport).abort()
+        self._refund_queued()
+
+    def _refund_queued(self) -> None:
+        owed: Counter[Refund] = Counter()
+        for lane in (self._urgent, self._bulk):
+            for frame, refund in lane:
+                if refund is not None:
+                    owed[refund] += frame.wire_bytes
+            lane.clear()
+        for refund, size_bytes in owed.items():
+            refund(size_bytes)
 
     async def _write_all(self) -> None:
         try:
@@ -114,7 +140,7 @@ class Channel(Generic[Head]):
                 await self._work.wait()
                 burst_bytes = 0
                 while lane := self._urgent or self._bulk:
-                    frame = lane.popleft()
+                    frame, _ = lane.popleft()
                     self._writer.write(frame.encode(more=bool(self._urgent or self._bulk)))
                     self._queued_bytes -= len(frame.payload)
                     if self._queued_bytes <= QUEUED_BYTES:

@@ -39,12 +39,22 @@ class Customs:
     async def send(
         self, channel: Channel[Any], meter: Meter, purpose: Purpose, parcels: Sequence[Parcel]
     ) -> None:
-        await meter.spend(self.peer, sum(parcel.wire_bytes for parcel in parcels), purpose)
-        await self._ledger.record([self._line(meter, "out", parcel) for parcel in parcels])
-        await self._tap.keep([parcel.message for parcel in parcels])
-        failpoint("border.before_send")
+        def refund(size_bytes: int) -> None:
+            meter.adjust(self.peer, -size_bytes)
+            self.note_upkeep(meter, "unsent", -size_bytes)
+
+        size_bytes = sum(parcel.wire_bytes for parcel in parcels)
+        await meter.spend(self.peer, size_bytes, purpose)
+        try:
+            await self._ledger.record([self._line(meter, "out", parcel) for parcel in parcels])
+            await self._tap.keep([parcel.message for parcel in parcels])
+            failpoint("border.before_send")
+        except BaseException:
+            refund(size_bytes)
+            raise
+        in_turn = purpose is Purpose.MESSAGES
         for packet, message, _ in parcels:
-            channel.send(packet, message.payload, in_turn=purpose is Purpose.MESSAGES)
+            channel.send(packet, message.payload, in_turn=in_turn, refund=refund)
         failpoint("border.after_send")
 
     async def send_upkeep(

@@ -38,6 +38,7 @@ _TCP_INFO_BYTES = struct.Struct("=120xQQ")  # Linux's tcpi_bytes_acked and tcpi_
 
 class Connected(NamedTuple):
     node: str
+    certificate: bytes
     reader: asyncio.StreamReader
     writer: asyncio.StreamWriter
 
@@ -164,7 +165,8 @@ class Dialler:
         with contextlib.ExitStack() as on_failure:
             on_failure.callback(writer.transport.abort)
             tls = writer.get_extra_info("ssl_object")
-            who = identity.caller(tls and tls.getpeercert(binary_form=True))
+            certificate = tls and tls.getpeercert(binary_form=True)
+            who = identity.caller(certificate)
             if who.site != self._peer or "peer" not in who.roles:
                 raise Unavailable(f"{who.name} of site {who.site} answered")
             request = f"GET {PATH} HTTP/1.1\r\nHost: {self._peer}\r\nUpgrade: {PROTOCOL}\r\n\r\n"
@@ -175,7 +177,7 @@ class Dialler:
                 raise Unavailable("its answer is not HTTP") from error
             if status.startswith(b"HTTP/1.1 101 "):
                 on_failure.pop_all()
-                return Connected(who.name, reader, writer)
+                return Connected(who.name, certificate, reader, writer)
             headers = http.client.parse_headers(io.BytesIO(rest))
             size = min(int(headers.get("Content-Length", 0)), HANDSHAKE_BYTES)
             body = (await reader.readexactly(size)).decode(errors="replace")

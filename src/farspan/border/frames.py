@@ -100,6 +100,10 @@ class Frame(NamedTuple):
         header = HEADER.pack(self.flags | (MORE if more else 0), len(self.head), size)
         return b"".join((header, self.head, self.payload))
 
+    @property
+    def wire_bytes(self) -> int:
+        return _wire_bytes(len(self.head) + len(self.payload))
+
 
 def split(packet: Packet, payload: bytes = b"") -> Iterator[Frame]:
     head, view = _encode(packet), memoryview(payload)
@@ -112,7 +116,10 @@ def split(packet: Packet, payload: bytes = b"") -> Iterator[Frame]:
 
 def wire_bytes(packet: Packet, payload_bytes: int = 0) -> int:
     """Exactly what TCP carries for a packet, given that each frame is one write to TLS."""
-    body = len(_encode(packet)) + payload_bytes
+    return _wire_bytes(len(_encode(packet)) + payload_bytes)
+
+
+def _wire_bytes(body: int) -> int:
     framed = body + HEADER.size * -(-body // BODY_BYTES)
     return framed + TLS_RECORD_OVERHEAD_BYTES * -(-framed // TLS_RECORD_BYTES)
 

@@ -96,7 +96,7 @@ class Meter:
         self._top_up()
 
     def adjust(self, peer: str, size_bytes: int) -> None:
-        """Correct a payment that was made on an upper bound."""
+        """Correct a payment: it was an upper bound, or the bytes never left."""
         self._sent[peer] += size_bytes
         self._spent_bytes += size_bytes
         if size_bytes < 0:

@@ -29,7 +29,7 @@ from farspan.border.messages import CROSSING_KINDS, MessageName
 from farspan.border.meter import Meter, Purpose
 from farspan.border.store import Message, hashed
 from farspan.border.tasks import Tasks
-from farspan.errors import BadInput, FarspanError, Unavailable
+from farspan.errors import BadInput, FarspanError, Forbidden, Unavailable
 from farspan.sitelog.host import Host
 from farspan.transport.api import Failure
 
@@ -63,7 +63,7 @@ class _OpenCall(NamedTuple):
 
 
 class Session:
-    """`changed` is set when the connection ends or a ping is answered."""
+    """`changed` is set when the connection ends, or shows life while a ping is open."""
 
     def __init__(
         self, host: Host, customs: Customs, found: Connected, rate: Rate, changed: asyncio.Event
@@ -73,6 +73,7 @@ class Session:
         self.samples: deque[Sample] = deque(maxlen=CLOCK_SAMPLES)
         self.pinged_at: float | None = None
         self._host = host
+        self._certificate = found.certificate
         self._customs = customs
         self._changed = changed
         self._tasks = Tasks()
@@ -82,6 +83,7 @@ class Session:
         self._unasked: dict[Receiver, deque[MessageName]] = {}
         self._storing: dict[asyncio.Task[None], int] = {}
         self._held_up = False
+        self.channel.on_frame = lambda: None if self.pinged_at is None else changed.set()
         self._tasks.start(self._read_all())
 
     def silent_s(self) -> float:
@@ -172,13 +174,14 @@ class Session:
         try:
             while True:
                 head, payload = await self.channel.receive()
+                self._host.rpc.identity.caller(self._certificate)  # it may be revoked by now
                 if isinstance(head, Pong):
                     self._on_pong(head)
                 elif isinstance(head, Answer):
                     await self._on_answer(head, payload)
                 else:
                     await self._on_data(head, payload)
-        except BadInput as error:
+        except (BadInput, Forbidden) as error:
             logger.error("dropping the connection to site %s: %s", self._customs.peer, error)
         except Unavailable:
             pass
