@@ -127,7 +127,7 @@ def list_jobs(
     """List unfinished jobs, then finished ones, newest first."""
     jobs = _client(profile).jobs(model, limit)
     rows: list[list[object]] = [
-        [s.job, s.request.model, s.version, _time(s.submitted_us), s.submitter, _state(s)]
+        [s.job, s.request.model, s.version, _time(s.submitted_us), s.submitter, describe_state(s)]
         for s in jobs
     ]
     show(jobs, as_json, table(["job", "model", "version", "submitted", "by", "state"], rows))
@@ -193,7 +193,7 @@ def _models(models: list[ModelStatus]) -> str:
     return table(["model", "dataset", "k", "home", ""], rows)
 
 
-def _state(status: JobStatus) -> str:
+def describe_state(status: JobStatus) -> str:
     if status.state == "waiting" and status.waiting_for:
         return f"waiting for {', '.join(status.waiting_for)}"
     if status.state == "running" and status.progress and status.progress.round:
@@ -202,7 +202,7 @@ def _state(status: JobStatus) -> str:
 
 
 def _headline(status: JobStatus) -> str:
-    text = f"job {status.job}: {_state(status)}"
+    text = f"job {status.job}: {describe_state(status)}"
     if status.reason:
         text += f": {status.reason}"
     if status.state == "committed":
@@ -220,8 +220,8 @@ def _narrator() -> Callable[[JobStatus], None]:
 
     def narrate(status: JobStatus) -> None:
         nonlocal last
-        if not status.ended and _state(status) != last:
-            last = _state(status)
+        if not status.ended and describe_state(status) != last:
+            last = describe_state(status)
             note(last)
 
     return narrate
@@ -230,7 +230,7 @@ def _narrator() -> Callable[[JobStatus], None]:
 def _explanation(why: Why) -> str:
     status = why.status
     lines = [
-        f"job {status.job}: {_state(status)}",
+        f"job {status.job}: {describe_state(status)}",
         f"sent {describe_bytes(why.spent_bytes)} of a cap of {describe_bytes(status.cap_bytes)}",
     ]
     if not status.ended:

@@ -80,6 +80,10 @@ class JobService:
         route("POST", "/v1/jobs/{job}/cancel", "submitter", self._cancel)
         route("GET", "/v1/jobs/{job}/why", "submitter", self._why)
 
+    def models(self) -> list[str]:
+        """The names of the models that this node knows, sorted."""
+        return sorted(self._site.state.models)
+
     async def statuses(self, model: str | None = None, limit: int = 50) -> list[JobStatus]:
         """Unfinished jobs, then finished ones, newest first. Works without a leader."""
         state = self._site.state
@@ -131,7 +135,7 @@ class JobService:
 
     async def _list_models(self, _request: web.Request) -> web.Response:
         await self._host.log.sync()
-        return json_response([*map(self._declarations.status, sorted(self._site.state.models))])
+        return json_response([*map(self._declarations.status, self.models())])
 
     async def _get_model(self, request: web.Request) -> web.Response:
         name = path_name(request, "model")
@@ -172,7 +176,7 @@ class JobService:
     async def _why(self, request: web.Request) -> web.Response:
         site, name = self._site, path_name(request, "job")
         try:
-            return json_response(await self._ask_leader(WHY, name, LEADER_TIMEOUT_S / 2))
+            return json_response(await self._ask_leader(WHY, name))
         except Unavailable as error:
             if self._host.log.trouble() is None or not site.state.find(name):
                 raise

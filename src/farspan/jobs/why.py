@@ -1,23 +1,31 @@
 """Finds what holds a job up. Each site inspects itself, and the asker compares their accounts."""
 
 import asyncio
+import math
 import statistics
+import time
 from collections.abc import Iterator
 
-from farspan.errors import FarspanError
+from msgspec.structs import replace
+
+from farspan.errors import FarspanError, Unavailable
 from farspan.jobs.api import Finding, JobStatus, Why
 from farspan.jobs.chair import MAX_RUNNING
 from farspan.jobs.office import Office
 from farspan.jobs.part import Part
-from farspan.jobs.protocol import INSPECT, Inspection
+from farspan.jobs.protocol import INSPECT, Inspection, Link
 from farspan.jobs.site import Site
 from farspan.jobs.state import Job
 from farspan.jobs.status import OVERDUE_S, status_of
+from farspan.transport.api import Method
 
 INSPECT_TIMEOUT_S = 2.5
+NODE_TIMEOUT_S = 0.5
 SLOW_TASK_S = 3.0
 SLOW_LINK_TIMES = 2.5
 LONG_TRIP_S = 1.0
+
+TROUBLE: Method[None, str | None] = Method("jobs.trouble", None, str | None)
 
 _GRAVEST_FIRST = ("ending", "site", "link", "error", "node", "seal", "cutoff", "bytes", "queue")
 _GOES_ON = "The job goes on by itself once that is mended, and is refused at its deadline."
@@ -30,6 +38,7 @@ class Inspector:
         self._site = site
         self._office = office
         site.border.serve(INSPECT, self._inspect_for)
+        site.host.rpc.serve(TROUBLE, self._own_trouble)
 
     async def status(self, name: str) -> JobStatus:
         office = self._office
@@ -41,38 +50,66 @@ class Inspector:
         site = self._site
         status = await self.status(name)
         peers = site.peers if name in site.state.open else []
-        answers = await asyncio.gather(*(self._ask(peer, name) for peer in peers))
+        own, answers = await asyncio.gather(
+            self._inspect_for(site.name, name),
+            asyncio.gather(*(self._ask(peer, name) for peer in peers)),
+        )
         seen = {peer: answer for peer, answer in zip(peers, answers, strict=True) if answer}
-        seen[site.name] = await self._inspect_for(site.name, name)
+        seen[site.name] = own
         silent = [peer for peer in peers if peer not in seen]
         return explain(status, site.name, seen, silent, site.host.now_us())
 
     async def _ask(self, peer: str, name: str) -> Inspection | None:
+        """A busy link sends no pings, so its round trip may be out of date. A call is one."""
+        site = self._site
+        trips_s: list[float] = []
         try:
-            return await self._site.call(peer, INSPECT, name, name, INSPECT_TIMEOUT_S)
+            while len(trips_s) < 2 and min(trips_s, default=math.inf) > LONG_TRIP_S:
+                started_s = time.monotonic()
+                seen = await site.call(peer, INSPECT, name, name, INSPECT_TIMEOUT_S)
+                trips_s.append(time.monotonic() - started_s)
         except FarspanError:
             return None
+        known = seen.links.get(site.name, Link(None, None))
+        return replace(seen, links=seen.links | {site.name: Link(min(trips_s), known.bytes_per_s)})
 
     async def _inspect_for(self, _peer: str, name: str) -> Inspection:
         site = self._site
         self._office.attend()
+        nodes = await self._troubled_nodes() if name in site.state.open else []
         part = self._office.parts.get(name)
         idle = "done" if site.state.find(name) else "has not heard of the job"
         return Inspection(
             doing=_doing(part) if part else idle,
             busy=bool(part and part.progress and part.progress.waiting_on_nodes),
-            findings=list(self._findings(site.state.job(name), part)) if part else [],
+            findings=[*nodes, *self._findings(site.state.job(name), part)] if part else [],
             waiting_for=part.waiting_for() if part else {},
             links=site.links(),
             unreachable=site.unreachable() if part else {},
             sent_bytes=sum(site.border.sent_bytes(name).values()),
         )
 
+    async def _own_trouble(self, _request: None) -> str | None:
+        return self._site.host.log.trouble()
+
+    async def _troubled_nodes(self) -> list[Finding]:
+        site, host = self._site.name, self._site.host
+
+        async def examine(node: str) -> Finding | None:
+            try:
+                trouble = await host.rpc.call(node, TROUBLE, None, NODE_TIMEOUT_S)
+            except Unavailable:
+                trouble = None
+            if trouble is None and node in host.log.live():
+                return None
+            cause = f"at site {site}, {trouble or f'node {node} is down or cut off'}"
+            advice = "Other nodes take its work while most of them are well. Mend or replace it."
+            return Finding("node", f"{site}/{node}", cause, advice)
+
+        return list(filter(None, await asyncio.gather(*map(examine, host.log.members()))))
+
     def _findings(self, job: Job, part: Part) -> Iterator[Finding]:
         site, log = self._site.name, self._site.host.log
-        for node in sorted(log.members().keys() - log.live()):
-            advice = "Its work moves to the other nodes. Restart or replace it."
-            yield Finding("node", f"{site}/{node}", f"node {node} of site {site} is down", advice)
         tasks = part.progress.waiting_on_nodes if part.progress and not job.outcome else {}
         for node, age_s in tasks.items():
             if age_s > SLOW_TASK_S and node in log.live() and len(tasks) < len(log.live()):
