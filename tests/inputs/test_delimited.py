@@ -28,6 +28,7 @@ EXPECTED = {"007": {"NA": 1.5, "null": 2}, "7": {"NA": 1200}}
         ",count,time,item,user\n0,1.5,9,NA,007\n1,1200,9,NA,7\n2,2,9,null,007\n",
         "user,item,value\n007,NA,1.5\nuser,item,value\n7,NA,1200\n007,null,2\n",
         'user,item,value,note\n007,NA,1.5,"two\nlines"\n7,NA,1200,\n007,null,2,x\n',
+        "user;item;value\n007;NA;1,5\n7;NA;1\xa0200\n007;null;2\n",
         "007,NA,1.5,\n7,NA,1200,\n007,null,2,\n",
     ],
 )
@@ -76,6 +77,7 @@ def test_errors_name_the_file_and_line(tmp_path, text, message):
             {"encoding": "cp1252"},
             {"u": {"é": 1}},
         ),
+        ("user,item\nu,7.0\n", "--item-column", {"item_column": "2"}, {"u": {"7.0": 1}}),
         ("user:item\nu:a\n", "--delimiter", {"delimiter": ":"}, {"u": {"a": 1}}),
     ],
 )
@@ -98,6 +100,6 @@ def test_lines_and_quotes_are_followed_across_blocks(tmp_path, monkeypatch):
         read(write(tmp_path, "a.csv", text + "u,a,inf,\n"))
 
 
-@pytest.mark.parametrize("text", ["", "\n", "user,item,value\n"])
-def test_an_empty_file_is_an_empty_site(tmp_path, text):
+@pytest.mark.parametrize("text", ["\n", "user,item,value\n"])
+def test_a_file_without_records_is_an_empty_site(tmp_path, text):
     assert read(write(tmp_path, "a.csv", text)) == {}

@@ -127,6 +127,7 @@ def test_matrix_market_pattern(tmp_path):
         ("m.svm", "1 1:2\n1 2:1 3\n", "line 2: expected index:value, not '3'"),
         ("m.svm", "1 1:2\n1 x:1\n", "line 2: the index 'x' is not a whole number"),
         ("m.svm", "1 1:2\n1 4294967297:1\n", "line 2: column 4294967297 is out of range"),
+        ("m.csv", "", "is empty"),
         ("m.dat", "1 1:2\n", "give --format"),
     ],
 )

@@ -19,6 +19,7 @@ from farspan.cli.options import (
 )
 from farspan.cli.progress import Steps
 from farspan.cli.sim import ShapeOptions, running
+from farspan.cli.units import describe_bytes
 from farspan.errors import BadInput, Refused
 from farspan.jobs.api import JobRequest
 from farspan.sim.wan import SITE_NAMES
@@ -134,7 +135,9 @@ def summary(manifest: dict[str, Any]) -> str:
     ]
     if peers := len(manifest["sites"]) - 1:
         bits = wan_bytes * 8 / (peers * manifest["columns"] * k)
-        lines.append(f"{wan_bytes / 1e6:,.1f} MB crossed between sites: {bits:.1f} bits per entry.")
+        lines.append(
+            f"{describe_bytes(wan_bytes)} crossed between sites: {bits:.1f} bits per entry."
+        )
     if quality["shield_entries"]:
         lines.append(
             f"The privacy shield kept {quality['shield_entries']:,} entries out of the rounds, "

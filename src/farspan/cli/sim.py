@@ -1,5 +1,6 @@
 """`farspan sim`: a federation on this machine, and faults to watch it ride out."""
 
+import shutil
 import signal
 import sys
 import tempfile
@@ -12,9 +13,9 @@ import msgspec
 import typer
 from typer import Argument, Option
 
-from farspan.cli.common import JsonOption, show, table
+from farspan.cli.common import JsonOption, note, show, table
 from farspan.cli.options import Group, grouped, parse_bytes
-from farspan.errors import BadInput
+from farspan.errors import BadInput, FarspanError, Refused
 from farspan.sim.control import Action, command, controlled
 from farspan.sim.overview import Overview
 from farspan.sim.wan import Wan
@@ -68,7 +69,7 @@ ShapeOptions = Annotated[dict[str, Any], Group(_shape)]
 
 @contextmanager
 def running(folder: Path | None, sites: int, shape: dict[str, Any]) -> Iterator["Federation"]:
-    """A federation that takes `farspan sim` commands. With no folder, it leaves no files."""
+    """Takes `farspan sim` commands. With no folder, only a failure leaves files."""
     from farspan.sim.federation import Federation
 
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
@@ -76,7 +77,14 @@ def running(folder: Path | None, sites: int, shape: dict[str, Any]) -> Iterator[
         home = folder or stack.enter_context(tempfile.TemporaryDirectory(prefix="farspan-"))
         federation = stack.enter_context(Federation(home, sites, **shape))
         stack.enter_context(controlled(federation))
-        yield federation
+        try:
+            yield federation
+        except FarspanError as error:
+            if folder is None and not isinstance(error, BadInput | Refused):
+                logs = tempfile.mkdtemp(prefix="farspan-logs-")
+                shutil.copytree(federation.folder / "logs", logs, dirs_exist_ok=True)
+                note(f"The nodes' logs are kept in {logs}.")
+            raise
 
 
 @sim.command()

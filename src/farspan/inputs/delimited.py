@@ -17,7 +17,7 @@ from farspan.inputs.dialect import Dialect, Numbers, records, sniff
 from farspan.inputs.entries import Entries, Source
 from farspan.inputs.lines import Block, read_blocks
 from farspan.inputs.options import ReadOptions
-from farspan.inputs.roles import choose_columns
+from farspan.inputs.roles import asked_columns, choose_columns
 from farspan.inputs.tables import table_entries
 
 HEAD_CHARACTERS = 2**17
@@ -30,6 +30,7 @@ def open_delimited(path: Path, options: ReadOptions) -> Source:
     if dialect is None:
         return Source(str(path), "table", lambda: iter(()))
     positions = choose_columns(str(path), dialect.names, options)
+    _check_not_floats(path, dialect, positions, options)
 
     def read() -> Iterator[Entries]:
         numbers = Numbers(dialect.delimiter, options.decimal)
@@ -39,6 +40,19 @@ def open_delimited(path: Path, options: ReadOptions) -> Source:
                 yield _parse(body, dialect, positions, numbers)
 
     return Source(str(path), "table", read)
+
+
+def _check_not_floats(
+    path: Path, dialect: Dialect, positions: list[int], options: ReadOptions
+) -> None:
+    """Ids are text, so `7.0` from a careless export would not match `7` from another night."""
+    for (role, asked), at in zip(asked_columns(options).items(), positions[:2], strict=False):
+        ids = [fields[at] for fields in dialect.sample]
+        if ids and asked is None and all(re.fullmatch(r"\d+\.0", text) for text in ids):
+            raise BadInput(
+                f"{path}: its {role}s are written like {ids[0]!r}, which is not the same {role} as "
+                f"{ids[0][:-2]!r}; export whole numbers, or keep them with --{role}-column {at + 1}"
+            )
 
 
 def _parse(block: Block, dialect: Dialect, positions: list[int], numbers: Numbers) -> Entries:

@@ -9,6 +9,7 @@ import io
 import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import islice
 
@@ -23,6 +24,7 @@ from farspan.inputs.roles import asked_columns, role_of
 
 DELIMITERS = "\t;,| "  # the first wins a tie, so that `a;b;1,5` is not split at its comma
 SAMPLE_LINES = 1000
+SPACED_GROUP = "(\\d)[ '\xa0\u202f](\\d{3})\\b"
 PERHAPS_THOUSANDS = r"^[+-]?[1-9]\d{0,2}[.,]\d{3}$"
 
 
@@ -32,6 +34,7 @@ class Dialect:
     names: list[str]  # the header, or "1", "2", ... without one
     has_header: bool
     skipped_lines: int  # the title and the header
+    sample: list[list[str]]  # the first records
 
 
 def records(block: Block, delimiter: str) -> Iterator[tuple[int, list[str]]]:
@@ -71,9 +74,10 @@ def sniff(head: Block, options: ReadOptions) -> Dialect | None:
     if has_header is None:
         has_header = _is_header(head.place(line), first, rest, options)
     if has_header:
-        return Dialect(delimiter, first, True, line + 1 + "".join(first).count("\n"))
-    names = [str(i + 1) if any(f[i] for f in [first, *rest]) else "" for i in range(len(first))]
-    return Dialect(delimiter, names, False, line)
+        return Dialect(delimiter, first, True, line + 1 + "".join(first).count("\n"), rest)
+    used = [i < 3 or any(fields[i] for fields in [first, *rest]) for i in range(len(first))]
+    names = [str(i + 1) if is_used else "" for i, is_used in enumerate(used)]
+    return Dialect(delimiter, names, False, line, [first, *rest])
 
 
 def _usual_width(sample: Sequence[tuple[int, list[str]]]) -> tuple[int, int]:
@@ -130,10 +134,14 @@ class Numbers:
         self._usual = None if delimiter == ";" else "."
 
     def parse(self, texts: pa.Array, where: Where) -> pa.Array:
+        if self._decimal == "." or not (self._decimal or _any(pc.match_substring(texts, "."))):
+            with suppress(pa.ArrowInvalid):
+                return texts.cast(pa.float64())
+        if _any(pc.match_substring_regex(texts, SPACED_GROUP)):
+            for _ in range(2):  # the matches of one pass cannot overlap
+                texts = pc.replace_substring_regex(texts, SPACED_GROUP, r"\1\2")
         self._decimal = self._decimal or self._decide(texts, where)
-        if self._decimal == "," or _any(pc.match_substring(texts, ",")):
-            texts = self._standardise(texts, where)
-        return convert(texts, pa.float64(), where, "value")
+        return convert(self._standardise(texts, where), pa.float64(), where, "value")
 
     def _decide(self, texts: pa.Array, where: Where) -> str | None:
         marked = pc.match_substring_regex(texts, "[.,]")

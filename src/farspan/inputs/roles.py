@@ -47,6 +47,8 @@ def choose_columns(file: str, names: Sequence[str], options: ReadOptions) -> lis
         for i, name in enumerate(names)
         if i not in chosen.values() and not re.fullmatch(NEVER_A_VALUE, _plain(name))
     ]
+    if "value" in chosen and names[0] == "1":  # no header, and the one doubt is settled
+        spare = spare[: len(open_roles)]
     needed = len(set(open_roles) - {"value"})
     if open_roles and not needed <= len(spare) <= len(open_roles):
         raise BadInput(

@@ -37,7 +37,7 @@ def open_sources(data: Any, options: ReadOptions) -> list[Source]:
     """Open a path, a matrix, an Arrow table or data frame, or a list of these.
 
     A folder stands for the files below it, in order of name, except those that start with `.` or
-    `_`, as Spark's markers do.
+    `_`, as Spark's markers do, and empty ones.
     """
     if isinstance(data, list | tuple):
         return [source for part in data for source in open_sources(part, options)]
@@ -51,7 +51,7 @@ def open_sources(data: Any, options: ReadOptions) -> list[Source]:
     parts = sorted(part for part in path.iterdir() if not part.name.startswith((".", "_")))
     if not parts:
         raise BadInput(f"the folder {path} has no files")
-    return open_sources(parts, options)
+    return open_sources([part for part in parts if part.is_dir() or part.stat().st_size], options)
 
 
 def _open_file(path: Path, options: ReadOptions) -> Source:
@@ -59,6 +59,8 @@ def _open_file(path: Path, options: ReadOptions) -> Source:
         raise BadInput(
             f"{path} " + ("is not a regular file" if path.exists() else "does not exist")
         )
+    if not path.stat().st_size:
+        raise BadInput(f"{path} is empty, as a failed export leaves; with no rows, keep its header")
     kind = options.format or _format_of(path)
     with _naming_damage(path, kind):
         source = FORMATS[kind][0](path, options)

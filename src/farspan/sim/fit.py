@@ -9,7 +9,7 @@ from farspan.client.loading import save
 from farspan.client.model import Model
 from farspan.client.rows import RowsClient
 from farspan.client.site import Client
-from farspan.errors import BadInput
+from farspan.errors import BadInput, Refused
 from farspan.inputs.columns import Columns, agree_on_columns
 from farspan.inputs.entries import Source
 from farspan.inputs.staging import Staged
@@ -75,13 +75,21 @@ def fit(
         federation.link_bytes()  # raises if the links' process is gone, rather than wait a day
         if progress := status.progress:
             share = progress.round / (max(progress.rounds_estimate, progress.round) + 1)
-            words = f"round {progress.round}, {progress.phase}"
+            words = f"round {progress.round}" if progress.phase == "round" else progress.phase
             if progress.missed_estimate is not None:
-                words += f", about {progress.missed_estimate:.3%} of the variance to go"
+                words += f", about {progress.missed_estimate:.3%} short of the best"
             show("solving", share, words)
 
     bytes_before = sum(federation.link_bytes().values())
-    status = jobs.wait(jobs.submit(request).job, on_status=watch)
+    try:
+        status = jobs.wait(jobs.submit(request).job, on_status=watch)
+    except Refused as error:  # whoever runs this is every site's operator, and may see its keys
+        blocking = [
+            f". The row at {site} has the key {row.key!r}"
+            for site in sites
+            for row in RowsClient(federation.connect(site)).blocking_rows(model.dataset)
+        ]
+        raise Refused(str(error) + "".join(blocking)) from None
     counted = sum(federation.link_bytes().values()) - bytes_before
     show("solving", 1.0, "committed at every site")
     reader = Client(federation.connect(sites[-1], "reader"))

@@ -1,0 +1,55 @@
+"""`farspan demo`: six sites, thin links, generated users, and a check against exact PCA."""
+
+import tempfile
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from typer import Option
+
+from farspan.cli.common import JsonOption, show
+from farspan.cli.fit import NAME, fit_and_export, summary
+from farspan.cli.options import grouped
+from farspan.cli.progress import Steps
+from farspan.cli.sim import ShapeOptions
+from farspan.errors import FarspanError
+from farspan.jobs.api import JobRequest
+from farspan.specs import ModelSpec
+
+ROWS, COLUMNS, ROW_LENGTH, K = 60_000, 30_000, 50, 32
+
+app = typer.Typer()
+
+
+@app.command()
+@grouped
+def demo(
+    *,
+    out: Annotated[Path | None, Option(metavar="DIR", help="Keep the result here.")] = None,
+    shape: ShapeOptions,
+    as_json: JsonOption = False,
+) -> None:
+    """Compute principal components across six simulated sites, and check them."""
+    import numpy as np
+
+    from farspan.inputs.arrays import open_matrix
+    from farspan.inputs.generate import Recipe, matrix
+    from farspan.report.accuracy import check
+    from farspan.sim.fit import read_inputs
+
+    with Steps(quiet=as_json) as steps, tempfile.TemporaryDirectory() as scratch:
+        steps.show("generating", 0.0, words := "users with regional tastes, at six uneven sites")
+        recipe = Recipe(ROWS, COLUMNS, ROW_LENGTH)
+        matrices = [matrix(recipe, site) for site in range(recipe.sites)]
+        inputs = read_inputs([[open_matrix(rows)] for rows in matrices], K, None, None)
+        steps.show("generating", 1.0, words)
+        result, model = out or Path(scratch), ModelSpec(name=NAME, dataset=NAME, k=K)
+        manifest = fit_and_export(inputs, model, JobRequest(model=NAME), shape, None, result, steps)
+        steps.show("checking", 0.0, words := "exact PCA of the pooled rows, which no site could do")
+        names = ("components", "explained_variance", "mean")
+        accuracy = check(matrices, *(np.load(result / f"{name}.npy") for name in names))
+        steps.show("checking", 1.0, words)
+    text = f"\n{summary(manifest)}\nAgainst exact PCA, it {accuracy}."
+    show({"manifest": manifest, "accuracy": accuracy}, as_json, text)
+    if not accuracy.passes:
+        raise FarspanError("the result misses the accuracy contract")

@@ -1,0 +1,149 @@
+"""`farspan fit` and `farspan demo`, run as a user runs them."""
+
+import json
+import subprocess
+import sys
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet
+import pytest
+import scipy.io
+import scipy.sparse as sp
+from sklearn.datasets import dump_svmlight_file
+
+from farspan.inputs.generate import Recipe, matrix
+from farspan.report.accuracy import check
+from farspan.sim.control import command
+
+FARSPAN = [sys.executable, "-m", "farspan.cli"]
+RECIPE = Recipe(rows=3000, columns=600, row_length=20, sites=3, tastes=20)
+ARRAYS = ("components", "explained_variance", "mean")
+TIMEOUT_S = 600
+
+
+def farspan(*arguments):
+    line = [*FARSPAN, *map(str, arguments)]
+    return subprocess.run(line, capture_output=True, text=True, timeout=TIMEOUT_S)
+
+
+def fit(out, *arguments):
+    done = farspan("fit", "-k", 5, "--out", out, *arguments)
+    assert done.returncode == 0, done.stderr
+    return result(out)
+
+
+def result(out):
+    return [np.load(out / f"{name}.npy") for name in ARRAYS]
+
+
+def same_bits(first, second):
+    return all(a.tobytes() == b.tobytes() for a, b in zip(first, second, strict=True))
+
+
+def lines(rows, item_prefix=None):
+    """A table in no order."""
+    coo = rows.tocoo()
+    items = coo.col if item_prefix is None else [f"{item_prefix}{col:03}" for col in coo.col]
+    table = pa.table({"user": coo.row, "item": items, "value": coo.data})
+    return table.take(np.random.default_rng(0).permutation(coo.nnz))
+
+
+@pytest.fixture(scope="module")
+def matrices():
+    return [matrix(RECIPE, site) for site in range(RECIPE.sites)]
+
+
+@pytest.fixture(scope="module")
+def files(tmp_path_factory, matrices):
+    paths = [tmp_path_factory.mktemp("site") / "rows.npz" for _ in matrices]
+    for path, rows in zip(paths, matrices, strict=True):
+        sp.save_npz(path, rows)
+    return paths
+
+
+@pytest.fixture(scope="module")
+def reference(tmp_path_factory, files):
+    out = tmp_path_factory.mktemp("reference")
+    fit(out, *files)
+    return out
+
+
+def test_the_result_meets_the_contract_and_the_links_confirm_its_bytes(reference, matrices):
+    assert check(matrices, *result(reference)).passes
+    components = result(reference)[0]
+    assert (components.shape, components.dtype) == ((5, 600), np.float32)
+    manifest = json.loads((reference / "manifest.json").read_text())
+    assert manifest["rows"] == 3000 and manifest["rounds"] > 0
+    assert manifest["seconds"] > manifest["rounds"] * 0.08
+    assert manifest["wan_bytes"] == pytest.approx(manifest["wan_bytes_counted_by_links"], rel=0.02)
+
+
+def test_other_formats_and_machines_give_the_same_bits(reference, matrices, tmp_path):
+    paths = [tmp_path / name for name in ("a.mtx", "b.svm", "c.parquet")]
+    scipy.io.mmwrite(paths[0], matrices[0])
+    dump_svmlight_file(matrices[1], np.zeros(matrices[1].shape[0]), str(paths[1]))
+    pyarrow.parquet.write_table(lines(matrices[2]), paths[2])
+    shape = [
+        "--wan",
+        "none",
+        "--nodes",
+        4,
+        "--threads",
+        1,
+        "--memory",
+        "200MiB",
+        "--coordinator",
+        3,
+    ]
+    assert same_bits(fit(tmp_path, *shape, *paths), result(reference))
+
+
+def test_tables_are_matched_by_name(reference, matrices, tmp_path):
+    paths = [tmp_path / f"{site}.parquet" for site in range(3)]
+    for path, rows in zip(paths, matrices, strict=True):
+        pyarrow.parquet.write_table(lines(rows, "i"), path)
+    assert same_bits(fit(tmp_path, "--wan", "none", *paths), result(reference))
+    assert json.loads((tmp_path / "items.json").read_text()) == [f"i{n:03}" for n in range(600)]
+
+
+def test_a_lost_node_changes_nothing(reference, files, tmp_path):
+    line = [*FARSPAN, "fit", "-k", "5", "--out", tmp_path, "--folder", tmp_path / "sim", *files]
+    with subprocess.Popen(line, stderr=subprocess.PIPE, text=True) as run:
+        assert any(text.startswith("solving") for text in run.stderr)
+        for site, node in [("amsterdam", "n2"), ("boston", "n1"), ("chennai", "n0")]:
+            command(tmp_path / "sim", "kill", site, node)
+        assert run.wait(TIMEOUT_S) == 0, run.stderr.read()
+    assert same_bits(result(tmp_path), result(reference))
+
+
+def test_a_refusal_names_the_file_and_row_and_writes_nothing(files, matrices, tmp_path):
+    with_bot = matrices[1].tolil()
+    with_bot[17, :40] = 1e4
+    sp.save_npz(tmp_path / "bot.npz", with_bot.tocsr())
+    out = tmp_path / "out"
+    done = farspan("fit", "-k", 5, "--out", out, "--wan", "none", files[0], tmp_path / "bot.npz")
+    assert done.returncode == 3 and not out.exists()
+    assert "has the key '17'" in done.stderr and f"boston holds {tmp_path}/bot.npz" in done.stderr
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (["-k", 0], "k is 0"),
+        (["-k", 601], "only 600 columns"),
+        (["-k", 5, "--cap", "lots"], "not a size"),
+        (["-k", 5, "--coordinator", 4], "from 1 to 3"),
+        (["-k", 5, "--nodes", 2], "from 3 to 64"),
+        (["-k", 5, "missing.npz"], "missing.npz does not exist"),
+    ],
+)
+def test_a_wrong_option_is_named(files, tmp_path, options, message):
+    done = farspan("fit", "--out", tmp_path / "out", *options, *files)
+    assert done.returncode == 2 and message in done.stderr and not (tmp_path / "out").exists()
+
+
+def test_the_demo_meets_the_contract():
+    done = farspan("demo", "--json")
+    assert done.returncode == 0, done.stderr
+    assert json.loads(done.stdout)["accuracy"]["passes"]
