@@ -33,9 +33,9 @@ def pack_message(
     return msgspec.msgpack.encode(GramMessage(checksum, scatter, limbs))
 
 
-def scatter_rows(payload: bytes, layout: Layout) -> Array:
+def scatter_rows(payload: bytes) -> Array:
     """The rows that a message adds to its site's Gram matrix."""
-    return unpack_gram(msgspec.msgpack.decode(payload, type=GramMessage).scatter, layout.width)
+    return unpack_gram(msgspec.msgpack.decode(payload, type=GramMessage).scatter)
 
 
 def final_ritz(
@@ -66,15 +66,17 @@ class Coordinator:
                 f"the sites built different matrices in round {len(self._history)}, with checksums "
                 f"{checksums}; a site that differs has a faulty machine or other arithmetic"
             )
-        rows = np.sum([scatter_rows(payload, self._layout) for payload in payloads], axis=0)
+        rows = np.sum([scatter_rows(payload) for payload in payloads], axis=0)
         limbs = np.sum([unfold(arrays_of(m.overlap)[0]) for m in messages if m.overlap], axis=0)
         self._scatter.extend(rows)
-        self._overlap.extend(from_lower(from_limbs(limbs), *rows.shape))
+        self._overlap.extend(from_lower(from_limbs(limbs), self._layout.width, rows.shape[1]))
 
     def decide(self) -> Ritz:
         """Find the best subspace, and whether it is good enough."""
         layout, round, overlap = self._layout, len(self._history), self._overlap.matrix
-        values, y = best_subspace(self._scatter.matrix, overlap, layout)
+        last = self._history[-1][: layout.m] if round else np.ones(layout.m)
+        rank = max(1, int((last > NULL * last[0]).sum()))
+        values, y = best_subspace(self._scatter.matrix, overlap, layout, rank)
         squares = np.diag(overlap)[-layout.width :][: layout.k] - layout.textbook
         real = values[: layout.k] > NULL * values[0]
         residuals = np.sqrt(np.maximum(squares, 0)) * real

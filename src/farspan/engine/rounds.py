@@ -110,7 +110,7 @@ class _Rounds:
         self._history.append(ritz)
 
         def follow() -> None:
-            self._own.extend(scatter_rows(own, space.layout))
+            self._own.extend(scatter_rows(own))
             self._own.advance(y)
             if coordinator is not None:
                 coordinator.follow(ritz, y)

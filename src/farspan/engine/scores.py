@@ -34,7 +34,7 @@ class Scores:
         self._partial_slots = asyncio.Semaphore(space.fitting(4 * space.strip_bytes))
 
     async def gram(self, task: Task) -> Arrays:
-        """The limbs of the new scores' rows of the site's Gram matrix."""
+        """The limbs of the new scores' rows of the site's Gram matrix, or if precise all rows."""
         space, number = self._space, task.round
         shards = await self._shards.laid_out()
         if task.local:
@@ -51,6 +51,8 @@ class Scores:
                 else self._basis(number, shard)
             )
             blocks = [block[: shards[shard].rows] for block in blocks]
+            if precise:  # carried rows disagree with measured ones by float32's rounding
+                blocks = [np.hstack(blocks)]
             return to_limbs(inner(blocks[-1], blocks, precise), 3)
 
         return [await space.total(space.shards, lambda shard: space.compute(rows_of, shard))]

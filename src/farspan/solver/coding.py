@@ -9,7 +9,7 @@ from farspan.codec import lossy
 from farspan.codec.exact import pack
 from farspan.solver.arrays import Array, column_norms, reciprocal
 from farspan.solver.layout import Layout
-from farspan.solver.ritz import NULL
+from farspan.solver.ritz import NULL, crowding
 from farspan.solver.wire import arrays_of
 
 _LOCAL_ERROR = 0.1
@@ -70,22 +70,24 @@ class Coder:
         else:
             expected = _SHRINKAGE * sizes[1] * values / np.sqrt(self.sites)
         floor = self._floor(sizes[0]) * values / np.sqrt(self.sites)
-        error = self._slack() * np.maximum(expected, floor)
+        error = self._slack(values) * np.maximum(expected, floor)
         return self._encode(news, np.where(values > NULL * values[0], error, np.inf))
 
     def step(self, total: Array, values: Array, sizes: Array) -> bytes:
         """The EM step: all sites' residuals over their eigenvalues."""
         real = np.where(values > NULL * values[0], values, 0)
         step = total * reciprocal(real).astype(total.dtype)
-        error = self._slack() * np.maximum(self.size(step), self._floor(sizes[0]))
+        error = self._slack(values) * np.maximum(self.size(step), self._floor(sizes[0]))
         return self._encode(step, error)
 
     def _floor(self, size_of_w: Array) -> Array:
         floor: Array = _FLOOR * np.sqrt(self.layout.settings.loss) * size_of_w
         return floor
 
-    def _slack(self) -> Array:
-        return np.repeat([_ROUND_ERROR, _SCOUT_ERROR], [self.layout.m, self.layout.scouts])
+    def _slack(self, values: Array) -> Array:
+        slack = np.maximum(_ROUND_ERROR / crowding(values, self.layout), _SCOUT_ERROR)
+        slack[self.layout.m :] = _SCOUT_ERROR
+        return slack
 
     def _encode(self, a: Array, error: Array) -> bytes:
         if self.layout.settings.method == "fast":

@@ -27,9 +27,8 @@ def merge(columns: Array, parts: Tally, width: int) -> Tally:
     """Add up partial tallies, in the order given. Part i belongs to `columns[i]`."""
     count = np.bincount(columns, parts.entries, width).astype(np.float64)
     total = np.bincount(columns, parts.total, width).astype(np.float64)
-    with np.errstate(over="ignore", invalid="ignore"):
-        off = parts.total / np.maximum(parts.entries, 1) - (total / np.maximum(count, 1))[columns]
-        spread = np.bincount(columns, parts.spread + parts.entries * off * off, width)
+    off = parts.total / np.maximum(parts.entries, 1) - (total / np.maximum(count, 1))[columns]
+    spread = np.bincount(columns, parts.spread + parts.entries * off * off, width)
     return Tally(count.astype(np.int64), total, spread.astype(np.float64))
 
 
@@ -63,11 +62,8 @@ def pack_mean(payloads: Sequence[bytes], centre: bool) -> bytes:
     """What every site needs to know about one strip, from all sites' tallies of it."""
     sizes, (count, total, spread) = pool(payloads)
     rows, entries = sizes.sum(axis=0)
-    with np.errstate(over="ignore", invalid="ignore"):
-        square = total * (total / np.maximum(count, 1))
-        spread = spread + square * (1 - count / max(rows, 1) if centre else 1)
-    if not np.isfinite(spread).all():
-        raise Refused("the values are too large to square in float64; divide them by a constant")
+    square = total * (total / np.maximum(count, 1))
+    spread = spread + square * (1 - count / max(rows, 1) if centre else 1)
     if not centre:
         total = np.zeros_like(total)
     spread[spread <= 1e-26 * square] = 0  # a constant column, but for the rounding of its mean

@@ -11,6 +11,7 @@ NULL = 1e-11  # an eigenvalue below this share of the largest counts as zero
 _WIDE_RANGE = 1e3  # of eigenvalues, beyond which small matrices need float64
 _SHORTEST_SQUARE = 1e-9  # shorter basis vectors are not measured well enough to use
 _INDEPENDENT = 1e-4
+_USUAL_GAP = 0.05  # relative, between eigenvalues k and m
 _MIX_BITS = 12
 _GRAM_BITS = 20
 
@@ -50,7 +51,22 @@ def gram_bits(precise: bool) -> int:
 def needs_precision(values: Array, layout: Layout) -> bool:
     """Whether float32 errors in the leading components would drown the last ones."""
     exacting = layout.textbook or layout.settings.loss < 1e-4
+    exacting |= bool(crowding(values, layout).max() > 4)
     return exacting or bool(values[0] >= _WIDE_RANGE * values[layout.m - 1])
+
+
+def crowding(values: Array, layout: Layout) -> Array:
+    """How much harder than usual each direction is to tell from those below it: 1 or more.
+
+    Where the eigenvalues from k to m nearly tie, a small residual hides a large error, and the
+    step that corrects it is too faint to survive coarse rounding.
+    """
+    if layout.m == layout.k:
+        return np.ones(len(values))
+    real = np.maximum(values, values[layout.k - 1]) * (values[layout.k - 1] > NULL * values[0])
+    gap = 1 - values[layout.m - 1] * reciprocal(real)
+    crowded: Array = np.maximum(1, _USUAL_GAP / np.maximum(gap, 2 * layout.settings.loss))
+    return crowded
 
 
 def pack_mix(y: Array, overlap: Array, exact: bool) -> bytes:
@@ -72,15 +88,20 @@ def _eigenpairs(a: Array, b: Array, count: int) -> tuple[Array, Array]:
     return np.pad(np.maximum(values, 0), (0, missing)), np.pad(vectors, ((0, 0), (0, missing)))
 
 
-def best_subspace(scatter: Array, overlap: Array, layout: Layout) -> tuple[Array, Array]:
-    """Ritz values (width,) and their mix (basis, width), given basis' C basis and basis' basis."""
-    values, y = _eigenpairs(scatter, overlap, layout.m)
-    if not layout.scouts:
+def best_subspace(scatter: Array, overlap: Array, layout: Layout, rank: int) -> tuple[Array, Array]:
+    """Ritz values (width,) and their mix (basis, width), given basis' C basis and basis' basis.
+
+    `rank` counts the directions, at most m, that had any variance in the last round.
+    """
+    values, y = _eigenpairs(scatter, overlap, rank)
+    if rank == layout.width:
         return values, y
-    # Scouts climb on their own, outside W, so that truncation cannot discard them.
-    theirs = np.arange(len(y)) % layout.width >= layout.m
+    # Scouts climb on their own, outside W, so that truncation cannot discard them. Directions
+    # without variance stay as they are: a search among them would only pile up rounding errors.
+    column = np.arange(len(y))
+    theirs = (column % layout.width >= rank) & ((column < layout.width) | (rank == layout.m))
     outside = np.eye(len(y))[:, theirs] - y @ (y.T @ overlap[:, theirs])
-    scout_values, pick = _eigenpairs(
-        outside.T @ scatter @ outside, outside.T @ overlap @ outside, layout.scouts
+    rest, pick = _eigenpairs(
+        outside.T @ scatter @ outside, outside.T @ overlap @ outside, layout.width - rank
     )
-    return np.r_[values, scout_values], np.hstack([y, outside @ pick])
+    return np.r_[values, rest], np.hstack([y, outside @ pick])

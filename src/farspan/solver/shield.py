@@ -29,4 +29,4 @@ def shield_cost(gain: Array, sums_of_squares: Array) -> float:
     total = sums_of_squares.sum()
     real = np.where(sums_of_squares > 1e-11 * total, sums_of_squares, 0)
     lost = float((gain * reciprocal(real)).sum())
-    return lost / (total + lost) if lost else 0.0
+    return lost / float(total + lost) if lost else 0.0

@@ -7,7 +7,7 @@ import numpy as np
 
 from farspan.solver.arrays import Array, log
 from farspan.solver.layout import Layout
-from farspan.solver.ritz import NULL
+from farspan.solver.ritz import NULL, crowding
 
 _FEWEST_ROUNDS = 3
 _MOST_ROUNDS = {"fast": 60, "float32": 60, "textbook": 300}
@@ -44,7 +44,8 @@ def judge(history: Sequence[Array], residuals: Array, layout: Layout) -> Verdict
     )
     rate = np.clip(newer.sum() / max(older.sum(), 1e-30), 0.4, _SLOWEST_RATE)
     to_gain = _CAUTION * newer * rate / (1 - rate)
-    unexplained = float(np.mean(residuals**2))
+    crowded = crowding(values, layout)[:k]
+    unexplained = float(np.mean(residuals**2 * crowded * np.sqrt(crowded)))
     missed = max(float(to_gain.mean()), unexplained / 2)
     clear = values[:k] > _CLEAR_GAP * values[min(k, layout.m - 1)]
     scouts = [past[layout.m :].max(initial=0) for past in history[-2:]]

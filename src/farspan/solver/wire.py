@@ -59,12 +59,13 @@ def pack_gram(rows: Array, lengths: Array, bits: int) -> bytes:
     """Round the last rows of a Gram matrix to `bits` bits below its vectors' `lengths`."""
     exponents = (np.frexp(lengths)[1] - bits // 2).astype(np.int16)
     scaled = np.ldexp(rows, -exponents[len(exponents) - len(rows) :, None] - exponents)
-    return pack(exponents, fold(np.rint(lower(scaled)).astype(np.int64)))
+    return pack(np.array(len(rows)), exponents, fold(np.rint(lower(scaled)).astype(np.int64)))
 
 
-def unpack_gram(payload: bytes, count: int) -> Array:
-    """The `count` float64 rows of `pack_gram`."""
-    exponents, folded = arrays_of(payload)
+def unpack_gram(payload: bytes) -> Array:
+    """The float64 rows of `pack_gram`."""
+    height, exponents, folded = arrays_of(payload)
+    count = int(height)
     scaled = from_lower(unfold(folded).astype(np.float64), count, len(exponents))
     rows: Array = np.ldexp(scaled, exponents[len(exponents) - count :, None] + exponents)
     return rows
