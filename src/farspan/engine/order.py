@@ -27,6 +27,7 @@ class Progress(Struct, kw_only=True):
     round: int = 0
     rounds_estimate: int = 0
     missed_estimate: float | None = None
+    history: list[float] = field(default_factory=list)  # as in `Quality`, so far
     trouble: str | None = None  # why the last attempt ended, until the next one gets going
     waiting_on_nodes: dict[str, float] = field(default_factory=dict)  # oldest task's age, seconds
     timeline: list[RoundTimes] = field(default_factory=list)

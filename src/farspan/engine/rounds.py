@@ -65,6 +65,9 @@ class _Rounds:
             if self._history[-1].final:
                 return self._history
             driver.timeline.progress.missed_estimate = self._history[-1].missed
+            driver.timeline.progress.history = _captured(
+                self._history, await driver.space.shape(), driver.space.layout.k
+            )
             driver.timeline.begin("round", round + 1)
             await driver.survey(Task(Op.SURVEY, round), True, self._own.matrix[:width, :width])
             steps = driver.through_owners(
@@ -119,6 +122,12 @@ class _Rounds:
             await space.compute(follow)
 
 
+def _captured(history: list[Ritz], shape: Shape, k: int) -> list[float]:
+    """The share of the total variance that each round captured."""
+    total = np.ldexp(shape.columns.total_spread, 2 * shape.columns.exponent) or 1.0
+    return [float(ritz.values()[:k].sum() / total) for ritz in history]
+
+
 async def _finish(
     driver: Driver, shape: Shape, history: list[Ritz]
 ) -> tuple[Solution, list[StagedBlock]]:
@@ -155,11 +164,10 @@ async def _finish(
         crew.message(Task(Op.STAGE, last, s, arrays=arrays)) for s in range(layout.strips)
     )
 
-    total = np.ldexp(columns.total_spread, 2 * columns.exponent) or 1.0
     quality = Quality(
         missed_estimate=1.0 if history[-1].missed is None else history[-1].missed,
         residuals=history[-1].residuals()[order].tolist(),
-        history=[float(ritz.values()[: layout.k].sum() / total) for ritz in history],
+        history=_captured(history, shape, layout.k),
         shield_entries=int(shields[:, 0].sum()),
         shield_cost=cost,
     )
