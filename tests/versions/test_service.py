@@ -9,8 +9,9 @@ import pytest
 
 from farspan.client.versions import PinnedVersion, VersionsClient
 from farspan.errors import BadInput, Conflict, NotFound, NotReady, Unavailable
-from farspan.versions import upkeep
+from farspan.versions import copies, upkeep
 from farspan.versions.service import VersionService
+from farspan.versions.store import BlockStore
 from tests.support.site import Cluster, eventually
 from tests.versions.support import publish, random_block, stage
 
@@ -40,7 +41,6 @@ def assert_reads(site, number, nodes=None):
     for node in nodes or list(site.hosts):
         with site.connect("reader", retry_s=0) as connection:
             connection.addresses = [site.hosts[node].config.address]
-            connection._preferred = 0
             pinned = PinnedVersion(connection, VersionsClient(connection).open("m", number), 0)
             np.testing.assert_array_equal(pinned.items(items).components, truth.components[items])
             np.testing.assert_array_equal(pinned.items(np.arange(1000)).mean, truth.mean)
@@ -243,6 +243,22 @@ def test_a_pinned_reader_needs_no_leader(run):
         await publish([site.services["n0"]], 1)
         await site.hosts["n0"].log.sync()
         for node in ("n1", "n2"):
+            await site.stop(node)
+        await to_thread(assert_reads, site, 1)
+
+    run(scenario)
+
+
+def test_a_node_copies_the_blocks_that_its_lookups_keep_needing(run, monkeypatch):
+    monkeypatch.setattr(copies, "MISSES_BEFORE_COPY", 2)
+    monkeypatch.setattr(BlockStore, "has_room", lambda _: True)
+
+    async def scenario(cluster, site, client):
+        await publish(site.services.values(), 1)
+        async with asyncio.timeout(60):
+            while len(list(site.data_dir("n2").glob("versions/*.block"))) < 8:
+                await to_thread(assert_reads, site, 1, ["n2"])
+        for node in ("n0", "n1"):
             await site.stop(node)
         await to_thread(assert_reads, site, 1)
 

@@ -3,6 +3,7 @@
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
+from farspan.client.audit import AuditClient
 from farspan.client.connection import Connection
 from farspan.client.jobs import JobsClient
 from farspan.client.model import Model
@@ -21,6 +22,7 @@ class Client:
         self.rows = RowsClient(self.connection)
         self.jobs = JobsClient(self.connection)
         self.versions = VersionsClient(self.connection)
+        self.audit = AuditClient(self.connection)
 
     def ingest(self, dataset: str, data: Any, **options: Any) -> "Loaded":
         """Load files, matrices or tables. The options are those of `loading.ingest`."""

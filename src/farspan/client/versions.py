@@ -22,7 +22,6 @@ _POLL_S = 5.0
 _BLOCKS_IN_FLIGHT = 4
 _WHOLE_BLOCK_SHARE = 0.125  # of a block's items; from here on, fetching all of it is faster
 _LOOKUP_TIMEOUT_S = 3.0  # how long a paused node can hold up a small lookup
-_ONE_NODE_FOR_S = 300.0
 _MIN_RENEWAL_S = 0.1
 
 
@@ -88,7 +87,6 @@ class PinnedVersion:
         self._width = manifest.solution.strip_width
         self._cache: dict[int, Records] = {}
         self._free_bytes = cache_bytes
-        self._spread_from_s = 0.0
         self._lock = threading.Lock()
         released = threading.Event()
         self.release = weakref.finalize(self, released.set)
@@ -148,12 +146,7 @@ class PinnedVersion:
                 yield index, fetch.result() if fetch else self._cache[index]
 
     def _fetch(self, index: int) -> Records:
-        started_s = time.monotonic()
-        spread = index if started_s >= self._spread_from_s else 0
-        path = f"{self._path}/blocks/{index}"
-        reply = self._connection.request("GET", path, spread=spread)
-        if time.monotonic() - started_s > self._connection.timeout_s:  # some node is silent
-            self._spread_from_s = time.monotonic() + _ONE_NODE_FOR_S
+        reply = self._connection.request("GET", f"{self._path}/blocks/{index}", spread=index)
         if digest_of(reply.body) != self.manifest.digests[index]:
             raise Unavailable(f"block {index} from {reply.address} does not match its digest")
         records = parse(reply.body)[1]

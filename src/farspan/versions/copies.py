@@ -1,8 +1,9 @@
 """Moves blocks between a site's nodes: two copies on the way in, any good copy on the way out."""
 
 import asyncio
+import contextlib
 import logging
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from typing import TypeVar
@@ -14,11 +15,13 @@ from numpy.typing import NDArray
 from farspan.errors import Unavailable
 from farspan.sitelog.host import Host
 from farspan.transport.api import Method
-from farspan.versions.block import Records, digest_of, record_words
+from farspan.versions.block import digest_of, record_words
 from farspan.versions.state import Held
 from farspan.versions.store import BlockStore, Found, Wanted, file_name
 
 COPIES = 2
+MISSES_BEFORE_COPY = 32  # about where lookups through a neighbour have cost as much as a copy
+_MAX_COUNTED_BLOCKS = 100_000
 _BLOCK_TIMEOUT_S = 60.0
 _SILENT_NODE_TIMEOUT_S = 1.0
 _DISK_SEEK_S = 0.01
@@ -55,6 +58,9 @@ class Copies:
         self._host = host
         self._store = store
         self._node = host.config.node
+        self._misses: Counter[str] = Counter()
+        self._popular: asyncio.Queue[_Pull] = asyncio.Queue(_CONCURRENT_COPIES)
+        host.spawn(self._copy_popular())
         host.rpc.serve(_PUT, self._serve_put)
         host.rpc.serve(_PULL, self._serve_pull)
         host.rpc.serve(_GET, self._serve_get)
@@ -116,40 +122,75 @@ class Copies:
         except Unavailable as error:
             raise _unreadable(held, index, [str(error)]) from None
 
-    async def records(self, held: Held, items: list[int]) -> Records:
-        """The records of `items`, in order, from as few nodes as is easy."""
+    async def records(self, held: Held, items: list[int]) -> bytes:
+        """The records of `items`, in order."""
         manifest, width = held.manifest, held.manifest.solution.strip_width
+        blocks = [item // width for item in items]
+        names = {block: file_name(manifest.job, manifest.digests[block]) for block in set(blocks)}
         words = record_words(manifest.solution.k, manifest.model.weighting.idf)
-        names = {
-            b: file_name(manifest.job, manifest.digests[b]) for b in {i // width for i in items}
-        }
-        result = np.empty((len(items), words), np.uint32)
-        pending = set(range(len(items)))
+        wanted = Wanted(words, [names[block] for block in blocks], [i % width for i in items])
+        if absent := [block for block, name in names.items() if name not in self._store.present]:
+            for block in absent:
+                self._count_miss(names[block], held.holders[block])
+        elif not (found := await self._serve_records(wanted)).failed:
+            return found.records
+        return await self._gather(held, blocks, wanted)
+
+    async def _gather(self, held: Held, blocks: list[int], wanted: Wanted) -> bytes:
+        """Ask few nodes, and for each record that one fails to give, its block's next holder."""
+        result = np.empty((len(blocks), wanted.words), "<u4")
+        pending = set(range(len(blocks)))
 
         async def ask(node: str, rows: list[int]) -> None:
-            files = [names[items[row] // width] for row in rows]
-            wanted = Wanted(words, files, [items[row] % width for row in rows])
+            files, positions = [wanted.files[i] for i in rows], [wanted.positions[i] for i in rows]
             timeout_s = _SILENT_NODE_TIMEOUT_S + _DISK_SEEK_S * max(0, len(rows) - 100)
-            answer = await self._host.rpc.call(node, _RECORDS, wanted, timeout_s=timeout_s)
-            result[rows] = np.frombuffer(answer.records, "<u4").reshape(-1, words)
+            part = Wanted(wanted.words, files, positions)
+            answer = await self._host.rpc.call(node, _RECORDS, part, timeout_s)
+            result[rows] = np.frombuffer(answer.records, "<u4").reshape(-1, wanted.words)
             pending.difference_update(rows)
             pending.update(rows[i] for i in answer.failed)
 
-        order = self._by_preference({node for b in names for node in held.holders[b]})
-        untried = {b: sorted(held.holders[b], key=order.index, reverse=True) for b in names}
+        names = dict(zip(blocks, wanted.files, strict=True))
+        holders = {
+            block: self._with_own(name, held.holders[block]) for block, name in names.items()
+        }
+        order = self._by_preference(set().union(*holders.values()))
+        untried = {b: sorted(nodes, key=order.index, reverse=True) for b, nodes in holders.items()}
         errors: list[str] = []
         while pending:  # each pass uses up one holder of every block that it reads
             source = {}
-            for index in {items[row] // width for row in pending}:
-                if not untried[index]:
-                    raise _unreadable(held, index, errors)
-                source[index] = untried[index].pop()
+            for block in {blocks[row] for row in pending}:
+                if not untried[block]:
+                    raise _unreadable(held, block, errors)
+                source[block] = untried[block].pop()
             plan = defaultdict(list)
             for row in pending:
-                plan[source[items[row] // width]].append(row)
+                plan[source[blocks[row]]].append(row)
             failed = await _failures({node: ask(node, rows) for node, rows in plan.items()})
             errors += failed.values()
-        return result
+        return result.tobytes()
+
+    def _with_own(self, name: str, holders: list[str]) -> set[str]:
+        """The holders, and this node if it has a copy that the site log does not list yet."""
+        return {*holders, self._node} if name in self._store.present else set(holders)
+
+    def _count_miss(self, name: str, holders: list[str]) -> None:
+        if len(self._misses) >= _MAX_COUNTED_BLOCKS:
+            self._misses.clear()
+        self._misses[name] += 1
+        if self._misses[name] >= MISSES_BEFORE_COPY and not self._popular.full():
+            del self._misses[name]
+            self._popular.put_nowait(_Pull(name, holders))
+
+    async def _copy_popular(self) -> None:
+        """Take a copy of each block that lookups here keep needing. They then need no neighbour."""
+        while True:
+            pull = await self._popular.get()
+            with contextlib.suppress(Unavailable, OSError):
+                if pull.name not in self._store.present and await self._host.io(
+                    self._store.has_room
+                ):
+                    await self._serve_pull(pull)
 
     def _targets(self, name: str) -> list[str]:
         """Where a file's copies should go, best first."""
@@ -163,7 +204,7 @@ class Copies:
 
     async def _get(self, name: str, holders: list[str]) -> NDArray[np.uint8]:
         errors = []
-        for node in self._by_preference(holders):
+        for node in self._by_preference(self._with_own(name, holders)):
             try:
                 return (await self._call(node, _GET, name)).payload
             except Unavailable as error:

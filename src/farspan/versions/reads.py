@@ -5,6 +5,7 @@ import contextlib
 import time
 
 import msgspec
+import numpy as np
 from aiohttp import web
 
 from farspan.errors import BadInput, FarspanError, NotReady
@@ -12,7 +13,7 @@ from farspan.sitelog.host import Host
 from farspan.sitelog.table import Table
 from farspan.transport.http import json_response, path_name, path_value, query, read_json
 from farspan.versions.api import BINARY, Lookup, Opened, Rollback, VersionSummary, Wish
-from farspan.versions.block import Block, split
+from farspan.versions.block import Block, record_words, split
 from farspan.versions.copies import Copies
 from farspan.versions.state import Command, Held, RollBack, Versions
 from farspan.versions.upkeep import Upkeep
@@ -145,8 +146,10 @@ class Reads:
         self._note_read(held)
         records = await self._copies.records(held, items)
         if BINARY in request.headers.get("Accept", ""):
-            return web.Response(body=records.tobytes(), content_type=BINARY)
-        body = await self._host.io(_as_json, split(records, solution.k))
+            return web.Response(body=records, content_type=BINARY)
+        words = record_words(solution.k, held.manifest.model.weighting.idf)
+        block = split(np.frombuffer(records, "<u4").reshape(-1, words), solution.k)
+        body = await self._host.io(_as_json, block)
         return web.Response(body=body, content_type="application/json")
 
     async def _roll_back(self, request: web.Request) -> web.Response:

@@ -1,11 +1,12 @@
 """One node's block files. Every read is verified, and a damaged file is deleted on sight."""
 
 import contextlib
+import ctypes
 import os
 import resource
+import shutil
 import threading
 import weakref
-from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -17,8 +18,14 @@ from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.versions.block import HEADER_BYTES, digest_of, intact
 
-_NO_WAIT = getattr(os, "RWF_NOWAIT", None)  # Linux: read only what the page cache has
+_SPARE_DISK_SHARE = 0.2
 _SUFFIX = ".block"
+
+# `os.preadv` gives up the interpreter lock at each call, and getting it back from a job's threads
+# can take a millisecond. A read that never waits for the disk can keep it.
+_preadv2 = getattr(ctypes.PyDLL(None), "preadv2", None) if hasattr(os, "RWF_NOWAIT") else None
+if _preadv2:
+    _preadv2.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_int, ctypes.c_long, ctypes.c_int]
 
 
 def file_name(job: str, digest: str) -> str:
@@ -65,16 +72,24 @@ class BlockStore:
         self.losses = 0
         """How many reads found their file missing or damaged."""
         remove_leftovers(folder)
+        self.present = set(self.names())
+        """The files that this node should have. Only a read can tell for sure."""
 
     def names(self) -> list[str]:
         """The files on this node."""
         return [path.name for path in self._folder.glob(f"*{_SUFFIX}")]
+
+    def has_room(self) -> bool:
+        """Whether the disk can spare space for copies that only make reads faster."""
+        disk = shutil.disk_usage(self._folder.parent)
+        return disk.free > _SPARE_DISK_SHARE * disk.total
 
     def write(self, name: str, payload: NDArray[np.uint8]) -> None:
         """Store a block durably."""
         with writing_to(self._folder):
             failpoint("versions.before_write")
             write_durably(self._path(name), payload)
+            self.present.add(name)
             failpoint("versions.after_write")
 
     def read(self, name: str) -> NDArray[np.uint8]:
@@ -91,22 +106,39 @@ class BlockStore:
 
     def cached_records(self, wanted: Wanted) -> Found | None:
         """The records if they can be had without waiting for the disk, and are intact."""
-        if _NO_WAIT is None:
-            return None
-        found = _read_records(wanted, self._open.get, _NO_WAIT)
-        return None if found.failed else found
+        descriptors = [self._open.get(name) for name in wanted.files]
+        records = np.empty((len(descriptors), wanted.words), "<u4")
+        size = 4 * wanted.words
+        vector = (ctypes.c_size_t * 2)(records.ctypes.data, size)  # a struct iovec
+        for descriptor, position in zip(descriptors, wanted.positions, strict=True):
+            offset = HEADER_BYTES + position * size
+            if not (_preadv2 and descriptor):
+                return None
+            if _preadv2(descriptor.fd, vector, 1, offset, os.RWF_NOWAIT) != size:
+                return None
+            vector[0] += size
+        good = intact(records, np.array(wanted.positions)).all()
+        return Found(records.tobytes(), []) if good else None
 
     def records(self, wanted: Wanted) -> Found:
         """The records, from disk if need be."""
-        found = _read_records(wanted, self._descriptor, 0)
-        for name in {wanted.files[i] for i in found.failed}:
+        records = np.empty((len(wanted.files), wanted.words), "<u4")
+        size, whole = 4 * wanted.words, np.zeros(len(records), bool)
+        for i, (name, position) in enumerate(zip(wanted.files, wanted.positions, strict=True)):
+            with contextlib.suppress(OSError):
+                descriptor, offset = self._descriptor(name), HEADER_BYTES + position * size
+                whole[i] = os.preadv(descriptor.fd, [records[i].data], offset) == size
+        failed = np.flatnonzero(~(whole & intact(records, np.array(wanted.positions))))
+        for name in {wanted.files[i] for i in failed}:
             self._close(name)
             with contextlib.suppress(Unavailable):
                 self.read(name)  # drops the file if it is damaged
-        return found
+        records[failed] = 0
+        return Found(records.tobytes(), failed.tolist())
 
     def remove(self, name: str) -> None:
         """Delete a file. Reads in progress finish."""
+        self.present.discard(name)
         self._path(name).unlink(missing_ok=True)
         self._close(name)
 
@@ -132,18 +164,3 @@ class BlockStore:
             self.remove(name)
         self.losses += 1
         return Unavailable(f"block file {name} {reason}")
-
-
-def _read_records(wanted: Wanted, opener: Callable[[str], _Descriptor | None], flags: int) -> Found:
-    size, count = 4 * wanted.words, len(wanted.files)
-    buffer, whole = memoryview(bytearray(size * count)), [False] * count
-    for i, (name, position) in enumerate(zip(wanted.files, wanted.positions, strict=True)):
-        try:
-            if descriptor := opener(name):
-                target, offset = buffer[i * size : (i + 1) * size], HEADER_BYTES + position * size
-                whole[i] = os.preadv(descriptor.fd, [target], offset, flags) == size
-        except OSError:
-            continue
-    records = np.frombuffer(buffer, "<u4").reshape(count, wanted.words)
-    good = intact(records, np.array(wanted.positions)) & whole
-    return Found(bytes(buffer), np.flatnonzero(~good).tolist())
