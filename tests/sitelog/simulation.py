@@ -72,6 +72,7 @@ class Simulation:
         self.stragglers = random.choice([0, 0.02, 0.2])
         self.fault_gap_s = random.choice([0.3, 1, 3])
         self.ambush = random.choice([0, 0.2, 0.5])  # the chance of a fault at a delicate moment
+        self.grace_s = random.choice([0, 0, Core.members_grace_s])  # no promise may rest on it
         self.compact_records = random.choice([8, 40, 1000])
         kinds = ["crash", "spoil", "blackout", "partition", "isolate", "heal", "pause", "fill"]
         self.faults = random.sample([*kinds, "skew", "leave", "members"], random.randint(3, 11))
@@ -147,6 +148,7 @@ class Simulation:
             random = Random(self.random.random())
             incarnation = next(self._numbers)
             node.core = Core(node.name, incarnation, Journal(node.disk), random, clock)
+            node.core.members_grace_s = self.grace_s
             node.table = Table("t", list[int], int, [0, 0], _chain, None)
             node.machine = Machine(self.compact_records)
             node.machine.add(node.table)
@@ -292,7 +294,7 @@ class Simulation:
     def _blackout(self, node: Node) -> None:
         for each in self.nodes.values():
             self.stop(each)
-            self.later(self.random.uniform(0, 1), self.start, each)
+            self.later(self._outage_s() / 4, self.start, each)
         if "spoil" in self.faults:
             self._spoil(node)
 

@@ -6,7 +6,7 @@ import pytest
 
 from farspan.sitelog.campaign import Campaign
 from farspan.sitelog.core import Core
-from farspan.sitelog.journal import Journal, origin
+from farspan.sitelog.journal import origin
 from farspan.sitelog.keepers import first_roster
 from farspan.sitelog.leadership import Leadership
 from tests.sitelog.simulation import Simulation, Violation
@@ -55,7 +55,15 @@ def _stamp_by_the_clock(self, now_us, *args, real=Leadership.append, **kwargs):
     return index
 
 
+def _keep_the_incarnation(self, node, incarnation, *args, real=Core.__init__):
+    real(self, node, 1 + int(node[1:]), *args)
+
+
 BREAKAGES = {
+    "a restarted keeper trusts its disk": (
+        "one history",
+        [(Core, "__init__", _keep_the_incarnation)],
+    ),
     "a majority of disks restarts the site": (
         "one history",
         [
@@ -169,16 +177,13 @@ def test_recovery_goes_on_without_lost_keepers_and_overrules_them_if_they_return
     assert leader.table.state == list(simulation.history[shared][1:])
 
 
-def test_a_failed_write_is_repeated_with_what_came_since():
-    roster = first_roster(dict.fromkeys("abc", ""))
-    journal = Journal(origin(roster))
-    leadership = Leadership("a", 1, journal, {}, 0.0)
-    leadership.append(1)
-    failed = journal.begin_write()
-    leadership.append(2)
-    journal.write_failed(failed)
-    write = journal.begin_write()
-    assert (journal.saved, write.first, len(write.records)) == (0, 1, 2)
-    journal.truncate(2)
-    journal.write_done(write)
-    assert journal.saved == 1
+@pytest.mark.parametrize("seed", range(20))
+def test_a_leader_whose_disk_is_full_gives_way(seed):
+    simulation = _settled(seed)
+    (full,) = simulation.leading()
+    full.full_until_s = float("inf")
+    full.core.leadership.append(0, "t", b"\x01")
+    simulation.run_until(lambda: False, 3)
+    (leader,) = simulation.leading()
+    assert leader is not full and leader.core.established
+    assert (full.name in leader.core.journal.roster.keepers) == (len(simulation.nodes) == 3)

@@ -27,7 +27,7 @@ MIN_PATIENCE_S = 1.5  # silence after which the leader is doubted
 MAX_PATIENCE_S = 3.0
 DELAY_HALF_LIFE_S = 10.0
 MAX_STEP_S = 0.3  # a node that was starved of CPU does not blame the others for the silence
-MEMBERS_GRACE_S = 5.0  # a restarting site waits this long for nodes that are not keepers
+HAND_OVER_PAUSE_S = 0.2
 FORCE_WAIT_S = 2.0
 FORCE_EXPIRY_S = 20.0
 
@@ -38,6 +38,8 @@ FORCED_TERM_JUMP = 1024  # outranks whatever the absent nodes got up to
 
 
 class Core:
+    members_grace_s = 5.0  # a restarting site waits this long for nodes that are not keepers
+
     def __init__(
         self,
         node: str,
@@ -60,7 +62,8 @@ class Core:
         self._outbox: list[tuple[str, AnyMessage]] = []
         self._now_s = self._heard_s = self._delay_s = self._forced_until_s = 0.0
         self._stand_at_s = 0.0 if node in journal.roster.keepers else MAX_PATIENCE_S
-        self._hand_over_at_s = 0.0
+        self._pause_until_s = float("-inf")
+        self._successor: str | None = None
         self._restartable_s: float | None = None
         self._vote_owed_to: str | None = None
         self._matched = self._acked = self._beat = 0
@@ -81,8 +84,8 @@ class Core:
 
     @property
     def handing_over(self) -> bool:
-        """Whether a successor has just been named. A new entry would cost it the election."""
-        return self.leadership is not None and self._now_s < self._hand_over_at_s - HEARTBEAT_S / 2
+        """Whether new entries must wait, because they would cost a successor the election."""
+        return self.leadership is not None and self._now_s < self._pause_until_s
 
     @property
     def patience_s(self) -> float:
@@ -140,7 +143,7 @@ class Core:
     def _reluctant(self) -> bool:
         roster = self.journal.roster
         outsider = self.node not in roster.keepers or self.node in roster.draining
-        return outsider or self.leaving or self.unfit
+        return outsider or self.leaving or self.unfit or self.journal.failing
 
     def _send(self, node: str, message: AnyMessage) -> None:
         if node == self.node:
@@ -236,7 +239,9 @@ class Core:
 
     def _acknowledge(self, leader: str, resend_from: int | None = None) -> None:
         self._acked = min(self._matched, self.journal.saved)
-        self._send(leader, Ack(*self._header, self._beat, self._acked, resend_from))
+        self._send(
+            leader, Ack(*self._header, self._beat, self._acked, resend_from, self.journal.failing)
+        )
 
     # Standing for election
 
@@ -296,7 +301,7 @@ class Core:
             if self._restartable_s is None:
                 self._restartable_s = self._now_s
             everyone = self.journal.roster.addresses.keys() <= campaign.replies.keys()
-            if everyone or self._now_s - self._restartable_s >= MEMBERS_GRACE_S:
+            if everyone or self._now_s - self._restartable_s >= self.members_grace_s:
                 campaign.plan_restart()
                 self._call_vote(campaign, term)
         elif (
@@ -323,7 +328,13 @@ class Core:
             self._stand_at_s = self._now_s
             return
         self._outbox.extend(leadership.messages(self._now_s))
-        due = self._reluctant and self.journal.settled and self._now_s >= self._hand_over_at_s
-        if due and (successors := leadership.successors()):
-            self._send(self._random.choice(successors), TakeOver(*self._header))
-            self._hand_over_at_s = self._now_s + HEARTBEAT_S
+        if self._reluctant and self.journal.settled:
+            self._hand_over(leadership)
+
+    def _hand_over(self, leadership: Leadership) -> None:
+        """Take no entries for a moment, and name the first keeper that has them all."""
+        if self._now_s >= self._pause_until_s + HAND_OVER_PAUSE_S:
+            self._pause_until_s, self._successor = self._now_s + HAND_OVER_PAUSE_S, None
+        if self.handing_over and not self._successor and (nodes := leadership.successors()):
+            self._successor = self._random.choice(nodes)
+            self._send(self._successor, TakeOver(*self._header))

@@ -42,6 +42,7 @@ class Host:
         self._compute = ThreadPoolExecutor(config.threads, "compute")
         self._io = ThreadPoolExecutor(IO_THREADS, "io")
         self._tasks: set[asyncio.Task[Any]] = set()
+        self._stopped = False
 
     async def start(self) -> None:
         """Load the site log from disk and start taking part. Does not wait for a leader."""
@@ -49,6 +50,7 @@ class Host:
 
     async def stop(self) -> None:
         """End background tasks and the log. For a planned stop, call `log.hand_over` first."""
+        self._stopped = True
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(self.log.stop(), *self._tasks, return_exceptions=True)
@@ -68,6 +70,8 @@ class Host:
         task = asyncio.create_task(work)
         self._tasks.add(task)
         task.add_done_callback(self._finished)
+        if self._stopped:
+            task.cancel()
         return task
 
     def now_us(self) -> int:

@@ -31,6 +31,7 @@ class Journal:
 
     def __init__(self, stored: Write) -> None:
         assert stored.checkpoint is not None
+        self.failing = False  # the last write failed
         self.installs = 0  # counts the times that applied state must be rebuilt
         self.term = self.saved_term = stored.term
         self._began_empty = stored.term == 0
@@ -136,10 +137,11 @@ class Journal:
         return Write(self.term, self.commit, first, self._records[first - self.base :], checkpoint)
 
     def write_done(self, write: Write) -> None:
+        self.failing = False
         self.saved_term = write.term
         self.saved = max(0, self._unwritten - 1)  # lower if entries were replaced meanwhile
 
     def write_failed(self, write: Write) -> None:
         self._unwritten = min(self._unwritten, write.first)
         self._checkpoint_due |= write.checkpoint is not None
-        self._commit_due = True
+        self._commit_due = self.failing = True

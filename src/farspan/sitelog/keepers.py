@@ -1,6 +1,6 @@
 """Which nodes should be keepers, and the one change at a time that leads there."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping, Set
 
 from msgspec.structs import replace
 
@@ -22,20 +22,20 @@ def first_roster(addresses: Mapping[str, str]) -> Roster:
 
 
 def next_roster(
-    roster: Roster, leader: str, live: Mapping[str, int], current: Collection[str]
+    roster: Roster, leader: str, live: Mapping[str, int], current: Set[str], failing: Set[str]
 ) -> Roster | None:
     """Add or remove one keeper, if that helps.
 
-    `live` gives the incarnation of each node heard from lately, and `current` lists those
-    whose saved log is close to the leader's.
+    `live` gives the incarnation of each node heard from lately. `current` are those whose
+    saved log is close to the leader's, and `failing` those whose disks take no writes.
     """
     keepers = roster.keepers
-    spares = sorted(set(current) - set(keepers) - roster.draining, key=lambda n: (n != leader, n))
+    spares = sorted(current - keepers.keys() - roster.draining, key=lambda n: (n != leader, n))
     wanted = keepers_wanted(len(roster.addresses) - len(roster.draining))
     restarted = [node for node in keepers if live.get(node, keepers[node]) != keepers[node]]
     silent = [node for node in keepers if node not in live]
     others = [node for node in keepers if node != leader]
-    leaving = silent + [node for node in others if node in roster.draining]
+    leaving = silent + [node for node in others if node in roster.draining or node in failing]
 
     unwanted = restarted
     if spares or len(keepers) > MIN_NODES:
@@ -44,7 +44,7 @@ def next_roster(
         unwanted += others
     for node in unwanted:
         smaller = _with_keepers(roster, {n: i for n, i in keepers.items() if n != node})
-        if _can_commit(smaller, live):
+        if _can_commit(smaller, {n: i for n, i in live.items() if n not in failing}):
             return smaller
     if spares and len(keepers) < wanted:
         return _with_keepers(roster, keepers | {spares[0]: live[spares[0]]})

@@ -10,6 +10,7 @@ from farspan.sitelog.messages import Ack, Append, Install, Record, Roster
 HEARTBEAT_S = 0.25
 BATCH_RECORDS = 512
 BATCH_BYTES = 4 * 2**20
+INSTALL_RETRY_S = 4.0
 KEEPER_LAG_RECORDS = 64  # a node further behind is not made a keeper
 
 
@@ -24,6 +25,8 @@ class Progress:
     saved: int = 0
     beat: int = 0
     waiting: bool = False  # for an answer; until then only heartbeats are sent
+    failing: bool = False
+    install_due_s: float = 0.0  # until then, a checkpoint may still be on its way
     sent_s: float = float("-inf")
     told: tuple[int, int] = (0, 0)  # the commit index and beat last sent
 
@@ -65,11 +68,13 @@ class Leadership:
             self.nodes[ack.sender] = progress
             self.beat += 1
         progress.heard_s = now_s
-        progress.waiting = False
+        progress.failing = ack.failing
         progress.saved = max(progress.saved, ack.saved)
         progress.beat = max(progress.beat, ack.beat)
-        if ack.resend_from is not None:
-            progress.next = min(ack.resend_from, self._journal.last + 1)
+        if ack.resend_from is None:
+            progress.waiting, progress.install_due_s = False, 0.0
+        elif now_s >= progress.install_due_s:
+            progress.waiting, progress.next = False, min(ack.resend_from, self._journal.last + 1)
 
     def begin_read(self) -> int:
         """Once this beat is confirmed, no other leader had committed anything by now."""
@@ -92,7 +97,7 @@ class Leadership:
         if known != self.nodes.keys():
             self.nodes = {n: self.nodes.get(n) or Progress(journal.last + 1) for n in sorted(known)}
         own = self.nodes[self._node]
-        own.heard_s, own.saved = now_s, journal.saved
+        own.heard_s, own.saved, own.failing = now_s, journal.saved, journal.failing
         live = {
             node: progress.incarnation
             for node, progress in self.nodes.items()
@@ -104,8 +109,9 @@ class Leadership:
         self._commit()
         if self.established and journal.settled:
             floor = max(self.first, journal.commit - KEEPER_LAG_RECORDS)
-            current = [node for node in live if self.nodes[node].saved >= floor]
-            if roster := next_roster(journal.roster, self._node, live, current):
+            failing = {node for node in live if self.nodes[node].failing}
+            current = {node for node in live if self.nodes[node].saved >= floor} - failing
+            if roster := next_roster(journal.roster, self._node, live, current, failing):
                 self.append(now_us, roster=roster)
 
     def successors(self) -> list[str]:
@@ -120,13 +126,14 @@ class Leadership:
             behind = progress.next <= self._journal.last or progress.told != news
             due = now_s - progress.sent_s >= HEARTBEAT_S or (behind and not progress.waiting)
             if due and node != self._node:
-                yield node, self._message(progress)
+                yield node, self._message(progress, now_s)
                 progress.waiting, progress.sent_s, progress.told = True, now_s, news
 
-    def _message(self, progress: Progress) -> Append | Install:
+    def _message(self, progress: Progress, now_s: float) -> Append | Install:
         journal = self._journal
         if progress.next <= journal.base and not progress.waiting:
             progress.next = journal.checkpoint.index + 1
+            progress.install_due_s = now_s + INSTALL_RETRY_S
             return Install(*self._header, self.beat, journal.checkpoint)
         index = max(progress.next - 1, journal.base)
         records = [] if progress.waiting else self._batch(progress.next)

@@ -90,6 +90,7 @@ class Ack(Message, frozen=True):
     beat: int
     saved: int  # the log agrees with the leader's up to here, and is on disk
     resend_from: int | None = None  # 0 asks for a checkpoint
+    failing: bool = False  # its disk takes no writes
 
 
 class TakeOver(Message, frozen=True):

@@ -10,8 +10,8 @@ from farspan.sitelog.messages import FORMAT, AnyMessage
 from farspan.transport.rpc import Method, Rpc
 
 MAX_QUEUED = 8  # for one node; the newest are kept
-MAX_OPEN_CALLS = 4  # to one node, so that a heartbeat can pass a checkpoint or a lost call
-CALL_TIMEOUT_S = 5.0
+MAX_OPEN_CALLS = 16  # to one node, so that a heartbeat can pass a checkpoint or a lost call
+CALL_TIMEOUT_S = 4.0
 
 # The answer holds whatever the other node has for the caller, which saves it a call.
 EXCHANGE: Method[list[AnyMessage], list[AnyMessage]] = Method(

@@ -123,8 +123,7 @@ class Requests:
         core = self._replica.core
         if core.journal.last - core.journal.commit >= MAX_UNCOMMITTED:
             raise Unavailable(f"{MAX_UNCOMMITTED} entries are waiting for the keepers' disks")
-        if core.handing_over:
-            raise self._deposed()
+        await self._replica.stepped.until(lambda: not core.handing_over)
         index = self._office(term).append(self._now_us(), table, command)
         waiter = self._outcomes[term, index] = asyncio.get_running_loop().create_future()
         self._replica.step_soon()
