@@ -20,6 +20,7 @@ MODULES = [
     "credentials",
     "versions",
     "jobs",
+    "status",
 ]
 
 

@@ -1,0 +1,101 @@
+"""`farspan status`."""
+
+import typer
+
+from farspan.cli.common import JsonOption, ProfileOption, connect, printable, show, table
+from farspan.cli.jobs import describe_state
+from farspan.cli.units import describe_bytes
+from farspan.client.connection import url
+from farspan.errors import EXIT_RETRY
+from farspan.node.status_api import SiteStatus
+
+NODE_TIMEOUT_S = 6.0
+ENDED_JOBS_SHOWN = 5
+UNKNOWN = "-"
+
+Rows = list[list[object]]
+
+app = typer.Typer()
+
+
+@app.command("status")
+def show_status(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """Show this site's problems, nodes, links and jobs. Exit code 75: a problem stops work."""
+    connection = connect(profile, retry_s=0)
+    status = connection.call("GET", url("status"), SiteStatus, timeout_s=NODE_TIMEOUT_S)
+    show(status, as_json, _describe(status))
+    if any(problem.severity == "critical" for problem in status.problems):
+        raise typer.Exit(EXIT_RETRY)
+
+
+def _describe(status: SiteStatus) -> str:
+    address = next((n.address for n in status.nodes if n.node == status.node), None)
+    verdict = f"{len(status.problems)} problem(s)" if status.problems else "healthy"
+    page = f" (page: https://{address}/)" if address else ""
+    parts = [f"site {status.site}: {verdict}, as node {status.node} sees it{page}"]
+    parts += [printable(f"{p.severity}: {p.cause}\n  {p.advice}") for p in status.problems]
+    sections = [
+        (["node", "state", "role", "address", "free disk"], _nodes(status)),
+        (["link to", "state", "round trip", "speed to here"], _links(status)),
+        (["dataset", "owner", "columns", "batches", "stored"], _datasets(status)),
+        (["model", "version", "rows", "snapshot age"], _models(status)),
+        (["job", "model", "state", "sent", "cap"], _jobs(status)),
+    ]
+    return "\n\n".join(parts + [table(header, rows) for header, rows in sections if rows])
+
+
+def _nodes(status: SiteStatus) -> Rows:
+    return [
+        [
+            node.node,
+            node.state,
+            node.role,
+            node.address,
+            describe_bytes(node.health.free_disk_bytes) if node.health else UNKNOWN,
+        ]
+        for node in status.nodes
+    ]
+
+
+def _links(status: SiteStatus) -> Rows:
+    return [
+        [
+            site,
+            {True: "up", False: "unreachable", None: "idle"}[link.reachable],
+            f"{link.round_trip_s * 1e3:.0f} ms" if link.round_trip_s else UNKNOWN,
+            f"{link.bytes_per_s / 125e3:.0f} Mbit/s" if link.bytes_per_s else UNKNOWN,
+        ]
+        for site, link in status.links.items()
+    ]
+
+
+def _datasets(status: SiteStatus) -> Rows:
+    return [
+        [d.name, d.owner, d.columns, d.batches, describe_bytes(d.stored_bytes)]
+        for d in status.datasets
+    ]
+
+
+def _models(status: SiteStatus) -> Rows:
+    return [
+        [name, latest.version, latest.rows, f"{(status.now_us - latest.cutoff_us) / 3.6e9:.1f} h"]
+        if latest
+        else [name, "not ready", UNKNOWN, UNKNOWN]
+        for name, latest in status.models.items()
+    ]
+
+
+def _jobs(status: SiteStatus) -> Rows:
+    ended = [job for job in status.jobs if job.ended][:ENDED_JOBS_SHOWN]
+    return [
+        [
+            job.job,
+            job.request.model,
+            describe_state(job),
+            f"{describe_bytes(job.sent_bytes)} from here"
+            if job.wan_bytes is None
+            else f"{describe_bytes(job.wan_bytes)} in all",
+            describe_bytes(job.cap_bytes),
+        ]
+        for job in [*(job for job in status.jobs if not job.ended), *ended]
+    ]

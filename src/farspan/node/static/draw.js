@@ -1,0 +1,116 @@
+// Builds elements and charts. Strings always become text nodes, never markup.
+
+const SVG_TAGS = new Set(["svg", "g", "rect", "line", "circle", "polyline", "text", "title"]);
+const WIDTH = 620;
+const MAX_PHASES = 40;
+const ACTIVITIES = {
+  compute_s: "compute",
+  links_s: "waiting on other sites",
+  local_network_s: "local network",
+  disk_s: "disk",
+};
+
+export function el(tag, attributes = {}, ...children) {
+  const element = SVG_TAGS.has(tag)
+    ? document.createElementNS("http://www.w3.org/2000/svg", tag)
+    : document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes)) {
+    if (value != null) element.setAttribute(name, value);
+  }
+  element.append(...children.flat().map((child) => child ?? "–"));
+  return element;
+}
+
+export const note = (text) => el("p", { class: "quiet" }, text);
+export const badge = (tone, text) => el("span", { class: `badge ${tone}` }, text);
+
+export function table(header, rows, whenEmpty) {
+  if (!rows.length) return note(whenEmpty);
+  const line = (tag, cells) => el("tr", {}, cells.map((cell) => el(tag, {}, cell)));
+  const body = el("tbody", {}, rows.map((row) => line("td", row)));
+  return el("table", {}, el("thead", {}, line("th", header)), body);
+}
+
+export function bytes(count) {
+  if (count == null) return null;
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(count, 1)) / 3));
+  return `${(count / 1000 ** power).toFixed(power ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+export function duration(seconds) {
+  if (seconds == null) return null;
+  const size = Math.abs(seconds);
+  if (size < 1) return `${Math.round(seconds * 1000)} ms`;
+  if (size < 120) return `${seconds.toFixed(size < 10 ? 1 : 0)} s`;
+  if (size < 7200) return `${(seconds / 60).toFixed(0)} min`;
+  return size < 172800 ? `${(seconds / 3600).toFixed(1)} h` : `${(seconds / 86400).toFixed(0)} days`;
+}
+
+export function percent(share) {
+  if (share == null) return null;
+  return `${(share * 100).toLocaleString("en", { maximumSignificantDigits: 2 })}%`;
+}
+
+const chart = (height, label, ...marks) =>
+  el("svg", { viewBox: `0 0 ${WIDTH} ${height}`, role: "img", "aria-label": label }, ...marks);
+
+// One bar a phase. The activities overlap in time, so they lie side by side and do not stack.
+export function timeline(allPhases) {
+  if (!allPhases.length) return [note("No round has been timed.")];
+  const phases = allPhases.slice(-MAX_PHASES);
+  const [left, right, step] = [90, 125, 26];
+  const longest = Math.max(1e-3, ...phases.map((phase) => phase.wall_s));
+  const bar = (phase, field, label, y, height) => {
+    const width = (Math.min(phase[field], phase.wall_s) / longest) * (WIDTH - left - right);
+    const tip = el("title", {}, `${label}: ${duration(phase[field])}`);
+    return el("rect", { class: field, x: left, y, width: Math.max(0, width), height }, tip);
+  };
+  const rows = phases.map((phase, row) =>
+    el(
+      "g",
+      { transform: `translate(0 ${row * step})` },
+      el("text", { y: 11 }, phase.name),
+      bar(phase, "wall_s", "wall time", 0, 22),
+      Object.entries(ACTIVITIES).map(([field, label], i) => bar(phase, field, label, 1 + 5 * i, 5)),
+      el("text", { x: WIDTH - 65, y: 11, "text-anchor": "end" }, duration(phase.wall_s)),
+      el("text", { x: WIDTH, y: 11, "text-anchor": "end" }, bytes(phase.sent_bytes)),
+    ),
+  );
+  const keys = Object.entries({ wall_s: "wall time", ...ACTIVITIES }).flatMap(([field, label]) => [
+    el("span", { class: `key ${field}` }, label),
+    " ",
+  ]);
+  return [el("div", {}, keys), chart(phases.length * step, "Time of each round", rows)];
+}
+
+// How much each round added to the captured variance, on a log scale.
+export function convergence(history) {
+  const points = history
+    .map((captured, round) => ({ round, gain: (captured - history[round - 1]) / captured }))
+    .filter((point) => point.gain > 0);
+  if (!points.length) return [note("No gain between rounds has been measured.")];
+  const [left, top, bottom] = [80, 12, 180];
+  const powers = points.map((point) => Math.log10(point.gain));
+  const low = Math.floor(Math.min(...powers));
+  const high = Math.floor(Math.max(...powers)) + 1;
+  const y = (power) => bottom - ((power - low) / (high - low)) * (bottom - top);
+  const x = (round) => left + ((round - 0.5) / (history.length - 1)) * (WIDTH - left);
+  const marks = [];
+  for (let power = low; power <= high; power += Math.ceil((high - low) / 6)) {
+    const label = power < -7 ? `1e${power + 2}%` : percent(10 ** power);
+    marks.push(
+      el("line", { x1: left, x2: WIDTH, y1: y(power), y2: y(power) }),
+      el("text", { x: left - 8, y: y(power), "text-anchor": "end" }, label),
+    );
+  }
+  for (let round = 1; round < history.length; round += Math.ceil(history.length / 16)) {
+    marks.push(el("text", { x: x(round), y: bottom + 16, "text-anchor": "middle" }, round));
+  }
+  const places = points.map((point, i) => [x(point.round), y(powers[i])]);
+  const dots = places.map(([cx, cy], i) =>
+    el("circle", { cx, cy, r: 4 }, el("title", {}, percent(points[i].gain))),
+  );
+  const line = el("g", { class: "busy" }, el("polyline", { points: places.join(" ") }), dots);
+  const caption = el("span", { class: "key busy" }, "gain in captured variance, by round");
+  return [el("div", {}, caption), chart(bottom + 28, "Gain of each round", marks, line)];
+}

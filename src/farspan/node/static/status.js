@@ -1,0 +1,225 @@
+// Polls this node's status and draws it. The address's fragment names the job that is shown.
+
+import { badge, bytes, convergence, duration, el, note, percent, table, timeline } from "./draw.js";
+
+const POLL_MS = 2000;
+const TIMEOUT_MS = 10000;
+const TONES = {
+  up: "good",
+  committed: "good",
+  draining: "busy",
+  running: "busy",
+  committing: "busy",
+  "not ready": "warning",
+  waiting: "warning",
+  down: "critical",
+  refused: "critical",
+  failed: "critical",
+};
+
+let status = null;
+let shownJob = null;
+let opened = { job: null, manifest: null };
+
+const byId = (id) => document.getElementById(id);
+const toned = (state, text = state) => badge(TONES[state] ?? "idle", text);
+const ago = (timeUs) => `${duration(Math.max(0, status.now_us - timeUs) / 1e6)} ago`;
+const ended = (job) => ["committed", "refused", "cancelled", "failed"].includes(job.state);
+
+// Leaves an unchanged part alone, so that selected text and focus survive a poll.
+function fill(id, ...children) {
+  const target = byId(id);
+  const fresh = target.cloneNode();
+  fresh.append(...children.flat());
+  if (!fresh.isEqualNode(target)) target.replaceChildren(...fresh.childNodes);
+}
+
+async function get(...segments) {
+  const path = `/v1/${segments.map(encodeURIComponent).join("/")}`;
+  const reply = await fetch(path, { signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const body = await reply.json();
+  if (!reply.ok) throw new Error(body.message);
+  return body;
+}
+
+function problemCard({ severity = "warning", cause, advice }) {
+  const hint = advice.split("`").map((part, i) => (i % 2 ? el("code", {}, part) : part));
+  return el("div", { class: `problem ${severity}` }, el("strong", {}, cause), el("p", {}, hint));
+}
+
+function drawHeader() {
+  const [gravest] = status.problems;
+  const count = status.problems.length;
+  const verdict = gravest ? `${count} problem${count > 1 ? "s" : ""}` : "healthy";
+  document.title = `${status.site}: ${verdict} · farspan`;
+  fill("title", `Site ${status.site}`);
+  fill("verdict", badge(gravest?.severity ?? "good", verdict));
+  const time = new Date(status.now_us / 1000).toISOString().slice(11, 19);
+  fill("source", `seen from node ${status.node} at ${time} UTC`);
+  fill("problems", status.problems.map(problemCard));
+}
+
+function drawNodes() {
+  const rows = status.nodes.map((node) => [
+    node.node,
+    toned(node.state),
+    node.role,
+    node.address,
+    node.threads,
+    bytes(node.health?.free_disk_bytes),
+    node.health && duration((node.health.now_us - node.health.started_us) / 1e6),
+  ]);
+  fill("nodes", table(["node", "state", "role", "address", "threads", "free disk", "up for"], rows));
+}
+
+function drawLinks() {
+  const state = ({ reachable }) =>
+    reachable == null ? toned("idle") : reachable ? toned("up") : toned("down", "unreachable");
+  const rows = Object.entries(status.links).map(([site, link]) => [
+    site,
+    state(link),
+    link.gateway,
+    duration(link.round_trip_s),
+    link.bytes_per_s && `${(link.bytes_per_s / 125e3).toFixed(0)} Mbit/s`,
+    duration(link.clock_offset_s),
+  ]);
+  const header = ["site", "state", "gateway", "round trip", "speed to here", "clock offset"];
+  fill("links", table(header, rows, "This is the only site."));
+}
+
+function jobState(job) {
+  const awaited = Object.keys(job.waiting_for).join(", ");
+  if (job.state === "waiting" && awaited) return `waiting for ${awaited}`;
+  if (job.state !== "running" || !job.progress) return job.state;
+  const { phase, round, rounds_estimate: estimate } = job.progress;
+  return round ? `round ${round} of about ${estimate}` : phase;
+}
+
+function drawJobs(selected) {
+  const rows = status.jobs.map((job) => {
+    const spent = job.wan_bytes ?? job.sent_bytes;
+    const whose = job.wan_bytes == null ? "from here" : "in all";
+    const current = job === selected ? "true" : null;
+    return [
+      el("a", { href: `#${job.job}`, "aria-current": current }, job.job),
+      job.request.model,
+      job.version,
+      toned(job.state, jobState(job)),
+      `${ago(job.submitted_us)} by ${job.submitter}`,
+      duration(job.seconds),
+      [el("meter", { value: spent, max: job.cap_bytes }), `${bytes(spent)} ${whose}`],
+      bytes(job.cap_bytes),
+    ];
+  });
+  const header = ["job", "model", "version", "state", "submitted", "took", "sent", "cap"];
+  fill("jobs", table(header, rows, "No job yet. Start one with farspan job submit."));
+}
+
+function drawStores() {
+  const models = Object.entries(status.models).map(([name, latest]) => [
+    name,
+    latest ? latest.version : toned("not ready"),
+    latest && ago(latest.cutoff_us),
+    latest?.rows.toLocaleString("en"),
+    percent(latest?.missed_estimate),
+    latest?.copies,
+  ]);
+  const modelHeader = ["model", "version", "snapshot", "rows", "misses about", "copies"];
+  fill("models", table(modelHeader, models, "No model yet."));
+  const datasets = status.datasets.map((dataset) => [
+    dataset.name,
+    dataset.owner,
+    dataset.columns.toLocaleString("en"),
+    dataset.batches.toLocaleString("en"),
+    bytes(dataset.stored_bytes),
+  ]);
+  const datasetHeader = ["dataset", "owner", "columns", "batches", "stored"];
+  fill("datasets", table(datasetHeader, datasets, "No dataset yet."));
+}
+
+// A finished job's rounds are in its version's manifest, which is final once it has `seconds`.
+async function manifestOf(job) {
+  if (job.state !== "committed") return null;
+  if (opened.job !== job.job || opened.manifest?.seconds === null) {
+    const reply = await get("models", job.request.model, "versions", job.version).catch(() => null);
+    if (!reply) return null;
+    opened = { job: job.job, manifest: reply.manifest };
+  }
+  return opened.manifest;
+}
+
+async function drawDetail(job) {
+  if (job?.job !== shownJob || ended(job)) fill("why");
+  shownJob = job?.job ?? null;
+  const manifest = job && (await manifestOf(job));
+  if ((job?.job ?? null) !== shownJob) return;
+  byId("detail").hidden = !job;
+  if (!job) return;
+  const quality = manifest?.solution.quality ?? job.progress;
+  const waits = { ...job.progress?.waiting_on_nodes, ...job.waiting_for };
+  const facts = {
+    state: toned(job.state, jobState(job)),
+    home: job.home,
+    coordinator: job.plan?.coordinator,
+    rounds: manifest?.solution.rounds,
+    "variance missed, estimated": percent(quality?.missed_estimate),
+    "waiting on": Object.entries(waits).map(([who, s]) => `${who} (${duration(s)})`).join(", "),
+    "deadline in": ended(job) ? null : duration((job.deadline_us - status.now_us) / 1e6),
+    reason: job.reason,
+  };
+  const known = Object.entries(facts).filter(([, value]) => value != null && value !== "");
+  fill("job-title", `Job ${job.job}`);
+  fill("job-facts", known.map(([name, value]) => el("div", {}, el("dt", {}, name), el("dd", {}, value))));
+  byId("ask-why").hidden = ended(job);
+  fill("timeline", timeline(manifest?.timeline[status.site] ?? job.progress?.timeline ?? []));
+  fill("convergence", convergence(quality?.history ?? []));
+}
+
+// Only on request: the questions cross the links, and count against the job's byte cap.
+async function askWhy() {
+  const job = shownJob;
+  fill("why", note("Asking…"));
+  let parts;
+  try {
+    const why = await get("jobs", job, "why");
+    const left = why.seconds_left == null ? "" : ` About ${duration(why.seconds_left)} left.`;
+    parts = [
+      ...(why.findings.length ? why.findings.map(problemCard) : [note("Nothing holds it up.")]),
+      table(["site", "doing"], Object.entries(why.stages), "No site answered."),
+      note(`The sites that answered have sent ${bytes(why.spent_bytes)}.${left}`),
+    ];
+  } catch (error) {
+    parts = [note(error.message)];
+  }
+  if (job === shownJob) fill("why", parts);
+}
+
+async function draw() {
+  if (!status) return;
+  const selected = status.jobs.find((job) => `#${job.job}` === location.hash) ?? status.jobs[0];
+  drawHeader();
+  drawNodes();
+  drawLinks();
+  drawJobs(selected);
+  drawStores();
+  await drawDetail(selected);
+}
+
+async function poll() {
+  try {
+    status = await get("status");
+    document.body.classList.remove("stale");
+    await draw();
+  } catch (error) {
+    const others = (status?.nodes ?? []).filter((node) => node.node !== status.node);
+    const links = others.flatMap((node) => [" ", el("a", { href: `https://${node.address}/` }, node.node)]);
+    document.body.classList.add("stale");
+    document.title = "no answer · farspan";
+    fill("verdict", badge("critical", `This node does not answer (${error.message}).`), links.length ? " Try" : "", links);
+  }
+  setTimeout(poll, POLL_MS);
+}
+
+byId("ask-why").addEventListener("click", askWhy);
+addEventListener("hashchange", draw);
+poll();

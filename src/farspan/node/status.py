@@ -1,0 +1,141 @@
+"""The status endpoint, and the page that shows it."""
+
+import asyncio
+import contextlib
+from importlib import resources
+
+from aiohttp import web
+
+from farspan.border.api import LinkState
+from farspan.border.service import Border
+from farspan.errors import FarspanError, NotFound
+from farspan.jobs.service import JobService
+from farspan.node.api import Health
+from farspan.node.process import Process
+from farspan.node.status_api import DatasetStatus, NodeState, NodeStatus, SiteStatus
+from farspan.node.status_problems import find_problems
+from farspan.rows.service import RowService
+from farspan.sitelog.api import Member
+from farspan.sitelog.host import Host
+from farspan.transport.api import Method
+from farspan.transport.http import json_response
+from farspan.versions.service import VersionService
+
+ASK_TIMEOUT_S = 1.5
+JOBS_SHOWN = 20
+
+HEALTH: Method[None, Health] = Method("status.health", None, Health)
+LINKS: Method[None, dict[str, LinkState]] = Method("status.links", None, dict[str, LinkState])
+
+FILES = {
+    "status.html": "text/html",
+    "status.css": "text/css",
+    "status.js": "text/javascript",
+    "draw.js": "text/javascript",
+}
+PAGE_HEADERS = {
+    "Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'",
+    "X-Content-Type-Options": "nosniff",
+    "Cache-Control": "no-cache",
+}
+
+
+class Status:
+    """Looking at the status sends nothing to other sites, so it costs no job any bytes."""
+
+    def __init__(
+        self,
+        host: Host,
+        process: Process,
+        rows: RowService,
+        versions: VersionService,
+        border: Border,
+        jobs: JobService,
+    ) -> None:
+        self._host = host
+        self._rows = rows
+        self._versions = versions
+        self._border = border
+        self._jobs = jobs
+        host.rpc.serve(HEALTH, lambda _: process.health())
+        host.rpc.serve(LINKS, self._own_links)
+        host.api.route("GET", "/v1/status", "submitter", self._get)
+        host.api.route("GET", "/", "submitter", self._file)
+        host.api.route("GET", "/static/{name}", "submitter", self._file)
+
+    async def gather(self) -> SiteStatus:
+        host = self._host
+        nodes, links, jobs = await asyncio.gather(
+            asyncio.gather(*(self._node(*member) for member in host.log.members().items())),
+            self._links(),
+            self._jobs.statuses(limit=JOBS_SHOWN),
+        )
+        status = SiteStatus(
+            site=host.config.site,
+            node=host.config.node,
+            now_us=host.now_us(),
+            leader=host.log.leader,
+            nodes=list(nodes),
+            links=links,
+            datasets=[self._dataset(dataset.name) for dataset in self._rows.datasets()],
+            models={
+                model: next((v for v in self._versions.reads.summaries(model) if v.latest), None)
+                for model in self._jobs.models()
+            },
+            jobs=jobs,
+        )
+        status.problems.extend(find_problems(status))
+        return status
+
+    async def _node(self, node: str, member: Member) -> NodeStatus:
+        log, health, threads = self._host.log, None, None
+        with contextlib.suppress(FarspanError):
+            health = await self._host.rpc.call(node, HEALTH, None, ASK_TIMEOUT_S)
+        with contextlib.suppress(NotFound):
+            threads = log.node_info(node).threads
+        state: NodeState = "not ready"
+        if health and health.ready:
+            state = "draining" if member.draining else "up"
+        elif not health and not (log.leader and node in log.live()):
+            state = "down"
+        return NodeStatus(
+            node=node,
+            address=member.address,
+            state=state,
+            role="leader" if node == log.leader else "keeper" if member.keeper else "follower",
+            threads=threads,
+            health=health,
+        )
+
+    async def _links(self) -> dict[str, LinkState]:
+        if leader := self._host.log.leader:
+            with contextlib.suppress(FarspanError):
+                return await self._host.rpc.call(leader, LINKS, None, ASK_TIMEOUT_S)
+        return self._border.links()
+
+    async def _own_links(self, _: None) -> dict[str, LinkState]:
+        return self._border.links()
+
+    def _dataset(self, name: str) -> DatasetStatus:
+        held = self._rows.holdings(name)
+        return DatasetStatus(
+            name=name,
+            owner=held.dataset.owner,
+            columns=held.dataset.columns,
+            batches=held.batches,
+            stored_bytes=held.stored_bytes,
+            short_of_copies=held.short_of_copies,
+            unreadable=held.unreadable,
+        )
+
+    async def _get(self, request: web.Request) -> web.Response:
+        return json_response(await self.gather())
+
+    async def _file(self, request: web.Request) -> web.Response:
+        name = request.match_info.get("name", "status.html")
+        if name not in FILES:
+            raise NotFound(f"the status page has no file {name!r}")
+        body = await self._host.io((resources.files("farspan.node") / "static" / name).read_bytes)
+        return web.Response(
+            body=body, content_type=FILES[name], charset="utf-8", headers=PAGE_HEADERS
+        )

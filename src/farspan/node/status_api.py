@@ -1,0 +1,55 @@
+"""A site's account of itself, as `farspan status` and the status page show it."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from farspan.border.api import LinkState
+from farspan.jobs.api import JobStatus
+from farspan.node.api import Health
+from farspan.versions.api import VersionSummary
+
+NodeState = Literal["up", "draining", "not ready", "down"]
+
+
+class NodeStatus(Struct, frozen=True, kw_only=True):
+    node: str
+    address: str
+    state: NodeState
+    role: Literal["leader", "keeper", "follower"]
+    threads: int | None  # None: it has never joined
+    health: Health | None  # None: it does not answer the node that was asked
+
+
+class DatasetStatus(Struct, frozen=True, kw_only=True):
+    name: str
+    owner: str
+    columns: int
+    batches: int
+    stored_bytes: int  # of one copy
+    short_of_copies: int  # files
+    unreadable: int
+
+
+class Problem(Struct, frozen=True):
+    """Something wrong. A critical one stops work now; a warning leaves less margin."""
+
+    severity: Literal["critical", "warning"]
+    subject: str
+    cause: str
+    advice: str
+
+
+class SiteStatus(Struct, frozen=True, kw_only=True):
+    """What one node knows. It needs neither a leader nor another site."""
+
+    site: str
+    node: str  # the one that answered
+    now_us: int
+    leader: str | None
+    nodes: list[NodeStatus]
+    links: dict[str, LinkState]  # by other site, as the gateway last measured them
+    datasets: list[DatasetStatus]
+    models: dict[str, VersionSummary | None]  # the latest version here; None: not ready
+    jobs: list[JobStatus]  # unfinished ones first
+    problems: list[Problem] = []  # gravest first

@@ -1,0 +1,98 @@
+"""Reads a site's status for what an operator should act on."""
+
+from collections.abc import Iterator
+
+from farspan.node.status_api import NodeStatus, Problem, SiteStatus
+
+LOW_DISK_BYTES = 2**30
+CERTIFICATE_NOTICE_DAYS = 30
+CLOCK_NOTICE_S = 5.0
+JOB_WAIT_NOTICE_S = 10.0
+DAY_S = 86_400
+
+
+def find_problems(status: SiteStatus) -> list[Problem]:
+    problems = [*_of_site(status), *_of_links(status), *_of_data(status), *_of_jobs(status)]
+    for node in status.nodes:
+        problems += _of_node(status, node)
+    return sorted(problems, key=lambda problem: problem.severity != "critical")
+
+
+def _of_site(status: SiteStatus) -> Iterator[Problem]:
+    healths = [node.health for node in status.nodes if node.health]
+    if not any(health.leader for health in healths):
+        # The node with the most complete log knows best what the site waits for.
+        advice = max((health.trouble or "" for health in healths), key=len, default="")
+        cause = f"site {status.site} has no leader, so it saves no rows and runs no jobs"
+        yield Problem("critical", status.site, cause, f"{advice[:1].upper()}{advice[1:]}.")
+    if len(releases := sorted({health.release for health in healths})) > 1:
+        cause = f"its nodes run releases {', '.join(releases)}"
+        yield Problem("warning", status.site, cause, "Finish the rolling restart.")
+
+
+def _of_node(status: SiteStatus, node: NodeStatus) -> Iterator[Problem]:
+    def warning(cause: str, advice: str) -> Problem:
+        return Problem("warning", f"{status.site}/{node.node}", f"node {node.node} {cause}", advice)
+
+    health = node.health
+    if health is None:
+        if node.state == "down":
+            yield warning(f"is down ({node.address})", "Start it, or replace it.")
+        else:
+            yield warning(f"does not answer node {status.node}", "Check it and its network.")
+        return
+    if health.trouble and status.leader:
+        yield warning(f"is not ready: {health.trouble}", "Its log has the details.")
+    if health.free_disk_bytes < LOW_DISK_BYTES:
+        free_mib = health.free_disk_bytes // 2**20
+        yield warning(f"has {free_mib} MiB of disk left", "Free some space, or add a node.")
+    days = (health.certificate_expires_s - status.now_us / 1e6) / DAY_S
+    if days < CERTIFICATE_NOTICE_DAYS:
+        advice = "Renew it with `farspan credentials`."
+        yield warning(f"has a certificate that expires in {days:.0f} days", advice)
+    if abs(offset_s := (health.now_us - status.now_us) / 1e6) > CLOCK_NOTICE_S:
+        yield warning(f"has a clock {offset_s:+.0f} s from node {status.node}'s", "Check NTP.")
+
+
+def _of_links(status: SiteStatus) -> Iterator[Problem]:
+    working = any(not job.ended for job in status.jobs)
+    for peer, link in status.links.items():
+        subject = f"{status.site}->{peer}"
+        if link.reachable is False:
+            cause = f"site {peer} is unreachable ({link.problem or 'no answer'})"
+            advice = "Jobs wait for it. Run `farspan status` there, and check the route."
+            yield Problem("critical" if working else "warning", subject, cause, advice)
+        elif link.clock_offset_s and abs(link.clock_offset_s) > CLOCK_NOTICE_S:
+            cause = f"the clock of site {peer} is {link.clock_offset_s:+.0f} s from this site's"
+            yield Problem("warning", subject, cause, "Check NTP: cutoffs are times of day.")
+
+
+def _of_data(status: SiteStatus) -> Iterator[Problem]:
+    stores = [(f"dataset {d.name}", d.unreadable, d.short_of_copies) for d in status.datasets]
+    stores += [
+        (f"model {name}", latest.copies == 0, latest.copies == 1)
+        for name, latest in status.models.items()
+        if latest
+    ]
+    for subject, unreadable, short in stores:
+        if unreadable:
+            cause = f"part of {subject} has no copy on a node that is up"
+            yield Problem("critical", subject, cause, "Start the nodes that are down.")
+        elif short:
+            cause = f"part of {subject} has only one copy on nodes that are up"
+            advice = "The site copies it again by itself. Stop no other node until then."
+            yield Problem("warning", subject, cause, advice)
+
+
+def _of_jobs(status: SiteStatus) -> Iterator[Problem]:
+    newest = {}
+    for job in sorted(status.jobs, key=lambda job: job.submitted_us):
+        newest[job.request.model] = job
+        waits = {site: s for site, s in job.waiting_for.items() if s >= JOB_WAIT_NOTICE_S}
+        if waits and not job.ended:
+            cause = f"job {job.job} has waited {max(waits.values()):.0f} s for {', '.join(waits)}"
+            yield Problem("warning", f"job {job.job}", cause, f"Run `farspan job why {job.job}`.")
+    for model, job in newest.items():
+        if job.state in ("refused", "failed"):
+            cause = f"the last job of model {model} published nothing: {job.reason}"
+            yield Problem("warning", f"job {job.job}", cause, "Mend that, and submit a new job.")
