@@ -99,7 +99,7 @@ def measure(connection: Connection, options: argparse.Namespace) -> None:
         assert sum(totals) == entries, (sum(totals), entries)
         held = client.holdings("d")
         print(
-            f"{options.shards} shards from {held.segments} files of {held.stored_bytes / 1e6:.0f} MB:"
+            f"{options.shards} shards from {held.segments} files, {held.stored_bytes / 1e6:.0f} MB:"
             f" {seconds:.2f} s; largest node so far {max(peaks_kib) / 1024:.0f} MiB"
         )
 

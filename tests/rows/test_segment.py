@@ -1,25 +1,34 @@
+import itertools
+
 import numpy as np
 import pytest
 
 from farspan.errors import BadInput, TooLarge, Unavailable
-from farspan.rows import records, segment
+from farspan.rows import pages, records, segment
 from farspan.rows.batch import MAX_BATCH_ROWS, Batch
 from farspan.rows.fingerprint import changed_rows, encode, fingerprint
 from farspan.rows.records import SLOTS
-from farspan.rows.segment import FOREVER_US, Damaged, Run
+from farspan.rows.segment import FOREVER_US, Run, Runs
 from farspan.rows.texts import Texts
 from tests.rows.support import COLUMNS, expected_rows, hash_of, random_batch, rows_of
 
 
-def run_of(content, stamp_us, start=0, stop=SLOTS) -> Run:
-    data = bytes(content)
-    pages = segment.read_pages(lambda size, at: data[at : at + size], len(data), start, stop)
-    return Run(pages, start, stop, stamp_us)
+def runs_in(contents, start=0, stop=SLOTS, stamps=None) -> Runs:
+    buffers, runs = [], []
+    for stamp_us, content in zip(stamps or itertools.count(1), contents, strict=False):
+        offset, length, _ = pages.parse_head(content.tobytes(), len(content)).locate(start, stop)
+        base = sum(map(len, buffers))
+        buffers.append(content.view(np.uint32)[offset : offset + length])
+        runs.append(Run(base, base + length, start, stop, stamp_us))
+    return Runs(buffers, runs)
 
 
-def runs_of(batches, start=0, stop=SLOTS) -> list[Run]:
-    built = map(segment.from_batch, batches)
-    return [run_of(each.content, stamp, start, stop) for stamp, each in enumerate(built, 1)]
+def stored(batches) -> list[np.ndarray]:
+    return [segment.from_batch(batch).content for batch in batches]
+
+
+def runs_of(batches, start=0, stop=SLOTS) -> Runs:
+    return runs_in(stored(batches), start, stop)
 
 
 def shard_of(batches, columns=COLUMNS):
@@ -31,7 +40,7 @@ def test_every_cut_matches_the_model(seed):
     rng = np.random.default_rng(seed)
     batches = [random_batch(rng) for _ in range(12)]
     runs = runs_of(batches)
-    rng.shuffle(runs)
+    rng.shuffle(runs.runs)
     for cutoff in range(len(batches) + 1):
         shard = segment.snapshot(runs, cutoff, COLUMNS, ())
         assert rows_of(shard) == expected_rows(batches[:cutoff])
@@ -41,12 +50,12 @@ def test_every_cut_matches_the_model(seed):
 def test_merging_keeps_fenced_and_recent_cuts(seed):
     rng = np.random.default_rng(seed)
     batches = [random_batch(rng) for _ in range(16)]
-    runs = runs_of(batches)
-    joined = run_of(segment.merge(runs[::2], 0, SLOTS, [], -1).content, 1)
-    merged = segment.merge([joined, *runs[1::2]], 0, SLOTS, fences=[3, 7], horizon_us=12)
+    joined = segment.merge(runs_in(stored(batches[::2]), stamps=range(1, 17, 2)), 0, SLOTS, [], -1)
+    runs = runs_in([*stored(batches[1::2]), joined.content], stamps=[*range(2, 17, 2), 1])
+    merged = segment.merge(runs, 0, SLOTS, fences=[3, 7], horizon_us=12)
     assert merged.rows < sum(segment.from_batch(batch).rows for batch in batches)
     for cutoff in [3, 7, 12, 13, 14, 15, 16]:
-        shard = segment.snapshot([run_of(merged.content, 1)], cutoff, COLUMNS, ())
+        shard = segment.snapshot(runs_in([merged.content]), cutoff, COLUMNS, ())
         assert rows_of(shard) == expected_rows(batches[:cutoff])
 
 
@@ -155,21 +164,22 @@ def test_fuzzed_batches_are_refused_or_stored_faithfully():
     assert 100 < accepted < 1900
 
 
-def test_a_fuzzed_segment_never_reads_as_other_rows():
+def test_a_fuzzed_segment_never_reads_as_other_rows(tmp_path):
     rng = np.random.default_rng(2)
     content = segment.from_batch(random_batch(rng, "replace")).content.tobytes()
-    for _ in range(3000):
-        if (changed := mutate(rng, content)) != content:
-            with pytest.raises(Damaged):
-                run_of(changed, 1)
+    versions = [content, *(mutate(rng, content) for _ in range(2000))]
+    for number, version in enumerate(versions):
+        (tmp_path / str(number)).write_bytes(version)
+    _, spans = pages.read([(f"{tmp_path}/{n}", 0, SLOTS) for n in range(len(versions) + 1)])
+    assert [span is not None for span in spans] == [*(v == content for v in versions), False]
 
 
 def test_fuzzed_records_behind_a_valid_checksum_cannot_reach_a_kernel():
     rng, refused = np.random.default_rng(3), 0
     for _ in range(2000):
         runs = runs_of([random_batch(rng, op, rows=6, keys=6) for op in ("replace", "add")])
-        changed = np.frombuffer(mutate(rng, runs[0].content.tobytes()), np.uint8)
-        runs[0] = runs[0]._replace(content=changed)
+        changed = mutate(rng, runs.buffers[0].tobytes()).ljust(runs.buffers[0].nbytes, b"\0")
+        runs.buffers[0] = np.frombuffer(changed, np.uint32)
         try:
             segment.merge(runs, 0, SLOTS, [], FOREVER_US)
             shard = segment.snapshot(runs, FOREVER_US, COLUMNS, ())

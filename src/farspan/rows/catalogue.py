@@ -12,9 +12,10 @@ from farspan.codec import exact
 from farspan.errors import BadInput, Conflict, Forbidden, NotFound, TooLarge
 from farspan.rows.api import MAX_ITEM_BYTES, MAX_ITEMS, Dataset, Items
 from farspan.rows.commands import Declare, Yield
-from farspan.rows.segment import Bytes, digest_of, hash_keys
+from farspan.rows.pages import Bytes
+from farspan.rows.segment import digest_of, hash_keys
 from farspan.rows.state import Ledger, Piece
-from farspan.rows.store import Store, Want
+from farspan.rows.store import Store
 from farspan.rows.texts import Texts, offsets_of
 from farspan.specs import MAX_COLUMNS
 
@@ -107,7 +108,7 @@ class Catalogues:
             return msgspec.msgpack.encode(Declaration(_VERSION, ledger.dataset, 0, b""))
         piece = ledger.pieces[_piece_at(ledger.pieces, known_columns)]
         dataset = Dataset(name, ledger.dataset.owner, piece.stop, piece.digest)
-        (packed,) = await self._store.read([Want(piece.file)])
+        packed = await self._store.read_whole(piece.file)
         return msgspec.msgpack.encode(Declaration(_VERSION, dataset, piece.first, packed.tobytes()))
 
     async def adopt(self, site: str, payload: bytes) -> Dataset:
@@ -195,7 +196,7 @@ class Catalogues:
             if piece.file not in cache:
                 async with self._loading:
                     if piece.file not in cache:
-                        (packed,) = await self._store.read([Want(piece.file)])
+                        packed = await self._store.read_whole(piece.file)
                         cache[piece.file] = await self._host.io(_index, packed)
         if self._expiry:
             self._expiry.cancel()

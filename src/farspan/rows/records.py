@@ -130,7 +130,7 @@ def pack(
 ) -> int:
     """Write a checked batch's rows, unstamped. `order` becomes their offsets; return their end."""
     (key_offsets, key_data), (indptr, indices, values) = keys, csr
-    end = 0
+    end = np.int64(0)  # not a literal, for which numba would compile every callee again
     for position in range(len(order)):
         row, order[position] = order[position], end
         key = key_data[key_offsets[row] : key_offsets[row + 1]]
@@ -143,18 +143,18 @@ def pack(
             words[end + HEAD + i // 4] |= np.uint32(key[i]) << 8 * (i % 4)
         first, last = indptr[row], indptr[row + 1]
         end = write_entries(words, end, indices[first:last], values[first:last])
-    return end
+    return int(end)
 
 
 @kernel
 def scan(words: Words, runs: Offsets, cutoff_us: int, records: Offsets) -> int:
     """List the records up to a cutoff. Return their number, or -1 if one is malformed.
 
-    Each row of `runs` is (end in `words`, first slot, slot past the last, stamp for the unstamped).
+    Each row of `runs` is (begin, end, first slot, slot past the last, stamp for the unstamped).
     """
-    found = at = 0
+    found = 0
     for run in range(len(runs)):
-        end, first_slot, stop_slot, stamp = runs[run, 0], runs[run, 1], runs[run, 2], runs[run, 3]
+        at, end, first_slot, stop_slot, stamp = runs[run]
         while at < end:
             if at + HEAD > end or end_of(words, at) > end:
                 return -1

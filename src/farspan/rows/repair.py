@@ -9,7 +9,7 @@ from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows.commands import Recopied
 from farspan.rows.state import File
-from farspan.rows.store import CALL_TIMEOUT_S, COPIES, Read, Store
+from farspan.rows.store import CALL_TIMEOUT_S, COPIES, Store, Whole
 from farspan.rows.timing import Timing
 from farspan.transport.api import Method
 
@@ -78,10 +78,7 @@ class Repairer:
             if file is None or node not in file.copies:
                 raise Unavailable(f"node {node} does not hold it")
             before = dict(file.copies)
-            content = await self._host.io(store.read_copy, Read(before[node], file.digest, None))
-            if content is None:
-                store.suspects.add(before[node])
-                raise Unavailable(f"the copy on node {node} is damaged too")
+            content = await store.read_own(Whole(before[node], file.digest))
             kept = {node: before[node]} if node in store.open_nodes() else {}
             after = kept | await store.write(content, COPIES - len(kept), avoid=list(kept))
         failpoint("rows.before_recopy")

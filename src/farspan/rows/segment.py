@@ -1,9 +1,7 @@
 """Segments: immutable files of records, in checksummed pages that are found by slot."""
 
 import hashlib
-import struct
-import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -11,29 +9,18 @@ from numpy.typing import NDArray
 
 from farspan.errors import Unavailable
 from farspan.kernels.jit import frozen
-from farspan.rows import records
+from farspan.rows import pages, records
 from farspan.rows.api import RowShard
 from farspan.rows.batch import Batch
 from farspan.rows.fold import fold
+from farspan.rows.pages import Bytes
 from farspan.rows.records import ENTRIES, FLAGS, HEAD, SLOT, SLOTS, Offsets, Words
 from farspan.rows.texts import Texts, offsets_of
 
-Bytes = NDArray[np.uint8]
-
-PAGE_BYTES = 32 * 1024
-MAX_PAGES = 1024
 FOREVER_US = 2**62
 
-_MAGIC = b"FSRS"
-_VERSION = 1
-_PREAMBLE = struct.Struct("<4sIII")  # magic, version, pages, checksum of the page table
-_PAGE = np.dtype([("slot", "<i8"), ("offset", "<u4"), ("checksum", "<u4")])  # and one for the end
 _OP_FLAGS = {"replace": 0, "add": records.ADD, "erase": records.ERASE}
 _NO_FENCES = np.empty(0, np.int64)
-
-
-class Damaged(Exception):
-    """A stored file is not what was written."""
 
 
 class Built(NamedTuple):
@@ -49,10 +36,18 @@ class Built(NamedTuple):
 class Run(NamedTuple):
     """Whole pages of one segment, of which the slots from `start` to `stop` are wanted."""
 
-    content: Bytes
+    begin: int  # in words
+    end: int
     start: int
     stop: int
     stamp_us: int  # for records that have none
+
+
+class Runs(NamedTuple):
+    """Pages of several segments, which lie in the concatenation of `buffers`."""
+
+    buffers: Sequence[Words]
+    runs: Sequence[Run]
 
 
 def digest_of(content: Bytes | bytes) -> str:
@@ -82,14 +77,12 @@ def from_batch(batch: Batch) -> Built:
     return _build(words, fold(words, end, packed, _NO_FENCES, -1, False), 0, SLOTS)
 
 
-def merge(
-    runs: Sequence[Run], start: int, stop: int, fences: Sequence[int], horizon_us: int
-) -> Built:
+def merge(runs: Runs, start: int, stop: int, fences: Sequence[int], horizon_us: int) -> Built:
     """One segment for the slots from `start` to `stop`, folded as `fold` describes."""
     return _build(*_fold(runs, FOREVER_US, fences, horizon_us, rounded=False), start, stop)
 
 
-def snapshot(runs: Sequence[Run], cutoff_us: int, columns: int, without: Sequence[int]) -> RowShard:
+def snapshot(runs: Runs, cutoff_us: int, columns: int, without: Sequence[int]) -> RowShard:
     """The rows as they were at the cutoff, except those whose key hash is in `without`."""
     words, kept = _fold(runs, cutoff_us, (), FOREVER_US, rounded=True)
     hashes = _longs(words, kept)
@@ -105,7 +98,7 @@ def snapshot(runs: Sequence[Run], cutoff_us: int, columns: int, without: Sequenc
     return RowShard(hashes, indptr, indices, values)
 
 
-def key_of(runs: Sequence[Run], key_hash: int) -> str | None:
+def key_of(runs: Runs, key_hash: int) -> str | None:
     """The key of the row that has this hash now, if there is one."""
     words, kept = _fold(runs, FOREVER_US, (), FOREVER_US, rounded=True)
     for record in kept[_longs(words, kept) == np.uint64(key_hash)]:
@@ -114,43 +107,17 @@ def key_of(runs: Sequence[Run], key_hash: int) -> str | None:
     return None
 
 
-def read_pages(read: Callable[[int, int], bytes], size_bytes: int, start: int, stop: int) -> Bytes:
-    """Check and return the pages that hold these slots. `read` takes a length and an offset."""
-    head = read(_PREAMBLE.size + (MAX_PAGES + 1) * _PAGE.itemsize, 0)
-    if len(head) < _PREAMBLE.size or head[:4] != _MAGIC:
-        raise Damaged("it is not a segment")
-    _, version, pages, checksum = _PREAMBLE.unpack_from(head)
-    if version != _VERSION:
-        raise Damaged(f"it has format {version}; this node reads format {_VERSION}")
-    listing = head[_PREAMBLE.size :][: (pages + 1) * _PAGE.itemsize]
-    if len(listing) != (pages + 1) * _PAGE.itemsize or zlib.crc32(listing) != checksum:
-        raise Damaged("its page table fails its checksum")
-    table = np.frombuffer(listing, _PAGE)
-    slots = table["slot"]
-    if not slots[0] <= start < stop <= slots[-1] or np.any(slots[1:] < slots[:-1]):
-        raise Damaged(f"it does not hold the slots from {start} to {stop}")
-    table = table[np.searchsorted(slots, start, "right") - 1 : np.searchsorted(slots, stop) + 1]
-    offsets = table["offset"].tolist()
-    if offsets != sorted(offsets) or offsets[-1] > size_bytes or any(at % 4 for at in offsets):
-        raise Damaged("its pages are cut short or out of place")
-    content = memoryview(read(offsets[-1] - offsets[0], offsets[0]))
-    # Checksums run on from page to page, so that any range of pages is checked in one call.
-    if zlib.crc32(content, int(table["checksum"][0])) != table["checksum"][-1]:
-        raise Damaged("a page fails its checksum")
-    return np.frombuffer(content, np.uint8)
-
-
 def _fold(
-    runs: Sequence[Run], cutoff_us: int, fences: Sequence[int], horizon_us: int, rounded: bool
+    runs: Runs, cutoff_us: int, fences: Sequence[int], horizon_us: int, rounded: bool
 ) -> tuple[Words, Offsets]:
-    runs = sorted(runs, key=lambda run: run.stamp_us)
-    table = np.zeros((len(runs) + 1, 4), np.int64)
-    for row, run in zip(table[1:], runs, strict=True):
-        row[:] = len(run.content) // 4, run.start, run.stop, run.stamp_us
-    end = int(np.cumsum(table[:, 0], out=table[:, 0])[-1])
+    table = np.array(sorted(runs.runs, key=lambda run: run.stamp_us), np.int64).reshape(-1, 5)
+    end = sum(map(len, runs.buffers))
+    begins, ends = table[:, 0], table[:, 1]
+    if np.any((begins < 0) | (ends < begins) | (ends > end)) or np.sum(ends - begins) > end:
+        raise Unavailable("a node sent pages that do not match their description")
     words = np.empty(end * 5 // 2 + 1, np.uint32)  # the part that stays unused takes no memory
-    for run, at, stop in zip(runs, table[:-1, 0], table[1:, 0], strict=True):
-        words[at:stop].view(np.uint8)[:] = run.content[: 4 * (stop - at)]
+    if runs.buffers:
+        np.concatenate(runs.buffers, out=words[:end])
     found = np.empty(end // HEAD, np.int64)
     count = records.scan(words, table, cutoff_us, found)
     if count < 0:
@@ -162,25 +129,15 @@ def _fold(
 def _build(words: Words, kept: Offsets, start: int, stop: int) -> Built:
     bounds = np.empty(len(kept) + 1, np.int64)
     records.measure(words, kept, bounds)
-    pages = min(1 << (4 * int(bounds[-1]) // PAGE_BYTES).bit_length(), MAX_PAGES)
-    table = np.zeros(pages + 1, _PAGE)
-    table["slot"] = start + (stop - start) * np.arange(pages + 1) // pages
-    edges = bounds[np.searchsorted(words[kept + SLOT], table["slot"])]
-    head_bytes = _PREAMBLE.size + table.nbytes
-    table["offset"] = head_bytes + 4 * edges
-    content = np.empty(head_bytes + 4 * bounds[-1], np.uint8)
-    packed = content[head_bytes:].view(np.uint32)
-    records.gather(words, kept, bounds, packed)
-    checksum = 0
-    for page in range(pages):
-        checksum = zlib.crc32(packed[edges[page] : edges[page + 1]].data, checksum)
-        table["checksum"][page + 1] = checksum
-    listing = table.tobytes()
-    head = _PREAMBLE.pack(_MAGIC, _VERSION, pages, zlib.crc32(listing)) + listing
-    content[:head_bytes] = np.frombuffer(head, np.uint8)
+    count = pages.count_for(int(bounds[-1]))
+    head = pages.head_words(count)
+    content = np.empty(head + bounds[-1], np.uint32)
+    records.gather(words, kept, bounds, content[head:])
+    slots = start + (stop - start) * np.arange(count + 1) // count
+    pages.write_head(content, slots, head + bounds[np.searchsorted(words[kept + SLOT], slots)])
     stamps = _longs(words, kept + records.STAMP)
     return Built(
-        content,
+        content.view(np.uint8),
         rows=len(kept),
         entries=int(words[kept + ENTRIES].sum()),
         first_us=int(stamps.min(initial=FOREVER_US)),

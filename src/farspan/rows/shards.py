@@ -11,9 +11,9 @@ from farspan.errors import BadInput, Unavailable
 from farspan.rows import segment
 from farspan.rows.api import RowShard
 from farspan.rows.records import SLOTS
-from farspan.rows.segment import Run
+from farspan.rows.segment import Run, Runs
 from farspan.rows.state import Segment, State
-from farspan.rows.store import Store, Want
+from farspan.rows.store import Range, Store
 from farspan.rows.texts import offsets_of
 from farspan.specs import Cut
 
@@ -47,7 +47,7 @@ class Shards:
         ranges = split(start, stop, stored_bytes(store.state, files, start, stop), self.part_bytes)
         without = store.state.ledger(cut.dataset).quarantined(cut.cutoff_us)
 
-        def build(runs: list[Run]) -> RowShard:
+        def build(runs: Runs) -> RowShard:
             return segment.snapshot(runs, cut.cutoff_us, cut.columns, without)
 
         parts = await gather_all(
@@ -63,17 +63,18 @@ class Shards:
         )
 
     async def process(
-        self, files: dict[str, Segment], start: int, stop: int, work: Callable[[list[Run]], Result]
+        self, files: dict[str, Segment], start: int, stop: int, work: Callable[[Runs], Result]
     ) -> Result:
         """Fetch these segments' records in a range of slots, and run `work` on them."""
         store = self._store
-        slots = [(max(start, part.start), min(stop, part.stop)) for part in files.values()]
-        stamps = [part.first_us for part in files.values()]
-        wants = [Want(*want) for want in zip(files, slots, strict=True)]
+        ranges = [Range(file, max(start, s.start), min(stop, s.stop)) for file, s in files.items()]
         async with self._room:
-            contents = await store.read(wants, self.part_bytes)
-            runs = [Run(c, *s, t) for c, s, t in zip(contents, slots, stamps, strict=True)]
-            return await store.host.compute(work, runs)
+            buffers, spans = await store.read_pages(ranges, self.part_bytes)
+            runs = [
+                Run(*span, each.start, each.stop, files[each.name].first_us)
+                for each, span in zip(ranges, spans, strict=True)
+            ]
+            return await store.host.compute(work, Runs(buffers, runs))
 
     async def _latest(
         self,
@@ -81,7 +82,7 @@ class Shards:
         start: int,
         stop: int,
         until_us: int,
-        work: Callable[[list[Run]], Result],
+        work: Callable[[Runs], Result],
     ) -> Result:
         store, attempts = self._store, READ_ATTEMPTS
         while True:

@@ -1,11 +1,12 @@
 """Immutable files on two of the site's nodes: writing them, and reading from whichever is up."""
 
 import asyncio
-import os
-import random
 import secrets
 from collections.abc import Sequence
-from typing import Annotated, NamedTuple
+from contextlib import suppress
+from itertools import cycle
+from random import random, shuffle
+from typing import Annotated
 
 import numpy as np
 from msgspec import Meta, Struct
@@ -13,9 +14,11 @@ from msgspec import Meta, Struct
 from farspan.disk import write_durably
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import segment
+from farspan.rows import pages
 from farspan.rows.commands import Command, apply
-from farspan.rows.segment import Bytes, Damaged
+from farspan.rows.pages import Bytes, Span
+from farspan.rows.records import Words
+from farspan.rows.segment import digest_of
 from farspan.rows.state import File, State
 from farspan.sitelog.host import Host
 from farspan.transport.api import Answer, Method, Request
@@ -34,23 +37,27 @@ class Write(Struct, array_like=True):
     content: np.ndarray
 
 
-class Read(Struct, array_like=True):
-    """The pages of a segment that hold some slots, or without `slots`, a whole file."""
+class Range(Struct, array_like=True, frozen=True):
+    """Some slots of a segment, which is named by its file id or by one of its copies."""
 
+    name: Copy
+    start: int
+    stop: int
+
+
+class Pages(Struct, array_like=True):
+    words: np.ndarray
+    spans: list[Span | None]  # None where the copy is missing or damaged
+
+
+class Whole(Struct, array_like=True):
     copy: Copy
     digest: str
-    slots: tuple[int, int] | None
-
-
-class Want(NamedTuple):
-    file: str
-    slots: tuple[int, int] | None = None
 
 
 WRITE: Method[Write, None] = Method("rows.write", Write, type(None))
-READ: Method[list[Read], list[Bytes | None]] = Method(
-    "rows.read", list[Read], list[np.ndarray | None]
-)
+READ_PAGES: Method[list[Range], Pages] = Method("rows.read_pages", list[Range], Pages)
+READ_WHOLE: Method[Whole, Bytes] = Method("rows.read_whole", Whole, np.ndarray)
 
 
 class Store:
@@ -62,7 +69,8 @@ class Store:
         self.folder = host.config.data_dir / "rows"
         self.suspects: set[str] = set()  # copies here that a read found missing or damaged
         host.rpc.serve(WRITE, self._write_here)
-        host.rpc.serve(READ, self._read_here)
+        host.rpc.serve(READ_PAGES, self._read_pages_here)
+        host.rpc.serve(READ_WHOLE, self.read_own)
 
     @property
     def state(self) -> State:
@@ -79,7 +87,7 @@ class Store:
             await log.sync()
             await log.changed(PATIENCE_S / 10)  # liveness follows an election
         spare = [node for node in self.open_nodes() if node not in avoid]
-        random.shuffle(spare)
+        shuffle(spare)
         writing: dict[asyncio.Task[None], tuple[str, str]] = {}
         copies: dict[str, str] = {}
         causes: list[str] = []
@@ -110,35 +118,41 @@ class Store:
                 task.cancel()
         return copies
 
-    async def read(self, wants: Sequence[Want], expected_bytes: int = 0) -> list[Bytes]:
-        """Checked bytes for every want, with one call to each node that is needed."""
-        if any(want.file not in self.state.files for want in wants):
-            raise Unavailable("compaction has replaced a file of rows")
-        files = [self.state.files[want.file] for want in wants]
-        choices = [self._by_preference(file) for file in files]
-        found: dict[int, Bytes] = {}
+    async def read_pages(
+        self, ranges: Sequence[Range], expected_bytes: int
+    ) -> tuple[list[Words], list[Span]]:
+        """Checked pages for every range, and where each lies in the buffers' concatenation."""
+        choices = self._by_preference([each.name for each in ranges])
+        buffers: list[Words] = []
+        spans: dict[int, Span] = {}
 
-        async def read_from(node: str, reads: dict[int, Read], timeout_s: float) -> None:
-            try:
-                answers = await self.ask(node, READ, list(reads.values()), timeout_s)
-            except Unavailable:
-                return
-            found.update((i, got) for i, got in zip(reads, answers, strict=True) if got is not None)
+        async def read_from(node: str, wanted: dict[int, Range], timeout_s: float) -> None:
+            with suppress(Unavailable):
+                answer = await self.ask(node, READ_PAGES, list(wanted.values()), timeout_s)
+                base = sum(map(len, buffers))
+                buffers.append(answer.words)
+                for i, span in zip(wanted, answer.spans, strict=True):
+                    if span:
+                        spans[i] = base + span[0], base + span[1]
 
-        for attempt in range(2 * COPIES):  # each copy with little patience, then with much
-            plan: dict[str, dict[int, Read]] = {}
-            for i in set(range(len(wants))) - set(found):
-                node, copy = choices[i][attempt % len(choices[i])]
-                plan.setdefault(node, {})[i] = Read(copy, files[i].digest, wants[i].slots)
-            timeout_s = _patience_s(expected_bytes) if attempt < COPIES else CALL_TIMEOUT_S
+        for attempt, timeout_s in enumerate(_timeouts_s(expected_bytes)):
+            plan: dict[str, dict[int, Range]] = {}
+            for i, each in enumerate(ranges):
+                if i not in spans:
+                    node, copy = choices[i][attempt % COPIES]
+                    plan.setdefault(node, {})[i] = Range(copy, each.start, each.stop)
             await asyncio.gather(*(read_from(*call, timeout_s) for call in plan.items()))
-            if len(found) == len(wants):
-                return [found[i] for i in range(len(wants))]
-        missing = min(set(range(len(wants))) - set(found))
-        raise Unavailable(
-            f"no intact copy of row file {wants[missing].file} can be read at site "
-            f"{self.host.config.site}; it is kept on nodes {' and '.join(files[missing].copies)}"
-        )
+            if len(spans) == len(ranges):
+                return buffers, [spans[i] for i in range(len(ranges))]
+        raise self._unreadable(next(choices[i] for i in range(len(ranges)) if i not in spans))
+
+    async def read_whole(self, name: str) -> Bytes:
+        """A checked file."""
+        (choices,), file = self._by_preference([name]), self.state.files[name]
+        for (node, copy), timeout_s in zip(cycle(choices), _timeouts_s(file.size_bytes)):
+            with suppress(Unavailable):
+                return await self.ask(node, READ_WHOLE, Whole(copy, file.digest), timeout_s)
+        raise self._unreadable(choices)
 
     async def ask(
         self, node: str, method: Method[Request, Answer], request: Request, timeout_s: float
@@ -165,31 +179,43 @@ class Store:
         members = self.host.log.members()
         return [n for n in self.host.log.live() if n in members and not members[n].draining]
 
-    def read_copy(self, read: Read) -> Bytes | None:
-        """Read from this node's disk. None if the copy is missing or damaged."""
+    async def read_own(self, whole: Whole) -> Bytes:
+        """A checked copy from this node's disk."""
+        content = await self.host.io(self.verified, whole)
+        if content is None:
+            self.suspects.add(whole.copy)
+            raise Unavailable(f"the copy on node {self.host.config.node} is missing or damaged")
+        return content
+
+    def verified(self, whole: Whole) -> Bytes | None:
+        """Like `read_own`, but it blocks, and gives None for a bad copy."""
         try:
-            with open(self.folder / read.copy, "rb", buffering=0) as file:
-                if read.slots is None:
-                    content = file.read()
-                    if segment.digest_of(content) != read.digest:
-                        raise Damaged("it fails its checksum")
-                    return np.frombuffer(content, np.uint8)
-                return segment.read_pages(
-                    lambda size, offset: os.pread(file.fileno(), size, offset),
-                    os.fstat(file.fileno()).st_size,
-                    *read.slots,
-                )
-        except (OSError, Damaged):
+            content = np.fromfile(self.folder / whole.copy, np.uint8)
+        except OSError:
             return None
+        return content if digest_of(content) == whole.digest else None
 
-    def _by_preference(self, file: File) -> list[tuple[str, str]]:
-        live, here = self.host.log.live(), self.host.config.node
+    def _by_preference(self, names: Sequence[str]) -> list[list[tuple[str, str]]]:
+        """Each file's (node, copy) pairs: intact, here and live first, and else spread evenly."""
+        files, live, here = self.state.files, set(self.host.log.live()), self.host.config.node
+        if any(name not in files for name in names):
+            raise Unavailable("compaction has replaced a file of rows")
 
-        def rank(copy: tuple[str, str]) -> tuple[bool, bool, bool, float]:
-            node = copy[0]
-            return node in file.damaged, node != here, node not in live, random.random()
+        def ranked(file: File) -> list[tuple[str, str]]:
+            nodes = sorted(
+                file.copies,
+                key=lambda node: (node in file.damaged, node != here, node not in live, random()),
+            )
+            return [(node, file.copies[node]) for node in nodes]
 
-        return sorted(file.copies.items(), key=rank)
+        return [ranked(files[name]) for name in names]
+
+    def _unreadable(self, copies: Sequence[tuple[str, str]]) -> Unavailable:
+        places = " and ".join(f"{copy} on node {node}" for node, copy in sorted(copies))
+        return Unavailable(
+            f"no intact copy of a file of rows can be read at site {self.host.config.site}; "
+            f"its copies are {places}"
+        )
 
     async def _write_here(self, write: Write) -> None:
         if self.state.expired(write.copy):
@@ -201,10 +227,16 @@ class Store:
         write_durably(self.folder / write.copy, write.content)
         failpoint("rows.after_copy")
 
-    async def _read_here(self, reads: list[Read]) -> list[Bytes | None]:
-        answers = await self.host.io(lambda: [self.read_copy(read) for read in reads])
-        self.suspects.update(r.copy for r, got in zip(reads, answers, strict=True) if got is None)
-        return answers
+    async def _read_pages_here(self, ranges: list[Range]) -> Pages:
+        wanted = [(f"{self.folder}/{each.name}", each.start, each.stop) for each in ranges]
+        words, spans = await self.host.io(pages.read, wanted)
+        self.suspects.update(r.name for r, span in zip(ranges, spans, strict=True) if not span)
+        return Pages(words, spans)
+
+
+def _timeouts_s(size_bytes: int) -> list[float]:
+    """Each copy is tried with little patience, and then with much."""
+    return [_patience_s(size_bytes)] * COPIES + [CALL_TIMEOUT_S] * COPIES
 
 
 def _patience_s(size_bytes: int) -> float:

@@ -13,7 +13,7 @@ from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows.commands import EndEpoch, Mark, Swept
 from farspan.rows.state import epoch_of
-from farspan.rows.store import COPY_PATTERN, Read, Store
+from farspan.rows.store import COPY_PATTERN, Store, Whole
 from farspan.rows.timing import Timing
 
 logger = logging.getLogger(__name__)
@@ -101,7 +101,7 @@ class Sweeper:
         file = store.state.files.get(name)
         if file is None or file.copies.get(node) != copy:
             return 0
-        damaged = await self._host.io(store.read_copy, Read(copy, file.digest, None)) is None
+        damaged = await self._host.io(store.verified, Whole(copy, file.digest)) is None
         if damaged != (node in file.damaged):
             logger.warning("copy %s of rows is %s", copy, "damaged" if damaged else "back")
             await store.table.propose(Mark(node, {name: copy}, damaged))

@@ -1,6 +1,8 @@
 """Compiles the row kernels once, so that nodes load them from numba's cache."""
 
-from farspan.rows import segment
+import numpy as np
+
+from farspan.rows import pages, segment
 from farspan.rows.batch import Batch
 from farspan.rows.fingerprint import fingerprint
 from farspan.rows.records import SLOTS
@@ -8,7 +10,8 @@ from farspan.rows.records import SLOTS
 
 def compile_all() -> None:
     """Fill numba's cache."""
+    pages.read([("", 0, SLOTS)])
     for value in (1.0, 0.1):  # float32 and float64
-        content = segment.from_batch(Batch(["key"], [0, 1], [0], [value])).content.tobytes()
-        pages = segment.read_pages(lambda size, at: content[at : at + size], len(content), 0, SLOTS)  # noqa: B023
-        fingerprint(segment.snapshot([segment.Run(pages, 0, SLOTS, 1)], 1, 1, ()))
+        words = segment.from_batch(Batch(["key"], [0, 1], [0], [value])).content.view(np.uint32)
+        run = segment.Run(pages.head_words(1), len(words), 0, SLOTS, 1)
+        fingerprint(segment.snapshot(segment.Runs([words], [run]), 1, 1, ()))
