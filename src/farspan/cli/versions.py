@@ -112,12 +112,13 @@ def report(
     as_json: JsonOption = False,
 ) -> None:
     """Write a version's report as one self-contained HTML file."""
+    from farspan.client.export import make_output_folder
     from farspan.report.html import render
 
     opened = _client(profile).model(model, version, cache_bytes=0)
     page = render(opened, top)
     with writing_to(out):
-        out.parent.mkdir(parents=True, exist_ok=True)
+        make_output_folder(out.parent)
         out.write_text(page, encoding="utf-8")
     _wrote(opened, out, as_json)
 

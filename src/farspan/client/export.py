@@ -31,10 +31,7 @@ def export(
         raise BadInput(f"the format is {format!r}, but must be npy or parquet")
     folder = Path(folder)
     with writing_to(folder):
-        try:
-            folder.mkdir(parents=True, exist_ok=True)
-        except (FileExistsError, NotADirectoryError, PermissionError) as error:
-            raise BadInput(f"cannot make the folder {folder}: {error.strerror}") from None
+        make_output_folder(folder)
         with tempfile.TemporaryDirectory(prefix=".export-", dir=folder) as name:
             draft = Path(name)
             writers[format](model, draft)
@@ -46,6 +43,14 @@ def export(
                 (folder / stale).unlink(missing_ok=True)
             for path in sorted(draft.iterdir(), key=lambda path: path.name == _MANIFEST):
                 path.replace(folder / path.name)
+
+
+def make_output_folder(folder: Path) -> None:
+    """A path that can never be a folder is bad input, which a scheduler should not retry."""
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+    except (FileExistsError, NotADirectoryError, PermissionError) as error:
+        raise BadInput(f"cannot make the folder {folder}: {error.strerror}") from None
 
 
 def _manifest(model: Model, extra: Mapping[str, object]) -> bytes:

@@ -74,6 +74,7 @@ def _weighting(weighting: Weighting) -> str:
 def _facts(model: Model) -> str:
     manifest, solution = model.manifest, model.manifest.solution
     quality, unknown = solution.quality, "not yet known"
+    shielded = f"({quality.shield_entries:,} entries)"
     facts = {
         "Rows": f"{solution.rows:,}",
         "Items": f"{solution.columns:,}",
@@ -81,7 +82,7 @@ def _facts(model: Model) -> str:
         "Components": f"{solution.k}",
         "Variance captured": f"{model.explained_variance_ratio_.sum():.2%}",
         "Missed (estimated)": f"{quality.missed_estimate:.3%}",
-        "Shield": f"{quality.shield_entries:,} entries, cost {quality.shield_cost:.3%}",
+        "Shield's cost": f"{quality.shield_cost:.3%} <small>{shielded}</small>",
         "Rounds": f"{solution.rounds}",
         "Submit to readable": unknown if manifest.seconds is None else f"{manifest.seconds:,.1f} s",
         "Between sites": unknown if manifest.wan_bytes is None else decimal(manifest.wan_bytes),
@@ -124,7 +125,7 @@ def _timeline(manifest: Manifest) -> str:
             rows.append([escape(p.name), *(f"{s:.2f}" for s in times_s), decimal(p.sent_bytes)])
         role = " (coordinator)" if site == manifest.coordinator else ""
         summary = f"{site}{role}: {sum(p.wall_s for p in phases):.1f} s"
-        parts.append(_folded(summary, _table(header, rows), unfolded=bool(role)))
+        parts.append(_folded(summary, _table(header, rows), unfolded=not parts))
     return "".join(parts)
 
 

@@ -10,6 +10,8 @@ MAX_LOOKUP_ITEMS = 4096
 MAX_WAIT_S = 60.0
 BINARY = "application/octet-stream"
 
+VersionNumber = Annotated[int, Meta(ge=0, lt=2**62)]
+
 
 class StagedBlock(Struct, frozen=True):
     """A block that is fsynced on `nodes`. Its digest is the same at every site."""
@@ -88,5 +90,5 @@ class Lookup(Struct, frozen=True, forbid_unknown_fields=True):
 class Rollback(Struct, frozen=True, forbid_unknown_fields=True):
     """Makes `to` a site's latest version, provided that `current` still is."""
 
-    to: int
-    current: int
+    to: VersionNumber
+    current: VersionNumber

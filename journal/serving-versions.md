@@ -1,0 +1,62 @@
+# Serving versions
+
+## Problem
+
+A full-size version is 6.4 GB. Three hundred readers want 100 scattered items each, within 50 ms,
+from nodes that are also running the next job. No read may be mixed, partial or damaged, and
+retention must not break a reader.
+
+## Layout
+
+| option | why not, or why |
+| --- | --- |
+| Verify a block's SHA-256 at each lookup | A lookup touches up to 100 blocks of 13 MB. |
+| Verify once, when the file is opened | Misses later damage, and the first lookups stall. |
+| A check word in each item's record (chosen) | 4 bytes in 808. One `pread` gives a record that can be verified alone, by node and client. |
+
+A file's name contains its digest, so an old disk has either the right bytes or none.
+
+The first lookup failed a neighbour's whole request when one of its files was bad. A test that
+deleted block 2 then got an error about block 0, and two different damaged blocks would have failed
+a read that had a good copy of everything. Answers now list the records that they could not fill.
+
+## Lookups
+
+Measured with k = 200, 100 Zipf items, three nodes, on a 32-core machine that was oversubscribed by
+other work. Only the ratios mean much.
+
+- First version: each node read its own two thirds, and asked a neighbour for the rest. That cost
+  0.76 ms of the neighbour's CPU on top of 2.3 ms of its own. At 64 nodes one lookup would ask about
+  30 neighbours. A node now copies a block after 32 lookups have missed it, and the total fell from
+  3.1 to 2.2 ms. The price is disk: a busy node can end up with whole versions.
+- `os.preadv` releases the interpreter lock, 100 times a lookup, and each time a job's thread may
+  keep it for the 1 ms switch interval. Cached records are now read with `preadv2(RWF_NOWAIT)`
+  through `ctypes.PyDLL`, which keeps the lock. A miss goes to a thread.
+- `mmap` was not built. A cold page would stall the event loop with the lock held, and a bad sector
+  would kill the node with SIGBUS.
+
+## Scoring without the whole version
+
+Centring needs the mean times each component, a sum over all D items. Each block's share is
+computed when it is staged, and the k + 1 sums come with the manifest. So `transform` and the
+reconstruction error fetch only the items that the rows have.
+
+## Retention
+
+An expiry time in the site log would let one leader with a fast clock retire every version at once,
+and an outage longer than the lease would do the same. The log holds only a count of renewals. The
+leader retires a surplus version after it has itself watched that count stand still for a lease, on
+its monotonic clock, and the command names the count, so a renewal that races with it wins. Reads of
+the versions that are kept anyway write nothing to the log.
+
+## The reference for accuracy
+
+Exact PCA at k = 200, with two BLAS threads and a tolerance of 1e-4:
+
+| data | ARPACK | block Lanczos, blocks of 4 | blocks of 8 (chosen) |
+| --- | --- | --- | --- |
+| Gowalla | 13.8 s | 9.5 s | 9.8 s |
+| 200k x 100k, 10M Zipf entries | 37.0 s | 34.2 s | 30.5 s |
+
+The gain is smaller than expected. Blocks also find repeated eigenvalues, which one vector can
+miss. What saves real time is `Truth.save`: a check against a saved truth takes 0.3 s on Gowalla.
