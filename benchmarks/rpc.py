@@ -66,7 +66,8 @@ async def run_node(config, listener, options, barrier):
     median_ms, slow_ms = 1000 * np.quantile(delays, [0.5, 0.99])
     sys.stdout.write(
         f"{config.node}: {sum(sent) / seconds / 1e9:.2f} GB/s each way, "
-        f"{cpu_s / sum(sent) * 1e9:.2f} CPU s/GB, small call {median_ms:.2f} ms (p99 {slow_ms:.1f})\n"
+        f"{cpu_s / sum(sent) * 1e9:.2f} CPU s/GB, "
+        f"small call {median_ms:.2f} ms (p99 {slow_ms:.1f})\n"
     )
     await server.close()
 

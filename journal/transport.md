@@ -34,7 +34,7 @@ We chose 512 KiB chunks so that a chunk would stay in the L2 cache between the c
 `perf` showed that the cipher and the copies were not the limit: with 1 MiB arrays they took 13% of the
 samples, and waking threads took 27%. Each release of a contended interpreter lock is a wake-up, and
 wake-ups are slow in a virtual machine. Larger chunks and fewer hand-offs raised the rate by two thirds.
-4 MiB chunks gave 5% more than 2 MiB, for twice the scratch memory on every lane.
+In one run, 4 MiB chunks gave 7% more than 2 MiB, for twice the scratch memory on every lane.
 
 Raising glibc's `mmap` and trim thresholds, to reuse pages, gave nothing in three alternating runs
 (2.69, 2.78 and 2.08 GB/s without; 2.56, 2.06 and 2.09 with).

@@ -30,6 +30,7 @@ __all__ = [
 
 IDLE_CONNECTION_S = 3600.0
 STALLED_BODY_S = 60.0
+JOIN_ON_LOOP_BYTES = 2**19
 CLIENT_LEFT = 499  # nginx's status, for metrics only
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -178,6 +179,8 @@ async def read_body(request: web.Request, max_bytes: int | None = None) -> bytes
             chunks.append(await request.content.readany())
         size += len(chunks[-1])
         _check_size(size, limit)
+    if size > JOIN_ON_LOOP_BYTES:
+        return await asyncio.to_thread(b"".join, chunks)
     return b"".join(chunks)
 
 
