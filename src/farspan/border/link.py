@@ -19,6 +19,7 @@ from farspan.sitelog.host import Host
 
 PING_AFTER_S = 1.5  # of silence, while something is awaited
 SUSPECT_AFTER_S = 3.0  # of no answer to a ping, beyond the round trips
+STALE_AFTER_S = 30.0
 WARM_S = 10.0  # how long a link with no other demand tries to connect
 LINGER_S = 5.0  # the same after a call gave up, since its caller is likely to try again
 TICK_S = 0.25
@@ -67,8 +68,10 @@ class Link:
         )
 
     def warm(self, job: str | None) -> None:
-        """Connect ahead of need, unless connected."""
-        if self._session is None:
+        """Connect ahead of need, or check a connection that may have died while it was idle."""
+        session = self._session
+        if session is None or monotonic() - session.channel.heard_at > STALE_AFTER_S:
+            self._must_ping = True
             self._warming = (job, monotonic() + WARM_S)
             self._wake.set()
 
@@ -141,7 +144,8 @@ class Link:
         """The jobs that wait on this link."""
         jobs = [receiver.job for receiver, names in self._wanted.items() if names] + self._callers
         job, until = self._warming
-        if monotonic() < until and not (self._healthy() and self._sample):
+        pinging = self._must_ping or (self._session and self._session.pinged_at is not None)
+        if monotonic() < until and (pinging or not self._healthy()):
             return [*jobs, job]
         return jobs
 
@@ -171,9 +175,9 @@ class Link:
             self._measured.set()
         quiet = monotonic() - session.channel.heard_at > PING_AFTER_S
         if session.pinged_at is None and (self._must_ping or (quiet and self._demand())):
-            self._must_ping = False
             with contextlib.suppress(FarspanError):  # out of bytes: the job is about to end
                 await session.ping(self._payer())
+            self._must_ping = False
 
     async def _reconnect(self) -> None:
         """Dial. A silent connection is kept meanwhile: if it revives, nothing is sent twice."""

@@ -13,6 +13,7 @@ from farspan.border import accounts
 from farspan.border.accounts import Account, Books, Command
 from farspan.border.api import RESERVE_BYTES, LinkState
 from farspan.border.audit import add_audit_routes
+from farspan.border.calls import call_while_up
 from farspan.border.channel import READ_BUFFER_BYTES, Channel
 from farspan.border.dial import GATEWAY_HEADER, PATH
 from farspan.border.exchange import Exchange
@@ -30,7 +31,6 @@ from farspan.transport.api import Answer, Method, Request
 
 CALL_TIMEOUT_S = 30.0
 WARM_TIMEOUT_S = 5.0
-RELAY_TIMEOUT_S = 60.0
 PROBE_BYTES = 512 * 2**10
 
 PROBE = Method[None, bytes]("border.probe", None, bytes)
@@ -52,7 +52,7 @@ class Messages:
         if message is None:
             if log.leader is None:
                 raise Unavailable(f"site {self._host.config.site} has no gateway to read {name} at")
-            message = await self._host.rpc.call(log.leader, RELAY, where, RELAY_TIMEOUT_S)
+            message = await call_while_up(self._host, log.leader, RELAY, where)
             self._store.remember(where, message)
         return message.payload
 

@@ -8,11 +8,11 @@ import contextlib
 import itertools
 from collections.abc import Callable
 
+from farspan.border.calls import call_while_up
 from farspan.border.messages import MessageName
 from farspan.border.store import KEEP, NAMES, READ, Message, Pack, Store, Where
 from farspan.errors import Refused, Unavailable
 from farspan.sitelog.host import Host
-from farspan.transport.api import Answer, Method, Request
 
 COPIES = 2
 COPY_BATCH_BYTES = 4 * 2**20
@@ -20,7 +20,6 @@ COPY_BATCH_MESSAGES = 1024
 UNWRITTEN_BYTES = 32 * 2**20  # past this, `put` waits for a disk
 GATHER_S = 0.05
 RETRY_S = 0.5
-CALL_TIMEOUT_S = 30.0
 
 
 class Shelf:
@@ -50,14 +49,13 @@ class Shelf:
     async def run(self) -> None:
         """Learn what the site's nodes hold, then make second copies until cancelled."""
         try:
-            await asyncio.gather(*map(self._load, [self._node, *self._live]))
-        finally:
-            self._loaded.set()
-        try:
             async with asyncio.TaskGroup() as group:
+                await self._load_enough(group)
+                self._loaded.set()
                 for work in (self._write_for_ever, self._copy_for_ever, self._watch_nodes):
                     group.create_task(work())
         finally:
+            self._loaded.set()
             self._problem = Unavailable(f"job {self._job}'s messages are no longer kept")
             self._written.set()
 
@@ -99,7 +97,7 @@ class Shelf:
                 message = await self._store.read(where)
             else:
                 with contextlib.suppress(Unavailable):
-                    message = await self._call(node, READ, where)
+                    message = await call_while_up(self._host, node, READ, where)
             if message is not None:
                 self._digests.setdefault(name, message.digest)
                 return message
@@ -128,33 +126,32 @@ class Shelf:
         self._single[name] = None
         self._work.set()
 
-    async def _call(self, node: str, method: Method[Request, Answer], request: Request) -> Answer:
-        """Call a node, and give up as soon as it is known to be down."""
-        if node == self._node:
-            return await self._host.rpc.call(node, method, request, None)
-        call = asyncio.create_task(self._host.rpc.call(node, method, request, CALL_TIMEOUT_S))
-        down = asyncio.create_task(self._host.log.until_down(node))
-        try:
-            await asyncio.wait([call, down], return_when=asyncio.FIRST_COMPLETED)
-            if not call.done():
-                raise Unavailable(f"node {node} went down during {method.name}")
-            return call.result()
-        finally:
-            call.cancel()
-            down.cancel()
+    async def _load_enough(self, group: asyncio.TaskGroup) -> None:
+        """Messages have two copies, so one silent node, such as a paused gateway, can wait."""
+        others = [group.create_task(self._load(node)) for node in self._live]
+        await self._load(self._node)
+        while waiting := [load for load in others if not load.done()]:
+            heard = sum(load.done() and load.result() for load in others)
+            if heard and len(others) - heard < COPIES:
+                return
+            await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
 
-    async def _load(self, node: str) -> None:
-        with contextlib.suppress(Unavailable):
-            for name in await self._call(node, NAMES, self._job):
-                self._holders.setdefault(name, set()).add(node)
-                self._check(name)
+    async def _load(self, node: str) -> bool:
+        try:
+            names = await call_while_up(self._host, node, NAMES, self._job)
+        except Unavailable:
+            return False
+        for name in names:
+            self._holders.setdefault(name, set()).add(node)
+            self._check(name)
+        return True
 
     async def _keep(self, nodes: list[str], messages: list[tuple[MessageName, Message]]) -> None:
         """Store the messages on the first of the nodes that can."""
         problem = Unavailable("no other node is up to hold a copy")
         for node in nodes:
             try:
-                await self._call(node, KEEP, Pack(self._job, messages))
+                await call_while_up(self._host, node, KEEP, Pack(self._job, messages))
             except Unavailable as error:
                 problem = error
                 self._turn += node != self._node
