@@ -144,7 +144,8 @@ def test_fraud_scores(client):
     close(model.t_squared(X), (scores**2 / PLAIN.explained_variance_).sum(axis=1))
 
 
-def test_rankings_match_brute_force(client):
+def test_rankings_match_brute_force(client, monkeypatch):
+    monkeypatch.setattr("farspan.client.model._SCORES_AT_ONCE", 256)
     model = client.model("m")
 
     def check(found, values, n):

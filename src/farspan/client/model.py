@@ -141,33 +141,35 @@ class Model:
         """For each row, the `n` items with the highest reconstructed value, best first."""
         matrix = as_matrix(rows, self.names, self.ignore_unknown)
         scores = self.transform(matrix).astype(np.float32)
-        best = Best(len(scores), n)
+        best, by_column = Best(len(scores), n), matrix.tocsc()
         for start, block in self.blocks():
             stop = start + len(block.mean)
-            seen = matrix[:, start:stop]
+            seen_rows, seen_columns = by_column[:, start:stop].tocoo().coords
             step = max(1, _SCORES_AT_ONCE // (stop - start))
             for first in range(0, len(scores), step):
                 chunk = slice(first, first + step)
-                values = scores[chunk] @ block.components.T + block.mean
+                values = scores[chunk] @ block.components.T
+                values += block.mean
                 if exclude_seen:
-                    values[seen[chunk].nonzero()] = -np.inf
+                    here = (seen_rows >= first) & (seen_rows < first + step)
+                    values[seen_rows[here] - first, seen_columns[here]] = -np.inf
                 best.offer(chunk, start, values)
         return best.ranked(self.names)
 
     def similar_items(self, item: Item, n: int = 10) -> list[Scored]:
         """The `n` other items that correlate most with `item`, within the model's subspace."""
         variance = self.explained_variance_
-        weight = np.sqrt(variance / (variance[0] or 1)).astype(np.float32)
+        weight = (variance / (variance[0] or 1)).astype(np.float32)
 
-        def directions(block: Block) -> Floats:
-            scaled: Floats = block.components * weight
-            scaled /= np.linalg.norm(scaled, axis=1, keepdims=True) + np.float32(_SEPARATION)
-            return scaled
+        def spread(loadings: Floats) -> Floats:
+            result: Floats = np.sqrt(np.square(loadings) @ weight) + np.float32(_SEPARATION)
+            return result
 
         (column,) = self.names.columns([item])
-        target, best = directions(self.lookup([column])), Best(1, n)
+        own, best = self.lookup([column]).components, Best(1, n)
+        target = own * weight / spread(own)
         for start, block in self.blocks():
-            values = target @ directions(block).T
+            values = target @ block.components.T / spread(block.components)
             if start <= column < start + len(block.mean):
                 values[0, column - start] = -np.inf
             best.offer(slice(None), start, values)

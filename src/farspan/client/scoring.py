@@ -99,20 +99,24 @@ class Best:
     def offer(self, rows: slice, first_column: int, values: NDArray[Any]) -> None:
         """Take in `values`, in which minus infinity excludes a column."""
         n, old_values, old_columns = self.columns.shape[1], self._values[rows], self.columns[rows]
-        changed = np.flatnonzero(values.max(axis=1) > old_values.min(axis=1))
-        merged = np.hstack([old_values[changed], values[changed]])
-        top = np.argpartition(merged, -n, axis=1)[:, -n:]
-        kept = np.take_along_axis(old_columns[changed], np.minimum(top, n - 1), axis=1)
-        old_columns[changed] = np.where(top < n, kept, top - n + first_column)
-        old_values[changed] = np.take_along_axis(merged, top, axis=1)
+        # After the first blocks, few values beat a row's worst, so sort only those.
+        floor = old_values.min(axis=1, keepdims=True)
+        if np.isinf(floor).any() and values.shape[1] > n:
+            floor = np.maximum(floor, np.partition(values, -n, axis=1)[:, [-n]])
+            better = values >= floor
+        else:
+            better = values > floor
+        row, column = np.divmod(np.flatnonzero(better), values.shape[1])
+        owners = np.concatenate([np.repeat(np.arange(len(values)), n), row])
+        merged = np.concatenate([old_values.ravel(), values[row, column]])
+        order = np.lexsort((-merged, owners))
+        top = order[np.searchsorted(owners[order], np.arange(len(values)))[:, None] + np.arange(n)]
+        old_columns[:] = np.concatenate([old_columns.ravel(), first_column + column])[top]
+        old_values[:] = merged[top]
 
     def ranked(self, names: ItemNames, scores: NDArray[Any] | None = None) -> list[list[Scored]]:
         """Each row's items, best first. `scores`, shaped like `columns`, are shown if given."""
-        order = np.lexsort((self.columns, -self._values), axis=1)
-        columns, values, shown = (
-            np.take_along_axis(array, order, axis=1)
-            for array in (self.columns, self._values, self._values if scores is None else scores)
-        )
-        real = np.isfinite(values)
+        real, columns = np.isfinite(self._values), self.columns
+        shown = self._values if scores is None else scores
         pairs = map(Scored, names.of(columns[real].tolist()), shown[real].tolist())
         return [list(islice(pairs, count)) for count in real.sum(axis=1)]

@@ -117,7 +117,7 @@ def _links(link_bytes: Mapping[str, Mapping[str, int]]) -> str:
 
 def _timeline(manifest: Manifest) -> str:
     header = ["Phase", "Wall s", "Compute s", "Disk s", "Local network s", "Other sites s", "Sent"]
-    parts = []
+    parts: list[str] = []
     for site, phases in sorted(manifest.timeline.items()):
         rows = []
         for p in phases:
