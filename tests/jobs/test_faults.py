@@ -22,7 +22,7 @@ from farspan.specs import ModelSpec, Policy, SolverSettings
 
 HOME, NEAR, FAR = SITES = ["a", "b", "c"]
 ROWS, COLUMNS = 300, 200
-PATIENCE_S = 120
+PATIENCE_S = 90
 LONG = SolverSettings(rounds=1000)  # still running whenever the test looks
 
 
@@ -135,7 +135,8 @@ SITE_STEPS += ["before_publish", "after_publish"]
 def test_a_leader_may_die_at_any_step(world, site, step):
     leader = world.fed.leader(site)
     world.fed.arm(site, leader, {f"jobs.{step}": Trap("crash")})
-    status = world.wait(world.submit(at=NEAR), at=NEAR)
+    cutoff_us = time.time_ns() // 1000 if step.endswith("fix") else None  # defers the plan
+    status = world.wait(world.submit(at=NEAR, cutoff_us=cutoff_us), at=NEAR)
     until(lambda: world.fed.state(site, leader).pid is None)
     assert world.digests(status) == world.twin
     assert [s.job for s in world.at[HOME].jobs.jobs()].count(status.job) == 1
@@ -265,7 +266,7 @@ def test_why_names_each_fault(world):
     world.finding(status, "link", f"{NEAR}->{FAR}")
     world.fed.cut(FAR)
     assert "down or cut off" in world.finding(status, "site", FAR).cause
-    assert "probably cut off" in world.finding(status, "site", FAR, at=FAR).cause
+    assert "cut off or stalled" in world.finding(status, "site", FAR, at=FAR).cause
     world.fed.heal()
     follower = next(n for n in world.fed.nodes(NEAR) if n != world.fed.leader(NEAR))
     world.fed.pause(NEAR, follower)

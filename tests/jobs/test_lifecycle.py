@@ -8,7 +8,7 @@ import pytest
 
 from farspan.config import Limits
 from farspan.errors import BadInput, Conflict, FarspanError, NotFound, NotReady, Refused
-from farspan.jobs import chair, repair
+from farspan.jobs import repair, state
 from farspan.jobs.api import JobRequest
 from farspan.specs import ModelSpec
 from tests.jobs.stage import COLUMNS, SITES, staged
@@ -192,7 +192,7 @@ async def test_an_explicit_cutoff_may_lie_in_the_past_or_the_future(stage):
 
 @on_stage(limits=Limits(max_queued_jobs=3))
 async def test_jobs_run_together_then_queue_with_their_own_cuts(stage, monkeypatch):
-    monkeypatch.setattr(chair, "MAX_RUNNING", 2)
+    monkeypatch.setattr(state, "MAX_RUNNING", 2)
     _, opened = stage.script.gate("b", "end")
     for job in ("one", "two", "j"):
         await stage.submit(job)
@@ -259,3 +259,17 @@ async def test_rival_declarations_are_reported_and_never_mixed(stage):
     await stage.jobs["a"].submit(JobRequest(model="x"), "j")
     with pytest.raises(Refused, match="site c rejects the job: model x exists with home c"):
         await stage.wait()
+
+
+@on_stage()
+async def test_new_columns_reach_a_late_site_only_after_it_has_joined_a_narrower_plan(stage):
+    await stage.stop("c")
+    assert (await stage.submit()).plan.columns == COLUMNS
+    await stage.rows["a"].widen("d", 2 * COLUMNS)
+    await stage.start("c")
+    for host in stage.cluster["c"].hosts.values():
+        here = stage.cluster["c"].services[host.config.node]
+        await host.log.until(lambda: here.rows.dataset("d").columns > COLUMNS)  # noqa: B023
+        assert [status.job for status in await here.jobs.statuses()] == ["j"]
+    await stage.wait()
+    assert stage.manifest("a").solution.columns == COLUMNS

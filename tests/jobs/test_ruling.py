@@ -39,7 +39,8 @@ def test_it_commits_only_what_every_site_holds_alike():
     log.run(rule(job, everyone(Stage.CUT)))
     held = everyone(Stage.HELD, digest="x")
     assert rule(job, held | {"c": report(Stage.CUT)}) is None
-    assert rule(job, held) == Decide("j", Outcome("committed"))
+    cuts = {site: each.cut for site, each in held.items()}
+    assert rule(job, held) == Decide("j", Outcome("committed", cuts=cuts))
     outcome = rule(job, held | {"b": report(Stage.HELD, digest="y")}).outcome
     assert outcome.ending == "failed" and "a, c against b" in outcome.reason
 

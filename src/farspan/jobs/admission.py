@@ -6,12 +6,13 @@ from farspan.engine.estimate import estimate
 from farspan.errors import BadInput, Conflict, NotFound, Unavailable
 from farspan.failpoints import failpoint
 from farspan.jobs import budget
-from farspan.jobs.api import JobRequest, Model, Prediction
+from farspan.jobs.api import JobRequest, Model, Plan, Prediction
 from farspan.jobs.office import Office
-from farspan.jobs.planning import predict
+from farspan.jobs.planning import make_plan, predict, worth_measuring
 from farspan.jobs.protocol import CANCEL, SUBMIT, SURVEY, Capacity, Outcome, Submission, Survey
 from farspan.jobs.site import CALL_TIMEOUT_S, Site, race
 from farspan.jobs.state import Accept, Decide, Withdraw
+from farspan.rows.api import Dataset
 
 JOIN_WAIT_S = 2.5
 """How long a submission waits for the sites to join. Those that do cut before it returns."""
@@ -74,9 +75,32 @@ class Admission:
             cap_bytes=cap_bytes,
             estimate_bytes=estimate_bytes,
             allowances=budget.first_allowances(cap_bytes, sites),
+            plan=self._early_plan(request, model, dataset, estimate_bytes),
             queue_limit=site.host.config.limits.max_queued_jobs,
             now_us=site.host.now_us(),
         )
+
+    def _early_plan(
+        self, request: JobRequest, model: Model, dataset: Dataset, estimate_bytes: int
+    ) -> Plan | None:
+        """A plan from the sites' last reports, which saves a small job a round trip.
+
+        It needs the job's width, which only the dataset's owner knows before the sites have cut,
+        and only if they cut at once.
+        """
+        site, known = self._site, self._site.state.capacities
+        if (
+            dataset.owner != site.name
+            or request.wait_for_seal
+            or request.cutoff_us is not None
+            or worth_measuring(estimate_bytes, len(site.host.config.sites))
+            or any(peer not in known for peer in site.peers)
+            or any(job.plan is None for job in site.state.undecided(site.name))
+        ):
+            return None
+        capacities = {peer: known[peer] for peer in site.peers}
+        capacities[site.name] = site.capacity(dataset.name)
+        return make_plan(request, model.spec.k, dataset.columns, capacities)
 
     def _size_up(self, request: JobRequest, model: Model, columns: int) -> tuple[int, int]:
         """Check a request, and return its estimate and its cap, in bytes."""

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from farspan.engine.order import Progress
-from farspan.specs import Cut, ModelSpec, Name, SolverSettings, Spec
+from farspan.specs import ModelSpec, Name, SolverSettings, Spec
 
 DAY_S = 86_400.0
 MAX_WAIT_S = 30.0  # the longest that one request may wait for a job to end
@@ -45,11 +45,10 @@ class JobRequest(Spec, frozen=True, kw_only=True):
 
 
 class Plan(Struct, frozen=True, kw_only=True):
-    """What the home fixes, once, when every site has made its cut."""
+    """How the sites share a job's work. The home fixes it once."""
 
     coordinator: Name
     shares: dict[Name, Annotated[int, Meta(ge=0)]]  # each site's weight in the ownership of strips
-    cuts: dict[Name, Cut]
     columns: int
 
 

@@ -10,7 +10,6 @@ from farspan.jobs.ruling import behind, merged, next_ruling
 from farspan.jobs.site import RETRY_S, Site
 from farspan.jobs.state import Command, Decide, Job
 
-MAX_RUNNING = 4  # of one home's jobs; later ones have their cuts, and wait for a plan
 TOLERANCE_US = 1_500_000
 FIRST_REMINDER_S = 5.0
 LONGEST_REMINDER_S = 60.0
@@ -36,18 +35,17 @@ class Chair:
             self._part.witnessed = True
         self._site.news.fire()
 
+    def joined(self, peer: str) -> bool:
+        return peer in self._reports
+
     def all_joined(self) -> bool:
-        return all(site in self._reports for site in self._site.peers)
+        return all(map(self.joined, self._site.peers))
 
     def laggards(self) -> list[str]:
         """The sites that the job's next step waits for, as far as reports tell."""
         job = self._job
         stage = Stage.ENDED if job.outcome else Stage.HELD if job.plan else Stage.CUT
         return behind(job, self._reports, stage)
-
-    def may_start(self) -> bool:
-        jobs = self._site.state.undecided(self._site.name)
-        return sum(job.plan is not None for job in jobs) < MAX_RUNNING
 
     async def run(self) -> None:
         """Return once every site has the job's account."""
@@ -71,7 +69,8 @@ class Chair:
         self._reports[site.name] = merged(self._reports.get(site.name), self._part.report())
         now_us = site.host.now_us()
         awaited = self._awaited() if now_us >= job.deadline_us else []
-        return next_ruling(job, self._reports, now_us, may_start=self.may_start(), awaited=awaited)
+        may_start = site.state.may_start(site.name)
+        return next_ruling(job, self._reports, now_us, may_start=may_start, awaited=awaited)
 
     def _awaited(self) -> list[str]:
         """Where one site is away every site lags, so name the unreachable ones if there are any."""

@@ -6,14 +6,17 @@ from collections.abc import Iterator
 
 from farspan.errors import FarspanError, Forbidden, Unavailable
 from farspan.jobs.api import Model, ModelStatus
-from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, Site
+from farspan.jobs.office import Office
+from farspan.jobs.protocol import Capacity
+from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, Site, race
 from farspan.jobs.state import Declare, Delivered, Delivery, topic
 from farspan.transport.api import Method
 
 PIECE_TIMEOUT_S = 60.0
+WARM_S = 2.0
 
 DATASET: Method[bytes, int] = Method("jobs.dataset", bytes, int)
-MODEL: Method[Model, None] = Method("jobs.model", Model, None)
+MODEL: Method[Model, Capacity | None] = Method("jobs.model", Model, Capacity | None)
 
 logger = logging.getLogger(__name__)
 
@@ -21,8 +24,9 @@ logger = logging.getLogger(__name__)
 class Declarations:
     """Sends nothing while every site has everything."""
 
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: Site, office: Office) -> None:
         self._site = site
+        self._office = office
         site.border.serve(DATASET, self._adopt_dataset)
         site.border.serve(MODEL, self._adopt_model)
         site.host.log.while_leader(self._spread)
@@ -66,30 +70,48 @@ class Declarations:
             await self._site.host.log.until(lambda: any(self._due(peer)))
             try:
                 for kind, name in list(self._due(peer)):
-                    delivery = await self._deliver(kind, name, peer)
-                    await self._site.propose(Delivered(topic(kind, name), peer, delivery))
+                    await self._site.propose(await self._deliver(kind, name, peer))
             except Unavailable:
                 await asyncio.sleep(RETRY_S)
 
-    async def _deliver(self, kind: str, name: str, peer: str) -> Delivery:
-        site, call = self._site, self._site.border.call
+    async def _deliver(self, kind: str, name: str, peer: str) -> Delivered:
+        site, call, key = self._site, self._site.border.call, topic(kind, name)
         try:
             if kind == "model":
-                await call(peer, MODEL, site.state.model(name), job=None, timeout_s=CALL_TIMEOUT_S)
-                return Delivery(0)
+                capacity = await call(peer, MODEL, site.state.model(name), timeout_s=CALL_TIMEOUT_S)
+                return Delivered(key, peer, Delivery(0), capacity)
             had = self._delivery(kind, name, peer)
             piece = await site.rows.export(name, had.size if had else 0)
-            return Delivery(await call(peer, DATASET, piece, job=None, timeout_s=PIECE_TIMEOUT_S))
+            await site.host.log.sync()  # a job may have been accepted just behind the widening
+            await site.until(lambda: not self._would_outgrow_a_plan(name, peer))
+            columns = await call(peer, DATASET, piece, timeout_s=PIECE_TIMEOUT_S)
+            return Delivered(key, peer, Delivery(columns))
         except Unavailable:
             raise
         except FarspanError as error:
             logger.warning("site %s rejects %s %s: %s", peer, kind, name, error)
-            return Delivery(0, str(error))
+            return Delivered(key, peer, Delivery(0, str(error)))
+
+    def _would_outgrow_a_plan(self, dataset: str, peer: str) -> bool:
+        """A site must not take rows with new columns before it has cut for a narrower plan."""
+        site, chairs = self._site, self._office.chairs
+        return any(
+            job.charter.model.spec.dataset == dataset
+            and job.plan
+            and job.plan.columns < site.rows.dataset(dataset).columns
+            and not (job.charter.job in chairs and chairs[job.charter.job].joined(peer))
+            for job in site.state.undecided(site.name)
+        )
 
     async def _adopt_dataset(self, peer: str, piece: bytes) -> int:
         return (await self._site.rows.adopt(peer, piece)).columns
 
-    async def _adopt_model(self, peer: str, model: Model) -> None:
+    async def _adopt_model(self, peer: str, model: Model) -> Capacity | None:
+        """Also connect to every site, so that the model's first job finds the links measured."""
         if model.home != peer:
             raise Forbidden(f"site {peer} cannot declare a model whose home is {model.home}")
-        await self._site.propose(Declare(model))
+        site = self._site
+        await site.propose(Declare(model))
+        await race(site.border.warm(), asyncio.sleep(WARM_S))
+        known = any(dataset.name == model.spec.dataset for dataset in site.rows.datasets())
+        return site.capacity(model.spec.dataset) if known else None

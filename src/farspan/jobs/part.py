@@ -18,6 +18,7 @@ from farspan.errors import FarspanError, NotReady, Refused, Unavailable
 from farspan.failpoints import failpoint
 from farspan.jobs import repair
 from farspan.jobs.api import Finding, Plan
+from farspan.jobs.planning import worth_measuring
 from farspan.jobs.protocol import REPORT, Capacity, Outcome, Report, Stage
 from farspan.jobs.ruling import deadline_outcome
 from farspan.jobs.site import RETRY_S, Site, race
@@ -27,7 +28,6 @@ from farspan.versions.api import Manifest
 
 MAX_SURPRISES = 3  # unexpected errors on one leader before the job fails
 DEADLINE_GRACE_S = 2.0  # lets the home's own refusal, which knows more, arrive first
-MEASURE_ABOVE_BYTES = 150 * 10**6  # for each other site; smaller jobs would not repay a probe
 MEASURE_TIMEOUT_S = 3.0
 
 logger = logging.getLogger(__name__)
@@ -64,12 +64,11 @@ class Part:
         return self._job.charter.home == self._site.name
 
     def report(self) -> Report:
-        planning = self.stage is Stage.CUT and self._job.plan is None
         return Report(
             job=self._name,
             stage=self.stage,
-            cut=self._cut if planning else None,
-            capacity=self._capacity if planning else None,
+            cut=self._cut,
+            capacity=self._capacity,
             digest=self._digest,
             outcome=self._job.outcome or self._objection,
             needs_bytes=self.needs_bytes,
@@ -94,7 +93,10 @@ class Part:
             await race(self._keep_working(), site.until(lambda: self._job.outcome))
         await self._end()
         await site.until(lambda: self._job.account)
-        await self._amend()
+        if account := self._job.account:
+            await self._amend(
+                seconds=account.seconds, wan_bytes=account.wan_bytes, link_bytes=account.link_bytes
+            )
 
     async def _keep_reporting(self) -> None:
         """Tell the home of each change at once. It also asks now and then, in case one is lost."""
@@ -217,8 +219,7 @@ class Part:
 
     async def _measure_links(self) -> None:
         site = self._site
-        unmeasured = any(link.bytes_per_s is None for link in site.links().values())
-        if unmeasured and self._job.charter.estimate_bytes > MEASURE_ABOVE_BYTES * len(site.peers):
+        if worth_measuring(self._job.charter.estimate_bytes, len(site.host.config.sites)):
             self.doing = "measuring its links"
             await race(site.border.measure(self._name), asyncio.sleep(MEASURE_TIMEOUT_S))
 
@@ -248,7 +249,6 @@ class Part:
         self.doing = "computing"
         failpoint("jobs.before_run")
         solution, blocks = await site.engine.run(order, exchange, self._note)
-        kept = sorted(charter.request.keep_previous_cut)
         manifest = Manifest(
             model=order.model,
             version=charter.version,
@@ -256,12 +256,10 @@ class Part:
             settings=order.settings,
             solution=solution,
             digests=[block.digest for block in blocks],
-            cutoff_us=min(plan.cuts[each].cutoff_us for each in (site.name, *kept)),
             parent=order.parent,
             warm=order.warm,
             coordinator=plan.coordinator,
-            cuts=plan.cuts,
-            kept_previous_cut=kept,
+            kept_previous_cut=sorted(charter.request.keep_previous_cut),
             timeline={site.name: self.progress.timeline if self.progress else []},
         )
         failpoint("jobs.before_hold")
@@ -276,10 +274,10 @@ class Part:
 
     def _order(self, plan: Plan, cut: Cut) -> Order:
         charter, sites = self._job.charter, self._site.host.config.sites
-        if sorted(plan.cuts) != sites or plan.cuts[self._site.name] != cut:
+        if sorted(plan.shares) != sites:
             raise Refused(
-                f"site {self._site.name} has sites {sites} and {cut}, which the job's plan does "
-                "not match; give every site the same list of sites, and submit again"
+                f"site {self._site.name} knows the sites {sites}, and the job's home knows "
+                f"{sorted(plan.shares)}; give every site the same list of sites, and submit again"
             )
         return Order(
             job=self._name,
@@ -316,24 +314,20 @@ class Part:
             await site.until(lambda: self.witnessed)
             self.doing = "publishing"
             await repair.obtain(site, charter, charter.version)
+            aged = (site.name, *charter.request.keep_previous_cut)
+            cutoff_us = min(outcome.cuts[each].cutoff_us for each in aged)
+            await self._amend(cuts=outcome.cuts, cutoff_us=cutoff_us)
             failpoint("jobs.before_publish")
             await site.versions.publish(charter.model.spec.name, charter.version)
             failpoint("jobs.after_publish")
+            self._capacity = site.capacity(charter.model.spec.dataset)  # links are measured now
         else:
             await site.versions.discard(self._name)
             self._objection = outcome
         self._reach(Stage.ENDED, "done")
         await site.rows.release(self._name)
 
-    async def _amend(self) -> None:
-        versions, charter, account = self._site.versions, self._job.charter, self._job.account
-        manifest = versions.manifest(charter.model.spec.name, charter.version)
-        if manifest and account:
-            await versions.amend(
-                replace(
-                    manifest,
-                    seconds=account.seconds,
-                    wan_bytes=account.wan_bytes,
-                    link_bytes=account.link_bytes,
-                )
-            )
+    async def _amend(self, **fields: object) -> None:
+        versions, charter = self._site.versions, self._job.charter
+        if manifest := versions.manifest(charter.model.spec.name, charter.version):
+            await versions.amend(replace(manifest, **fields))

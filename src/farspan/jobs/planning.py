@@ -10,10 +10,11 @@ from collections.abc import Iterable
 from farspan.engine.estimate import estimate
 from farspan.jobs.api import JobRequest, Plan, Prediction
 from farspan.jobs.protocol import Capacity, Link
-from farspan.specs import Cut, SolverSettings
+from farspan.specs import SolverSettings
 
 ASSUMED_LINK = (0.15, 6.25e6)  # round trip and bytes a second, where nothing is measured
 NOISE = 1.5  # a rate within this factor of the median counts as the median
+MEASURE_ABOVE_BYTES = 150 * 10**6  # for each other site
 UNITS_PER_SITE = 8  # shares are dealt out in units
 
 # What one thread of speed 1 does in a second.
@@ -146,14 +147,15 @@ class RoundModel:
         return coordinator, self.best_shares()
 
 
-def make_plan(
-    request: JobRequest, k: int, cuts: dict[str, Cut], capacities: dict[str, Capacity]
-) -> Plan:
-    """The job is as wide as the widest cut, since a catalogue may be growing."""
-    columns = max(cut.columns for cut in cuts.values())
+def make_plan(request: JobRequest, k: int, columns: int, capacities: dict[str, Capacity]) -> Plan:
     model = RoundModel(capacities, columns, k, request.settings)
     coordinator, shares = model.place(request.coordinator)
-    return Plan(coordinator=coordinator, shares=shares, cuts=cuts, columns=columns)
+    return Plan(coordinator=coordinator, shares=shares, columns=columns)
+
+
+def worth_measuring(estimate_bytes: int, sites: int) -> bool:
+    """Whether a job is large enough to repay a round trip and a probe of its links."""
+    return estimate_bytes > MEASURE_ABOVE_BYTES * (sites - 1)
 
 
 def predict(

@@ -46,6 +46,7 @@ class Outcome(Struct, frozen=True):
 
     ending: Ending
     reason: str | None = None
+    cuts: dict[Name, Cut] = field(default_factory=dict)  # of a commit: each site's
 
     @property
     def committed(self) -> bool:

@@ -9,8 +9,9 @@ from farspan.errors import Refused
 from farspan.jobs import budget
 from farspan.jobs.api import Account
 from farspan.jobs.planning import make_plan
-from farspan.jobs.protocol import Outcome, Report, Stage
+from farspan.jobs.protocol import Capacity, Outcome, Report, Stage
 from farspan.jobs.state import Command, Decide, Fix, Grant, Job, Tally
+from farspan.specs import Cut
 
 CLOSING_BYTES = 700  # what a link to or from the home carries after its last count
 
@@ -58,7 +59,7 @@ def next_ruling(
     if job.outcome is not None:
         if job.account or behind(job, reports, Stage.ENDED):
             return None
-        return Tally(name, _account(job, reports, now_us))
+        return Tally(name, _account(job, reports, now_us), _capacities(reports))
     for _, report in sorted(reports.items()):
         if report.outcome and not report.outcome.committed:
             return Decide(name, report.outcome)
@@ -81,7 +82,7 @@ def _verdict(reports: dict[str, Report]) -> Outcome:
     for site, report in sorted(reports.items()):
         groups.setdefault(report.digest, []).append(site)
     if len(groups) == 1:
-        return Outcome("committed")
+        return Outcome("committed", cuts=_cuts(reports))
     sides = " against ".join(", ".join(sites) for sites in groups.values())
     return Outcome(
         "failed",
@@ -109,13 +110,20 @@ def _grant(job: Job, reports: dict[str, Report]) -> Grant | None:
 
 
 def _fix(job: Job, reports: dict[str, Report]) -> Fix:
+    """The job is as wide as its widest cut, since a catalogue may be growing."""
     charter, k = job.charter, job.charter.model.spec.k
-    cuts = {site: report.cut for site, report in reports.items() if report.cut}
-    capacities = {site: report.capacity for site, report in reports.items() if report.capacity}
-    plan = make_plan(charter.request, k, cuts, capacities)
-    expected = estimate(plan.columns, k, len(cuts), charter.request.settings)
-    budget.admit(charter.cap_bytes, expected.bytes, len(cuts))
-    return Fix(charter.job, plan)
+    columns = max(cut.columns for cut in _cuts(reports).values())
+    expected = estimate(columns, k, len(reports), charter.request.settings)
+    budget.admit(charter.cap_bytes, expected.bytes, len(reports))
+    return Fix(charter.job, make_plan(charter.request, k, columns, _capacities(reports)))
+
+
+def _cuts(reports: dict[str, Report]) -> dict[str, Cut]:
+    return {site: report.cut for site, report in sorted(reports.items()) if report.cut}
+
+
+def _capacities(reports: dict[str, Report]) -> dict[str, Capacity]:
+    return {site: report.capacity for site, report in reports.items() if report.capacity}
 
 
 def _account(job: Job, reports: dict[str, Report], now_us: int) -> Account:

@@ -58,7 +58,7 @@ class JobService:
         site = self._site = Site(host, rows, versions, border, engine)
         office = Office(site)
         admission, inspector = Admission(site, office), Inspector(site, office)
-        self._declarations = Declarations(site)
+        self._declarations = Declarations(site, office)
         repair.serve(site)
         versions.track_jobs(self._parents)
         host.spawn(self._keep_swept())

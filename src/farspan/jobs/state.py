@@ -4,10 +4,11 @@ from msgspec import Struct, field
 
 from farspan.errors import Conflict, NotFound, NotReady, TooLarge
 from farspan.jobs.api import Account, Model, Plan
-from farspan.jobs.protocol import Charter, Directive, Outcome, Submission
+from farspan.jobs.protocol import Capacity, Charter, Directive, Outcome, Submission
 from farspan.sitelog.table import Entry
 
 MAX_MODELS = 1000
+MAX_RUNNING = 4  # of one home's jobs; later ones have their cuts, and wait for a plan
 KEPT_JOBS = 1000  # closed jobs that a site remembers
 PROMPT_US = 1_000_000
 
@@ -52,6 +53,7 @@ class Jobs(Struct):
     models: dict[str, Model] = field(default_factory=dict)
     numbers: dict[str, int] = field(default_factory=dict)  # each model's highest job number
     deliveries: dict[str, dict[str, Delivery]] = field(default_factory=dict)  # by topic and site
+    capacities: dict[str, Capacity] = field(default_factory=dict)  # as sites last reported them
     open: dict[str, Job] = field(default_factory=dict)
     closed: dict[str, Job] = field(default_factory=dict)  # oldest first
 
@@ -75,6 +77,10 @@ class Jobs(Struct):
             for job in self.open.values()
             if job.outcome is None and home in (None, job.charter.home)
         ]
+
+    def may_start(self, home: str) -> bool:
+        """Whether a home may give one more job a plan."""
+        return sum(job.plan is not None for job in self.undecided(home)) < MAX_RUNNING
 
     def submitted(self, submission: Submission) -> Job | None:
         """The job that an earlier try of this submission made."""
@@ -104,6 +110,7 @@ class Delivered(Struct, tag=True):
     topic: str
     site: str
     delivery: Delivery
+    capacity: Capacity | None = None
 
 
 class Accept(Struct, tag=True, kw_only=True):
@@ -115,6 +122,7 @@ class Accept(Struct, tag=True, kw_only=True):
     cap_bytes: int
     estimate_bytes: int
     allowances: dict[str, int]
+    plan: Plan | None  # kept only if there is room for the job to start
     queue_limit: int
     now_us: int
 
@@ -172,6 +180,7 @@ class Tally(_OnJob):
     """At the home: record what the job took, once."""
 
     account: Account
+    capacities: dict[str, Capacity]
 
 
 class Close(_OnJob):
@@ -201,8 +210,16 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             _declare(state, model)
             state.deliveries.pop(topic("model", model.spec.name), None)
             state.deliveries.pop(topic("dataset", model.spec.dataset), None)
-        case Delivered(key, site, delivery):
+        case Delivered(key, site, delivery, capacity):
             state.deliveries.setdefault(key, {})[site] = delivery
+            if capacity:
+                state.capacities[site] = capacity
+        case Tally(name, account, capacities) if job := state.open.get(name):
+            job.account = job.account or account
+            state.capacities.update(capacities)
+        case Fix(name, plan) if job := state.open.get(name):
+            if job.outcome is None and state.may_start(job.charter.home):
+                job.plan = job.plan or plan
         case Accept():
             _accept(state, command, entry)
         case Follow():
@@ -256,6 +273,7 @@ def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
         submitted_us=command.now_us,
         cutoff_us=entry.time_us,
         allowances=command.allowances,
+        plan=command.plan if state.may_start(model.home) else None,
     )
 
 
@@ -294,8 +312,6 @@ def _cutoff_us(command: Follow, entry: Entry) -> int:
 
 def _advance(job: Job, command: Command) -> None:
     match command:
-        case Fix(_, plan) if job.outcome is None:
-            job.plan = job.plan or plan
         case Grant(_, site, allowance, limit) if allowance > job.allowances[site]:
             if sum(job.allowances.values()) - job.allowances[site] + allowance <= limit:
                 job.allowances[site] = allowance
@@ -307,5 +323,3 @@ def _advance(job: Job, command: Command) -> None:
             job.outcome = job.outcome or outcome
         case Withdraw(_, outcome) if not job.promised:
             job.outcome = job.outcome or outcome
-        case Tally(_, account):
-            job.account = job.account or account

@@ -8,19 +8,20 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
+from farspan.disk import write_atomically
 from farspan.errors import FarspanError, Unavailable
 from farspan.jobs.api import Finding, JobStatus, Why
-from farspan.jobs.chair import MAX_RUNNING
 from farspan.jobs.office import Office
 from farspan.jobs.part import Part
 from farspan.jobs.protocol import INSPECT, Inspection, Link
 from farspan.jobs.site import Site
-from farspan.jobs.state import Job
+from farspan.jobs.state import MAX_RUNNING, Job
 from farspan.jobs.status import OVERDUE_S, status_of
 from farspan.transport.api import Method
 
 INSPECT_TIMEOUT_S = 2.5
 NODE_TIMEOUT_S = 0.5
+PROBE_BYTES = 2**16
 SLOW_TASK_S = 3.0
 SLOW_LINK_TIMES = 2.5
 LONG_TRIP_S = 1.0
@@ -55,7 +56,7 @@ class Inspector:
             asyncio.gather(*(self._ask(peer, name) for peer in peers)),
         )
         seen = {peer: answer for peer, answer in zip(peers, answers, strict=True) if answer}
-        seen[site.name] = own
+        seen[site.name] = replace(own, unreachable=site.unreachable() if peers else {})
         silent = [peer for peer in peers if peer not in seen]
         return explain(status, site.name, seen, silent, site.host.now_us())
 
@@ -90,7 +91,13 @@ class Inspector:
         )
 
     async def _own_trouble(self, _request: None) -> str | None:
-        return self._site.host.log.trouble()
+        """The border sends nothing that it cannot record, so a full disk looks like a cut link."""
+        host = self._site.host
+        try:
+            await host.io(write_atomically, host.config.data_dir / "probe", bytes(PROBE_BYTES))
+        except Unavailable as error:
+            return f"node {host.config.node} {error}"
+        return host.log.trouble()
 
     async def _troubled_nodes(self) -> list[Finding]:
         site, host = self._site.name, self._site.host
@@ -162,10 +169,15 @@ def _absences(asker: str, seen: dict[str, Inspection], silent: list[str]) -> Ite
     """A site that nobody reaches is away. If only some cannot reach it, their links are cut."""
     cut = {(a, b): cause for a, each in seen.items() for b, cause in each.unreachable.items()}
     if len(silent) > 1 and len(seen) == 1:
-        cause = f"site {asker} reaches none of {', '.join(silent)}, so it is probably cut off"
-        yield Finding("site", asker, cause, f"Check this site's uplink and firewall. {_GOES_ON}")
+        cause = f"site {asker} reaches none of {', '.join(silent)}, so it is cut off or stalled"
+        yield Finding("site", asker, cause, f"Check its uplink, firewall and disks. {_GOES_ON}")
         return
     for site in silent:
+        if not any(far == site for _, far in cut):
+            cause = f"site {site} does not answer, though its links seem to be up"
+            advice = f"Run `farspan job why` there: its disks may be full. {_GOES_ON}"
+            yield Finding("site", site, cause, advice)
+            continue
         cut.setdefault((asker, site), "no answer")
         if all((other, site) in cut for other in seen):
             cause = f"site {site} is down or cut off ({cut[asker, site]})"
