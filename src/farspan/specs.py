@@ -31,7 +31,7 @@ class Policy(Spec, frozen=True, kw_only=True):
     shorten_long_rows: bool = True
     max_row_cosine: Annotated[float, Meta(gt=0, le=1)] | None = 0.99
     min_rows_per_direction: Annotated[int, Meta(ge=0)] = 2
-    min_changed_rows: Annotated[int, Meta(ge=0)] = 10
+    min_changed_rows: Annotated[int, Meta(ge=0, le=200)] = 10
     shield: bool = True
     min_support: Annotated[int, Meta(ge=0)] = 0
     max_shield_cost: Annotated[float, Meta(ge=0)] = 0.01
