@@ -13,6 +13,7 @@ import tempfile
 import time
 from collections import Counter
 
+from farspan.client.audit import AuditClient
 from farspan.client.jobs import JobsClient
 from farspan.client.rows import RowsClient
 from farspan.errors import Refused, Unavailable
@@ -67,7 +68,7 @@ def settled_bytes(federation):
 
 def run_clean(federation, jobs, request, wan):
     """Returns the bytes that the links carried, and whether the meter agreed."""
-    before = settled_bytes(federation)
+    before, since_us = settled_bytes(federation), time.time_ns() // 1000
     job, samples = jobs.submit(request).job, []
     while not (status := jobs.status(job, SAMPLE_S)).final:
         samples.append((time.monotonic(), federation.link_bytes()))
@@ -83,6 +84,11 @@ def run_clean(federation, jobs, request, wan):
     print(f"{status.seconds:.1f} s; links {carried:,} bytes, meter {metered:,}", end=" ")
     print(f"({metered / carried - 1:+.3%})")
     print(f"busiest links over {SAMPLE_S * WINDOW_SAMPLES:g} s, Mbit/s: {' '.join(busiest)}")
+    kinds = Counter()
+    for site in federation.sites:
+        for line in AuditClient(federation.connect(site)).crossings(since_us=since_us):
+            kinds[line.kind] += line.bytes if line.direction == "out" else 0
+    print(f"ledgers {kinds.total():,}:", ", ".join(f"{k} {n:,}" for k, n in kinds.most_common()))
     return carried, abs(metered / carried - 1) <= 0.02
 
 

@@ -7,7 +7,7 @@ import pytest
 import uvloop
 
 from farspan import failpoints
-from farspan.border import link, store
+from farspan.border import link, shelf, store
 from farspan.border.accounts import Books, Holding, Lease, Settle, apply, sent_bytes
 from farspan.border.api import RESERVE_BYTES
 from farspan.errors import Refused, Unavailable
@@ -104,6 +104,49 @@ def test_damage_falls_back_on_the_copy_and_then_asks_for_the_message_again(tmp_p
     uvloop.run(scenario())
 
 
+def test_a_gateway_with_a_full_disk_stores_on_its_neighbours(tmp_path, monkeypatch):
+    full, write = set(), store.write_atomically
+
+    def write_unless_full(path, *buffers):
+        if full & set(path.parents):
+            raise Unavailable("No space left on device")
+        write(path, *buffers)
+
+    monkeypatch.setattr(store, "write_atomically", write_unless_full)
+    monkeypatch.setattr(shelf, "UNWRITTEN_BYTES", 10_000)
+
+    async def scenario():
+        async with world(tmp_path) as w:
+            a, b, site = await w.exchange("a"), await w.exchange("b"), w.cluster["a"]
+            full.update([s.data_dir(await s.leader()) for s in w.cluster.sites.values()])
+            which = names("a", 5)
+            await asyncio.gather(publish(a, which, 20_000, "b"), collect(b, which, 20_000))
+            folders = [site.data_dir(node) / "messages" / "j" for node in site.nodes]
+            await eventually(lambda: sum(len(store.read_index(f)) for f in folders) == 10)
+            full.update(map(site.data_dir, site.nodes))
+            with pytest.raises(Unavailable, match="No space left"):
+                await publish(a, names("a", 5, 2), 20_000, "b")
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("distrusting", "ab")
+def test_revoking_a_certificate_ends_its_open_connections(tmp_path, distrusting):
+    async def scenario():
+        async with world(tmp_path) as w:
+            a = await w.border("a")
+            await a.call("b", ECHO, b"")
+            for host in w.cluster[distrusting].hosts.values():
+                host.rpc.identity.is_revoked = lambda caller: caller.site != distrusting
+            with pytest.raises(Unavailable, match="closed"):
+                await a.call("b", ECHO, b"")
+            with pytest.raises(Unavailable, match="did not answer"):
+                await a.call("b", ECHO, b"", timeout_s=1)
+            await eventually(lambda: "revoked" in (a.links()["b"].problem or ""))
+
+    uvloop.run(scenario())
+
+
 @pytest.mark.parametrize("point", ["lease", "ledger", "store", "send"])
 @pytest.mark.parametrize("when", ["before", "after"])
 def test_a_failing_step_costs_time_only(tmp_path, point, when):
@@ -180,7 +223,7 @@ def test_the_links_never_carry_more_than_the_cap_through_crashes_and_cuts(tmp_pa
                 w.links.restore([pair])
             await eventually(lambda: exhausted)
             carried = await w.quiet()
-            assert 3_000_000 < carried <= await w.metered() <= 2 * (allowance + RESERVE_BYTES)
+            assert allowance / 4 < carried <= await w.metered() <= 2 * (allowance + RESERVE_BYTES)
 
     uvloop.run(scenario())
 
