@@ -1,15 +1,18 @@
 """Versions on real hosts, sockets and disks."""
 
 import asyncio
+import http.client
 import shutil
+import ssl
 from asyncio import to_thread
 
 import numpy as np
 import pytest
 
 from farspan.client.versions import PinnedVersion, VersionsClient
+from farspan.config import Profile, read_file
 from farspan.errors import BadInput, Conflict, NotFound, NotReady, Unavailable
-from farspan.versions import copies, upkeep
+from farspan.versions import copies, reads, upkeep
 from farspan.versions.service import VersionService
 from farspan.versions.store import BlockStore
 from tests.support.site import Cluster, eventually
@@ -261,6 +264,30 @@ def test_a_node_copies_the_blocks_that_its_lookups_keep_needing(run, monkeypatch
         for node in ("n0", "n1"):
             await site.stop(node)
         await to_thread(assert_reads, site, 1)
+
+    run(scenario)
+
+
+def test_a_stalled_reader_loses_its_turn_and_gets_no_whole_answer(run, monkeypatch):
+    monkeypatch.setattr(reads, "BLOCKS_IN_MEMORY", 1)
+    monkeypatch.setattr(reads, "STALLED_READER_S", 0.5)
+
+    def read_past_a_stalled_reader(connection):
+        tls = ssl.create_default_context(cadata=read_file(connection.profile, Profile).authority)
+        tls.check_hostname = False
+        tls.load_cert_chain(connection.profile)
+        address, path = connection.addresses[0], "/v1/models/m/versions/1/blocks/0"
+        stalled = http.client.HTTPSConnection(address, context=tls, timeout=60)
+        stalled.request("GET", path)
+        begun = stalled.getresponse()
+        assert len(connection.request("GET", path, address=address).body) == begun.length
+        with pytest.raises((http.client.IncompleteRead, OSError)):
+            begun.read()
+        stalled.close()
+
+    async def scenario(cluster, site, client):
+        await publish(site.services.values(), 1, random_block(1, 16384, 400), width=16384)
+        await to_thread(read_past_a_stalled_reader, site.connect("reader"))
 
     run(scenario)
 

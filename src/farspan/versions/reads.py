@@ -18,6 +18,8 @@ from farspan.versions.copies import Copies
 from farspan.versions.state import Command, Held, RollBack, Versions
 from farspan.versions.upkeep import Upkeep
 
+BLOCKS_IN_MEMORY = 16  # further bulk reads wait their turn
+STALLED_READER_S = 10.0  # then a reader that takes no more bytes loses its turn
 _SYNC_TIMEOUT_S = 4.0  # outlasts an election, yet lets the client of a cut-off node move on
 _WRITE_BYTES = 2**19  # encrypted in one turn of the event loop, so lookups get theirs in between
 
@@ -32,6 +34,7 @@ class Reads:
         self._table = table
         self._copies = copies
         self._upkeep = upkeep
+        self._block_slots = asyncio.Semaphore(BLOCKS_IN_MEMORY)
         versions = "/v1/models/{model}/versions"
         host.api.route("GET", versions, ("reader", "submitter"), self._list)
         host.api.route("GET", versions + "/{version}", ("reader", "submitter"), self._open)
@@ -127,14 +130,15 @@ class Reads:
         held, index = await self._pinned(request), path_value(request, "block", int)
         held.check_block(index)
         self._note_read(held)
-        payload = (await self._copies.block(held, index)).data
-        response = web.StreamResponse(headers={"ETag": f'"{held.manifest.digests[index]}"'})
-        response.content_type, response.content_length = BINARY, len(payload)
-        await response.prepare(request)
-        for start in range(0, len(payload), _WRITE_BYTES):
-            await response.write(payload[start : start + _WRITE_BYTES])
-            await asyncio.sleep(0)
-        await response.write_eof()
+        async with self._block_slots:
+            payload = (await self._copies.block(held, index)).data
+            response = web.StreamResponse(headers={"ETag": f'"{held.manifest.digests[index]}"'})
+            response.content_type, response.content_length = BINARY, len(payload)
+            await response.prepare(request)
+            for start in range(0, len(payload), _WRITE_BYTES):
+                async with asyncio.timeout(STALLED_READER_S):
+                    await response.write(payload[start : start + _WRITE_BYTES])
+                await asyncio.sleep(0)
         return response
 
     async def _items(self, request: web.Request) -> web.Response:
