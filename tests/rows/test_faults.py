@@ -8,7 +8,7 @@ import pytest
 from farspan import failpoints
 from farspan.errors import Refused, Unavailable
 from farspan.failpoints import Faults, Trap
-from farspan.rows import compaction, shards
+from farspan.rows import compaction, segment, shards
 from farspan.rows.batch import Batch
 from farspan.rows.fingerprint import fingerprint
 from tests.rows.support import COLUMNS, expected_rows, quick_service, random_batch, snapshot
@@ -82,7 +82,7 @@ def test_rows_outlive_the_loss_of_every_disk_in_turn(tmp_path):
 @pytest.mark.parametrize("found_by", ["reading", "scrubbing"])
 def test_corrupt_copies_are_passed_over_and_made_again(tmp_path, found_by):
     async def main():
-        timing = {"scrub_every_s": 0.1} if found_by == "scrubbing" else {"sweep_s": 600}
+        timing = {"scrub_s": 0.01} if found_by == "scrubbing" else {"sweep_s": 600}
         async with Cluster(tmp_path, quick_service(**timing)) as cluster:
             site, rows = cluster.site, cluster.site.services["n0"]
             batches = await load(rows, 20)
@@ -105,7 +105,7 @@ def test_corrupt_copies_are_passed_over_and_made_again(tmp_path, found_by):
 
 def test_a_shard_is_unavailable_rather_than_partial(tmp_path):
     async def main():
-        async with Cluster(tmp_path, quick_service(scrub_every_s=0.1)) as cluster:
+        async with Cluster(tmp_path, quick_service(scrub_s=0.01)) as cluster:
             site, rows = cluster.site, cluster.site.services["n0"]
             batches = await load(rows, 5)
             cut = await rows.cut("d", None, "job")
@@ -190,29 +190,35 @@ def test_a_draining_node_and_a_dead_one_hand_their_rows_on(tmp_path):
 
 
 def test_many_nights_stay_right_and_small_while_compaction_fails(tmp_path, eager_compaction):
+    def compacted(ledger) -> bool:
+        return ledger.compacted[0] == ledger.horizon_us
+
     async def main():
         async with Cluster(tmp_path, quick_service(history_s=0), policy="open") as cluster:
-            site, history, largest = cluster.site, [], 0
-            for night in range(40):
+            site, history, expected, largest = cluster.site, [], {}, 0
+            for night in range(15):
                 rows = site.services[f"n{night % 3}"]
                 point = ["before_swap", "after_swap", "before_delete"][night % 3]
                 failpoints.arm(Faults({f"rows.{point}": Trap("raise", at_hit=2)}))
-                last_night = expected_rows(history)
-                history += await load(rows, 5, seed=night, rows=200, keys=400)
+                last_night = expected
+                history += await load(rows, 5, seed=night, rows=200, keys=100)
                 if night:
                     kept = await rows.keep_previous_cut("d", "kept")
                     assert await snapshot(rows, kept) == last_night
                     await rows.release("kept")
                 cut = await rows.cut("d", None, f"job{night}")
-                assert await snapshot(rows, cut, 4) == expected_rows(history)
+                expected = expected_rows(history)
+                assert await snapshot(rows, cut, 4) == expected
                 await rows.clear_for_summary(cut, fingerprint(await rows.shard(cut, 0, 1)))
                 await rows.release(f"job{night}")
-                await eventually(lambda rows=rows: rows.holdings("d").stored_bytes < 400_000)
+                await eventually(lambda rows=rows: compacted(rows.store.state.ledger("d")))
                 largest = max(largest, rows.holdings("d").segments)
-            assert largest < 40
+            assert largest < 30
+            loaded_bytes = sum(len(segment.from_batch(batch).content) for batch in history)
+            await eventually(lambda: rows.holdings("d").stored_bytes < loaded_bytes / 4)
             assert {"rows.before_swap", "rows.after_swap"} <= failpoints.report().fired.keys()
             with pytest.raises(Refused, match="older than the history"):
-                await rows.cut("d", rows.receipt("d", "3-0").time_us, "late")
+                await rows.cut("d", rows.receipt("d", "0-0").time_us, "late")
             await healed(site)
 
     asyncio.run(main())
@@ -261,5 +267,30 @@ def test_an_erased_key_leaves_every_disk_even_an_offline_or_restored_one(
             await healed(site)
             assert not disks_with(site, key.encode())
             assert await snapshot(rows, await rows.cut("d", None, "j")) == expected_rows(batches)
+
+    asyncio.run(main())
+
+
+def test_erasures_wait_for_their_time_and_share_a_rewrite(tmp_path):
+    async def main():
+        async with Cluster(tmp_path, quick_service()) as cluster:
+            rows = cluster.site.services["n0"]
+            await load(rows, 3, op="add")
+
+            async def set_hour(hour):
+                failpoints.arm(Faults(levels={"clock.offset_s": hour * 3600}))
+                await asyncio.sleep(0.1)
+
+            def done():
+                return [erasure.done for erasure in rows.holdings("d").erasures]
+
+            for hour in (0, 5, 10):
+                await set_hour(hour)
+                await rows.put("d", f"at{hour}", Batch.erasing([f"user-{hour}"]))
+            await set_hour(17.9)
+            assert done() == [False, False, False]
+            await set_hour(18.1)
+            await eventually(lambda: done() == [True, True, False])
+            assert rows.store.state.ledger("d").generation == 1
 
     asyncio.run(main())

@@ -104,7 +104,7 @@ def erase(
     keys_file: Annotated[Path | None, typer.Option(help="A file with one key a line.")] = None,
     within_hours: Annotated[
         float,
-        typer.Option(min=0, help="The deadline. Jobs with older cuts are refused at half of it."),
+        typer.Option(min=0, help="The deadline. After half of it, older cuts may be refused."),
     ] = 24,
     wait_s: Annotated[float, typer.Option(help="Wait this long for every disk to confirm.")] = 0,
     profile: ProfileOption = None,

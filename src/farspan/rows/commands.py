@@ -92,6 +92,7 @@ class Record(Change):
     file: File
     rows: int
     entries: int
+    asked_us: int  # by a wall clock, since stamps may run ahead of it
     erase_within_us: int
 
     def apply(self, state: State, entry: Entry) -> Receipt:
@@ -102,11 +103,9 @@ class Record(Change):
         now = ledger.stamp(entry.time_us)
         segment = Segment(0, SLOTS, SLOTS, now, now, self.rows, self.entries)
         ledger.segments[_add_file(state, self.file)] = segment
-        deadline_us = None
+        purge = Purge(now, self.rows, self.asked_us, self.erase_within_us)
         if self.op == "erase":
-            deadline_us = now + self.erase_within_us
-            due_us = now + self.erase_within_us // 2 if self.erase_within_us else 0
-            ledger.purges[self.batch_id] = Purge(now, self.rows, due_us, deadline_us)
+            ledger.purges[self.batch_id] = purge
         receipt = ledger.receipts[self.batch_id] = Receipt(
             self.dataset,
             self.batch_id,
@@ -116,7 +115,7 @@ class Record(Change):
             rows=self.rows,
             entries=self.entries,
             digest=self.file.digest,
-            erased_by_us=deadline_us,
+            erased_by_us=purge.deadline_us if self.op == "erase" else None,
         )
         _keep_newest(ledger.receipts, KEPT_RECEIPTS)
         return receipt

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import random
 from copy import copy
+from itertools import islice
 
 from msgspec import Struct
 
@@ -21,6 +22,10 @@ from farspan.transport.api import Method
 SMALL_SEGMENTS = 32  # this many are joined into one
 MAX_JOINED = 1024
 LEAST_NEW_BYTES = 2**20  # worth a full compaction
+# Shares of an erasure's time. One that is due takes the ripe ones along, so that a stream of
+# erasures causes a few rewrites a day, and not one each.
+ERASURE_RIPE = 0.5
+ERASURE_DUE = 0.75
 MERGE_TIMEOUT_S = 600.0
 LONGEST_BACKOFF_TICKS = 60
 
@@ -81,15 +86,18 @@ class Compactor:
     def _history_to_forget(self, ledger: Ledger) -> Forget | None:
         """Fold when an erasure is due, or when old loads have grown by half since the last time."""
         state, now_us = self._store.state, self._host.now_us()
-        due = [p.time_us for p in ledger.purges.values() if p.due_us <= now_us]
-        erased_us = max([ledger.erased_us, *due])
-        until_us = now_us - int(self._timing.history_s * 1e6)
+        erased_us = ledger.erased_us
+        pending = [purge for purge in ledger.purges.values() if purge.time_us > erased_us]
+        if any(purge.has_used(ERASURE_DUE, now_us) for purge in pending):
+            erased_us = max(p.time_us for p in pending if p.has_used(ERASURE_RIPE, now_us))
+        wait_s = self._timing.history_s * (2 if state.pins else 1)  # jobs go first, for a while
+        until_us = now_us - int(wait_s * 1e6)
         old = {file: s for file, s in ledger.segments.items() if s.last_us <= until_us}
         new = {file: s for file, s in old.items() if s.last_us > ledger.horizon_us}
         new_bytes, old_bytes = (stored_bytes(state, files, 0, SLOTS) for files in (new, old))
         grown = new_bytes >= max(LEAST_NEW_BYTES, old_bytes // 3)
-        if erased_us == ledger.erased_us and (state.pins or not grown):
-            return None  # unless it is urgent, compaction does not compete with a job
+        if erased_us == ledger.erased_us and not grown:
+            return None
         horizon_us = max((s.last_us for s in old.values()), default=0)
         return Forget(ledger.dataset.name, horizon_us, erased_us)
 
@@ -116,18 +124,16 @@ class Compactor:
         logger.info("compacted %d bytes of dataset %s", size_bytes, dataset)
 
     def _small_segments(self, ledger: Ledger) -> dict[str, Segment]:
-        """Segments to join: enough of one size class, so that a row is joined only a few times."""
-        files, limit_bytes = self._store.state.files, self._shards.part_bytes
-        classes: dict[int, dict[str, Segment]] = {}
+        """Small segments, if there are enough to join, and no more than fit in one part."""
+        files, room_bytes = self._store.state.files, self._shards.part_bytes
+        limit_bytes = room_bytes // SMALL_SEGMENTS
+        small = {}
         for file, part in ledger.segments.items():
             size_bytes = files[file].size_bytes
-            if part.stop - part.start == SLOTS and size_bytes * SMALL_SEGMENTS <= limit_bytes:
-                rank = (limit_bytes // size_bytes).bit_length() - SMALL_SEGMENTS.bit_length()
-                classes.setdefault(min(rank // 5, 1), {})[file] = copy(part)
-        for rank, parts in classes.items():
-            if len(parts) >= SMALL_SEGMENTS:
-                return dict(list(parts.items())[: MAX_JOINED if rank else SMALL_SEGMENTS])
-        return {}
+            if part.stop - part.start == SLOTS and size_bytes <= min(limit_bytes, room_bytes):
+                small[file] = copy(part)
+                room_bytes -= size_bytes
+        return dict(islice(small.items(), MAX_JOINED)) if len(small) >= SMALL_SEGMENTS else {}
 
     async def _join(self, dataset: str, small: dict[str, Segment]) -> None:
         generation = self._store.state.ledger(dataset).generation

@@ -90,9 +90,8 @@ class RowService:
             if receipt := self._ledger(dataset).receipt_for(batch_id, digest):
                 return receipt
             file = await store.save(built.content, digest)
-        record = commands.Record(
-            dataset, batch_id, batch.op, file, built.rows, built.entries, int(erase_within_s * 1e6)
-        )
+        sizes, times_us = (built.rows, built.entries), (host.now_us(), int(erase_within_s * 1e6))
+        record = commands.Record(dataset, batch_id, batch.op, file, *sizes, *times_us)
         failpoint("rows.before_receipt")
         receipt = await store.table.propose(record, Receipt)
         failpoint("rows.after_receipt")

@@ -45,10 +45,18 @@ class Purge(Struct):
 
     time_us: int
     rows: int
-    due_us: int  # when rewriting starts, and older cuts stop being readable
-    deadline_us: int
+    asked_us: int
+    within_us: int
     rewritten_index: int = 0  # the log entry that retired the last file with these rows
     rewritten_epoch: int = 0
+
+    @property
+    def deadline_us(self) -> int:
+        return self.asked_us + self.within_us
+
+    def has_used(self, share: float, now_us: int) -> bool:
+        """Whether this share of the time until the deadline has passed."""
+        return max(0, now_us - self.asked_us) >= share * self.within_us
 
 
 class Ledger(Struct):

@@ -84,28 +84,27 @@ class Sweeper:
 
     async def _keep_scrubbing(self) -> None:
         """Read every copy now and then, slowly, so that rot is found while the other is good."""
-        timing = self._timing
+        unread: list[tuple[str, str]] = []
         while True:
-            mine = list(self._mine().items())
-            random.shuffle(mine)
-            await asyncio.sleep(timing.sweep_s)
-            for copy, name in mine:
+            await asyncio.sleep(self._timing.scrub_s)
+            if not unread:
+                unread = list(self._mine().items())
+                random.shuffle(unread)  # so that a node that restarts often still covers them all
+            if unread:
+                copy, name = unread.pop()
                 with suppress(Unavailable):
-                    size_bytes = await self._verify(name, copy)
-                    await asyncio.sleep(size_bytes / timing.scrub_bytes_per_s)
-                await asyncio.sleep(min(timing.scrub_every_s / len(mine), 60 * timing.tick_s))
+                    await self._verify(name, copy)
 
-    async def _verify(self, name: str, copy: str) -> int:
-        """Read a whole copy, correct the log's view of it, and return its size."""
+    async def _verify(self, name: str, copy: str) -> None:
+        """Read a whole copy, and correct the log's view of it."""
         store, node = self._store, self._host.config.node
         file = store.state.files.get(name)
         if file is None or file.copies.get(node) != copy:
-            return 0
+            return
         damaged = await self._host.io(store.verified, Whole(copy, file.digest)) is None
         if damaged != (node in file.damaged):
             logger.warning("copy %s of rows is %s", copy, "damaged" if damaged else "back")
             await store.table.propose(Mark(node, {name: copy}, damaged))
-        return file.size_bytes
 
     def _marked(self, name: str) -> bool:
         file = self._store.state.files.get(name)

@@ -5,9 +5,8 @@ from msgspec import Struct
 
 class Timing(Struct, frozen=True, kw_only=True):
     tick_s: float = 1.0  # between looks at the log
-    sweep_s: float = 15.0  # between looks at the disk, while the log shows no reason for one
+    sweep_s: float = 5.0  # between looks at the disk, while the log shows no reason for one
     epoch_s: float = 30.0  # the least time that a writer has to get its copies into the log
     repair_after_s: float = 20.0  # so that a quick restart moves no data
-    scrub_bytes_per_s: float = 8e6
-    scrub_every_s: float = 7 * 24 * 3600
+    scrub_s: float = 60.0  # between two copies that a node reads again
     history_s: float = 12 * 3600  # how late a site may hear of a job and still make its cut
