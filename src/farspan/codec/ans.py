@@ -5,26 +5,20 @@ share two tokens an octave and send the rest plainly. Any level but 0 adds its s
 A payload carries each context's token weights, and both ends build the same tables from those.
 """
 
-from typing import Any
-
 import numpy as np
-from numba.cpython.unsafe.numbers import leading_zeros
 
+from farspan.codec.bits import bit_length
 from farspan.kernels.jit import Array, inlined, kernel
 
 SLOT_BITS = 10
 SLOTS = 1 << SLOT_BITS
 TOKENS = 42
+TOKEN_BITS = 6
 OWN_TOKENS = 8
-ROW_CONTEXT = 64  # codes row classes, which have no plain bits; the contexts below it code levels
+ROW_CONTEXT = 60  # codes row classes, which have no plain bits; the contexts below it code levels
 CONTEXTS = ROW_CONTEXT + 1
 
 _SPREAD_STEP = SLOTS // 2 + SLOTS // 8 + 3  # odd, so it visits every slot
-
-
-@inlined
-def bit_length(value: int) -> Any:
-    return 64 - leading_zeros(np.int64(value))
 
 
 @inlined
@@ -66,20 +60,19 @@ def _share_slots(weights: Array, shares: Array, slot_tokens: Array) -> bool:
 def build_encoder(weights: Array, scratch: Array, cells: Array, successors: Array) -> None:
     """Fill the encoder's tables. A state is a slot plus SLOTS.
 
-    A cell (one token of one context) holds: what to add to a state to find its bits to shed in
-    the top half, where its successors start, and its plain bits.
+    A cell is one token of one context. Its entry is: share << 21 | where its successors start in
+    the context << 10 | most state bits to shed << 5 | plain bits.
     """
     shares, places, slot_tokens = scratch[0], scratch[1], scratch[2]
     for context in range(CONTEXTS):
         if not _share_slots(weights[context], shares, slot_tokens):
             continue
-        place = context * SLOTS
+        place = 0
         for token in range(TOKENS):
-            most = SLOT_BITS + 1 - max(1, bit_length(shares[token] - 1)) if shares[token] else 0
-            cell = cells[context * TOKENS + token]
-            cell[0] = (most << 16) - (shares[token] << most)
-            cell[1], cell[2] = place - shares[token], _plain_bits(context, token)
-            places[token] = place
+            most = SLOT_BITS + 1 - bit_length(shares[token])
+            sizes = most << 5 | _plain_bits(context, token)
+            cells[context << TOKEN_BITS | token] = shares[token] << 21 | place << 10 | sizes
+            places[token] = context * SLOTS + place
             place += shares[token]
         for slot in range(SLOTS):
             own = np.uint64(slot_tokens[slot])

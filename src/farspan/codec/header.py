@@ -1,26 +1,17 @@
-"""The front of a payload: step codes and token weights, as exponential Golomb numbers.
-
-Bits fill each byte from its low end. Positions count bits. Buffers have 8 bytes to spare.
-"""
+"""The front of a payload: step codes and token weights, as exponential Golomb numbers."""
 
 from typing import Any
 
 import numpy as np
 
-from farspan.codec.ans import CONTEXTS, TOKENS, bit_length
+from farspan.codec.ans import CONTEXTS, TOKENS
+from farspan.codec.bits import append, bit_length, bits_at
 from farspan.codec.steps import HIGHEST_CODE, LOWEST_CODE
 from farspan.kernels.jit import Array, inlined, kernel
-from farspan.kernels.lanes import load_word, store_word
 
 MAX_NUMBER_BYTES = 6
 
 _MAX_PREFIX_BITS = 16
-
-
-@inlined
-def bits_at(buffer: Array, position: int) -> Any:
-    """At least 57 bits from `position` on."""
-    return load_word(buffer, position >> 3) >> (position & 7)
 
 
 @kernel
@@ -30,9 +21,7 @@ def _put(buffer: Array, position: int, number: int, order: int) -> int:
     prefix = low_bits - order
     code = ((shifted - (1 << low_bits)) << 1 | 1) << prefix
     kept = buffer[position >> 3] & ((1 << (position & 7)) - 1)
-    store_word(buffer, position >> 3, code << (position & 7) | kept)
-    end: int = position + prefix + 1 + low_bits
-    return end
+    return int(append(buffer, position, kept, code, prefix + 1 + low_bits)[0])
 
 
 @kernel

@@ -18,7 +18,7 @@ from farspan.kernels.lanes import LANES
 FORMAT_VERSION = 1
 
 _START = struct.Struct("<BI")  # version, checksum
-_SPARE_BYTES = 16  # bits are read and written a word at a time
+_SPARE_BYTES = 80  # for the coder states, and for reading a vector at a time
 
 
 def encode(a: Array, item_scale: Array, error: Array) -> bytes:
@@ -69,11 +69,11 @@ def decode(payload: bytes, item_scale: Array, m: int) -> Array:
     start = header.read(buffer, front, codes[:m], weights)
     end = 8 * (front + len(body) - 1) + body[-1].bit_length() - 1
     if 0 <= 8 * start <= end:
-        entries = np.zeros(ans.CONTEXTS * ans.SLOTS, np.uint32)
+        entries = np.zeros(ans.CONTEXTS * ans.SLOTS, np.int32)
         ans.build_decoder(weights, np.empty((3, ans.SLOTS), np.int64), entries)
-        out, scratch = np.empty((n, m), np.float32), np.zeros((4, width), np.int32)
+        out, paths = np.empty((n, m), np.float32), np.zeros(width, np.int32)
         model = _steps(codes), item_scale, np.ones(width, np.float32)
-        if stream.read(buffer, start, end, entries, *model, scratch, out):
+        if stream.read(buffer, start, end, entries, *model, paths, out):
             return out
     raise BadInput(f"a coded strip of {len(payload)} bytes holds no finite {n} x {m} matrix")
 
@@ -98,16 +98,17 @@ def _unseal(payload: bytes, n: int, m: int) -> memoryview:
 def _code(
     words: Array, rows: Array, root_sums: Array, codes: Array, item_scale: Array
 ) -> memoryview:
-    m, counts = len(codes), np.zeros((ans.CONTEXTS, ans.TOKENS), np.int64)
+    m, counts = len(codes), np.zeros((ans.CONTEXTS, 1 << ans.TOKEN_BITS), np.int64)
     stream.to_cells(words, root_sums, m, np.ones(words.shape[1], np.float32), counts.ravel())
     counts[ans.ROW_CONTEXT, 0] = np.count_nonzero(item_scale > 0) - len(rows)
     header.weigh(counts)
-    cells = np.empty((counts.size, 4), np.int32)
-    successors = np.empty(ans.CONTEXTS * ans.SLOTS, np.uint16)
+    cells = np.zeros(counts.size, np.int32)
+    successors = np.empty(ans.CONTEXTS * ans.SLOTS, np.int32)
     ans.build_encoder(counts, np.empty((3, ans.SLOTS), np.int64), cells, successors)
     buffer = np.empty(_most_bytes(len(item_scale), m), np.uint8)
     start = header.write(buffer, codes, counts)
-    end = stream.write(words, rows, root_sums, m, item_scale, cells, successors, buffer, start)
+    tables = cells, successors, np.empty(2 * LANES, np.int32)
+    end = stream.write(words, rows, root_sums, m, item_scale, *tables, buffer, start)
     return buffer[:end].data
 
 

@@ -4,39 +4,42 @@ Class 0 is a dropped row. Other classes give the row's sum of square roots of si
 octave. A level's context is its grid and its expected root: the row's mean times a running
 average of how large its column has been. Roots keep one huge value from swaying either.
 
-The encoder goes backwards and the decoder reads from the payload's end, as ANS needs. Four coder
-states take turns, so that the CPU can overlap their table look-ups.
+The encoder goes backwards and the decoder reads from the payload's end, as ANS needs. Each vector
+lane has two coder states, which take turns so that the CPU can overlap their table look-ups. The
+row classes have one more.
 """
 
 from typing import Any
 
 import numpy as np
 
-from farspan.codec.ans import OWN_TOKENS, ROW_CONTEXT, SLOT_BITS, SLOTS, TOKENS
-from farspan.codec.header import bits_at
+from farspan.codec.ans import OWN_TOKENS, ROW_CONTEXT, SLOT_BITS, SLOTS, TOKEN_BITS, TOKENS
+from farspan.codec.bits import append, append_lanes, bits_at, take_lanes
 from farspan.codec.trellis import ROOT_UNIT, next_state, size_of
 from farspan.kernels.jit import Array, element, inlined, kernel
 from farspan.kernels.lanes import (
     LANES,
     bits_of,
     from_bits,
+    gather,
     lane_max,
+    lane_numbers,
     maximum,
     minimum,
     repeated,
     square_root,
-    store_word,
     to_float,
     where,
 )
-from farspan.kernels.vectors import load, store, store_first
+from farspan.kernels.vectors import load, prefetch, store, store_first
 
 MAX_SYMBOL_BYTES = 4
 
 _CELL_BITS = 12
+_CELL_MASK = (1 << _CELL_BITS) - 1
 _MEMORY = 0.99  # of the running averages, from one row to the next
 _HALF_OCTAVE = 22  # a float32's bits shifted by this count half octaves
-_HALF, _EIGHT, _LOWEST_ROOT = 2 * 126, 2 * 130, 2 * 121  # 0.5, 8 and 1/64 in half octaves
+_HALF, _EIGHT, _LOWEST_ROOT = 2 * 126, 2 * 130, 2 * 122  # 0.5, 8 and 1/32 in half octaves
 _INFINITY_BITS = 0x7F800000
 
 
@@ -48,7 +51,7 @@ def _row_class(root_sum: int) -> int:
 
 @inlined
 def _row_model(row_class: int, m: int, seen: float) -> tuple[float, float, float]:
-    """From a column's average to its expected root; the row's weight in averages; the new `seen`."""
+    """The gain from a column's average to its expected root, the row's weight, the new `seen`."""
     middle = np.int32((2 * (row_class + _HALF) - 1) << _HALF_OCTAVE - 1).view(np.float32)
     mean = float(middle) / m
     weight = 1 / (mean + 0.3)
@@ -76,7 +79,7 @@ def to_cells(words: Array, root_sums: Array, m: int, averages: Array, counts: Ar
     width, seen = words.shape[1], 1.0
     for index in range(len(words)):
         row_class = _row_class(root_sums[index])
-        root_sums[index] = ROW_CONTEXT * TOKENS + row_class
+        root_sums[index] = ROW_CONTEXT << TOKEN_BITS | row_class
         counts[root_sums[index]] += 1
         gain, weight, seen = _row_model(row_class, m, seen)
         for j in range(0, width, LANES):
@@ -85,12 +88,12 @@ def to_cells(words: Array, root_sums: Array, m: int, averages: Array, counts: Ar
             half_octaves = bits_of(to_float(level)) >> _HALF_OCTAVE
             token = where(level < OWN_TOKENS, level, half_octaves - (_EIGHT - OWN_TOKENS))
             plain = (level & (1 << _low_bits(token)) - 1) << 1 | word & 1
-            cell = _context(averages, j, gain, odd) * TOKENS + token
+            cell = _context(averages, j, gain, odd) << TOKEN_BITS | token
             store(words, index * width + j, plain << _CELL_BITS | cell)
             _learn(averages, j, size_of(level, odd), weight)
         row = words[index]
         for j in range(m):
-            counts[np.uint64(element(row, j) & (1 << _CELL_BITS) - 1)] += 1
+            counts[np.uint64(element(row, j) & _CELL_MASK)] += 1
 
 
 @inlined
@@ -100,21 +103,13 @@ def _low_bits(token: Any) -> Any:
 
 
 @inlined
-def _shed(cells: Array, successors: Array, word: int, state: int) -> tuple[int, int, int]:
-    """Code one word. Returns the new state, the bits to write and their number."""
-    cell = np.uint64(word & (1 << _CELL_BITS) - 1)
-    count = (state + cells[cell, 0]) >> 16
-    bits = (word >> _CELL_BITS) << count | state & (1 << count) - 1
-    new_state = np.int64(element(successors, (state >> count) + cells[cell, 1]))
-    return new_state, bits, count + cells[cell, 2]
-
-
-@inlined
-def _append(buffer: Array, position: int, pending: int, bits: int, count: int) -> tuple[int, int]:
-    """Write bits after the `pending` ones of the last byte. Returns the next of both."""
-    pending |= bits << (position & 7)
-    store_word(buffer, position >> 3, pending)
-    return position + count, pending >> ((position & 7) + count & ~7)
+def _shed(entry: Any, cell: Any, state: Any) -> tuple[Any, Any]:
+    """The bits that a state sheds to take in a cell, and its successor's place. Also by lanes."""
+    share, most = entry >> 21 & 2047, entry >> 5 & 31
+    count = most - ((state >> most) - share >> 31 & 1)
+    return count, ((cell >> TOKEN_BITS) << SLOT_BITS) + (entry >> 10 & 2047) + (
+        state >> count
+    ) - share
 
 
 @kernel
@@ -126,38 +121,42 @@ def write(
     item_scale: Array,
     cells: Array,
     successors: Array,
+    scratch: Array,
     buffer: Array,
     start: int,
 ) -> int:
     """Write from byte `start`: the rows, the final states and a 1 bit. Returns the end."""
-    position, pending, index = 8 * start, 0, len(rows) - 1
-    s0 = s1 = s2 = s3 = SLOTS
+    position, pending, index, width = 8 * start, 0, len(rows) - 1, words.shape[1]
+    states, resting, row_state = repeated(SLOTS), repeated(SLOTS), SLOTS
     for row in range(len(item_scale) - 1, -1, -1):
         if not item_scale[row] > 0:
             continue
-        row_cell = ROW_CONTEXT * TOKENS
+        row_cell = ROW_CONTEXT << TOKEN_BITS
         if index >= 0 and rows[index] == row:
-            own, row_cell = words[index], classes[index]
-            for j in range(m - 1, -1, -1):
-                state, bits, count = _shed(cells, successors, element(own, j), s0)
-                position, pending = _append(buffer, position, pending, bits, count)
-                s0, s1, s2, s3 = s1, s2, s3, state
-            index -= 1
-        state, bits, count = _shed(cells, successors, row_cell, s0)
-        position, pending = _append(buffer, position, pending, bits, count)
-        s0, s1, s2, s3 = s1, s2, s3, state
-    for state in (s0, s1, s2, s3):
-        position, pending = _append(buffer, position, pending, state - SLOTS, SLOT_BITS)
-    position, pending = _append(buffer, position, pending, 1, 1)
-    return (position + 7) >> 3
+            for j in range(width - LANES, -1, -LANES):
+                word, real = load(words, index * width + j, 64), lane_numbers(j) < m
+                prefetch(words, (index - 2) * width + j)
+                entry = gather(cells, word & _CELL_MASK)
+                counts, places = _shed(entry, word & _CELL_MASK, states)
+                fields = where(real, (word >> _CELL_BITS) << counts | states & (1 << counts) - 1, 0)
+                counts = where(real, counts + (entry & 31), 0)
+                position, pending = append_lanes(buffer, position, pending, fields, counts, scratch)
+                following = gather(successors, where(real, places, 0))
+                states, resting = resting, where(real, following, states)
+            row_cell, index = classes[index], index - 1
+        count, place = _shed(np.int64(cells[row_cell]), row_cell, row_state)
+        position, pending = append(buffer, position, pending, row_state & (1 << count) - 1, count)
+        row_state = successors[place]
+    counts = _state_bits(m)
+    position, pending = append_lanes(buffer, position, pending, states - SLOTS, counts, scratch)
+    position, pending = append_lanes(buffer, position, pending, resting - SLOTS, counts, scratch)
+    # A state is its slot under a 1 bit, which marks the end.
+    return int(append(buffer, position, pending, row_state, SLOT_BITS + 1)[0] + 7) >> 3
 
 
 @inlined
-def _take(buffer: Array, position: int, entry: int) -> tuple[int, int, int]:
-    """Read an entry's bits. Returns the new position, the bits, and the coder's next slot."""
-    position -= entry & 0xFF
-    bits = bits_at(buffer, position)
-    return position, bits, (entry >> 22) + (bits & (1 << (entry >> 8 & 63)) - 1)
+def _state_bits(m: int) -> Any:
+    return where(lane_numbers(0) < m, SLOT_BITS, 0)
 
 
 @kernel
@@ -169,53 +168,52 @@ def read(
     steps: Array,
     item_scale: Array,
     averages: Array,
-    scratch: Array,
+    paths: Array,
     out: Array,
 ) -> bool:
     """Fill `out` from the bits between byte `start` and bit `position`. False if they are wrong.
 
     One row may read before `start`, so the buffer has that much to spare in front.
-    `averages` starts as ones and `scratch` as zeros.
+    `averages` starts as ones, and `paths`, each column's trellis state, as zeros.
     """
-    states, tables, taken, read_bits = scratch[0], scratch[1], scratch[2], scratch[3]
     m, seen, top = out.shape[1], 1.0, repeated(0)
-    position -= 4 * SLOT_BITS
-    last = bits_at(buffer, position)
-    s3, s2 = last & SLOTS - 1, last >> SLOT_BITS & SLOTS - 1
-    s1, s0 = last >> 2 * SLOT_BITS & SLOTS - 1, last >> 3 * SLOT_BITS & SLOTS - 1
+    row_slot = bits_at(buffer, position - SLOT_BITS) & SLOTS - 1
+    position, slots = take_lanes(buffer, position - SLOT_BITS, _state_bits(m))
+    position, resting = take_lanes(buffer, position, _state_bits(m))
     for row in range(len(out)):
         row_class = 0
         if position < 8 * start:
             return False
         if item_scale[row] > 0:
-            entry = element(entries, ROW_CONTEXT * SLOTS + s0)
-            position, _, slot = _take(buffer, position, entry)
-            s0, s1, s2, s3, row_class = s1, s2, s3, slot, entry >> 16 & 63
+            entry = element(entries, ROW_CONTEXT * SLOTS + row_slot)
+            position, row_class = position - (entry & 31), entry >> 16 & 63
+            row_slot = (entry >> 22 & SLOTS - 1) + (
+                bits_at(buffer, position) & (1 << (entry & 31)) - 1
+            )
         if row_class == 0:
             out[row].fill(0)
             continue
         gain, weight, seen = _row_model(row_class, m, seen)
         for j in range(0, m, LANES):
-            store(tables, j, _context(averages, j, gain, load(states, j, 64) & 1) << SLOT_BITS)
-        for j in range(m):
-            entry = element(entries, element(tables, j) + s0)
-            position, bits, slot = _take(buffer, position, entry)
-            taken[np.uint64(j)], read_bits[np.uint64(j)] = entry, bits
-            s0, s1, s2, s3 = s1, s2, s3, slot
-        for j in range(0, m, LANES):
-            found, state = load(taken, j, 64), load(states, j, 64)
-            token = found >> 16 & 63
-            plain = (load(read_bits, j, 64) & (1 << (found & 31)) - 1) >> (found >> 8 & 31)
+            path, real = load(paths, j, 64), lane_numbers(j) < m
+            table = _context(averages, j, gain, path & 1) << SLOT_BITS
+            found = where(real, gather(entries, table + slots), 0)
+            position, fields = take_lanes(buffer, position, found & 31)
+            token, counts = found >> 16 & 63, found >> 8 & 31
+            following = (found >> 22) + (fields & (1 << counts) - 1)
+            slots, resting = resting, where(real, following, slots)
+            plain = fields >> counts
             level = where(
                 token < OWN_TOKENS, token, (2 | token & 1) << _low_bits(token) | plain >> 1
             )
-            size = size_of(level, state & 1)
+            size = size_of(level, path & 1)
             value = bits_of(size * load(steps, j, 64) * item_scale[row])
             top = maximum(top, value & 0x7FFFFFFF)
             if j + LANES <= m:
                 store(out, row * m + j, from_bits(value | plain << 31))
             else:
                 store_first(out, row * m + j, from_bits(value | plain << 31), m - j)
-            store(states, j, next_state(state, level))
+            store(paths, j, next_state(path, level))
             _learn(averages, j, size, weight)
-    return bool(position == 8 * start and s0 | s1 | s2 | s3 == 0 and lane_max(top) < _INFINITY_BITS)
+    at_rest = position == 8 * start and row_slot == 0 and lane_max(slots | resting) == 0
+    return bool(at_rest and lane_max(top) < _INFINITY_BITS)

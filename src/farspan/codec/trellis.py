@@ -9,7 +9,7 @@ Each vector lane is one column, and paths run down the rows.
 from typing import Any
 
 from farspan.codec.steps import row_part
-from farspan.kernels.jit import Array, inlined, kernel
+from farspan.kernels.jit import Array, inlined, kernel, pasted
 from farspan.kernels.lanes import (
     LANES,
     absolute,
@@ -25,7 +25,7 @@ from farspan.kernels.lanes import (
     to_int,
     where,
 )
-from farspan.kernels.vectors import load, store
+from farspan.kernels.vectors import load, prefetch, store
 
 STATES = 8
 ROOT_UNIT = 16  # square roots are summed in fixed point
@@ -61,7 +61,7 @@ def _prices(x: Any, whole: Any, odd: int) -> Any:
     return where(swap, up, down), where(swap, down, up)
 
 
-@inlined
+@pasted
 def _merge(costs: Array, at: int, state: int, by_even: Any, by_odd: Any) -> Any:
     """Keep the cheaper way into `state`. Returns its bit of the choices: set for an odd level."""
     store(costs, at + state * LANES, minimum(by_odd, by_even))
@@ -131,6 +131,7 @@ def trace(costs: Array, states: Array, words: Array, root_sums: Array) -> None:
         total = repeated(0)
         for j in range(0, width, LANES):
             word, state = load(words, index * width + j, 64), load(states, j, 64)
+            prefetch(words, (index - 4) * width + j)
             parity, odd = word >> state & 1, state >> 2
             store(states, j, (state ^ (odd * _FEEDBACK) ^ (parity * _INPUT)) << 1 | odd)
             below = ((word >> 9) + odd) >> 1

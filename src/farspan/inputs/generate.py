@@ -20,7 +20,7 @@ from farspan.kernels.jit import Array, inlined, kernel
 MAX_COLUMNS = 1 << 26
 PLANTED_ITEMS = 16
 
-_PICKS_PER_SORT = 1 << 13  # stays in cache
+_PICKS_PER_SORT = 1 << 15  # stays in cache
 _MOST_PICKS = 3
 _FLAT_RANKS = 32  # Zipf popularity is 1 / (rank + this)
 _STRONGEST_FOCUS, _FOCUS_DECAY = 0.8, 1.5  # the share of picks that follow a taste
@@ -82,6 +82,7 @@ class _Plan(NamedTuple):
     columns: int
     tastes: int
     planted: int
+    item_bits: int
     zipf: bool
     picks: float  # a row's, on average
     group: int  # a taste likes one item out of this many
@@ -99,14 +100,14 @@ def matrix(recipe: Recipe, site: int, start: int = 0, stop: int | None = None) -
     picks = np.empty(stop - start, np.int64)
     _count_picks(plan, start, picks)
     indptr, pieces = np.zeros(len(picks) + 1, np.int64), []
-    step = max(1, int(_PICKS_PER_SORT / plan.picks))
+    step = min(1 + int(_PICKS_PER_SORT / plan.picks), 1 << 32 - plan.item_bits)
     for low in range(0, len(picks), step):
         own = picks[low : low + step]
-        keys = np.empty(own.sum() + len(own) * 2 * PLANTED_ITEMS * recipe.planted, np.int64)
+        keys = np.empty(own.sum() + len(own) * 2 * PLANTED_ITEMS * recipe.planted, np.uint32)
         keys = keys[: _pick(plan, start + low, own, keys)]
         keys.sort()
         indices, values = np.empty(len(keys), np.int32), np.empty(len(keys), np.float32)
-        entries = _merge(keys, indptr[low + 1 :], indices, values)
+        entries = _merge(keys, plan.item_bits, indptr[low + 1 :], indices, values)
         pieces.append((indices[:entries], values[:entries]))
     if not pieces:
         return sp.csr_array((0, recipe.columns), dtype=np.float32)
@@ -146,7 +147,13 @@ def _plan(recipe: Recipe, site: int) -> _Plan:
     while math.gcd(shuffle, columns) != 1:
         shuffle += 1
     return _Plan(
-        *map(int, (recipe.seed, site, recipe.sites, columns, recipe.tastes, recipe.planted)),
+        seed=int(recipe.seed),
+        site=int(site),
+        sites=int(recipe.sites),
+        columns=int(columns),
+        tastes=int(recipe.tastes),
+        planted=int(recipe.planted),
+        item_bits=int(columns - 1).bit_length(),
         zipf=zipf,
         picks=float(recipe.row_length * (1 + repeats)),
         group=group,
@@ -209,45 +216,57 @@ def _taste(plan: _Plan, bits: int) -> tuple[int, float]:
     return taste, _STRONGEST_FOCUS / (1 + _FOCUS_DECAY * taste / plan.tastes)
 
 
+@inlined
+def _remainder(value: int, divisor: int) -> int:
+    """value % divisor, without the integer division that vector units lack."""
+    return value - int((value + 0.5) / divisor) * divisor
+
+
+@kernel
+def _follow(plan: _Plan, seed: int, taste: int, focus: float, row_key: int, keys: Array) -> None:
+    """Fill `keys` with one taste's picks."""
+    # Each run of `group` tastes shares out the items of every group among itself.
+    salt, turn = _mix(plan.seed + taste // plan.group), taste % plan.group
+    for draw in range(len(keys)):
+        bits = _mix(seed + draw)
+        u = _uniform(bits)
+        rank = _zipf(u, plan.rank_octaves, plan.columns) if plan.zipf else int(u * plan.columns)
+        first = rank - _remainder(rank, plan.group)
+        place = turn + ((_mix(salt + first) & 0xFFFFFFFF) * plan.group >> 32)
+        liked = first + (place - plan.group if place >= plan.group else place)
+        follows = ((bits >> 40 & 0xFFFF) < focus * 0x10000) & (liked < plan.columns)
+        keys[draw] = row_key | _remainder((liked if follows else rank) * plan.shuffle, plan.columns)
+
+
 @kernel
 def _pick(plan: _Plan, start: int, picks: Array, keys: Array) -> int:
-    """Fill `keys` with row << 32 | item for each pick. Returns their number."""
-    count, columns, group = 0, np.uint64(plan.columns), np.uint32(plan.group)
+    """Fill `keys` with row << item_bits | item for each pick. Returns their number."""
+    count = 0
     for index in range(len(picks)):
         seed = _row_seed(plan, start + index)
         for half in range(2):
             taste, focus = _taste(plan, _mix(seed - 4 - half))
-            # Each run of `group` tastes shares out the items of every group among itself.
-            salt, turn = _mix(plan.seed + taste // plan.group), taste % plan.group
-            for draw in range(half, picks[index], 2):
-                bits = _mix(seed + draw)
-                u = _uniform(bits)
-                rank = _zipf(u, plan.rank_octaves, plan.columns) if plan.zipf else int(u * columns)
-                first = rank - np.uint32(rank) % group
-                place = turn + ((_mix(salt + first) & 0xFFFFFFFF) * plan.group >> 32)
-                liked = first + (place - plan.group if place >= plan.group else place)
-                follows = ((bits >> 40 & 0xFFFF) < focus * 0x10000) & (liked < plan.columns)
-                item = np.uint64((liked if follows else rank) * plan.shuffle) % columns
-                keys[np.uint64(count)] = index << 32 | np.int64(item)
-                count += 1
+            own = keys[count : count + (picks[index] + half) // 2]
+            _follow(plan, seed + (half << 32), taste, focus, index << plan.item_bits, own)
+            count += len(own)
         for direction in range(plan.planted):
             if _uniform(_mix(seed - 6 - direction)) < 0.16 / (4 + direction):
                 for twice in range(2 * PLANTED_ITEMS):
                     rank = plan.columns - 1 - direction * PLANTED_ITEMS - twice // 2
-                    keys[count] = index << 32 | rank * plan.shuffle % plan.columns
+                    keys[count] = index << plan.item_bits | rank * plan.shuffle % plan.columns
                     count += 1
     return count
 
 
 @kernel
-def _merge(keys: Array, row_entries: Array, indices: Array, values: Array) -> int:
+def _merge(keys: Array, item_bits: int, row_entries: Array, indices: Array, values: Array) -> int:
     """Turn sorted keys into entries, and add up each row's. Returns their number."""
     count, previous = 0, -1
     for key in keys:
         if key == previous:
             values[count - 1] = min(values[count - 1] + 1, _MOST_PICKS)
         else:
-            indices[np.uint64(count)], values[np.uint64(count)] = key & 0xFFFFFFFF, 1
-            row_entries[np.uint64(key >> 32)] += 1
+            indices[np.uint64(count)], values[np.uint64(count)] = key & (1 << item_bits) - 1, 1
+            row_entries[np.uint64(key >> item_bits)] += 1
             count, previous = count + 1, key
     return count

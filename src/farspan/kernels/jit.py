@@ -1,6 +1,9 @@
 """How compiled functions are declared and called."""
 
+import zlib
 from collections.abc import Callable
+from functools import cache
+from pathlib import Path
 from typing import Any
 
 import numba
@@ -22,6 +25,8 @@ def kernel(function: Compiled) -> Compiled:
     numba caches the code beside the source, or else in the user's cache folder. If neither can
     be written, each process compiles for itself.
     """
+    # numba notices changes to the function's own file only, not to the helpers that it imports.
+    function.__qualname__ += f"_{_sources_checksum():08x}"
     compiled: Compiled
     try:
         compiled = numba.njit(cache=True, **_OPTIONS)(function)
@@ -30,9 +35,22 @@ def kernel(function: Compiled) -> Compiled:
     return compiled
 
 
+@cache
+def _sources_checksum() -> int:
+    package = Path(__file__).parents[1]
+    sources = sorted(path for part in ("kernels", "codec") for path in package.glob(f"{part}/*.py"))
+    return zlib.crc32(b"".join(path.read_bytes() for path in sources))
+
+
 def inlined(function: Compiled) -> Compiled:
-    """A helper that is pasted into its callers, so that constant arguments stay constants."""
-    compiled: Compiled = numba.njit(inline="always", error_model="numpy")(function)
+    """A helper for kernels, which costs no call."""
+    compiled: Compiled = numba.njit(forceinline=True, no_cpython_wrapper=True, **_OPTIONS)(function)
+    return compiled
+
+
+def pasted(function: Compiled) -> Compiled:
+    """Like `inlined`, but constant arguments stay constants. It is slower to compile."""
+    compiled: Compiled = numba.njit(inline="always", **_OPTIONS)(function)
     return compiled
 
 

@@ -1,4 +1,4 @@
-"""Lane-by-lane arithmetic on vectors of float32 or int32.
+"""Lane-by-lane arithmetic on vectors of float32 or int32, and sums and products of 64-bit ones.
 
 Importing this gives vectors the operators + - * & | ^ << >> < and >. A scalar operand is
 converted to the vector's type and repeated. Every operation is exact or correctly rounded.
@@ -12,7 +12,7 @@ from numba import types
 from numba.extending import lower_builtin, type_callable
 
 from farspan.kernels.jit import Compiled
-from farspan.kernels.vectors import Vector, address_of, call_llvm, operation, spread, suffix
+from farspan.kernels.vectors import Vector, call_llvm, operation, spread, suffix
 
 LANES = 16
 
@@ -40,7 +40,7 @@ def _as_vectors(context: Any, builder: Any, vector: Vector, kinds: Any, values: 
     return [
         value
         if kind == vector
-        else spread(builder, context.cast(builder, value, kind, vector.dtype), LANES)
+        else spread(builder, context.cast(builder, value, kind, vector.dtype), vector.lanes)
         for kind, value in zip(kinds, values, strict=True)
     ]
 
@@ -56,7 +56,9 @@ def _define(function: Any) -> None:
         if function in _COMPARISONS:
             compare = builder.fcmp_ordered if vector == _FLOATS else builder.icmp_signed
             return compare(_COMPARISONS[function], *operands)
-        return getattr(builder, _INSTRUCTIONS[function][vector == _FLOATS] or "")(*operands)
+        return getattr(
+            builder, _INSTRUCTIONS[function][isinstance(vector.dtype, types.Float)] or ""
+        )(*operands)
 
     type_callable(function)(lambda _: typer)
     for kinds in ((Vector, Vector), (Vector, types.Number), (types.Number, Vector)):
@@ -116,26 +118,56 @@ from_bits = _unary(_INTS, _FLOATS, ir.IRBuilder.bitcast)
 repeated = _unary(types.int32, _INTS, lambda builder, value, _: spread(builder, value, LANES))
 
 
-def _word_address(context: Any, builder: Any, array: Any, arguments: Any) -> Any:
-    address = address_of(context, builder, array, *arguments[:2])
-    return builder.bitcast(address, ir.IntType(64).as_pointer())
-
-
 @operation
-def load_word(_: Any, array: Any, offset: Any) -> Any:
-    """The 64-bit integer that starts at any offset of a byte array."""
+def nearest_integer(_: Any, vector: Any) -> Any:
+    """Round to integers of the same size. Clamping keeps an overflow the same on every CPU."""
+    bits = vector.dtype.bitwidth
+    result = Vector(types.Integer.from_bitwidth(bits), vector.lanes)
+    largest = 2.0 ** (bits - 1) * (1 - 2.0**-24)
 
     def build(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
-        return builder.load(_word_address(context, builder, array, arguments), align=1)
+        kind = arguments[0].type
+        value = call_llvm(builder, f"llvm.rint.{suffix(vector)}", kind, arguments[0])
+        for comparison, bound in (("<", largest), (">", -largest)):
+            bounds = ir.Constant(kind, [bound] * vector.lanes)
+            value = builder.select(builder.fcmp_ordered(comparison, value, bounds), value, bounds)
+        return builder.fptosi(value, context.get_value_type(result))
 
-    return types.int64(array, types.intp), build
+    return result(vector), build
 
 
 @operation
-def store_word(_: Any, array: Any, offset: Any, word: Any) -> Any:
-    """Write a 64-bit integer at any offset of a byte array."""
+def gather(_: Any, table: Any, indices: Any) -> Any:
+    """table[indices] for a table of 32-bit integers."""
 
-    def build(context: Any, builder: Any, _: Any, arguments: Any) -> None:
-        builder.store(arguments[2], _word_address(context, builder, array, arguments), align=1)
+    def build(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        base = context.make_array(table)(context, builder, arguments[0]).data
+        zeros = ir.Constant(context.get_value_type(_INTS), None)
+        pointers = builder.gep(base, [arguments[1]], source_etype=zeros.type.element)
+        pointers.type = ir.VectorType(base.type, LANES)  # llvmlite expects a single index
+        every = ir.Constant(ir.VectorType(ir.IntType(1), LANES), [1] * LANES)
+        name = f"llvm.masked.gather.{suffix(_INTS)}.v{LANES}p0"
+        return call_llvm(builder, name, zeros.type, pointers, ir.IntType(32)(1), every, zeros)
 
-    return types.void(array, types.intp, types.int64), build
+    return _INTS(table, _INTS), build
+
+
+def _running_sums(builder: Any, value: Any, kind: Any) -> Any:
+    for distance in (1, 2, 4, 8):
+        sources = [lane - distance if lane >= distance else LANES for lane in range(LANES)]
+        moved = builder.shuffle_vector(value, ir.Constant(kind, None), ir.Constant(kind, sources))
+        value = builder.add(value, moved)
+    return value
+
+
+running_sums = _unary(_INTS, _INTS, _running_sums)
+last_lane = _unary(
+    _INTS, types.int32, lambda builder, value, kind: builder.extract_element(value, kind(LANES - 1))
+)
+lane_numbers = _unary(
+    types.int32,
+    _INTS,
+    lambda builder, first, kind: builder.add(
+        spread(builder, first, LANES), ir.Constant(kind, list(range(LANES)))
+    ),
+)

@@ -8,9 +8,18 @@ Both apply the same multiply-adds to each element in the same order.
 
 import numpy as np
 
-from farspan.kernels.jit import LINE_BYTES, Array, element, inlined, kernel
+from farspan.kernels.jit import LINE_BYTES, Array, element, inlined, kernel, pasted
+from farspan.kernels.lanes import nearest_integer
 from farspan.kernels.layout import COLUMN_BITS, COLUMN_MASK, ROW_BITS, ROW_MASK, SLAB
-from farspan.kernels.vectors import load, load_first, multiply_add, prefetch, store, store_first
+from farspan.kernels.vectors import (
+    item_bytes,
+    load,
+    load_first,
+    multiply_add,
+    prefetch,
+    store,
+    store_first,
+)
 
 PANEL_BYTES = 2 * LINE_BYTES
 AHEAD_BYTES = 4096  # of dense rows that are asked for before they are needed
@@ -18,7 +27,7 @@ AHEAD_TARGETS = 4
 SCORE_BLOCK_BYTES = 256 << 10  # of scores that stay in the L2 cache across strips
 
 
-@inlined
+@pasted
 def _add_vector(target: Array, to: int, value: float, source: Array, at: int, size: int) -> None:
     store(target, to, multiply_add(value, load(source, at, size), load(target, to, size)))
 
@@ -28,7 +37,7 @@ def _add_row(
     target: Array, to: int, value: float, source: Array, at: int, m: int, ahead: int
 ) -> None:
     """Add `value` times m elements of `source` to `target`, and fetch those at `ahead`."""
-    lanes, j = LINE_BYTES // source.itemsize, 0
+    lanes, j = LINE_BYTES // item_bytes(source), 0
     while j + lanes <= m:
         prefetch(source, ahead + j)
         _add_vector(target, to + j, value, source, at + j, 64)
@@ -50,17 +59,17 @@ def _add_row(
 
 @inlined
 def _prefetch_row(array: Array, at: int, m: int) -> None:
-    for j in range(0, m, LINE_BYTES // array.itemsize):
+    for j in range(0, m, LINE_BYTES // item_bytes(array)):
         prefetch(array, at + j)
     prefetch(array, at + m - 1)
 
 
 @inlined
 def _entries_ahead(dense: Array) -> int:
-    return min(16, 2 + AHEAD_BYTES // (dense.shape[1] * dense.itemsize))
+    return min(16, 2 + AHEAD_BYTES // (dense.shape[1] * item_bytes(dense)))
 
 
-@inlined
+@pasted
 def _sweep(
     keys: Array,
     values: Array,
@@ -71,7 +80,7 @@ def _sweep(
     width: int,
     size: int,
 ) -> None:
-    lanes, stride, entry = size // panel.itemsize, target.shape[1], 0
+    lanes, stride, entry = size // item_bytes(panel), target.shape[1], 0
     while entry < len(keys):
         row = element(keys, entry) >> bits
         to, limit = row * stride + first, (row + 1) << bits
@@ -99,8 +108,8 @@ def _add_slab(
     panel: Array,
 ) -> None:
     """Apply one slab's entries to one panel, which starts at the given dense columns."""
-    m, lanes = source.shape[1], LINE_BYTES // source.itemsize
-    width = min(PANEL_BYTES // source.itemsize, m - source_first)
+    m, lanes = source.shape[1], LINE_BYTES // item_bytes(source)
+    width = min(PANEL_BYTES // item_bytes(source), m - source_first)
     lines = (width + lanes - 1) // lanes
     for row in range(len(source)):
         for j in range(0, width, lanes):
@@ -132,7 +141,7 @@ def add_crowded_scores(keys: Array, values: Array, w: Array, z: Array, panel: Ar
     start = 0
     for low in range(0, len(w), SLAB):
         stop = _slab_end(keys, start, COLUMN_MASK, low + SLAB)
-        for first in range(0, w.shape[1], PANEL_BYTES // w.itemsize):
+        for first in range(0, w.shape[1], PANEL_BYTES // item_bytes(w)):
             part, bits = slice(start, stop), np.int64(COLUMN_BITS)
             _add_slab(keys[part], values[part], bits, w[low : low + SLAB], first, z, first, panel)
         start = stop
@@ -144,7 +153,7 @@ def add_thin_scores(
 ) -> None:
     """z += X @ w over the strips that `starts` bounds. `cursors` starts as a copy of it."""
     m, ahead = w.shape[1], _entries_ahead(w)
-    block = max(1, SCORE_BLOCK_BYTES // (m * w.itemsize))
+    block = max(1, SCORE_BLOCK_BYTES // (m * item_bytes(w)))
     for low in range(0, len(z), block):
         limit = (low + block) << COLUMN_BITS
         for strip in range(len(starts) - 1):
@@ -161,15 +170,18 @@ def add_thin_scores(
 
 
 @inlined
-def _add_rounded(
-    sums: Array, item_scale: float, score_scale: Array, out: Array, top: float
-) -> None:
-    """Move sums to fixed point and clear them. Clamping keeps an overflow the same on all CPUs."""
-    for j in range(len(out)):
-        scaled = np.rint(sums[j] * item_scale * score_scale[j])
-        scaled = scaled if scaled < top else top
-        out[j] += out.dtype.type(scaled if scaled > -top else -top)
-        sums[j] = 0
+def _add_rounded(sums: Array, item_scale: float, score_scale: Array, out: Array) -> None:
+    """Move sums to fixed point and clear them."""
+    lanes = LINE_BYTES // item_bytes(sums)
+    for j in range(0, len(out), lanes):
+        scaled = load_first(sums, j, 64, len(out) - j) * item_scale
+        scaled = scaled * load_first(score_scale, j, 64, len(out) - j)
+        if j + lanes <= len(out):
+            store(out, j, load(out, j, 64) + nearest_integer(scaled))
+        else:
+            total = load_first(out, j, 64, len(out) - j) + nearest_integer(scaled)
+            store_first(out, j, total, len(out) - j)
+        store(sums, j, load_first(sums, j, 64, 0))  # zeros
 
 
 @kernel
@@ -180,7 +192,6 @@ def add_crowded_loadings(
     item_scale: Array,
     score_scale: Array,
     out: Array,
-    top: float,
     panel: Array,
     sums: Array,
 ) -> None:
@@ -197,9 +208,7 @@ def add_crowded_loadings(
         scales = score_scale[first:]
         for item in range(len(out)):
             _prefetch_row(out, (item + AHEAD_TARGETS) * out.shape[1] + first, lanes)
-            _add_rounded(
-                sums[item], item_scale[item], scales, out[item, first : first + lanes], top
-            )
+            _add_rounded(sums[item], item_scale[item], scales, out[item, first : first + lanes])
 
 
 @kernel
@@ -210,10 +219,9 @@ def add_thin_loadings(
     item_scale: Array,
     score_scale: Array,
     out: Array,
-    top: float,
     sums: Array,
 ) -> None:
-    """out += X.T @ z in fixed point. `sums` is scratch for one row of `out`."""
+    """out += X.T @ z in fixed point. `sums` is scratch: a row of `out` in whole cache lines."""
     m, ahead, entry = z.shape[1], _entries_ahead(z), 0
     sums.fill(0)
     while entry < len(keys):
@@ -224,4 +232,4 @@ def add_thin_loadings(
             at = (row & ROW_MASK) * m
             _add_row(sums, 0, element(values, entry), z, at, m, (later & ROW_MASK) * m)
             entry += 1
-        _add_rounded(sums, item_scale[item], score_scale, out[item], top)
+        _add_rounded(sums, item_scale[item], score_scale, out[item])

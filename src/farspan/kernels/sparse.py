@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.kernels import layout, products
-from farspan.kernels.jit import Array, aligned, frozen
+from farspan.kernels.jit import LINE_BYTES, Array, aligned, frozen
 
 MAX_ROWS = 1 << layout.ROW_BITS
 MAX_STRIP_WIDTH = 1 << layout.COLUMN_BITS
@@ -117,14 +117,13 @@ def add_loadings(
     part = slice(*tiles.starts[strip : strip + 2].tolist())
     if part.start == part.stop or m == 0:
         return
-    top = np.nextafter(z.dtype.type(2.0 ** (8 * z.itemsize - 1)), z.dtype.type(0))
     entries = frozen(tiles.column_keys[part]), frozen(tiles.column_values[part])
-    dense = frozen(z), frozen(item_scale, z.dtype), frozen(score_scale, z.dtype), out, top
+    dense = frozen(z), frozen(item_scale, z.dtype), frozen(score_scale, z.dtype), out
     if tiles.crowded[strip]:
         sums = aligned(n * products.PANEL_BYTES // z.itemsize, z.dtype).reshape(n, -1)
         products.add_crowded_loadings(*entries, *dense, _panel(z.dtype), sums)
     else:
-        products.add_thin_loadings(*entries, *dense, aligned(m, z.dtype))
+        products.add_thin_loadings(*entries, *dense, aligned(m + LINE_BYTES, z.dtype))
 
 
 def _panel(dtype: np.dtype) -> Array:

@@ -67,6 +67,13 @@ def _vector_of(array: Any, size_bytes: Any) -> Vector:
 
 
 @operation
+def item_bytes(_: Any, array: Any) -> Any:
+    """array.itemsize, as a constant that the compiler can see."""
+    size_bytes = array.dtype.bitwidth // 8
+    return types.intp(array), lambda context, *_: context.get_constant(types.intp, size_bytes)
+
+
+@operation
 def load(_: Any, array: Any, offset: Any, size_bytes: Any) -> Any:
     """The vector of `size_bytes` (a constant) at `offset`."""
     vector = _vector_of(array, size_bytes)
