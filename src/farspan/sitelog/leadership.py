@@ -28,7 +28,8 @@ class Progress:
     failing: bool = False
     install_due_s: float = 0.0  # until then, a checkpoint may still be on its way
     sent_s: float = float("-inf")
-    told: tuple[int, int] = (0, 0)  # the commit index and beat last sent
+    told_commit: int = 0
+    told_beat: int = 0
 
 
 class Leadership:
@@ -40,7 +41,7 @@ class Leadership:
         self._header = (node, incarnation, journal.term)
         self._began_s = now_s
         self.first = journal.last + 1
-        self.beat = 1
+        self.beat = self._live_beat = 1
         self.live = live | {node: incarnation}
         self.nodes = {n: Progress(self.first, now_s, i) for n, i in self.live.items()}
 
@@ -105,7 +106,7 @@ class Leadership:
         }
         if live != self.live:
             self.live = live
-            self.beat += 1
+            self.beat = self._live_beat = self.beat + 1
         self._commit()
         if self.established and journal.settled:
             floor = max(self.first, journal.commit - KEEPER_LAG_RECORDS)
@@ -121,13 +122,23 @@ class Leadership:
         return [node for node in others if self.nodes[node].saved == self._journal.last]
 
     def messages(self, now_s: float) -> Iterator[tuple[str, Append | Install]]:
-        news = (self._journal.commit, self.beat)
+        journal = self._journal
+        keepers = {node for roster in journal.open_rosters() for node in roster.keepers}
         for node, progress in self.nodes.items():
-            behind = progress.next <= self._journal.last or progress.told != news
+            # Only keepers must see reads and uncommitted entries. The many others are spared.
+            last, beat = (
+                (journal.last, self.beat) if node in keepers else (journal.commit, self._live_beat)
+            )
+            behind = (
+                progress.next <= last
+                or progress.told_commit < journal.commit
+                or progress.told_beat < beat
+            )
             due = now_s - progress.sent_s >= HEARTBEAT_S or (behind and not progress.waiting)
             if due and node != self._node:
                 yield node, self._message(progress, now_s)
-                progress.waiting, progress.sent_s, progress.told = True, now_s, news
+                progress.waiting, progress.sent_s = True, now_s
+                progress.told_commit, progress.told_beat = journal.commit, self.beat
 
     def _message(self, progress: Progress, now_s: float) -> Append | Install:
         journal = self._journal
