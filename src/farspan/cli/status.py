@@ -1,12 +1,14 @@
 """`farspan status`."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import typer
 
 from farspan.cli.common import JsonOption, ProfileOption, connect, printable, show, table
 from farspan.cli.jobs import describe_state
 from farspan.cli.units import describe_bytes
-from farspan.client.connection import url
-from farspan.errors import EXIT_RETRY
+from farspan.client.connection import Connection, url
+from farspan.errors import EXIT_RETRY, Unavailable
 from farspan.node.status_api import SiteStatus
 
 NODE_TIMEOUT_S = 6.0
@@ -21,11 +23,31 @@ app = typer.Typer()
 @app.command("status")
 def show_status(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
     """Show this site's problems, nodes, links and jobs. Exit code 75: a problem stops work."""
-    connection = connect(profile, retry_s=0)
-    status = connection.call("GET", url("status"), SiteStatus, timeout_s=NODE_TIMEOUT_S)
+    status = _fetch(connect(profile, retry_s=0))
     show(status, as_json, _describe(status))
     if any(problem.severity == "critical" for problem in status.problems):
         raise typer.Exit(EXIT_RETRY)
+
+
+def _fetch(connection: Connection) -> SiteStatus:
+    """Prefer a node that follows a leader, since one that does not may only be cut off itself."""
+
+    def ask(address: str | None) -> SiteStatus:
+        options = {"address": address, "timeout_s": NODE_TIMEOUT_S}
+        return connection.call("GET", url("status"), SiteStatus, **options)
+
+    def try_node(address: str) -> SiteStatus | None:
+        try:
+            return ask(address)
+        except Unavailable:
+            return None
+
+    status = ask(None)
+    if status.leader:
+        return status
+    with ThreadPoolExecutor(len(connection.addresses)) as pool:
+        others = pool.map(try_node, connection.addresses)
+        return next((other for other in others if other and other.leader), status)
 
 
 def _describe(status: SiteStatus) -> str:
