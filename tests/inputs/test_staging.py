@@ -32,6 +32,12 @@ def test_scattered_lines_end_up_in_one_batch(monkeypatch):
     assert found == Counter(zip(users, items, strict=True))
 
 
+def test_a_chunk_may_have_more_rows_than_one_radix_pass_sorts():
+    users = np.random.default_rng(0).permutation(140_000) // 2
+    rows = rows_of(Staged(sources(user=users, item=users % 9), Columns(9)))
+    assert rows == {str(user): {user % 9: 2} for user in range(70_000)}
+
+
 def test_the_digest_follows_the_content_and_the_op():
     def digest(value, op):
         return Staged(sources(user=["u"], item=[0], value=[value]), Columns(1), op).digest

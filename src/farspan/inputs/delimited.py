@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterator
 from dataclasses import replace
-from functools import reduce
+from functools import partial, reduce
 from itertools import islice
 from pathlib import Path
 
@@ -14,11 +14,12 @@ import pyarrow.csv
 
 from farspan.errors import BadInput
 from farspan.inputs.dialect import Dialect, Numbers, records, sniff
-from farspan.inputs.entries import Entries, Source
+from farspan.inputs.entries import Entries, Source, Where
 from farspan.inputs.lines import Block, read_blocks
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.roles import asked_columns, choose_columns
 from farspan.inputs.tables import table_entries
+from farspan.inputs.threads import map_ahead
 
 HEAD_CHARACTERS = 2**17
 PADDING = " \t\xa0\ufeff"
@@ -34,10 +35,11 @@ def open_delimited(path: Path, options: ReadOptions) -> Source:
 
     def read() -> Iterator[Entries]:
         numbers = Numbers(dialect.delimiter, options.decimal)
-        for block in read_blocks(path, options.encoding):
-            body = block.skip(dialect.skipped_lines) if block.first_line == 1 else block
-            if body.text and not body.text.isspace():
-                yield _parse(body, dialect, positions, numbers)
+        blocks = (b.below(dialect.skipped_lines) for b in read_blocks(path, options.encoding))
+        bodies = (block for block in blocks if block.text and not block.text.isspace())
+        for columns, where, done in map_ahead(partial(_parse, dialect, positions), bodies):
+            columns[2:] = [numbers.parse(texts, where) for texts in columns[2:]]
+            yield table_entries(columns, where, done)
 
     return Source(str(path), "table", read)
 
@@ -55,7 +57,9 @@ def _check_not_floats(
             )
 
 
-def _parse(block: Block, dialect: Dialect, positions: list[int], numbers: Numbers) -> Entries:
+def _parse(
+    dialect: Dialect, positions: list[int], block: Block
+) -> tuple[list[pa.Array], Where, float]:
     try:
         columns = _split(block, dialect, positions)
     except pa.ArrowInvalid:
@@ -73,15 +77,15 @@ def _parse(block: Block, dialect: Dialect, positions: list[int], numbers: Number
         found = islice(records(block, dialect.delimiter), int(kept[entry]), None)
         return block.place(next(found)[0])
 
-    columns[2:] = [numbers.parse(texts, where) for texts in columns[2:]]
-    return table_entries(columns, where, block.done)
+    return columns, where, block.done
 
 
 def _split(block: Block, dialect: Dialect, positions: list[int]) -> list[pa.Array]:
     names = [str(i) for i in range(len(dialect.names))]
+    text = block.text.encode()
     table = pyarrow.csv.read_csv(
-        pa.py_buffer(block.text.encode()),
-        pyarrow.csv.ReadOptions(column_names=names),
+        pa.py_buffer(text),
+        pyarrow.csv.ReadOptions(column_names=names, use_threads=False, block_size=len(text) + 1),
         pyarrow.csv.ParseOptions(delimiter=dialect.delimiter, newlines_in_values='"' in block.text),
         pyarrow.csv.ConvertOptions(
             column_types=dict.fromkeys(names, pa.large_string()),

@@ -15,7 +15,7 @@ from farspan.errors import BadInput
 from farspan.inputs.entries import Where
 
 COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
-BLOCK_CHARACTERS = 2**24
+BLOCK_CHARACTERS = 2**23
 MAX_QUOTED_LINES = 1000
 
 
@@ -32,7 +32,10 @@ class Block:
         """Name a line of the block, counted from 0."""
         return f"{self.path}, line {self.first_line + line}"
 
-    def skip(self, lines: int) -> "Block":
+    def below(self, lines: int) -> "Block":
+        """Without the file's first lines, which must be in its first block."""
+        if self.first_line > 1:
+            return self
         parts = self.text.split("\n", lines)
         rest = parts[lines] if lines < len(parts) else ""
         return Block(self.path, rest, self.first_line + lines, self.done)

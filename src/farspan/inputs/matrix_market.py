@@ -11,9 +11,18 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from farspan.errors import BadInput
-from farspan.inputs.entries import Entries, Source, check_position, convert, empty_rows, reject
+from farspan.inputs.entries import (
+    Entries,
+    Source,
+    Where,
+    check_position,
+    convert,
+    empty_rows,
+    reject,
+)
 from farspan.inputs.lines import Block, on_lines, read_blocks, split_words
 from farspan.inputs.options import ReadOptions
+from farspan.inputs.threads import map_ahead
 
 HEAD_CHARACTERS = 2**20
 FIELDS = ("real", "double", "integer", "unsigned-integer", "pattern")
@@ -64,8 +73,14 @@ def _read_header(path: Path, encoding: str) -> _Header:
 
 def _read(path: Path, encoding: str, header: _Header) -> Iterator[Entries]:
     seen = 0
-    for block in read_blocks(path, encoding):
-        entries = _parse(block.skip(header.lines) if block.first_line == 1 else block, header, seen)
+    blocks = (block.below(header.lines) for block in read_blocks(path, encoding))
+    for numbers, where, done in map_ahead(partial(_parse, header), blocks):
+        if header.words == 1:
+            numbers[:0] = _array_positions(header, seen + np.arange(len(numbers[0])))
+        rows, columns, values = numbers
+        check_position(rows, 1, header.rows, "row", where)
+        check_position(columns, 1, header.columns, "column", where)
+        entries = Entries(pa.array(rows - 1), pa.array(columns - 1), values, where, done)
         seen += len(entries.values)
         yield entries
         if header.mirror_sign:
@@ -78,7 +93,8 @@ def _read(path: Path, encoding: str, header: _Header) -> Iterator[Entries]:
     yield from empty_rows(header.rows, str(path))
 
 
-def _parse(block: Block, header: _Header, seen: int) -> Entries:
+def _parse(header: _Header, block: Block) -> tuple[list[NDArray[Any]], Where, float]:
+    """The rows, columns and values of a block. An array has only values."""
     words, lines = split_words(block, "%")
     counts = np.bincount(lines)
     reject(
@@ -92,17 +108,14 @@ def _parse(block: Block, header: _Header, seen: int) -> Entries:
         texts = words.take(np.arange(position, len(words), header.words))
         return convert(texts, to, where, what).to_numpy()
 
-    if header.words == 1:
-        rows, columns = _array_positions(header, seen + np.arange(len(words)))
-    else:
-        rows, columns = column(0, pa.int64(), "row"), column(1, pa.int64(), "column")
-    check_position(rows, 1, header.rows, "row", where)
-    check_position(columns, 1, header.columns, "column", where)
+    numbers = []
+    if header.words > 1:
+        numbers += [column(0, pa.int64(), "row"), column(1, pa.int64(), "column")]
     if header.words == 2:
-        values = np.ones(len(rows), np.float32)
+        numbers.append(np.ones(len(numbers[0]), np.float32))
     else:
-        values = column(header.words - 1, pa.float64(), "value")
-    return Entries(pa.array(rows - 1), pa.array(columns - 1), values, where, block.done)
+        numbers.append(column(header.words - 1, pa.float64(), "value"))
+    return numbers, where, block.done
 
 
 def _array_positions(header: _Header, places: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:

@@ -7,11 +7,8 @@ one range of hashes from every run. Nothing is sent until everything has been ch
 
 import hashlib
 import mmap
-import os
 import tempfile
-from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import replace
 from typing import Any, NamedTuple
 
@@ -20,10 +17,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from farspan.errors import BadInput, Unavailable
+from farspan.errors import Unavailable
 from farspan.inputs.columns import Columns
 from farspan.inputs.entries import Entries, Source, reject
 from farspan.inputs.ids import as_texts, check_ids, distinct, hash_texts
+from farspan.inputs.threads import map_ahead
 from farspan.rows.batch import MAX_VALUE, Batch, Op
 from farspan.rows.texts import Texts, offsets_of
 
@@ -31,7 +29,6 @@ BATCH_BYTES = 24 * 2**20
 ENTRY_BYTES = 12
 ROW_BYTES = 32  # more than a row takes, which also keeps a batch within its limit of rows
 BUCKET_BITS = 18
-THREADS = min(6, os.cpu_count() or 1)
 
 
 class _Run(NamedTuple):
@@ -66,7 +63,7 @@ class Staged:
         layouts = []
         try:
             with tempfile.TemporaryFile() as file:  # it has no name, so a crash leaves no rows
-                for run, run_digest in self._sort_all(sources, on_progress):
+                for run, run_digest in map_ahead(self._sort, _numbered_on(sources, on_progress)):
                     layouts.append([_append(file, array) for array in run])
                     digest.update(run_digest)
                     self.entries += len(run.indices)
@@ -104,24 +101,8 @@ class Staged:
         )
         return Batch(Texts.join(keys), *arrays, self.op)
 
-    def _sort_all(
-        self, sources: Sequence[Source], on_progress: Callable[[float], None]
-    ) -> Iterator[tuple[_Run, bytes]]:
-        """Sort chunks on several threads, in order, so that the first error is the one raised."""
-        pending: deque[Future[tuple[_Run, bytes]]] = deque()
-        with ThreadPoolExecutor(THREADS) as pool:
-            try:
-                for source, entries in _numbered_on(sources, on_progress):
-                    pending.append(pool.submit(self._sort, source, entries))
-                    if len(pending) > THREADS:
-                        yield pending.popleft().result()
-            except BadInput:
-                pool.shutdown(cancel_futures=True)
-                raise
-            while pending:
-                yield pending.popleft().result()
-
-    def _sort(self, source: Source, entries: Entries) -> tuple[_Run, bytes]:
+    def _sort(self, chunk: tuple[Source, Entries]) -> tuple[_Run, bytes]:
+        source, entries = chunk
         keys, rows = (
             distinct(entries.keys) if entries.rows is None else (entries.keys, entries.rows)
         )
@@ -183,13 +164,12 @@ def _checked_values(entries: Entries) -> NDArray[Any]:
     return values
 
 
-def _stable_order(numbers: NDArray[Any]) -> NDArray[np.int64]:
-    """A stable argsort of numbers below 2**31. A plain sort is several times faster than one."""
-    packed = numbers.astype(np.int64) << 32
-    packed |= np.arange(len(packed))
-    packed.sort()
-    packed &= 2**32 - 1
-    return packed
+def _stable_order(numbers: NDArray[Any]) -> NDArray[np.intp]:
+    """A stable argsort of numbers below 2**32, by halves: numpy radix-sorts 16-bit keys only."""
+    order = np.argsort(numbers.astype(np.uint16), kind="stable")
+    if numbers.max(initial=0) < 2**16:
+        return order
+    return order[np.argsort((numbers >> 16).astype(np.uint16)[order], kind="stable")]
 
 
 def _append(file: Any, array: NDArray[Any]) -> tuple[np.dtype[Any], int, int]:

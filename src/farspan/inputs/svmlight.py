@@ -1,6 +1,7 @@
 """svmlight files: one row a line, as `label index:value ...`. Labels and `qid` are ignored."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -11,6 +12,7 @@ import pyarrow.compute as pc
 from farspan.inputs.entries import Entries, Source, convert, reject
 from farspan.inputs.lines import Block, on_lines, read_blocks, split_words
 from farspan.inputs.options import ReadOptions
+from farspan.inputs.threads import map_ahead
 
 
 def open_svmlight(path: Path, options: ReadOptions) -> Source:
@@ -19,13 +21,12 @@ def open_svmlight(path: Path, options: ReadOptions) -> Source:
 
 def _read(path: Path, encoding: str) -> Iterator[Entries]:
     first_row = 0
-    for block in read_blocks(path, encoding):
-        entries = _parse(block, first_row)
+    for entries in map_ahead(_parse, read_blocks(path, encoding)):
+        yield replace(entries, keys=pc.add(entries.keys, first_row))
         first_row += len(entries.keys)
-        yield entries
 
 
-def _parse(block: Block, first_row: int) -> Entries:
+def _parse(block: Block) -> Entries:
     words, lines = split_words(block, "#")
     starts_row = np.diff(lines, prepend=-1) > 0
     pairs = pc.split_pattern(words, ":", max_splits=1)
@@ -40,7 +41,7 @@ def _parse(block: Block, first_row: int) -> Entries:
         is_pair &= ~pc.starts_with(words, "qid:").to_numpy(zero_copy_only=False)
     where, at = on_lines(block, lines[is_pair]), offsets[:-1][is_pair]
     return Entries(
-        keys=pa.array(first_row + np.arange(np.count_nonzero(starts_row))),
+        keys=pa.array(np.arange(np.count_nonzero(starts_row))),
         rows=np.cumsum(starts_row)[is_pair] - 1,
         items=convert(pairs.values.take(at), pa.int64(), where, "index"),
         values=convert(pairs.values.take(at + 1), pa.float64(), where, "value").to_numpy(),

@@ -17,7 +17,6 @@ from farspan.sim.proxy import Caller, Link, Uplink
 from farspan.sim.wan import Conditions, Pair, Wan
 
 LOOPBACK = "127.0.0.1"
-RECEIVE_BUFFER_BYTES = 256 * 1024  # small, so that a backlog builds up at the sender
 
 
 class Route(Struct, frozen=True):
@@ -82,7 +81,6 @@ class Links:
 async def _listen(route: Route, links: dict[Pair, Link]) -> int:
     out, back = links[route.source, route.target], links[route.target, route.source]
     listener = socket.create_server((LOOPBACK, 0))
-    listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
     port: int = listener.getsockname()[1]
     accept = partial(Caller, out, back, LOOPBACK, route.port)
     await asyncio.get_running_loop().create_server(accept, sock=listener)

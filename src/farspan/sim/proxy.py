@@ -6,6 +6,7 @@ bandwidth nor grants extra.
 """
 
 import asyncio
+import socket
 from collections import deque
 from time import monotonic
 from typing import cast
@@ -15,6 +16,7 @@ from farspan.sim.wan import Conditions
 SLICE_BYTES = 64 * 1024  # connections of one link take turns in slices of this size
 UNSENT_BYTES = 512 * 1024  # past this, a connection's sender is held up
 WINDOW_BYTES = 16 * 1024 * 1024  # the most that one connection has in flight
+RECEIVE_BUFFER_BYTES = 256 * 1024  # small, so that a backlog builds up at the sender
 HANDSHAKE_POLL_S = 0.05
 
 
@@ -157,6 +159,8 @@ class End(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._transport.set_write_buffer_limits(high=UNSENT_BYTES)
+        sock = transport.get_extra_info("socket")
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
 
     def data_received(self, data: bytes) -> None:
         self._unsent.append((monotonic(), memoryview(data)))
