@@ -273,3 +273,17 @@ async def test_new_columns_reach_a_late_site_only_after_it_has_joined_a_narrower
         assert [status.job for status in await here.jobs.statuses()] == ["j"]
     await stage.wait()
     assert stage.manifest("a").solution.columns == COLUMNS
+
+
+@on_stage()
+async def test_a_site_that_lacks_the_parent_version_copies_it_first(stage):
+    await stage.submit()
+    await stage.wait(at="c")
+    await stage.cluster["c"].restart(*stage.cluster["c"].nodes, wipe=True)
+    await stage.submit("k", warm=True)
+    while "declaration of dataset d" not in (await stage.jobs["a"].why("k")).stages["c"]:
+        await asyncio.sleep(0.1)
+    await stage.jobs["a"].create_model(ModelSpec(name="m", dataset="d", k=2))
+    await stage.wait("k", at="c")
+    assert stage.manifest("c", 1).digests == stage.manifest("a", 1).digests
+    assert (await stage.jobs["a"].plan(JobRequest(model="m", warm=True))).based_on_version == 2

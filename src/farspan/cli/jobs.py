@@ -245,7 +245,8 @@ def _explanation(why: Why) -> str:
 
 
 def _prediction(prediction: Prediction) -> str:
-    total = sum(prediction.shares.values())
+    total, version = sum(prediction.shares.values()), prediction.based_on_version
+    basis = f"version {version}" if version else "a typical job"
     rows: list[list[object]] = [
         [
             site + (" (coordinator)" if site == prediction.coordinator else ""),
@@ -256,7 +257,7 @@ def _prediction(prediction: Prediction) -> str:
         for site, share in prediction.shares.items()
     ]
     return (
-        f"modelled: {prediction.rounds} rounds in {prediction.seconds:.1f} s "
+        f"modelled on {basis}: {prediction.rounds} rounds in {prediction.seconds:.1f} s "
         f"(links {prediction.link_seconds:.1f} s, compute {prediction.compute_seconds:.1f} s)\n"
         f"{describe_bytes(prediction.wan_bytes)} between sites, "
         f"under a cap of {describe_bytes(prediction.cap_bytes)}\n\n"

@@ -2,16 +2,18 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from farspan.engine.estimate import estimate
 from farspan.errors import BadInput, Conflict, NotFound, Unavailable
 from farspan.failpoints import failpoint
 from farspan.jobs import budget
 from farspan.jobs.api import JobRequest, Model, Plan, Prediction
 from farspan.jobs.office import Office
-from farspan.jobs.planning import make_plan, predict, worth_measuring
+from farspan.jobs.planning import Precedent, make_plan, predict, worth_measuring
 from farspan.jobs.protocol import CANCEL, SUBMIT, SURVEY, Capacity, Outcome, Submission, Survey
 from farspan.jobs.site import CALL_TIMEOUT_S, Site, race
-from farspan.jobs.state import Accept, Decide, Withdraw
+from farspan.jobs.state import Accept, Decide, Measured, Withdraw
 from farspan.rows.api import Dataset
 
 JOIN_WAIT_S = 2.5
@@ -140,7 +142,7 @@ class Admission:
         await self._site.propose(Decide(name, _cancelled(by)))
 
     async def dry_run(self, request: JobRequest) -> Prediction:
-        """Measure every link, and predict the job. Nothing is cut or recorded."""
+        """Measure every link, and predict the job. No rows are read."""
         site = self._site
         self._office.attend()
         model = site.state.model(request.model)
@@ -149,7 +151,26 @@ class Admission:
         survey, sites = Survey(model.spec.dataset), site.host.config.sites
         found = await asyncio.gather(*(self._survey(each, survey) for each in sites))
         capacities = dict(zip(sites, found, strict=True))
-        return predict(request, model.spec.k, columns, capacities, cap_bytes)
+        await site.propose(Measured(capacities))
+        precedent = self._precedent(request)
+        return predict(request, model.spec.k, columns, capacities, cap_bytes, precedent)
+
+    def _precedent(self, request: JobRequest) -> Precedent | None:
+        """The model's latest version, if a job like this one made it."""
+        site = self._site
+        last = site.versions.manifest(request.model, site.versions.latest(request.model) or 0)
+        if not (last and last.wan_bytes and site.name in last.timeline):
+            return None
+        if (replace(last.settings, seed=0), last.warm) != (
+            replace(request.settings, seed=0),
+            request.warm,
+        ):
+            return None
+        work_s = sum(t.wall_s - t.links_s for t in last.timeline[site.name])
+        solution = last.solution
+        return Precedent(
+            last.version, solution.rounds, last.wan_bytes / solution.columns, site.name, work_s
+        )
 
     async def _survey(self, where: str, survey: Survey) -> Capacity:
         site = self._site

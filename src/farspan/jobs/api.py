@@ -118,6 +118,7 @@ class Why(Struct, frozen=True, kw_only=True):
 class Prediction(Struct, frozen=True, kw_only=True):
     """A dry run's answer. Times and memory come from a cost model, not from a run."""
 
+    based_on_version: int | None  # whose rounds, bytes and pace it assumes; None: typical ones
     coordinator: str
     shares: dict[str, int]
     columns: int

@@ -24,6 +24,7 @@ class Chair:
         self._name = name
         self._part = part
         self._reports: dict[str, Report] = {}
+        self._peers = sorted(self._job.allowances.keys() - {site.name})  # as at submission
 
     @property
     def _job(self) -> Job:
@@ -39,7 +40,7 @@ class Chair:
         return peer in self._reports
 
     def all_joined(self) -> bool:
-        return all(map(self.joined, self._site.peers))
+        return all(map(self.joined, self._peers))
 
     def laggards(self) -> list[str]:
         """The sites that the job's next step waits for, as far as reports tell."""
@@ -50,7 +51,7 @@ class Chair:
     async def run(self) -> None:
         """Return once every site has the job's account."""
         async with asyncio.TaskGroup() as tasks:
-            for site in self._site.peers:
+            for site in self._peers:
                 tasks.create_task(self._keep_told(site))
             await self._rule()
 

@@ -9,7 +9,7 @@ from farspan.jobs.api import Model, ModelStatus
 from farspan.jobs.office import Office
 from farspan.jobs.protocol import Capacity
 from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, Site, race
-from farspan.jobs.state import Declare, Delivered, Delivery, topic
+from farspan.jobs.state import Declare, Delivered, Delivery, Measured, topic
 from farspan.transport.api import Method
 
 PIECE_TIMEOUT_S = 60.0
@@ -70,27 +70,30 @@ class Declarations:
             await self._site.host.log.until(lambda: any(self._due(peer)))
             try:
                 for kind, name in list(self._due(peer)):
-                    await self._site.propose(await self._deliver(kind, name, peer))
+                    delivery = await self._deliver(kind, name, peer)
+                    await self._site.propose(Delivered(topic(kind, name), peer, delivery))
             except Unavailable:
                 await asyncio.sleep(RETRY_S)
 
-    async def _deliver(self, kind: str, name: str, peer: str) -> Delivered:
-        site, call, key = self._site, self._site.border.call, topic(kind, name)
+    async def _deliver(self, kind: str, name: str, peer: str) -> Delivery:
+        site, call = self._site, self._site.border.call
         try:
             if kind == "model":
                 capacity = await call(peer, MODEL, site.state.model(name), timeout_s=CALL_TIMEOUT_S)
-                return Delivered(key, peer, Delivery(0), capacity)
+                if capacity:
+                    await site.propose(Measured({peer: capacity}))
+                return Delivery(0)
             had = self._delivery(kind, name, peer)
             piece = await site.rows.export(name, had.size if had else 0)
             await site.host.log.sync()  # a job may have been accepted just behind the widening
             await site.until(lambda: not self._would_outgrow_a_plan(name, peer))
             columns = await call(peer, DATASET, piece, timeout_s=PIECE_TIMEOUT_S)
-            return Delivered(key, peer, Delivery(columns))
+            return Delivery(columns)
         except Unavailable:
             raise
         except FarspanError as error:
             logger.warning("site %s rejects %s %s: %s", peer, kind, name, error)
-            return Delivered(key, peer, Delivery(0, str(error)))
+            return Delivery(0, str(error))
 
     def _would_outgrow_a_plan(self, dataset: str, peer: str) -> bool:
         """A site must not take rows with new columns before it has cut for a narrower plan."""

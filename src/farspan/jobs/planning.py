@@ -6,8 +6,9 @@ Neither choice changes the result's bits. Both minimise the time of one round in
 import math
 import statistics
 from collections.abc import Iterable
+from typing import NamedTuple
 
-from farspan.engine.estimate import estimate
+from farspan.engine.estimate import Estimate, estimate
 from farspan.jobs.api import JobRequest, Plan, Prediction
 from farspan.jobs.protocol import Capacity, Link
 from farspan.specs import SolverSettings
@@ -29,6 +30,16 @@ ENTRY_BYTES = 16
 LIVE_BLOCKS = 6  # matrices of the block's width that a site keeps, for rows and for columns
 
 
+class Precedent(NamedTuple):
+    """What the last job of the same kind took. It predicts the next better than any constant."""
+
+    version: int
+    rounds: int
+    bytes_per_column: float
+    site: str
+    work_s: float  # all that site's time, less its waits for other sites
+
+
 def _steadied(rates: dict[str, float]) -> dict[str, float]:
     usual = statistics.median(rates.values()) if rates else 0.0
     return {key: usual if 1 / NOISE < r / usual < NOISE else r for key, r in rates.items()}
@@ -43,10 +54,15 @@ class RoundModel:
     """The seconds that each link and each site spends on one round."""
 
     def __init__(
-        self, capacities: dict[str, Capacity], columns: int, k: int, settings: SolverSettings
+        self,
+        capacities: dict[str, Capacity],
+        columns: int,
+        k: int,
+        settings: SolverSettings,
+        expected: Estimate | None = None,
     ) -> None:
         self.sites = sorted(capacities)
-        self.estimate = estimate(columns, k, len(self.sites), settings)
+        self.estimate = expected or estimate(columns, k, len(self.sites), settings)
         self.width = min(columns, k + max(8, k // 4))
         self._starred = settings.method == "textbook"  # all its traffic meets at the coordinator
         self._values = columns * self.width
@@ -159,22 +175,35 @@ def worth_measuring(estimate_bytes: int, sites: int) -> bool:
 
 
 def predict(
-    request: JobRequest, k: int, columns: int, capacities: dict[str, Capacity], cap_bytes: int
+    request: JobRequest,
+    k: int,
+    columns: int,
+    capacities: dict[str, Capacity],
+    cap_bytes: int,
+    precedent: Precedent | None = None,
 ) -> Prediction:
     """What a job would take if it were submitted now."""
-    model = RoundModel(capacities, columns, k, request.settings)
+    expected = None
+    if precedent:
+        expected = Estimate(round(precedent.bytes_per_column * columns), precedent.rounds)
+    model = RoundModel(capacities, columns, k, request.settings, expected)
     coordinator, shares = model.place(request.coordinator)
-    link_s, compute_s = model.busiest_s({s: n / sum(shares.values()) for s, n in shares.items()})
+    parts = {site: share / sum(shares.values()) for site, share in shares.items()}
+    link_s, compute_s = model.busiest_s(parts)
     waits_s = TRIPS_PER_ROUND * model.coordination_s(coordinator)
     if request.settings.method == "textbook":
         link_s, waits_s = model.coordination_s(coordinator), 0.0
     rounds = model.estimate.rounds + EXTRA_ROUNDS
+    if precedent:
+        own_s = model.compute_s(precedent.site, parts[precedent.site])
+        compute_s *= precedent.work_s / (rounds * own_s)
     needs = {
         site: (ENTRY_BYTES * c.entries + LIVE_BLOCKS * 4 * model.width * (c.rows + columns))
         // c.nodes
         for site, c in capacities.items()
     }
     return Prediction(
+        based_on_version=precedent.version if precedent else None,
         coordinator=coordinator,
         shares=shares,
         columns=columns,

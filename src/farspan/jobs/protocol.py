@@ -139,6 +139,7 @@ class Inspection(Struct, frozen=True, kw_only=True):
 
     doing: str
     busy: bool  # its nodes have work in hand
+    recent_work_s: float  # its threads' time in the last few phases
     findings: list[Finding]
     waiting_for: dict[str, float]  # by site, in seconds
     links: dict[str, Link]

@@ -9,6 +9,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from farspan.border.service import Border
+from farspan.engine.concurrency import first_of
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.jobs import repair
 from farspan.jobs.admission import Admission
@@ -111,7 +112,13 @@ class JobService:
         log = self._host.log
         if log.leader is None:
             raise Unavailable(log.trouble() or f"site {self._site.name} is electing a leader")
-        return await self._host.rpc.call(log.leader, method, request, timeout_s)
+        leader = log.leader
+
+        async def deposed() -> None:
+            await log.until(lambda: log.leader != leader)
+            raise Unavailable(f"node {leader} no longer leads site {self._site.name}")
+
+        return await first_of(self._host.rpc.call(leader, method, request, timeout_s), deposed())
 
     async def _catch_up(self, known: object) -> None:
         """Before denying that something exists, make sure that this node is not just behind."""

@@ -9,6 +9,7 @@ from farspan.sitelog.table import Entry
 
 MAX_MODELS = 1000
 MAX_RUNNING = 4  # of one home's jobs; later ones have their cuts, and wait for a plan
+MAX_OPEN = 256  # with ended jobs, which stay open until every site has heard
 KEPT_JOBS = 1000  # closed jobs that a site remembers
 PROMPT_US = 1_000_000
 
@@ -110,7 +111,12 @@ class Delivered(Struct, tag=True):
     topic: str
     site: str
     delivery: Delivery
-    capacity: Capacity | None = None
+
+
+class Measured(Struct, tag=True):
+    """Remember sites' capacities, to plan from without asking them again."""
+
+    capacities: dict[str, Capacity]
 
 
 class Accept(Struct, tag=True, kw_only=True):
@@ -190,6 +196,7 @@ class Close(_OnJob):
 Command = (
     Declare
     | Delivered
+    | Measured
     | Accept
     | Follow
     | Fix
@@ -210,10 +217,10 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             _declare(state, model)
             state.deliveries.pop(topic("model", model.spec.name), None)
             state.deliveries.pop(topic("dataset", model.spec.dataset), None)
-        case Delivered(key, site, delivery, capacity):
+        case Delivered(key, site, delivery):
             state.deliveries.setdefault(key, {})[site] = delivery
-            if capacity:
-                state.capacities[site] = capacity
+        case Measured(capacities):
+            state.capacities.update(capacities)
         case Tally(name, account, capacities) if job := state.open.get(name):
             job.account = job.account or account
             state.capacities.update(capacities)
@@ -254,6 +261,11 @@ def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
         raise NotReady(
             f"site {model.home} already has {command.queue_limit} unfinished jobs, which is its "
             "limit; wait for one, or cancel it"
+        )
+    if len(state.open) >= MAX_OPEN:
+        raise NotReady(
+            f"site {model.home} has {MAX_OPEN} jobs whose ending some site has yet to hear, which "
+            "is the limit; `farspan status` names the site that is away"
         )
     number = state.numbers[model.spec.name] = state.numbers.get(model.spec.name, 0) + 1
     charter = Charter(

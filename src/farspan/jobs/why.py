@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from farspan.disk import write_atomically
+from farspan.engine.order import Progress
 from farspan.errors import FarspanError, Unavailable
 from farspan.jobs.api import Finding, JobStatus, Why
 from farspan.jobs.office import Office
@@ -22,7 +23,9 @@ from farspan.transport.api import Method
 INSPECT_TIMEOUT_S = 2.5
 NODE_TIMEOUT_S = 0.5
 PROBE_BYTES = 2**16
-SLOW_TASK_S = 3.0
+SLOW_TASK_S = 2.0
+SLOW_SITE_TIMES = 2.0
+NOTICEABLE_S = 0.2
 SLOW_LINK_TIMES = 2.5
 LONG_TRIP_S = 1.0
 
@@ -80,9 +83,11 @@ class Inspector:
         nodes = await self._troubled_nodes() if name in site.state.open else []
         part = self._office.parts.get(name)
         idle = "done" if site.state.find(name) else "has not heard of the job"
+        progress = (part and part.progress) or Progress()
         return Inspection(
             doing=_doing(part) if part else idle,
-            busy=bool(part and part.progress and part.progress.waiting_on_nodes),
+            busy=bool(progress.waiting_on_nodes),
+            recent_work_s=sum(t.compute_s + t.disk_s for t in progress.timeline[-4:]),
             findings=[*nodes, *self._findings(site.state.job(name), part)] if part else [],
             waiting_for=part.waiting_for() if part else {},
             links=site.links(),
@@ -206,12 +211,24 @@ def _slow_links(seen: dict[str, Inspection]) -> Iterator[Finding]:
 
 
 def _slowest_site(seen: dict[str, Inspection]) -> Iterator[Finding]:
-    """The sites that others wait for, and whose nodes are at work."""
+    """A site whose nodes are at work while others wait for it, now or round after round."""
     for site, own in sorted(seen.items()):
-        waited_s = max(each.waiting_for.get(site, 0.0) for each in seen.values())
-        if waited_s >= OVERDUE_S and own.doing.startswith("computing") and own.busy:
+        others = [each for other, each in seen.items() if other != site]
+        if not (others and own.doing.startswith("computing")):
+            continue
+        waited_s = max(each.waiting_for.get(site, 0.0) for each in others)
+        usual_s = statistics.median(each.recent_work_s for each in others)
+        if waited_s >= OVERDUE_S and own.busy:
             cause = f"other sites have waited {waited_s:.0f} s for site {site} ({own.doing})"
-            yield Finding("site", site, cause, "It sets the pace. Give it more nodes or threads.")
+        elif own.recent_work_s > max(SLOW_SITE_TIMES * usual_s, NOTICEABLE_S):
+            cause = (
+                f"site {site} computed for {own.recent_work_s:.1f} s in the last rounds, "
+                f"and the others for {usual_s:.1f} s"
+            )
+        else:
+            continue
+        advice = "It sets the pace. Check its nodes' load, or give it more nodes or threads."
+        yield Finding("site", site, cause, advice)
 
 
 def _seconds_left(status: JobStatus) -> float | None:
