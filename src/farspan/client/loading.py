@@ -80,22 +80,22 @@ def save(
     """Send the batches that have no receipt yet. The last one goes last, and so marks the end."""
     own_id = load_id is None
     load_id = load_id or _own_id(client, dataset, staged)
-    receipts: list[Receipt] = []
-    found: list[int] = []
+    ids = [f"{load_id}:{number}" for number in range(len(staged))]
 
-    def send(number: int) -> None:
-        receipt = client.receipt(dataset, f"{load_id}:{number}")
-        if receipt is not None:
-            found.append(number)
-        if receipt is None or not own_id:  # the site checks a chosen id against the content
-            receipt = client.put(dataset, f"{load_id}:{number}", staged.batch(number))
-        receipts.append(receipt)
-        on_progress("saving", len(receipts) / len(staged))
+    def send(number: int) -> Receipt:
+        return client.put(dataset, ids[number], staged.batch(number))
 
-    numbers = range(len(staged))
     with ThreadPoolExecutor(SENDERS) as pool:
-        list(pool.map(send, numbers[:-1]))
-        list(pool.map(send, numbers[-1:]))
+        earlier = list(pool.map(partial(client.receipt, dataset), ids))
+        found = [number for number, receipt in enumerate(earlier) if receipt]
+        if not own_id:  # before anything new is saved, the site checks the id against the content
+            list(pool.map(send, found))
+        receipts = [receipt for receipt in earlier if receipt]
+        missing = [number for number, receipt in enumerate(earlier) if not receipt]
+        for numbers in (missing[:-1], missing[-1:]):
+            for receipt in pool.map(send, numbers):
+                receipts.append(receipt)
+                on_progress("saving", len(receipts) / len(ids))
     rows, entries = sum(r.rows for r in receipts), sum(r.entries for r in receipts)
     return Loaded(dataset, load_id, staged.op, rows, entries, len(staged), len(found))
 
