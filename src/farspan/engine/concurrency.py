@@ -37,8 +37,8 @@ async def first_of(work: Awaitable[T], watchdog: Awaitable[None]) -> T:
         return cast(T, (tasks[0] if tasks[0].done() else tasks[1]).result())
     finally:
         for task in tasks:
-            if not task.cancel() and not task.cancelled():
-                task.exception()  # marks it as seen
+            task.cancel()
+            task.add_done_callback(lambda done: done.cancelled() or done.exception())  # seen
 
 
 class Shared:

@@ -15,12 +15,14 @@ from farspan.engine.shards import Shard, Shards
 from farspan.engine.steps import Steps
 from farspan.engine.tasks import Note, Task
 from farspan.engine.workspace import Workspace
+from farspan.kernels.dense import column_survey, rows_in_use
 from farspan.kernels.sparse import add_loadings, add_scores
 from farspan.solver.arrays import Array
 from farspan.solver.exact import to_limbs
 from farspan.solver.fixed import FixedPoint
 from farspan.solver.frame import advance, inner
 
+_MOST_BLOCK_STRIPS = 12
 _FEWEST_BLOCKS = 6  # so that multiplying overlaps with the arrival of later strips
 
 
@@ -68,18 +70,10 @@ class Scores:
             z, keys = scores[shard], shards[shard].key_hashes
             if not len(z):
                 z, keys = np.zeros((1, z.shape[1])), np.zeros(1, np.uint64)
-            squares = np.square(z)
-            largest = squares.max(axis=0)
-            total = squares.sum(axis=0, dtype=np.float64)
-            row = np.zeros(z.shape[1], np.int64)
-            row[2 * largest > total] = squares[:, 2 * largest > total].argmax(axis=0)
-            return (
-                z.sum(axis=0, dtype=np.float64),
-                total,
-                largest.astype(np.float64),
-                row,
-                keys[row],
-            )
+            sums, squares, largest = column_survey(z)
+            row, mostly_one = np.zeros(z.shape[1], np.int64), 2 * largest > squares
+            row[mostly_one] = abs(z[:, mostly_one]).argmax(axis=0)
+            return sums, squares, largest, row, keys[row]
 
         found = await together(self._space.compute(of_shard, shard) for shard in scores)
         return [np.array(list(scores)), *map(np.array, zip(*found, strict=True))]
@@ -106,8 +100,10 @@ class Scores:
                 add_loadings(
                     shards[shard].shown, task.part, z, fixed.item_scale, fixed.score_scale, out
                 )
-            touched = np.flatnonzero(out.any(axis=1))
-            return (touched, out[touched]) if len(touched) < 0.8 * len(out) else (touched[:0], out)
+            touched = rows_in_use(out)
+            if len(touched) < 0.9 * len(out):
+                return touched, out.take(touched, axis=0)
+            return np.arange(len(out)), out
 
         async with self._partial_slots:
             return await space.compute(multiply)
@@ -209,7 +205,7 @@ class Scores:
         space, layout, shape = self._space, self._space.layout, await self._space.shape()
         width = layout.k if shape.narrow else layout.m if local else layout.width
         fits = space.quarter_bytes // (4 * space.strip_bytes)
-        block_strips = max(1, min(fits, -(-layout.strips // _FEWEST_BLOCKS)))
+        block_strips = max(1, min(fits, _MOST_BLOCK_STRIPS, -(-layout.strips // _FEWEST_BLOCKS)))
         heights = [shard.rows + (0 if local else len(shard.hidden_rows)) for shard in group]
         scores = [np.zeros((height, width), shape.dtype) for height in heights]
         shifts = np.zeros((layout.strips, width))

@@ -26,6 +26,7 @@ from farspan.engine.timeline import Timeline
 from farspan.engine.worker import Worker
 from farspan.engine.workspace import Workspace, owners_of
 from farspan.errors import Refused, Unavailable
+from farspan.heap import release_freed_memory
 from farspan.rows.service import RowService
 from farspan.sitelog.host import Host
 from farspan.solver.layout import shard_count
@@ -37,6 +38,7 @@ from farspan.versions.service import VersionService
 Result = tuple[Solution, list[StagedBlock]]
 
 _TICK_S = 0.25
+_SETTLE_S = 5.0
 _LONGEST_PAUSE_S = 2.0
 
 logger = logging.getLogger(__name__)
@@ -80,7 +82,14 @@ class Engine:
         if ended := self._workers.keys() - set(jobs):
             for job in ended:
                 self._workers.pop(job).space.shared.close()
-            self._host.spawn(self._host.io(self._scratch.drop_where, lambda key: key.job in ended))
+            self._host.spawn(self._clean_up(ended))
+
+    async def _clean_up(self, jobs: Collection[str]) -> None:
+        for _ in range(2):  # again, for what the jobs' last threads put there meanwhile
+            await self._host.io(self._scratch.drop_where, lambda key: key.job in jobs)
+            await asyncio.sleep(_SETTLE_S)
+        if not self._workers:
+            await self._host.io(release_freed_memory)
 
     async def _attempt(self, order: Order, exchange: Exchange, timeline: Timeline) -> Result:
         """The number of shards follows from the exact size, which only assembling them shows."""

@@ -11,6 +11,7 @@ from farspan.engine.scratch import Arrays
 from farspan.engine.steps import Steps
 from farspan.engine.tasks import Note, Op, Task
 from farspan.engine.workspace import Workspace, as_arrays
+from farspan.kernels.dense import add_rows
 from farspan.solver import moments
 from farspan.solver.arrays import Array
 from farspan.solver.exact import to_limbs
@@ -63,20 +64,15 @@ class Strips:
         """One strip of the centred X'Z."""
         space = self._space
         sums, lengths, *_ = await space.note(Note.LOCAL_SURVEY if local else Note.SURVEY, round)
-        product = await self._product(Task(Op.PARTIAL, round, strip, local, [lengths]))
-        centre = (await space.shape()).columns.centre[self._layout.span(strip)]
-
-        def correct() -> Array:
-            product[:] -= np.outer(centre.astype(product.dtype), sums.astype(product.dtype))
-            return product
-
-        return await space.compute(correct)
+        return await self._product(Task(Op.PARTIAL, round, strip, local, [lengths]), sums)
 
     async def probe(self, task: Task) -> Arrays:
         """The limbs of (g'x, g'g, x'x) for each suspect direction g and its row x."""
 
         async def one(strip: int) -> Array:
-            product = await self._product(replace(task, op=Op.PARTIAL, part=strip))
+            product = await self._product(
+                replace(task, op=Op.PARTIAL, part=strip), np.zeros(len(task.arrays[0]))
+            )
             g, x = np.hsplit(product.astype(np.float64), 2)
             g = g / task.arrays[0][: g.shape[1]]
             return to_limbs(np.array([(g * x).sum(0), (g * g).sum(0), (x * x).sum(0)]), 3)
@@ -134,23 +130,20 @@ class Strips:
             lambda: np.hstack([coder.decode(p, rank) for p in payloads])
         )
 
-    async def _product(self, task: Task) -> Array:
+    async def _product(self, task: Task, score_sums: Array) -> Array:
         """Add up every node's part of one strip of X'Z."""
         space, shape = self._space, await self._space.shape()
-        bound = shape.columns.length_bound(self._layout.span(task.part))
-        fixed = FixedPoint(bound, task.arrays[0], shape.dtype)
-        total, adding = fixed.zeros(), asyncio.Lock()
+        span = self._layout.span(task.part)
+        fixed = FixedPoint(shape.columns.length_bound(span), task.arrays[0], shape.dtype)
+        total, adding = await space.compute(fixed.zeros), asyncio.Lock()
         turn = task.part % len(space.shard_nodes)
         nodes = iter(space.shard_nodes[turn:] + space.shard_nodes[:turn])
-
-        def add(touched: Array, part: Array) -> None:
-            total[slice(None) if len(part) == len(total) else touched] += part
 
         async def gather() -> None:
             for node in nodes:
                 touched, part = await space.call(node, task)
                 async with adding:
-                    await space.compute(add, touched, part)
+                    await space.compute(add_rows, total, touched, part)
 
         await together(gather() for _ in range(_NODES_AT_ONCE))
-        return await space.compute(fixed.value, total)
+        return await space.compute(fixed.value, total, shape.columns.centre[span], score_sums)

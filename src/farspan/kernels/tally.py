@@ -1,19 +1,15 @@
 """Per-column counts, sums and spreads of a shard's entries."""
 
-from typing import Any
-
 import numpy as np
-from numba import njit, types
-from numpy.typing import NDArray
 
-Array = NDArray[Any]
+from farspan.kernels.jit import Array, frozen, kernel
 
 _WINDOW = 1 << 20  # columns summed at a time, which bounds the memory
 
 
 def tally(indices: Array, values: Array, columns: int) -> tuple[Array, Array, Array, Array]:
     """The columns that have entries, with their count, sum, and spread about their own mean."""
-    values = values.astype(np.float64, copy=False)
+    indices, values = frozen(indices, np.int32), frozen(values, np.float64)
     parts = []
     for start in range(0, columns, _WINDOW):
         width = min(_WINDOW, columns - start)
@@ -25,17 +21,7 @@ def tally(indices: Array, values: Array, columns: int) -> tuple[Array, Array, Ar
     return used, count, total, spread
 
 
-_SIGNATURE = types.void(
-    types.Array(types.int32, 1, "C", readonly=True),
-    types.Array(types.float64, 1, "C", readonly=True),
-    types.int64,
-    types.int32[::1],
-    types.float64[::1],
-    types.float64[::1],
-)
-
-
-@njit(_SIGNATURE, nogil=True, cache=True)  # type: ignore[untyped-decorator]
+@kernel
 def _tally(
     indices: Array, values: Array, start: int, count: Array, total: Array, spread: Array
 ) -> None:

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from farspan.kernels import sparse, tally
+from farspan.kernels import dense, sparse, tally
 
 _SIDE = 64
 
@@ -16,6 +16,11 @@ def compile_all() -> None:
     for real, fixed in ((np.float32, np.int32), (np.float64, np.int64)):
         tiles = sparse.lay_out(indptr, indices, np.ones(len(indices), real), 2 * _SIDE, _SIDE)
         z = np.zeros((_SIDE, 1), real)
+        ones = np.ones(_SIDE, real)
+        dense.column_squares(z, ones)
+        dense.column_survey(z)
+        dense.rescale(z.astype(fixed), ones, ones[:1], ones, ones[:1])
+        dense.add_rows(z.astype(fixed), dense.rows_in_use(z.astype(fixed)), z[:0])
         sparse.add_scores(tiles, 0, np.ones((2 * _SIDE, 1), real), z)
         for strip in range(2):
             sparse.add_loadings(tiles, strip, z, np.ones(_SIDE), np.ones(1), z.astype(fixed))

@@ -6,12 +6,15 @@ import resource
 import sys
 from contextlib import suppress
 
+from farspan.heap import keep_freed_memory
+
 SWITCH_INTERVAL_S = 0.001  # how long a thread that left a kernel waits for a busy event loop
 
 
 def tune_process() -> None:
     """Call it after the imports."""
     os.umask(0o077)
+    keep_freed_memory()
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     gc.freeze()  # a full collection would walk all of numba, and stall heartbeats
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -27,12 +27,6 @@ def log(x: Array) -> Array:
     return result
 
 
-def column_norms(a: Array) -> Array:
-    """The float64 length of each column of `a` (n, m)."""
-    result: Array = np.sqrt(np.square(a).sum(axis=0, dtype=np.float64))
-    return result
-
-
 def reciprocal(x: Array) -> Array:
     """1 / x where x is positive, and 0 elsewhere."""
     result: Array = np.divide(1, x, out=np.zeros_like(x), where=x > 0)

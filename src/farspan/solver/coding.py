@@ -7,7 +7,8 @@ import numpy as np
 
 from farspan.codec import lossy
 from farspan.codec.exact import pack
-from farspan.solver.arrays import Array, column_norms, reciprocal
+from farspan.kernels.dense import column_squares
+from farspan.solver.arrays import Array, reciprocal
 from farspan.solver.layout import Layout
 from farspan.solver.ritz import NULL, crowding
 from farspan.solver.wire import arrays_of
@@ -31,7 +32,7 @@ class Coder:
 
     def size(self, a: Array) -> Array:
         """The weighted length of each column."""
-        return column_norms(a * reciprocal(self.item_scale)[:, None])
+        return np.sqrt(column_squares(a, reciprocal(self.item_scale)))
 
     def decode(self, payload: bytes, width: int) -> Array:
         """The (strip's columns, width) matrix that a message stands for."""

@@ -4,7 +4,8 @@ from typing import Any
 
 import numpy as np
 
-from farspan.solver.arrays import Array, reciprocal
+from farspan.kernels.dense import rescale
+from farspan.solver.arrays import Array
 
 
 class FixedPoint:
@@ -20,8 +21,6 @@ class FixedPoint:
         """An empty sum."""
         return np.zeros((len(self.item_scale), len(self.score_scale)), self._integer)
 
-    def value(self, total: Array) -> Array:
-        """A sum, as floats."""
-        value: Array = np.multiply(total, reciprocal(self.score_scale), dtype=self.item_scale.dtype)
-        value *= reciprocal(self.item_scale)[:, None]
-        return value
+    def value(self, total: Array, centre: Array, score_sums: Array) -> Array:
+        """A sum as floats, corrected for the part of the mean that the rows leave implicit."""
+        return rescale(total, 1 / self.item_scale, 1 / self.score_scale, centre, score_sums)

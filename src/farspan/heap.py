@@ -1,0 +1,25 @@
+"""Keeps freed memory for reuse while jobs run, where the C library is glibc.
+
+A job makes and frees arrays of several megabytes all the time. By default each one goes back to
+the kernel, and touching fresh pages costs a virtual machine more than the arithmetic on them.
+"""
+
+import ctypes
+import platform
+
+_M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8
+
+_glibc = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
+
+
+def keep_freed_memory() -> None:
+    """Serve all threads and sizes from one heap that does not shrink. Call it before any thread."""
+    if _glibc:
+        for option, value in ((_M_ARENA_MAX, 1), (_M_MMAP_MAX, 0), (_M_TRIM_THRESHOLD, -1)):
+            _glibc.mallopt(option, value)
+
+
+def release_freed_memory() -> None:
+    """Give the heap's free pages back to the kernel."""
+    if _glibc:
+        _glibc.malloc_trim(0)

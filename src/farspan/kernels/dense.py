@@ -1,0 +1,93 @@
+"""Single passes over a dense matrix, which numpy would need several temporaries for."""
+
+import numpy as np
+
+from farspan.kernels.jit import Array, frozen, kernel
+
+
+def column_squares(a: Array, row_weights: Array) -> Array:
+    """The float64 sum of squares of each column of a * row_weights[:, None]."""
+    out = np.zeros(a.shape[1])
+    _column_squares(frozen(a), frozen(row_weights, np.float64), out)
+    return out
+
+
+def column_survey(a: Array) -> Array:
+    """Each column's sum, sum of squares and largest square, as float64 (3, m)."""
+    out = np.zeros((3, a.shape[1]))
+    _column_survey(frozen(a), *out)
+    return out
+
+
+def rescale(
+    integers: Array, row_scale: Array, column_scale: Array, left: Array, right: Array
+) -> Array:
+    """integers * outer(row_scale, column_scale) - outer(left, right), typed as `row_scale`."""
+    out = np.empty(integers.shape, row_scale.dtype)
+    vectors = (frozen(vector, out.dtype) for vector in (row_scale, column_scale, left, right))
+    _rescale(frozen(integers), *vectors, out)
+    return out
+
+
+def rows_in_use(a: Array) -> Array:
+    """The indices of the rows of an integer matrix that are not all zero."""
+    out = np.empty(len(a), np.int64)
+    return out[: _rows_in_use(frozen(a), out)]
+
+
+def add_rows(total: Array, rows: Array, part: Array) -> None:
+    """total[rows] += part, for distinct rows."""
+    if part.shape != (len(rows), total.shape[1]) or not ((rows >= 0) & (rows < len(total))).all():
+        raise ValueError(f"{part.shape} values for {len(rows)} rows do not fit into {total.shape}")
+    _add_rows(total, frozen(rows, np.int64), frozen(part, total.dtype))
+
+
+@kernel
+def _column_squares(a: Array, row_weights: Array, out: Array) -> None:
+    for i in range(a.shape[0]):
+        row, weight = a[i], row_weights[i]
+        for j in range(len(out)):
+            value = row[j] * weight
+            out[j] += value * value
+
+
+@kernel
+def _column_survey(a: Array, sums: Array, squares: Array, largest: Array) -> None:
+    for i in range(a.shape[0]):
+        row = a[i]
+        for j in range(len(sums)):
+            value = np.float64(row[j])
+            square = value * value
+            sums[j] += value
+            squares[j] += square
+            largest[j] = square if square > largest[j] else largest[j]
+
+
+@kernel
+def _rescale(
+    integers: Array, row_scale: Array, column_scale: Array, left: Array, right: Array, out: Array
+) -> None:
+    for i in range(out.shape[0]):
+        source, row, scale, shift = integers[i], out[i], row_scale[i], left[i]
+        for j in range(len(row)):
+            row[j] = out.dtype.type(source[j]) * column_scale[j] * scale - shift * right[j]
+
+
+@kernel
+def _rows_in_use(a: Array, out: Array) -> int:
+    count = 0
+    for i in range(a.shape[0]):
+        for value in a[i]:
+            if value:
+                out[count] = i
+                count += 1
+                break
+    return count
+
+
+@kernel
+def _add_rows(total: Array, rows: Array, part: Array) -> None:
+    for i in range(len(rows)):
+        target, source = total[rows[i]], part[i]
+        for j in range(len(target)):
+            target[j] += source[j]
