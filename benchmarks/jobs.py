@@ -5,6 +5,7 @@ python benchmarks/jobs.py [--columns N] [--k K] [--slow-links] [--slow-cpu] [--c
 
 import argparse
 import tempfile
+import time
 
 from farspan.client.site import Client
 from farspan.inputs.generate import Recipe, chunks
@@ -35,9 +36,12 @@ def dry_run(home: Client) -> None:
     )
 
 
-def run(federation: Federation, home: Client, coordinator: str | None) -> list[str]:
+def run(
+    federation: Federation, home: Client, coordinator: str | None, late_plan: bool
+) -> list[str]:
     """Print one job's figures, and return its version's digests."""
-    request = JobRequest(model="m", parent="none", coordinator=coordinator)
+    cutoff_us = time.time_ns() // 1000 if late_plan else None
+    request = JobRequest(model="m", parent="none", coordinator=coordinator, cutoff_us=cutoff_us)
     status = home.jobs.wait(home.jobs.submit(request).job)
     manifests = [
         Client(federation.connect(site)).model("m", status.version).manifest
@@ -63,6 +67,7 @@ def main() -> None:
     parser.add_argument("--slow-links", action="store_true", help="one site at 10 Mbit/s")
     parser.add_argument("--slow-cpu", action="store_true", help="one site at a third")
     parser.add_argument("--coordinators", action="store_true", help="also force each in turn")
+    parser.add_argument("--late-plan", action="store_true", help="plan from fresh reports")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, Federation(folder, policy="open") as federation:
         home = load(federation, Recipe(rows=options.rows, columns=options.columns), options.k)
@@ -72,7 +77,9 @@ def main() -> None:
             federation.slow_cpu(federation.sites[2], share=1 / 3)
         dry_run(home)
         turns = [None, *federation.sites] if options.coordinators else [None]
-        first, *others = [run(federation, home, turn) for turn in turns * options.repeats]
+        first, *others = [
+            run(federation, home, turn, options.late_plan) for turn in turns * options.repeats
+        ]
         dry_run(home)
         if any(digests != first for digests in others):
             raise SystemExit("the jobs' results differ")

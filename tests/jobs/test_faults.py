@@ -81,10 +81,12 @@ class World:
         until(lambda: (now := self.at[HOME].jobs.status(status.job).progress) and now.round)
         return status
 
-    def finding(self, status, kind, subject, at=HOME):
+    def finding(self, status, kind, subject, at=HOME, saying=""):
         def look():
             findings = self.at[at].jobs.why(status.job).findings
-            return [f for f in findings if (f.kind, f.subject) == (kind, subject)]
+            return [
+                f for f in findings if (f.kind, f.subject) == (kind, subject) and saying in f.cause
+            ]
 
         return until(look)[0]
 
@@ -265,21 +267,31 @@ def test_why_names_each_fault(world):
     world.fed.cut(NEAR, FAR)
     world.finding(status, "link", f"{NEAR}->{FAR}")
     world.fed.cut(FAR)
-    assert "down or cut off" in world.finding(status, "site", FAR).cause
-    assert "cut off or stalled" in world.finding(status, "site", FAR, at=FAR).cause
+    world.finding(status, "site", FAR, saying="down or cut off")
+    world.finding(status, "site", FAR, at=FAR, saying="cut off or stalled")
     world.fed.heal()
     follower = next(n for n in world.fed.nodes(NEAR) if n != world.fed.leader(NEAR))
     world.fed.pause(NEAR, follower)
-    world.finding(status, "node", f"{NEAR}/{follower}")
+    world.finding(status, "node", f"{NEAR}/{follower}", saying="is down")
     world.fed.resume(NEAR)
+    world.fed.slow_cpu(FAR, "n1", 0.2)
+    world.finding(status, "node", f"{FAR}/n1", saying="is slow")
+    world.fed.slow_cpu(FAR, "n1")
     world.fed.slow(HOME, FAR, round_trip_ms=1500)
-    assert "round trip" in world.finding(status, "link", f"{HOME}->{FAR}").cause
+    world.finding(status, "link", f"{HOME}->{FAR}", saying="round trip")
     world.fed.heal()
     try:
         world.fed.fill_disk(FAR)
-        until(lambda: "space" in str(world.at[FAR].jobs.why(status.job).findings))
+        world.finding(status, "node", f"{FAR}/n0", at=FAR, saying="No space left")
     finally:
         world.fed.fill_disk(FAR, full=False)
+
+
+def test_a_job_accounts_for_every_byte(world):
+    status = world.wait(world.submit())
+    time.sleep(1)
+    counted = world.sent() - world.sent_before
+    assert abs(status.wan_bytes - counted) < 6000
 
 
 def test_several_jobs_at_once_each_match_the_twin(world):

@@ -23,8 +23,7 @@ SPARSE_FLOPS = 8e9
 DENSE_FLOPS = 4e10
 CODED_VALUES = 1.5e8
 DENSE_FLOPS_PER_VALUE = 16  # times the block's width, in each round
-TRIPS_PER_ROUND = 2
-EXTRA_ROUNDS = 2  # the moments, the merged start and the commit cost about this many
+EXTRA_ROUNDS = 3  # the moments, the merged start and the commit cost about this many
 
 ENTRY_BYTES = 16
 LIVE_BLOCKS = 6  # matrices of the block's width that a site keeps, for rows and for columns
@@ -96,6 +95,10 @@ class RoundModel:
     def link_s(self, a: str, b: str, share: float) -> float:
         """Residuals go to the owner and sums come back, so a link carries both ends' shares."""
         return share * self._block_bytes / self._rate[f"{a}>{b}"]
+
+    def longest_trip_s(self) -> float:
+        """Each round goes to the owners and back, and so over every link."""
+        return max(self._trip_s.values(), default=0.0)
 
     def compute_s(self, site: str, share: float) -> float:
         capacity = self._capacities[site]
@@ -190,7 +193,7 @@ def predict(
     coordinator, shares = model.place(request.coordinator)
     parts = {site: share / sum(shares.values()) for site, share in shares.items()}
     link_s, compute_s = model.busiest_s(parts)
-    waits_s = TRIPS_PER_ROUND * model.coordination_s(coordinator)
+    waits_s = model.longest_trip_s() + model.coordination_s(coordinator)
     if request.settings.method == "textbook":
         link_s, waits_s = model.coordination_s(coordinator), 0.0
     rounds = model.estimate.rounds + EXTRA_ROUNDS
@@ -208,7 +211,7 @@ def predict(
         shares=shares,
         columns=columns,
         rounds=model.estimate.rounds,
-        seconds=rounds * (max(link_s, compute_s) + min(link_s, compute_s) / 2 + waits_s),
+        seconds=rounds * (link_s + compute_s + waits_s),
         link_seconds=rounds * (link_s + waits_s),
         compute_seconds=rounds * compute_s,
         wan_bytes=model.estimate.bytes,

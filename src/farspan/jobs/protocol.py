@@ -145,6 +145,7 @@ class Inspection(Struct, frozen=True, kw_only=True):
     links: dict[str, Link]
     unreachable: dict[str, str]  # by site, with the cause
     sent_bytes: Count
+    took_s: float = 0.0  # to make this account
 
 
 DIRECT: Method[tuple[Directive, Timing], Answer] = Method(

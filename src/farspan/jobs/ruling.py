@@ -13,7 +13,9 @@ from farspan.jobs.protocol import Capacity, Outcome, Report, Stage
 from farspan.jobs.state import Command, Decide, Fix, Grant, Job, Tally
 from farspan.specs import Cut
 
-CLOSING_BYTES = 700  # what a link to or from the home carries after its last count
+# A link to or from the home still carries the last reports and the account itself after its count.
+CLOSING_BYTES = 1500
+CLOSING_BYTES_PER_LINK = 16
 
 
 def merged(old: Report | None, new: Report) -> Report:
@@ -129,7 +131,8 @@ def _capacities(reports: dict[str, Report]) -> dict[str, Capacity]:
 def _account(job: Job, reports: dict[str, Report], now_us: int) -> Account:
     home = job.charter.home
     links = {site: dict(report.sent_bytes) for site, report in sorted(reports.items())}
+    closing_bytes = CLOSING_BYTES + CLOSING_BYTES_PER_LINK * len(links) ** 2
     for site in links.keys() - {home}:
         for sender, receiver in ((home, site), (site, home)):
-            links[sender][receiver] = links[sender].get(receiver, 0) + CLOSING_BYTES
+            links[sender][receiver] = links[sender].get(receiver, 0) + closing_bytes
     return Account(max(0, now_us - job.submitted_us) / 1e6, links)

@@ -21,7 +21,10 @@ from farspan.jobs.status import OVERDUE_S, status_of
 from farspan.transport.api import Method
 
 INSPECT_TIMEOUT_S = 2.5
-NODE_TIMEOUT_S = 0.5
+NODE_TIMEOUT_S = 1.0
+WATCH_S = 0.25
+TICK_S = 0.005
+STARVED_SHARE = 0.45
 PROBE_BYTES = 2**16
 SLOW_TASK_S = 2.0
 SLOW_SITE_TIMES = 2.0
@@ -71,14 +74,14 @@ class Inspector:
             while len(trips_s) < 2 and min(trips_s, default=math.inf) > LONG_TRIP_S:
                 started_s = time.monotonic()
                 seen = await site.call(peer, INSPECT, name, name, INSPECT_TIMEOUT_S)
-                trips_s.append(time.monotonic() - started_s)
+                trips_s.append(time.monotonic() - started_s - seen.took_s)
         except FarspanError:
             return None
         known = seen.links.get(site.name, Link(None, None))
         return replace(seen, links=seen.links | {site.name: Link(min(trips_s), known.bytes_per_s)})
 
     async def _inspect_for(self, _peer: str, name: str) -> Inspection:
-        site = self._site
+        site, started_s = self._site, time.monotonic()
         self._office.attend()
         nodes = await self._troubled_nodes() if name in site.state.open else []
         part = self._office.parts.get(name)
@@ -93,6 +96,7 @@ class Inspector:
             links=site.links(),
             unreachable=site.unreachable() if part else {},
             sent_bytes=sum(site.border.sent_bytes(name).values()),
+            took_s=time.monotonic() - started_s,
         )
 
     async def _own_trouble(self, _request: None) -> str | None:
@@ -102,6 +106,8 @@ class Inspector:
             await host.io(write_atomically, host.config.data_dir / "probe", bytes(PROBE_BYTES))
         except Unavailable as error:
             return f"node {host.config.node} {error}"
+        if (share := await _running_share()) < STARVED_SHARE:
+            return f"node {host.config.node} is slow: it gets to run only {share:.0%} of the time"
         return host.log.trouble()
 
     async def _troubled_nodes(self) -> list[Finding]:
@@ -136,9 +142,19 @@ class Inspector:
             yield Finding("bytes", site, cause, "The job is refused if the cap has no more room.")
 
 
+async def _running_share() -> float:
+    """The share of its timers that this process gets to in time."""
+    started_s, ticks = time.monotonic(), 0
+    while (watched_s := time.monotonic() - started_s) < WATCH_S:
+        await asyncio.sleep(TICK_S)
+        ticks += 1
+    return ticks * TICK_S / watched_s
+
+
 def _doing(part: Part) -> str:
     if part.doing == "computing" and part.progress:
-        return f"computing: {part.progress.phase}, round {part.progress.round}"
+        phase = part.progress.phase
+        return f"computing: {phase}" + (f" {part.progress.round}" if phase == "round" else "")
     return part.doing
 
 
