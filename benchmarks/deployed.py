@@ -1,0 +1,159 @@
+"""Loads generated rows into a deployed federation, times a job there, and checks its result.
+
+    python benchmarks/deployed.py declare PROFILE SHAPE            # at one site
+    python benchmarks/deployed.py load PROFILE SHAPE --site I [--part P --parts N]
+    python benchmarks/deployed.py run PROFILE SHAPE                # at the declaring site
+    python benchmarks/deployed.py check PROFILE SHAPE [--part P --parts N]
+
+SHAPE is --rows, --columns, --row-length, --popularity, --sites and -k, the same in every command.
+`load` and `check` can be split among a site's machines. `check` shares no arithmetic with the
+product: it generates all sites' rows again and computes its components' residuals in float64.
+"""
+
+import argparse
+import json
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from queue import SimpleQueue
+
+import numba
+import numpy as np
+
+from farspan import Client
+from farspan.inputs.generate import Recipe, matrix, planted_directions
+from farspan.jobs.api import JobRequest
+from farspan.rows.batch import Batch
+from farspan.specs import ModelSpec, SolverSettings
+
+BATCH_ENTRIES = 4_000_000
+
+
+def runs_of_rows(recipe, site):
+    count, step = recipe.site_rows(site), max(1, int(BATCH_ENTRIES / recipe.row_length))
+    return [(site, start, min(count, start + step)) for start in range(0, count, step)]
+
+
+def declare(client, recipe, options):
+    client.rows.create_dataset(options.name, columns=recipe.columns)
+    client.jobs.create_model(ModelSpec(name=options.name, dataset=options.name, k=options.k))
+    client.jobs.wait_declared(options.name)
+    return {"declared": options.name}
+
+
+def load(client, recipe, options):
+    def put(run):
+        rows = matrix(recipe, *run)
+        client.rows.put(options.name, f"rows{run[1]}", Batch.from_matrix(np.arange(*run[1:]), rows))
+        return rows.nnz
+
+    with ThreadPoolExecutor(min(4, os.cpu_count())) as pool:
+        mine = runs_of_rows(recipe, options.site)[options.part :: options.parts]
+        return {"entries": sum(pool.map(put, mine))}
+
+
+def run(client, recipe, options):
+    settings = SolverSettings(method=options.method, rounds=options.rounds)
+    job = client.jobs.submit(JobRequest(model=options.name, settings=settings, parent="none")).job
+    status = client.jobs.wait(job)
+    manifest = client.versions.open(options.name, status.version).manifest
+    for site, timeline in manifest.timeline.items():
+        for t in timeline:
+            print(
+                f"{site:10} {t.name:10} wall {t.wall_s:6.1f}  compute {t.compute_s:6.1f}  disk "
+                f"{t.disk_s:6.1f}  local network {t.local_network_s:6.1f}  links {t.links_s:6.1f}"
+            )
+    return {
+        "job_seconds": status.seconds,
+        "entries": manifest.solution.entries,
+        "rounds": manifest.solution.rounds,
+        "bits_per_entry": 8 * status.wan_bytes / ((recipe.sites - 1) * recipe.columns * options.k),
+        "missed_estimate": manifest.solution.quality.missed_estimate,
+        "shield_cost": manifest.solution.quality.shield_cost,
+        "first_block": manifest.digests[0][:16],
+        "coordinator": manifest.coordinator,
+    }
+
+
+@numba.njit(nogil=True)
+def add_products(indptr, indices, values, w, out):
+    """out += X' [X w, 1]."""
+    z = np.ones(out.shape[1])
+    for row in range(len(indptr) - 1):
+        z[:-1] = 0
+        for entry in range(indptr[row], indptr[row + 1]):
+            for j in range(w.shape[1]):
+                z[j] += np.float64(values[entry]) * w[indices[entry], j]
+        for entry in range(indptr[row], indptr[row + 1]):
+            for j in range(len(z)):
+                out[indices[entry], j] += values[entry] * z[j]
+
+
+def check(client, recipe, options):
+    model = client.model(options.name, cache_bytes=0)
+    picked, planted = (
+        np.arange(options.k)[options.part :: options.parts],
+        planted_directions(recipe),
+    )
+    w, mean = np.empty((recipe.columns, len(picked)), np.float32), np.empty(recipe.columns)
+    planted, overlap = planted.tocsc(), np.zeros((recipe.planted, options.k))
+    for start, block in model.blocks():
+        span = slice(start, start + len(block.mean))
+        w[span], mean[span] = block.components[:, picked], block.mean
+        overlap += planted[:, span] @ block.components
+
+    threads, sums = os.cpu_count(), SimpleQueue()
+    for _ in range(threads):
+        sums.put(np.zeros((recipe.columns, len(picked) + 1)))
+
+    def add(run):
+        rows, out = matrix(recipe, *run), sums.get()
+        add_products(rows.indptr, rows.indices, rows.data, w, out)
+        sums.put(out)
+
+    with ThreadPoolExecutor(threads) as pool:
+        list(pool.map(add, [r for site in range(recipe.sites) for r in runs_of_rows(recipe, site)]))
+    total = sum(sums.get() for _ in range(threads))
+    true_mean, w = total[:, -1] / recipe.rows, w.astype(np.float64)
+    product = (total[:, :-1] - np.outer(total[:, -1], true_mean @ w)) / (recipe.rows - 1)
+    variance = (w * product).sum(axis=0)
+    claimed = model.explained_variance_[picked]
+    cosines = np.minimum(np.linalg.norm(overlap, axis=1), 1)
+    return {
+        "components": picked.tolist(),
+        "residuals": (np.linalg.norm(product - w * variance, axis=0) / variance).round(4).tolist(),
+        "variance_error": abs(claimed / variance - 1).max(),
+        "mean_error": (abs(mean - true_mean) / np.maximum(true_mean, 1e-300)).max(),
+        "planted_degrees": np.degrees(np.arccos(cosines)).max(initial=0),
+    }
+
+
+def main():
+    commands = {command.__name__: command for command in (declare, load, run, check)}
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("command", choices=commands)
+    parser.add_argument("profile")
+    parser.add_argument("--name", default="benchmark", help="of the dataset and the model")
+    parser.add_argument("--rows", type=float, default=40e6)
+    parser.add_argument("--columns", type=float, default=8e6)
+    parser.add_argument("--row-length", type=float, default=100)
+    parser.add_argument("--popularity", choices=["zipf", "equal"], default="zipf")
+    parser.add_argument("--unevenness", type=float, default=2)
+    parser.add_argument("--sites", type=int, default=6)
+    parser.add_argument("-k", type=int, default=200)
+    parser.add_argument("--method", default="fast")
+    parser.add_argument("--rounds", type=int)
+    parser.add_argument("--site", type=int, default=0)
+    parser.add_argument("--part", type=int, default=0)
+    parser.add_argument("--parts", type=int, default=1)
+    options = parser.parse_args()
+    shape = int(options.rows), int(options.columns), options.row_length, options.popularity
+    recipe = Recipe(*shape, sites=options.sites, planted=4, unevenness=options.unevenness)
+    started_s = time.perf_counter()
+    with Client(options.profile) as client:
+        result = commands[options.command](client, recipe, options)
+    print(json.dumps(result | {"command_seconds": round(time.perf_counter() - started_s, 1)}))
+
+
+if __name__ == "__main__":
+    main()
