@@ -17,12 +17,13 @@ from farspan.kernels.vectors import (
     load_first,
     multiply_add,
     prefetch,
+    prefetch_to_l2,
     store,
     store_first,
 )
 
 PANEL_BYTES = 2 * LINE_BYTES
-AHEAD_BYTES = 4096  # of dense rows that are asked for before they are needed
+AHEAD_BYTES = 8192  # of dense rows that are asked for before they are needed
 AHEAD_TARGETS = 4
 SCORE_BLOCK_BYTES = 256 << 10  # of scores that stay in the L2 cache across strips
 
@@ -39,11 +40,11 @@ def _add_row(
     """Add `value` times m elements of `source` to `target`, and fetch those at `ahead`."""
     lanes, j = LINE_BYTES // item_bytes(source), 0
     while j + lanes <= m:
-        prefetch(source, ahead + j)
+        prefetch_to_l2(source, ahead + j)
         _add_vector(target, to + j, value, source, at + j, 64)
         j += lanes
-    prefetch(source, ahead + j)
-    prefetch(source, ahead + m - 1)
+    prefetch_to_l2(source, ahead + j)
+    prefetch_to_l2(source, ahead + m - 1)
     while j + lanes // 4 <= m:
         _add_vector(target, to + j, value, source, at + j, 16)
         j += lanes // 4
@@ -60,13 +61,13 @@ def _add_row(
 @inlined
 def _prefetch_row(array: Array, at: int, m: int) -> None:
     for j in range(0, m, LINE_BYTES // item_bytes(array)):
-        prefetch(array, at + j)
-    prefetch(array, at + m - 1)
+        prefetch_to_l2(array, at + j)
+    prefetch_to_l2(array, at + m - 1)
 
 
 @inlined
 def _entries_ahead(dense: Array) -> int:
-    return min(16, 2 + AHEAD_BYTES // (dense.shape[1] * item_bytes(dense)))
+    return min(24, 2 + AHEAD_BYTES // (dense.shape[1] * item_bytes(dense)))
 
 
 @pasted

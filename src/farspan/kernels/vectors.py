@@ -138,14 +138,20 @@ def multiply_add(_: Any, factor: Any, vector: Any, total: Any) -> Any:
     return vector(vector.dtype, vector, vector), build
 
 
-@operation
-def prefetch(_: Any, array: Any, offset: Any) -> Any:
-    """Ask for the cache line at `offset`, which may lie outside the array."""
+def _prefetch(locality: int) -> Compiled:
+    def typer(_: Any, array: Any, offset: Any) -> Any:
+        def build(context: Any, builder: Any, _: Any, arguments: Any) -> None:
+            address = address_of(context, builder, array, *arguments)
+            pointer, read, data = builder.bitcast(address, cgutils.voidptr_t), _I32(0), _I32(1)
+            call_llvm(
+                builder, "llvm.prefetch.p0", ir.VoidType(), pointer, read, _I32(locality), data
+            )
 
-    def build(context: Any, builder: Any, _: Any, arguments: Any) -> None:
-        address = address_of(context, builder, array, *arguments)
-        pointer = builder.bitcast(address, cgutils.voidptr_t)
-        read, keep, data = _I32(0), _I32(3), _I32(1)
-        call_llvm(builder, "llvm.prefetch.p0", ir.VoidType(), pointer, read, keep, data)
+        return types.void(array, types.intp), build
 
-    return types.void(array, types.intp), build
+    return operation(typer)
+
+
+# Ask for the cache line at an offset, which may lie outside the array. The L2 cache can wait for
+# more lines at once, so it suits random rows from main memory.
+prefetch, prefetch_to_l2 = _prefetch(3), _prefetch(2)
