@@ -10,6 +10,7 @@ demo: $(VENV)/installed
 	$(BIN)/farspan demo
 
 test: $(VENV)/installed-dev
+	$(BIN)/python -m farspan.node.warm
 	$(BIN)/python -m pytest $(PYTEST_ARGS)
 
 lint: $(VENV)/installed-dev

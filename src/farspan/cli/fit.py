@@ -106,7 +106,8 @@ def fit_and_export(
     from farspan.sim.fit import fit
 
     sites = len(inputs.sites)
-    steps.show("starting", 0.0, words := f"{sites} sites of {shape['nodes']} nodes")
+    words = f"{sites} sites of {shape['nodes']} nodes (the first start compiles kernels)"
+    steps.show("starting", 0.0, words)
     with running(folder, sites, shape) as federation:
         steps.show("starting", 1.0, words)
         fitted = fit(federation, inputs, model, request, steps.show)

@@ -108,7 +108,7 @@ def _become_node(start: Start) -> NoReturn:
 
 def _serve() -> None:
     signal.signal(signal.SIGUSR1, signal.SIG_IGN)  # until a node listens for it
-    warm.compile_all()
+    warm.compile_side_by_side()
     gc.freeze()
     nursery = _Nursery()
     decoder = msgspec.json.Decoder(Request)
