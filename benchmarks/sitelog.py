@@ -48,9 +48,10 @@ def failover_s(federation: Federation, site: str, name: str, planned: bool) -> f
     (federation.stop if planned else federation.kill)(site, leader)
     write(federation, site, name)
     seconds = time.monotonic() - began
+    while federation.state(site, leader).pid is not None:
+        time.sleep(0.01)
     federation.start(site, leader)
     federation.wait_ready()
-    time.sleep(1)
     return seconds
 
 

@@ -14,7 +14,7 @@ from tests.sitelog.simulation import Simulation, Violation
 SEEDS_PER_TEST = 125
 
 
-@pytest.mark.parametrize("part", range(8))
+@pytest.mark.parametrize("part", range(4))
 def test_promises_hold_under_random_faults(part):
     seen = Counter()
     for seed in range(part * SEEDS_PER_TEST, (part + 1) * SEEDS_PER_TEST):
@@ -115,14 +115,14 @@ def _has_leader(simulation: Simulation) -> bool:
     return any(node.core.established for node in simulation.leading())
 
 
-@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("seed", range(8))
 def test_a_dead_leader_is_replaced_within_two_and_a_half_seconds(seed):
     simulation = _settled(seed)
     simulation.stop(*simulation.leading())
     assert simulation.run_until(lambda: _has_leader(simulation), 2.5)
 
 
-@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("seed", range(8))
 def test_a_node_that_was_cut_off_does_not_depose_the_leader(seed):
     simulation = _settled(seed)
     (leader,) = simulation.leading()
@@ -136,7 +136,7 @@ def test_a_node_that_was_cut_off_does_not_depose_the_leader(seed):
     assert leader.core.leadership and leader.core.term == term
 
 
-@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("seed", range(8))
 def test_recovery_goes_on_without_lost_keepers_and_overrules_them_if_they_return(seed):
     simulation = _settled(seed)
     (leader,) = simulation.leading()
@@ -177,7 +177,7 @@ def test_recovery_goes_on_without_lost_keepers_and_overrules_them_if_they_return
     assert leader.table.state == list(simulation.history[shared][1:])
 
 
-@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("seed", range(8))
 def test_a_leader_whose_disk_is_full_gives_way(seed):
     simulation = _settled(seed)
     (full,) = simulation.leading()

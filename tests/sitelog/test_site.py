@@ -147,7 +147,6 @@ async def test_an_old_disk_and_a_lagging_node_cannot_outvote_the_one_that_knows(
     await site.stop("n1")
     shutil.copytree(site.data_dir("n1"), old_copy)
     await site.restart("n1")
-    await eventually(lambda: len(keepers(site.hosts["n1"])) == 3)
     await site.services["n1"].put(0)
     await site.stop("n2")
     await site.services["n0"].put(1)  # on n0 and n1 alone

@@ -80,7 +80,10 @@ class Site:
         logs = [host.log for host in self.hosts.values()]
         await self.leader()
         await eventually(
-            lambda: all(log.caught_up and log.live() == sorted(self.hosts) for log in logs)
+            lambda: all(
+                log.caught_up and not log.trouble() and log.live() == sorted(self.hosts)
+                for log in logs
+            )
         )
 
     def data_dir(self, node: str) -> Path:

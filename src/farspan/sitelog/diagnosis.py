@@ -1,6 +1,7 @@
 """Says in words why a node cannot use the site log, and what an operator can do."""
 
 from farspan.sitelog.core import Core
+from farspan.sitelog.keepers import MIN_NODES
 
 RECOVER = "`farspan node recover`"
 
@@ -9,7 +10,7 @@ def diagnose(core: Core, disk_error: str | None) -> str | None:
     if disk_error:
         return f"node {core.node} {disk_error}; free some space or replace the disk"
     if core.leader is not None:
-        return None
+        return f"node {core.node} is about to become a keeper" if _awaited(core) else None
     campaign = core.campaign
     if campaign is None or campaign.voting:
         return "the site is electing a leader"
@@ -31,3 +32,11 @@ def diagnose(core: Core, disk_error: str | None) -> str | None:
             f"put a disk back, or accept that with {RECOVER}"
         )
     return "the site is electing a leader"
+
+
+def _awaited(core: Core) -> bool:
+    """Whether the site needs this node as a keeper before it can spare another node."""
+    roster = core.journal.open_rosters()[-1]
+    if core.node in roster.keepers:
+        return roster.keepers[core.node] != core.incarnation
+    return len(roster.keepers) < MIN_NODES and core.node not in roster.draining
