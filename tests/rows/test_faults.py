@@ -1,6 +1,10 @@
 import asyncio
+import contextlib
+import itertools
 import shutil
 from asyncio import to_thread
+from functools import partial
+from operator import methodcaller
 
 import numpy as np
 import pytest
@@ -292,5 +296,55 @@ def test_erasures_wait_for_their_time_and_share_a_rewrite(tmp_path):
             await set_hour(18.1)
             await eventually(lambda: done() == [True, True, False])
             assert rows.store.state.ledger("d").generation == 1
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("seed", [0])
+def test_cuts_stay_exact_while_nodes_restart_under_load(tmp_path, eager_compaction, seed):
+    rng, saved, checked = np.random.default_rng(seed), [], []
+
+    async def on_any_node(site, work):
+        """Like a client, give up on a node that goes away, and try another."""
+        while True:
+            node = rng.choice(list(site.services))
+            rows = site.services[node]
+            task = rows.host.spawn(work(rows))
+            await asyncio.wait([task])
+            if site.services.get(node) is rows and not isinstance(task.exception(), Unavailable):
+                return task.result()
+            await asyncio.sleep(0.05)
+
+    async def load_and_check(site, name):
+        for number in itertools.count():
+            batch, job = random_batch(rng), f"{name}{number}"
+            within_s = 0 if rng.random() < 0.3 else 3600
+            saved.append((job, batch))
+            await on_any_node(site, methodcaller("put", "d", job, batch, within_s))
+            cut = await on_any_node(site, methodcaller("cut", "d", None, job))
+            with contextlib.suppress(Refused):  # an erasure fell due
+                checked.append((cut, await on_any_node(site, partial(snapshot, cut=cut))))
+            await on_any_node(site, methodcaller("release", job))
+            await asyncio.sleep(0.1)
+
+    async def main():
+        async with Cluster(tmp_path, quick_service(history_s=0)) as cluster:
+            site = cluster.site
+            await site.services["n0"].catalogues.set_width("d", COLUMNS)
+            async with asyncio.TaskGroup() as group:
+                loaders = [group.create_task(load_and_check(site, name)) for name in "ab"]
+                for _ in range(4):
+                    goal = len(checked) + 5
+                    await eventually(lambda goal=goal: len(checked) >= goal)
+                    await site.restart(await site.leader() if rng.random() < 0.5 else "n1")
+                for loader in loaders:
+                    loader.cancel()
+            rows = site.services["n0"]
+            await rows.host.log.sync()
+            receipts = [(r.time_us, b) for job, b in saved if (r := rows.receipt("d", job))]
+            for cut, found in checked:
+                included = [b for time_us, b in sorted(receipts) if time_us <= cut.cutoff_us]
+                assert found == expected_rows(included)
+            assert rows.store.state.ledger("d").generation > 0
 
     asyncio.run(main())

@@ -50,7 +50,7 @@ class Compactor:
     """The leader plans, and any node merges. Every step leaves each cut in use as it was.
 
     A *join* packs small segments together and keeps every version. A *full compaction* walks up
-    the slots and folds the versions up to the horizon, freeing its input as it goes.
+    the slots and folds the versions up to the horizon, one committed step at a time.
     """
 
     def __init__(self, store: Store, shards: Shards, timing: Timing) -> None:

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from farspan.kernels.jit import kernel
 from farspan.rows.records import (
     ADD,
+    ENTRIES,
     ERASE,
     FLAGS,
     HEAD,
@@ -31,17 +32,39 @@ _POSITION_BITS = 31
 
 
 def fold(
-    words: Words, end: int, records: Offsets, fences: Offsets, horizon_us: int, rounded: bool
-) -> Offsets:
-    """Fold `records`, which are in hash order, and return the records that remain.
+    words: Words, records: Offsets, fences: Offsets, horizon_us: int, rounded: bool
+) -> tuple[Words, Offsets]:
+    """Fold `records`, which are in hash order. Return the words, with new records, and the result.
 
     Versions stay apart if they are later than the horizon, or if a fence (a cutoff that is still
-    in use) lies between them. New records are written from `end`, where there must be room for
-    one and a half times the input. The caller must have every version up to the horizon.
+    in use) lies between them. The caller must have every version up to the horizon.
     """
-    scratch = np.empty(end // 2, np.int64), np.empty(end // 2), np.empty(end // 2)
     _order_versions(words, records)
-    return records[: _fold(words, end, records, fences, horizon_us, rounded, scratch)]
+    end, (new_words, entries) = len(words), _room_needed(words, records)
+    if new_words:
+        words, old = np.empty(end + new_words, np.uint32), words
+        words[:end] = old
+    scratch = np.empty(entries, np.int64), np.empty(entries), np.empty(entries)
+    return words, records[: _fold(words, end, records, fences, horizon_us, rounded, scratch)]
+
+
+@kernel
+def _room_needed(words: Words, records: Offsets) -> tuple[int, int]:
+    """Bounds on the words of all the records that summing makes, and on one row's entries."""
+    total_words = most_entries = size = entries = 0
+    sums = False
+    for i, record in enumerate(records):
+        flags = words[record + FLAGS]
+        if i and get_long(words, records[i - 1]) == get_long(words, record):
+            sums |= flags & ADD != 0 or stamp_of(words, records[i - 1]) == stamp_of(words, record)
+        else:
+            total_words += size if sums else 0
+            size, entries, sums = 0, 0, False
+        sums |= flags & TIDY == 0
+        entries += words[record + ENTRIES]
+        size += columns_at(words, record) - record + 3 * words[record + ENTRIES]
+        most_entries = max(most_entries, entries if sums else 0)
+    return total_words + (size if sums else 0), most_entries
 
 
 @kernel

@@ -63,8 +63,9 @@ def hash_keys(keys: Texts) -> NDArray[np.uint64]:
 def from_batch(batch: Batch) -> Built:
     """Sort a batch's rows and entries, and sum its duplicates."""
     hashes = hash_keys(batch.keys)
-    size = (HEAD + 1) * batch.rows + len(batch.keys.data) // 4 + 3 * batch.entries
-    words = np.empty(2 * size, np.uint32)
+    size = (HEAD + 1) * batch.rows + len(batch.keys.data) // 4
+    size += batch.entries + batch.values.nbytes // 4
+    words = np.empty(size, np.uint32)
     packed = np.argsort(hashes)
     end = records.pack(
         words,
@@ -74,7 +75,7 @@ def from_batch(batch: Batch) -> Built:
         (frozen(batch.indptr), frozen(batch.indices), frozen(batch.values)),
         _OP_FLAGS[batch.op],
     )
-    return _build(words, fold(words, end, packed, _NO_FENCES, -1, False), 0, SLOTS)
+    return _build(*fold(words[:end], packed, _NO_FENCES, -1, False), 0, SLOTS)
 
 
 def merge(runs: Runs, start: int, stop: int, fences: Sequence[int], horizon_us: int) -> Built:
@@ -115,15 +116,13 @@ def _fold(
     begins, ends = table[:, 0], table[:, 1]
     if np.any((begins < 0) | (ends < begins) | (ends > end)) or np.sum(ends - begins) > end:
         raise Unavailable("a node sent pages that do not match their description")
-    words = np.empty(end * 5 // 2 + 1, np.uint32)  # the part that stays unused takes no memory
-    if runs.buffers:
-        np.concatenate(runs.buffers, out=words[:end])
+    words = np.concatenate([np.empty(0, np.uint32), *runs.buffers])
     found = np.empty(end // HEAD, np.int64)
     count = records.scan(words, table, cutoff_us, found)
     if count < 0:
         raise Unavailable("a stored row runs past the end of its page")
     ordered = found[np.argsort(_longs(words, found[:count]), kind="stable")]
-    return words, fold(words, end, ordered, np.array(sorted(fences), np.int64), horizon_us, rounded)
+    return fold(words, ordered, np.array(sorted(fences), np.int64), horizon_us, rounded)
 
 
 def _build(words: Words, kept: Offsets, start: int, stop: int) -> Built:
