@@ -75,6 +75,7 @@ def test_the_result_meets_the_contract_and_the_links_confirm_its_bytes(reference
     assert (components.shape, components.dtype) == ((5, 600), np.float32)
     manifest = json.loads((reference / "manifest.json").read_text())
     assert manifest["rows"] == 3000 and manifest["rounds"] > 0
+    assert list(manifest["timeline"]) == ["amsterdam", "boston", "chennai"]
     assert manifest["seconds"] > manifest["rounds"] * 0.08
     assert manifest["wan_bytes"] == pytest.approx(manifest["wan_bytes_counted_by_links"], rel=0.02)
 

@@ -16,7 +16,7 @@ from farspan.errors import FarspanError
 from farspan.jobs.api import JobRequest
 from farspan.specs import ModelSpec
 
-ROWS, COLUMNS, ROW_LENGTH, K = 60_000, 30_000, 50, 32
+ROWS, COLUMNS, ROW_LENGTH, K = 40_000, 12_000, 50, 32
 
 app = typer.Typer()
 

@@ -111,15 +111,8 @@ def fit_and_export(
     with running(folder, sites, shape) as federation:
         steps.show("starting", 1.0, words)
         fitted = fit(federation, inputs, model, request, steps.show)
-        account = {
-            "sites": federation.sites,
-            "seconds": fitted.status.seconds,
-            "wan_bytes": fitted.status.wan_bytes,
-            "link_bytes": fitted.status.link_bytes,
-            "wan_bytes_counted_by_links": fitted.counted_bytes,
-        }
         with fitted.model:
-            export(fitted.model, out, "npy", account)
+            export(fitted.model, out, "npy", fitted.account)
     return msgspec.json.decode((out / "manifest.json").read_bytes(), type=dict[str, Any])
 
 

@@ -32,8 +32,7 @@ class Inputs(NamedTuple):
 
 class Fitted(NamedTuple):
     model: Model  # readable for as long as the federation runs
-    status: JobStatus
-    counted_bytes: int  # by the links themselves, from submission on
+    account: dict[str, object]  # what the job took, for the result's manifest
 
 
 def read_inputs(
@@ -92,5 +91,17 @@ def fit(
         raise Refused(str(error) + "".join(blocking)) from None
     counted = sum(federation.link_bytes().values()) - bytes_before
     show("solving", 1.0, "committed at every site")
+    timeline = {}
+    for site in sites:  # each keeps only its own
+        with Client(federation.connect(site, "reader")).model(model.name, status.version) as copy:
+            timeline.update(copy.manifest.timeline)
+    account = {
+        "sites": sites,
+        "seconds": status.seconds,
+        "wan_bytes": status.wan_bytes,
+        "link_bytes": status.link_bytes,
+        "wan_bytes_counted_by_links": counted,
+        "timeline": timeline,
+    }
     reader = Client(federation.connect(sites[-1], "reader"))
-    return Fitted(reader.model(model.name, status.version), status, counted)
+    return Fitted(reader.model(model.name, status.version), account)
