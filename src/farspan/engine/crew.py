@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -13,18 +13,6 @@ from farspan.engine.tasks import RUN, Assignment, Call, Clock, Op, Task
 from farspan.sitelog.host import Host
 from farspan.solver.arrays import Array
 from farspan.solver.exact import from_limbs
-from farspan.solver.layout import deal
-
-
-def place(units: Sequence[int], weights: dict[str, int], up: Sequence[str]) -> list[str]:
-    """A node for each unit. Only the units of nodes that are not `up` leave their usual node."""
-    nodes = list(weights)
-    usual = (nodes[taker] for taker in deal(len(units), list(weights.values())))
-    placed = dict(zip(units, usual, strict=True))
-    moved = [unit for unit in units if placed[unit] not in up]
-    for unit, taker in zip(moved, deal(len(moved), [weights[node] for node in up]), strict=True):
-        placed[unit] = up[taker]
-    return [placed[unit] for unit in sorted(units)]
 
 
 class Crew:
@@ -61,6 +49,12 @@ class Crew:
     async def message(self, task: Task) -> bytes:
         """Have a strip's holder make a message."""
         return (await self.on_strip(task))[0].tobytes()
+
+    async def read_clocks(self) -> None:
+        """Bring the clocks of nodes that are in a long task up to date."""
+        await self._on(
+            {*self._assignment.shard_nodes, *self._assignment.strip_nodes}, Task(Op.CLOCK)
+        )
 
     def waiting_on(self) -> dict[str, float]:
         """The age in seconds of each node's oldest open task."""

@@ -16,6 +16,7 @@ from farspan.solver.arrays import Array
 from farspan.solver.exact import to_limbs
 from farspan.solver.finish import extreme
 from farspan.solver.frame import advance, inner
+from farspan.solver.moments import site_shares
 from farspan.versions.block import Block
 from farspan.versions.service import VersionService
 
@@ -39,18 +40,29 @@ class Refiner:
         self._versions = versions
 
     async def residual(self, task: Task) -> Arrays:
-        """The site's residual minus its forecast. Plain EM sends the loadings themselves."""
+        """The site's residual minus its forecast. Plain EM sends the loadings themselves.
+
+        The sites' residuals must add up to CW - W theta. Each takes off its share of an item's
+        W theta, which leaves next to nothing for the items that it lacks. Where float32 needs
+        care, it takes off its own projection on W, which also cancels W's rounding.
+        """
         space, round, strip = self._space, task.round, task.part
         sizes, w, *_ = await self._frame(round + 1, strip)
         news = await self._strips.loadings(strip, round, False)
-        coder, values = await self._steps.coder(strip), (await space.ritz(round))[0].values()
+        coder, (ritz, _) = await self._steps.coder(strip), await space.ritz(round)
+        values = ritz.values()
         if self._layout.textbook:
             return as_arrays(await space.compute(coder.news, news, values, sizes, False))
         own_gram = (await space.note(Note.SURVEY, round))[2]
+        moments = [await space.broadcast(kind, 0, strip) for kind in ("moments", "mean")]
         forecast = await self._forecast("sent", round, strip)
 
         def encode() -> tuple[bytes, Array]:
-            news[:] -= w @ own_gram.astype(w.dtype)
+            if ritz.precise:
+                news[:] -= w @ own_gram.astype(w.dtype)
+            else:
+                part = np.outer(site_shares(*moments), values.astype(w.dtype))
+                news[:] -= np.multiply(part, w, out=part)
             if forecast is not None:
                 news[:] -= forecast
             payload = coder.news(news, values, sizes, first=not round)
@@ -89,7 +101,7 @@ class Refiner:
 
         async def checksum(strip: int) -> Array:
             w = (await self._frame(round, strip))[1] if round else np.zeros(0)
-            return await space.compute(lambda: w.view(np.uint32).sum(dtype=np.uint64).reshape(1))
+            return np.array([await space.compute(lambda: w.view(np.uint32).sum(dtype=np.uint64))])
 
         sums = [await space.total(measured, rows, after=arrive)] if measured else []
         return [await space.total(space.strips, checksum), *sums]

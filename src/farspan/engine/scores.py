@@ -21,6 +21,7 @@ from farspan.solver.arrays import Array
 from farspan.solver.exact import to_limbs
 from farspan.solver.fixed import FixedPoint
 from farspan.solver.frame import advance, inner
+from farspan.solver.start import local_passes
 
 _MOST_BLOCK_STRIPS = 12
 _FEWEST_BLOCKS = 6  # so that multiplying overlaps with the arrival of later strips
@@ -89,9 +90,10 @@ class Scores:
         shape, span = await space.shape(), space.layout.span(task.part)
         if len(task.arrays) > 1:
             scores = await space.shared.run(
-                ("probe", task.local, task.round, task.arrays[1].tobytes()),
+                ("probe", task.local, task.round),
                 lambda: space.compute(_probe_scores, scores, task.arrays[1]),
             )
+            space.shared.forget(("probe", False, task.round - 1))
 
         def multiply() -> Arrays:
             fixed = FixedPoint(shape.columns.length_bound(span), task.arrays[0], shape.dtype)
@@ -139,20 +141,23 @@ class Scores:
             await self._frames(number + 1)
             return {s: self._held("frame", number + 1, s)[0][: shards[s].rows] for s in shards}
 
+        held = {shard: space.get("white", number, shard) for shard in shards}
+
         async def whiten(shard: int) -> None:
             (z,), weights = self._held("local scores", number, shard), shards[shard].weights
             (mix,) = await space.note(Note.WHITENING, number)
             white = await space.compute(lambda: advance([z], mix)[0] * weights[:, None])
-            await space.put("white", number, shard, [white])
+            held[shard] = await space.put("white", number, shard, [white])
             await space.drop("local scores", number, shard)
 
-        async def make() -> None:
-            behind = [shard for shard in shards if space.get("white", number, shard) is None]
+        async def make() -> dict[int, Array]:
+            """Holds on to its arrays, which a later product may drop from scratch meanwhile."""
+            behind = [shard for shard, arrays in held.items() if arrays is None]
             await self._multiply("local scores", number, behind)
             await self._each(behind, whiten)
+            return {shard: arrays[0] for shard, arrays in held.items() if arrays}
 
-        await space.shared.run(("white", number), make)
-        return {shard: self._held("white", number, shard)[0] for shard in shards}
+        return await space.shared.run(("white", number), make)
 
     async def _frames(self, round: int) -> None:
         await self._space.shared.run(
@@ -191,14 +196,18 @@ class Scores:
         """Put X times a step in scratch, for the wanted shards that lack it."""
         space, shards, local = self._space, await self._shards.laid_out(), kind == "local scores"
         wanted = [shard for shard in wanted if space.get(kind, round, shard) is None]
-        if wanted:
-            await space.drop_kinds("white")
-            await space.drop_kinds("local", before_round=round if local else 2**31)
         for group in _groups(wanted, shards, space.quarter_bytes // space.row_bytes):
             scores = await self._product([shards[shard] for shard in group], round, local)
+            await self._drop_passes(round if local else local_passes(space.layout))
             await together(
                 space.put(kind, round, s, [z]) for s, z in zip(group, scores, strict=True)
             )
+
+    async def _drop_passes(self, count: int) -> None:
+        """Forget the local SVD's first passes, once the matrix that came of them has arrived."""
+        await self._space.drop_kinds("white", "local", before_round=count)
+        for number in range(count):
+            self._space.shared.forget(("white", number))
 
     async def _product(self, group: list[Shard], round: int, local: bool) -> list[Array]:
         """Stream the step past the shards, decoding one block while multiplying another."""

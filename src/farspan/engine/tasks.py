@@ -39,6 +39,8 @@ class Op(Enum):
     LOCAL_GRAM = "local_gram"
     OVERLAP = "overlap"
     EXTREMES = "extremes"
+    # on any node
+    CLOCK = "clock"
     # on the gateway
     FEED = "feed"
 

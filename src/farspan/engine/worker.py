@@ -57,6 +57,8 @@ class Worker:
 
     async def run(self, task: Task) -> Arrays:
         """Do a task."""
+        if task.op is Op.CLOCK:
+            return []
         if task.op in self._others:
             return await self._others[task.op](task)
         if task.op is Op.START:  # it must not hold a slot while the merge that it awaits needs one

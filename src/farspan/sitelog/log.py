@@ -140,6 +140,10 @@ class SiteLog:
             and (info.incarnation, info.arithmetic) == (incarnation, arithmetic)
         )
 
+    def has_joined(self, node: str) -> bool:
+        """Whether a member has ever started, so that there is a `node_info`."""
+        return node in self._nodes.state
+
     def node_info(self, node: str) -> NodeInfo:
         if node not in self._nodes.state:
             raise NotFound(f"node {node} has never joined this site")

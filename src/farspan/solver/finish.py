@@ -21,7 +21,8 @@ class Orientation(NamedTuple):
 def extreme(rows: Array | Sequence[Array]) -> Array:
     """Each column's entry of largest magnitude; a tie goes to the positive one."""
     high, low = np.max(rows, axis=0), np.min(rows, axis=0)
-    return np.where(high >= -low, high, low)
+    chosen: Array = np.where(high >= -low, high, low)
+    return chosen
 
 
 def orient(extremes: Array, overlap: Array | None) -> Orientation:

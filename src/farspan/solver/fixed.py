@@ -12,7 +12,8 @@ class FixedPoint:
     """Scales one strip of X'Z by its bound |x_i' z_j| <= |x_i| |z_j|, which no part can pass."""
 
     def __init__(self, item_lengths: Array, score_lengths: Array, dtype: Any) -> None:
-        self._integer, bits = (np.int32, 30) if dtype == np.float32 else (np.int64, 62)
+        size_bytes = np.dtype(dtype).itemsize
+        self._integer, bits = np.dtype(f"i{size_bytes}"), 8 * size_bytes - 2
         # Lengths this far below the largest column's, which is about 1, only need to stay finite.
         self.item_scale: Array = (1 / np.maximum(item_lengths, 2.0**-40)).astype(dtype)
         self.score_scale: Array = (2.0**bits / np.maximum(score_lengths, 2.0**-40)).astype(dtype)

@@ -1,0 +1,26 @@
+from collections import Counter
+
+from farspan.engine.placement import laggard, place
+
+THREADS = {"a": 4, "b": 4, "c": 8}
+ALL_UP = dict.fromkeys(THREADS, 1.0)
+
+
+def test_work_follows_threads():
+    assert Counter(place(range(64), THREADS, ALL_UP)) == {"a": 16, "b": 16, "c": 32}
+
+
+def test_only_the_work_of_a_dead_or_slow_node_moves():
+    usual = place(range(64), THREADS, ALL_UP)
+    for pace, left in (({"b": 1.0, "c": 1.0}, 0), (ALL_UP | {"a": 0.25}, 4)):
+        now = place(range(64), THREADS, pace)
+        assert now.count("a") == left
+        assert all(old in (new, "a") for old, new in zip(usual, now, strict=True))
+
+
+def test_a_laggard_is_far_behind_nodes_with_a_like_share():
+    even = ["a", "b", "c"] * 4
+    assert laggard({"a": 30, "b": 10, "c": 10}, even) == ("a", 1 / 3)
+    assert laggard({"a": 3, "b": 1, "c": 1}, even) is None
+    assert laggard({"a": 130, "b": 100, "c": 100}, even) is None
+    assert laggard({"a": 30, "b": 10, "c": 10}, ["a"]) is None
