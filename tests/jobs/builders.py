@@ -35,6 +35,7 @@ def acceptance(job="j", queue_limit=8, **request):
         parent=None,
         cap_bytes=CAP_BYTES,
         estimate_bytes=10**6,
+        columns=1000,
         allowances=budget.first_allowances(CAP_BYTES, SITES),
         plan=None,
         queue_limit=queue_limit,

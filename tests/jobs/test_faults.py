@@ -235,15 +235,17 @@ def test_a_cut_off_site_ends_the_job_at_its_deadline(world):
 
 
 def test_the_links_never_carry_more_than_the_cap_through_crashes(world):
+    world.wait(world.submit())
     estimate_bytes = world.at[HOME].jobs.plan(JobRequest(model="m")).wan_bytes
     cap_bytes = estimate_bytes - budget.spendable(0, len(SITES))
-    for site in SITES:
-        world.fed.arm(site, world.fed.leader(site), {"border.after_lease": Trap("crash", 5)})
-    status = world.submit(cap_bytes=cap_bytes, settings=SolverSettings(loss=1e-6))
+    leader = world.fed.leader(FAR)
+    world.fed.arm(FAR, leader, {"border.after_lease": Trap("crash", 3)})
+    status = world.submit(cap_bytes=cap_bytes)
     ended = until(lambda: (now := world.at[HOME].jobs.status(status.job)).wan_bytes and now)
-    assert ended.state == "committed" or "byte cap" in ended.reason
+    assert ended.state == "refused" and "byte cap" in ended.reason
+    world.unpublished(ended)
     assert world.sent() - world.sent_before <= cap_bytes
-    assert all(any(world.fed.state(s, n).pid is None for n in world.fed.nodes(s)) for s in SITES)
+    assert world.fed.state(FAR, leader).pid is None
 
 
 def test_a_guard_at_one_site_refuses_promptly_and_the_previous_cut_is_a_way_on(world):

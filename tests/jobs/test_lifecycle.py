@@ -10,7 +10,7 @@ from farspan.config import Limits
 from farspan.errors import BadInput, Conflict, FarspanError, NotFound, NotReady, Refused
 from farspan.jobs import repair, state
 from farspan.jobs.api import JobRequest
-from farspan.specs import ModelSpec
+from farspan.specs import ModelSpec, SolverSettings
 from tests.jobs.stage import COLUMNS, SITES, staged
 from tests.support.site import eventually
 
@@ -213,7 +213,9 @@ async def test_a_job_may_use_most_of_its_cap_and_is_refused_before_passing_it(st
     stage.script.padding_bytes, stage.script.rounds = 100_000, 10  # 6 MB over six links
     await stage.submit(cap_bytes=8_000_000)
     assert 6_000_000 < (await stage.wait()).wan_bytes < 6_200_000
-    await stage.submit("k", cap_bytes=5_000_000)
+    with pytest.raises(Refused, match="estimated to send 6,"):
+        await stage.submit("k", cap_bytes=5_000_000)
+    await stage.submit("k", cap_bytes=5_000_000, settings=SolverSettings(loss=0.01))
     with pytest.raises(Refused, match="would pass the job's byte cap of 5,000,000"):
         await stage.wait("k", at="b")
     while (spent := (await stage.jobs["a"].status("k")).wan_bytes) is None:

@@ -76,6 +76,7 @@ class Admission:
             parent=self._parent(request),
             cap_bytes=cap_bytes,
             estimate_bytes=estimate_bytes,
+            columns=dataset.columns,
             allowances=budget.first_allowances(cap_bytes, sites),
             plan=self._early_plan(request, model, dataset, estimate_bytes),
             queue_limit=site.host.config.limits.max_queued_jobs,
@@ -110,8 +111,10 @@ class Admission:
         for name in (request.coordinator, *request.keep_previous_cut):
             if name is not None and name not in sites:
                 raise BadInput(f"there is no site {name}; the sites are {', '.join(sites)}")
-        estimate_bytes = estimate(columns, model.spec.k, len(sites), request.settings).bytes
-        cap_bytes = request.cap_bytes or budget.default_cap(estimate_bytes)
+        typical_bytes = estimate(columns, model.spec.k, len(sites), request.settings).bytes
+        precedent = self._precedent(request)
+        estimate_bytes = precedent.bytes_at(columns) if precedent else typical_bytes
+        cap_bytes = request.cap_bytes or budget.default_cap(max(estimate_bytes, typical_bytes))
         budget.admit(cap_bytes, estimate_bytes, len(sites))
         return estimate_bytes, cap_bytes
 

@@ -38,6 +38,9 @@ class Precedent(NamedTuple):
     site: str
     work_s: float  # all that site's time, less its waits for other sites
 
+    def bytes_at(self, columns: int) -> int:
+        return round(self.bytes_per_column * columns)
+
 
 def _steadied(rates: dict[str, float]) -> dict[str, float]:
     usual = statistics.median(rates.values()) if rates else 0.0
@@ -188,7 +191,7 @@ def predict(
     """What a job would take if it were submitted now."""
     expected = None
     if precedent:
-        expected = Estimate(round(precedent.bytes_per_column * columns), precedent.rounds)
+        expected = Estimate(precedent.bytes_at(columns), precedent.rounds)
     model = RoundModel(capacities, columns, k, request.settings, expected)
     coordinator, shares = model.place(request.coordinator)
     parts = {site: share / sum(shares.values()) for site, share in shares.items()}

@@ -31,6 +31,7 @@ class Charter(Struct, frozen=True, kw_only=True):
     submitted_us: Count
     cap_bytes: Count
     estimate_bytes: Count
+    columns: Count  # the width that the estimate is for
 
     @property
     def home(self) -> str:

@@ -4,7 +4,6 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
-from farspan.engine.estimate import estimate
 from farspan.errors import Refused
 from farspan.jobs import budget
 from farspan.jobs.api import Account
@@ -115,8 +114,8 @@ def _fix(job: Job, reports: dict[str, Report]) -> Fix:
     """The job is as wide as its widest cut, since a catalogue may be growing."""
     charter, k = job.charter, job.charter.model.spec.k
     columns = max(cut.columns for cut in _cuts(reports).values())
-    expected = estimate(columns, k, len(reports), charter.request.settings)
-    budget.admit(charter.cap_bytes, expected.bytes, len(reports))
+    estimate_bytes = charter.estimate_bytes * columns // max(1, charter.columns)
+    budget.admit(charter.cap_bytes, estimate_bytes, len(reports))
     return Fix(charter.job, make_plan(charter.request, k, columns, _capacities(reports)))
 
 

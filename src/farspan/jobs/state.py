@@ -127,6 +127,7 @@ class Accept(Struct, tag=True, kw_only=True):
     parent: int | None
     cap_bytes: int
     estimate_bytes: int
+    columns: int
     allowances: dict[str, int]
     plan: Plan | None  # kept only if there is room for the job to start
     queue_limit: int
@@ -279,6 +280,7 @@ def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
         submitted_us=command.now_us,
         cap_bytes=command.cap_bytes,
         estimate_bytes=command.estimate_bytes,
+        columns=command.columns,
     )
     state.open[charter.job] = Job(
         charter=charter,
