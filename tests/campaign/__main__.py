@@ -1,0 +1,48 @@
+"""Runs a fault campaign, and exits with 1 if a promise was broken. See docs/guarantees.md."""
+
+import argparse
+import sys
+import tempfile
+from pathlib import Path
+
+from tests.campaign.campaign import attend, describe, judge, simulate
+from tests.campaign.record import RECORD_FILE
+
+SHOWN_FINDINGS = 8
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser("python -m tests.campaign", description=__doc__)
+    mode = parser.add_mutually_exclusive_group(required=True)
+    mode.add_argument("--faults", type=int, help="simulate a federation, and hit it this often")
+    mode.add_argument("--profiles", type=Path, nargs="+", help="an admin's at each deployed site")
+    mode.add_argument("--judge", action="store_true", help="only check the record in --folder")
+    parser.add_argument("--seed", type=int, default=0, help="also names the dataset")
+    parser.add_argument("--folder", type=Path, help="for the record and the nodes' logs")
+    parser.add_argument("--sites", type=int, default=3, choices=range(2, 13), metavar="N")
+    parser.add_argument("--nodes", type=int, default=3, help="at each simulated site")
+    parser.add_argument("--seconds", type=float, default=600, help="until outside faults end")
+    parser.add_argument("--clocks-move", action="store_true", help="outside faults set clocks")
+    parser.add_argument("--record-only", action="store_true", help="to --judge it elsewhere")
+    options = parser.parse_args()
+    folder = options.folder or Path(tempfile.mkdtemp(prefix="farspan-campaign-"))
+    if (folder / RECORD_FILE).exists() != options.judge:
+        parser.error(f"{folder} {'has no' if options.judge else 'already has a'} record")
+    print(f"the record is in {folder}", flush=True)
+    if options.profiles:
+        attend(folder, options.profiles, options.seconds, options.seed, not options.clocks_move)
+    elif not options.judge:
+        simulate(folder, options.faults, options.seed, options.sites, options.nodes)
+    print(describe(folder), flush=True)
+    if options.record_only:
+        return 0
+    verdict = judge(folder)
+    for promise, findings in verdict.items():
+        print(f"{promise}: {f'BROKEN ({len(findings)})' if findings else 'kept'}")
+        for finding in findings[:SHOWN_FINDINGS]:
+            print(f"    {finding}")
+    return int(any(verdict.values()))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

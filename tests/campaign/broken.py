@@ -1,0 +1,139 @@
+"""Shows that each validator catches a broken build: python -m tests.campaign.broken [NAME ...].
+
+Each build is a copy of the source with one plausible mistake, and gets an ordinary campaign.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+import farspan
+
+SOURCE = Path(farspan.__file__).parent
+
+
+class Mistake(NamedTuple):
+    validator: str
+    file: str
+    right: str
+    wrong: str
+
+
+MISTAKES = {
+    "shards-ignore-the-cutoff": Mistake(
+        "saved",
+        "rows/service.py",
+        "self._shards.shard(cut, index, count)",
+        "self._shards.shard(replace(cut, cutoff_us=cut.cutoff_us + 10**6), index, count)",
+    ),
+    "publishes-before-the-commit": Mistake(
+        "whole",
+        "jobs/part.py",
+        "await site.versions.hold(manifest, blocks)\n",
+        "await site.versions.hold(manifest, blocks)\n"
+        "        await site.versions.publish(order.model.name, charter.version)\n",
+    ),
+    "shards-follow-the-memory-budget": Mistake(
+        "resumed",
+        "engine/service.py",
+        "await self._assemble(order, shards, exchange, timeline)",
+        "await self._assemble(order, shards << (self._host.config.memory_bytes < 2**27), "
+        "exchange, timeline)",
+    ),
+    "a-late-site-brings-no-rows": Mistake(
+        "complete",
+        "jobs/state.py",
+        "return command.now_us - command.age_us",
+        "return 1",
+    ),
+    "the-home-always-grants-bytes": Mistake(
+        "contained",
+        "jobs/budget.py",
+        "return cap_bytes - sites * (RESERVE_BYTES + LAST_WORD_BYTES)",
+        "return 10 * cap_bytes",
+    ),
+    "latest-needs-no-leader": Mistake(
+        "latest_never_goes_back",
+        "versions/reads.py",
+        "if not (known and known.published):",
+        "if number is not None and not (known and known.published):",
+    ),
+    "a-retry-loads-again": Mistake(
+        "retries_act_once",
+        "rows/state.py",
+        "receipt = self.receipts.get(batch_id)",
+        "receipt = None",
+    ),
+    "a-site-withdraws-by-itself": Mistake(
+        "jobs_end_once",
+        "jobs/state.py",
+        "job.outcome = job.outcome or outcome\n        case Withdraw",
+        "job.outcome = outcome\n        case Withdraw",
+    ),
+    "a-full-disk-is-an-internal-error": Mistake(
+        "errors_are_explicit",
+        "disk.py",
+        'raise Unavailable(f"cannot write',
+        'raise RuntimeError(f"cannot write',
+    ),
+    "lost-copies-stay-lost": Mistake(
+        "heals",
+        "rows/service.py",
+        "host.log.while_leader(Repairer(store, timing).run)",
+        "pass",
+    ),
+}
+
+
+def build(mistake: Mistake, folder: Path) -> None:
+    """Copy the package into `folder`, with its compiled kernels, and make the mistake there."""
+    path = shutil.copytree(SOURCE, folder / SOURCE.name) / mistake.file
+    text = path.read_text()
+    if text.count(mistake.right) != 1:
+        raise ValueError(f"{mistake.file} no longer has {mistake.right!r} exactly once")
+    path.write_text(text.replace(mistake.right, mistake.wrong))
+
+
+def caught(name: str, faults: int, seed: int) -> bool:
+    mistake = MISTAKES[name]
+    with tempfile.TemporaryDirectory(prefix="farspan-broken-") as folder:
+        build(mistake, Path(folder))
+        options = ["--faults", str(faults), "--seed", str(seed), "--folder", f"{folder}/record"]
+        done = subprocess.run(
+            [sys.executable, "-m", "tests.campaign", *options],
+            env=os.environ | {"PYTHONPATH": folder},
+            capture_output=True,
+            text=True,
+        )
+    findings = dict(re.findall(r"^(\w+): BROKEN .*\n +(.*)", done.stdout, re.MULTILINE))
+    if mistake.validator in findings:
+        print(f"{name}: caught by {', '.join(findings)}\n    {findings[mistake.validator][:200]}")
+    else:
+        print(f"{name}: MISSED by {mistake.validator}\n{done.stdout}{done.stderr}")
+    sys.stdout.flush()
+    return mistake.validator in findings
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser("python -m tests.campaign.broken", description=__doc__)
+    parser.add_argument("names", nargs="*", metavar="NAME", help=", ".join(MISTAKES))
+    parser.add_argument("--faults", type=int, default=40)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--at-once", type=int, default=2)
+    options = parser.parse_args()
+    names = options.names or list(MISTAKES)
+    with ThreadPoolExecutor(options.at_once) as pool:
+        return int(
+            not all(list(pool.map(lambda n: caught(n, options.faults, options.seed), names)))
+        )
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,112 @@
+"""A campaign from start to verdict."""
+
+import os
+import shutil
+import time
+from collections import Counter
+from collections.abc import Sequence
+from pathlib import Path
+
+from farspan.sim.federation import Federation
+from tests.campaign.data import key_prefix
+from tests.campaign.facts import Facts
+from tests.campaign.faults import Saboteur, fail_points
+from tests.campaign.record import Disk, Fault, Open, Put, Read, Record, Twin, Wave
+from tests.campaign.twin import run_twins
+from tests.campaign.validators import VALIDATORS
+from tests.campaign.workload import HEAL_S, Workload
+
+LEASE_S = 30.0  # short, so that versions are retired during the campaign
+SPILLING_MEMORY_BYTES = 8 * 2**20
+
+
+def simulate(folder: Path, faults: int, seed: int, sites: int = 3, nodes: int = 3) -> None:
+    """Record a campaign on a simulated federation. One site has so little memory that it spills."""
+    record = Record(folder)
+    names = [f"site{index}" for index in range(sites)]
+    overrides = {names[1]: {"memory_bytes": SPILLING_MEMORY_BYTES}}
+    with Federation(
+        folder / "federation", names, nodes, threads=2, overrides=overrides, version_lease_s=LEASE_S
+    ) as federation:
+        profiles = [federation.profile(site) for site in names]
+        workload = Workload(
+            record, profiles, seed, True, lambda: sum(federation.link_bytes().values())
+        )
+        saboteur = Saboteur(federation, workload, record)
+        workload.while_cut_off(names[-1], lambda: saboteur.cut_off(names[-1]))
+        with workload.running():
+            saboteur.run(faults)
+        _inspect_disks(federation, record)
+
+
+def attend(folder: Path, profiles: Sequence[Path], seconds: float, seed: int, steady: bool) -> None:
+    """Record a campaign on a deployed federation, whose faults must end within `seconds`."""
+    with Workload(Record(folder), profiles, seed, steady).running():
+        print("ready for faults", flush=True)
+        time.sleep(seconds)
+
+
+def judge(folder: Path) -> dict[str, list[str]]:
+    """Run the twins, unless the record has them, and return each validator's findings."""
+    facts = Facts(Record(folder))
+    if not facts.record.of(Twin):
+        shutil.rmtree(folder / "twin", ignore_errors=True)
+        run_twins(facts, folder / "twin")
+        shutil.rmtree(folder / "twin")
+    return {validator.__name__: list(validator(facts)) for validator in VALIDATORS}
+
+
+def describe(folder: Path) -> str:
+    """How much the campaign did, so that a clean verdict can be weighed."""
+    facts = Facts(record := Record(folder))
+    faults, puts, endings = record.of(Fault), record.of(Put), facts.endings
+    fired = {fault.detail for fault in faults if fault.kind.startswith("trap")}
+    answered = {(put.site, put.number) for put in puts if put.receipt}
+    unanswered = {(put.site, put.number) for put in puts} - answered
+    landed = sum(number in facts.receipts[site] for site, number in unanswered)
+    capped = [
+        (wave.link_bytes or status.wan_bytes or 0) / status.cap_bytes
+        for wave in record.of(Wave)
+        if (status := endings.get(wave.jobs[0])) and status.request.cap_bytes
+    ]
+    lines = [
+        f"{(puts[-1].end_s - puts[0].start_s) / 60:.1f} minutes at {len(facts.setup.sites)} sites",
+        f"batches: {len(answered)} acknowledged, {len(unanswered)} not, of which {landed} saved",
+        f"jobs: {_tally(status.state for status in endings.values())}",
+        f"tight caps: {len(capped)} jobs, which used at most {max(capped, default=0):.1%}",
+        f"reads: {_tally(e.error or 'answered' for e in [*record.of(Open), *record.of(Read)])}",
+    ]
+    if faults:
+        missed = sorted(set(fail_points()) - fired)
+        lines += [
+            f"faults: {len(faults)}: {_tally(fault.kind for fault in faults)}",
+            f"fail points: {len(fired)} fired, {len(missed)} not: {' '.join(missed[:12])}",
+        ]
+    return "\n".join(lines)
+
+
+def _tally(words) -> str:
+    return ", ".join(f"{count} {word}" for word, count in Counter(words).most_common())
+
+
+def _inspect_disks(federation: Federation, record: Record) -> None:
+    until_s = time.monotonic() + HEAL_S
+    for site in federation.sites:
+        for node in federation.nodes(site):
+            data = federation.data_dir(site, node)
+            while (left := _job_files(data)) and time.monotonic() < until_s:
+                time.sleep(0.5)
+            federation.pause(site, node)
+            contents = [path.read_bytes() for path in data.rglob("*") if path.is_file()]
+            federation.resume(site, node)
+            keys_of = [
+                other
+                for other in federation.sites
+                if any(key_prefix(other).encode() in content for content in contents)
+            ]
+            record.add(Disk(site=site, node=node, keys_of=keys_of, job_files=left[:5]))
+
+
+def _job_files(data: Path) -> list[str]:
+    walked = (entry for name in ("messages", "scratch") for entry in os.walk(data / name))
+    return [f"{Path(folder).name}/{file}" for folder, _, files in walked for file in files]

@@ -1,0 +1,272 @@
+"""Hits a simulated federation with faults, several at once, and undoes each after a while.
+
+It keeps to one condition of the promises: a site loses one disk at a time.
+"""
+
+import random
+import re
+import threading
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from pathlib import Path
+
+import farspan
+from farspan.errors import Unavailable
+from farspan.failpoints import Trap
+from farspan.sim.federation import Federation
+from tests.campaign.record import Fault, Record
+from tests.campaign.workload import Workload, unmended
+
+LANES = 2  # that draw from `WEIGHTS`; one more at each site sets traps
+WEIGHTS = {
+    "kill": 4, "stop": 1, "pause": 3, "wipe": 2, "roll back": 2, "restart site": 1,
+    "restart all": 0.3, "isolate": 2, "isolate one way": 1, "cut": 2, "cut one way": 1, "slow": 1,
+    "skew clock": 1.5, "fill disk": 2,
+}  # fmt: skip
+LONGEST_HOLD_S = 8.0
+MEAN_GAP_S = 2.0
+TRAP_WAIT_S = 10.0
+POLL_S = 0.2
+STEPS = {"jobs": ("fix", "grant", "decide", "tally"), "sitelog": ("write", "checkpoint")}
+AFTER_A_LOSS = ("recopy", "place", "checkpoint")  # steps that only a lost disk brings on soon
+
+
+def fail_points() -> list[str]:
+    """Every fail point in the source."""
+    source = "".join(path.read_text() for path in Path(farspan.__file__).parent.rglob("*.py"))
+    names = set()
+    for name in re.findall(r'failpoint\(f?"([^"]+)"\)', source):
+        names |= {name.format(step=step) for step in STEPS.get(name.split(".")[0], [""])}
+    return sorted(names)
+
+
+class Saboteur:
+    """The seed fixes each lane's draws. Timing, and so the history, differs between runs."""
+
+    def __init__(self, federation: Federation, workload: Workload, record: Record) -> None:
+        self._federation = federation
+        self._workload = workload
+        self._record = record
+        self._goal = 0
+        self._locks: defaultdict[tuple[str, ...], threading.Lock] = defaultdict(threading.Lock)
+        self._tried: Counter[str] = Counter()
+        self._fired: Counter[str] = Counter()
+        self._copied: set[tuple[str, str]] = set()
+
+    def run(self, faults: int) -> None:
+        """Return once this many more have hit, and all are undone."""
+        self._goal = len(self._record.of(Fault)) + faults
+        lanes: list[Callable[[random.Random], None]] = [self._strike] * LANES
+        lanes += [lambda chance, s=site: self._trap(chance, s) for site in self._federation.sites]
+        with ThreadPoolExecutor(len(lanes)) as pool:
+            list(pool.map(self._lane, range(len(lanes)), lanes))
+        for site in self._federation.sites:
+            for node in self._federation.nodes(site):
+                self._revive(site, node)
+
+    def cut_off(self, site: str) -> AbstractContextManager[None]:
+        federation = self._federation
+        return self._fault("cut off", site, "", lambda: federation.cut(site), federation.heal)
+
+    def _lane(self, index: int, step: Callable[[random.Random], None]) -> None:
+        chance = random.Random(f"faults {self._workload.setup.seed} {index}")
+        try:
+            while not self._done():
+                step(random.Random(chance.random()))
+                time.sleep(min(chance.expovariate(1 / MEAN_GAP_S), LONGEST_HOLD_S))
+        finally:
+            self._goal = 0
+
+    def _done(self) -> bool:
+        return len(self._record.of(Fault)) >= self._goal
+
+    @contextmanager
+    def _fault(
+        self,
+        kind: str,
+        site: str,
+        node: str,
+        do: Callable[[], object],
+        undo: Callable[[], object],
+        detail: str = "",
+    ) -> Iterator[None]:
+        with self._locks["levers", site]:
+            do()
+        fault = Fault(kind=kind, site=site, node=node, detail=detail, start_s=time.monotonic())
+        try:
+            yield
+        finally:
+            self._record.add(fault)
+            with self._locks["levers", site]:
+                undo()
+
+    def _strike(self, chance: random.Random) -> None:
+        federation = self._federation
+        kind = chance.choices(list(WEIGHTS), list(WEIGHTS.values()))[0]
+        site = chance.choice(federation.sites)
+        hold_s = LONGEST_HOLD_S * chance.random() ** 2
+        node = chance.choice(federation.nodes(site))
+        if chance.random() < 0.5:
+            with suppress(Unavailable):
+                node = federation.health(site, node).leader or node
+        if kind in ("wipe", "roll back"):
+            self._lose_disk(kind, site, node)
+        elif kind in ("restart site", "restart all"):
+            self._restart(kind, [site] if kind == "restart site" else federation.sites, hold_s)
+        elif kind in ("cut", "cut one way", "slow"):
+            with self._locks["links",], self._link_fault(kind, site, chance):
+                time.sleep(2 * hold_s)
+        else:
+            with self._holding(site, node), self._node_fault(kind, site, node, chance):
+                time.sleep(hold_s)
+
+    def _link_fault(
+        self, kind: str, site: str, chance: random.Random
+    ) -> AbstractContextManager[None]:
+        federation = self._federation
+        other = chance.choice([None, *(each for each in federation.sites if each != site)])
+        do = {
+            "cut": lambda: federation.cut(site, other),
+            "cut one way": lambda: federation.cut(site, other, one_way=True),
+            "slow": lambda: federation.slow(site, other, 0.5, chance.uniform(300, 3000)),
+        }[kind]
+        return self._fault(kind, site, "", do, federation.heal, other or "")
+
+    def _node_fault(
+        self, kind: str, site: str, node: str, chance: random.Random
+    ) -> AbstractContextManager[None]:
+        federation, at = self._federation, (site, node)
+        offset_s = chance.choice([-1, 1]) * chance.choice([0.5, 5.0, 60.0, 600.0])
+
+        def start_again() -> None:
+            federation.restart(*at)
+
+        def rejoin() -> None:
+            federation.isolate(*at, isolated=False)
+
+        do, undo = {
+            "kill": (lambda: federation.kill(*at), start_again),
+            "stop": (lambda: federation.stop(*at), start_again),
+            "pause": (lambda: federation.pause(*at), lambda: federation.resume(*at)),
+            "isolate": (lambda: federation.isolate(*at), rejoin),
+            "isolate one way": (lambda: federation.isolate(*at, one_way=True), rejoin),
+            "skew clock": (
+                lambda: federation.skew_clock(*at, offset_s),
+                lambda: federation.skew_clock(*at),
+            ),
+            "fill disk": (
+                lambda: federation.fill_disk(*at),
+                lambda: federation.fill_disk(*at, full=False),
+            ),
+        }[kind]
+        return self._fault(kind, *at, do, undo, str(offset_s) if kind == "skew clock" else "")
+
+    def _restart(self, kind: str, sites: list[str], hold_s: float) -> None:
+        federation = self._federation
+        with ExitStack() as stack:
+            for site in sites:
+                for node in federation.nodes(site):
+                    stack.enter_context(self._holding(site, node))
+            with self._fault(
+                kind,
+                sites[0],
+                "",
+                lambda: [federation.kill(site) for site in sites],
+                lambda: [federation.start(site) for site in sites],
+            ):
+                time.sleep(hold_s / 2)
+
+    def _lose_disk(self, kind: str, site: str, node: str) -> None:
+        """Does nothing while the site reports that it has not made good its last loss."""
+        federation = self._federation
+        with self._locks["disk", site], self._holding(site, node), self._locks["levers", site]:
+            if unmended(self._workload.clients[site], self._workload.setup):
+                return
+            if kind == "wipe":
+                federation.wipe(site, node)
+            elif (site, node) in self._copied:
+                federation.roll_back(site, node)
+            else:
+                kind = "kill"
+                federation.kill(site, node)
+                federation.snapshot(site, node)
+                federation.start(site, node)
+                self._copied.add((site, node))
+            self._record.add(Fault(kind=kind, site=site, node=node))
+
+    def _trap(self, chance: random.Random, site: str) -> None:
+        """Arm the fail point that has fired least on the site's nodes, and wait for it."""
+        federation, nodes = self._federation, self._federation.nodes(site)
+        points = chance.sample(_POINTS, len(_POINTS))
+        point = min(points, key=lambda name: self._tried[name] + 2 * self._fired[name])
+        self._tried[point] += 1
+        action = chance.choices(["crash", "pause", "raise", "enospc"], [5, 2, 1, 1])[0]
+        trap = Trap(action, at_hit=chance.choice([1, 1, 2]))
+        if point.endswith(AFTER_A_LOSS):
+            self._lose_disk("wipe", site, chance.choice(nodes))
+        before = {node: self._arm(site, node, point, trap) for node in nodes}
+        armed = [node for node in nodes if before[node] is not None]
+        until_s, hit = time.monotonic() + TRAP_WAIT_S, []
+        while not hit and time.monotonic() < until_s and not self._done():
+            time.sleep(POLL_S)
+            hit = [node for node in armed if self._sprung(site, node, point, before[node])]
+        for node in armed:
+            if node not in hit:
+                self._arm(site, node, point, None)
+        for node in hit:
+            self._fired[point] += 1
+            self._record.add(Fault(kind=f"trap {action}", site=site, node=node, detail=point))
+        if hit:
+            time.sleep(LONGEST_HOLD_S * chance.random() ** 3)
+        for node in armed:
+            with self._holding(site, node):
+                self._arm(site, node, point, None, held=True)
+
+    def _arm(
+        self, site: str, node: str, point: str, trap: Trap | None, held: bool = False
+    ) -> int | None:
+        """How often the point has fired in the node's life, or None if the node is away."""
+        if not held and self._locks[site, node].locked():
+            return None
+        try:
+            return self._federation.arm(site, node, {point: trap}).fired.get(point, 0)
+        except Unavailable:
+            return None
+
+    def _sprung(self, site: str, node: str, point: str, fired_before: int) -> bool:
+        if not self._locks[site, node].acquire(blocking=False):
+            return False
+        try:
+            state = self._federation.state(site, node)
+            if state.pid is None or state.paused:
+                return state.paused or state.exit_code < 0
+            with suppress(Unavailable):
+                return self._federation.arm(site, node).fired.get(point, 0) > fired_before
+            return False
+        finally:
+            self._locks[site, node].release()
+
+    @contextmanager
+    def _holding(self, site: str, node: str) -> Iterator[None]:
+        with self._locks[site, node]:
+            self._revive(site, node)
+            yield
+            self._revive(site, node)
+
+    def _revive(self, site: str, node: str) -> None:
+        """Do what a service manager would, and record a node that ended by itself."""
+        state = self._federation.state(site, node)
+        with self._locks["levers", site]:
+            if state.paused:
+                self._federation.resume(site, node)
+            elif state.pid is None:
+                if state.exit_code > 0:
+                    code = str(state.exit_code)
+                    self._record.add(Fault(kind="exit", site=site, node=node, detail=code))
+                self._federation.start(site, node)
+
+
+_POINTS = fail_points()

@@ -1,0 +1,279 @@
+"""One validator for each promise, named for it. Each yields what it finds wrong in a record."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from itertools import pairwise
+
+import numpy as np
+from scipy import sparse
+
+from farspan.jobs.api import DAY_S
+from tests.campaign.facts import Facts
+from tests.campaign.record import (
+    Cancel,
+    Disk,
+    Fault,
+    Goal,
+    Open,
+    Poll,
+    Put,
+    Read,
+    Recall,
+    Submit,
+    Twin,
+    Wave,
+    Witness,
+    digest_of,
+)
+
+VARIANCE_TOLERANCE = 1e-3  # float32 products against exact ones, along the same directions
+Findings = Iterator[str]
+
+
+def saved(facts: Facts) -> Findings:
+    """No receipt is lost, and a version has exactly the rows acknowledged before its cutoff."""
+    for recall in facts.record.of(Recall):
+        known = facts.receipts[recall.site].get(recall.number)
+        if not recall.error and recall.receipt != known:
+            yield f"{recall.site} gave {known}, and now has {recall.receipt}"
+    yield from _receipts_keep_order(facts)
+    for content in facts.versions.values():
+        manifest, solution = content.manifest, content.manifest.solution
+        pooled = sparse.vstack([rows.matrix for rows in facts.snapshot(manifest).values()])
+        if (solution.rows, solution.entries) != (pooled.shape[0], pooled.nnz):
+            yield (
+                f"{manifest.job} has {solution.rows} rows and {solution.entries} entries, "
+                f"but its cuts hold {pooled.shape[0]} and {pooled.nnz}"
+            )
+        elif not np.allclose(content.array()[:, -1], pooled.mean(axis=0), rtol=2e-7, atol=0):
+            yield f"the mean of {manifest.job} is not that of the rows in its cuts"
+    yield from _cuts_are_at_submission(facts)
+
+
+def _receipts_keep_order(facts: Facts) -> Findings:
+    for site, receipts in facts.receipts.items():
+        sent_s, acknowledged_s = _batch_times(facts, site)
+        last_sent_s = 0.0
+        for number in receipts:
+            if acknowledged_s.get(number, np.inf) < last_sent_s:
+                yield f"{site} put batch {number} after one that was sent after its receipt"
+            last_sent_s = max(last_sent_s, sent_s[number])
+
+
+def _cuts_are_at_submission(facts: Facts) -> Findings:
+    """A site whose clocks have moved may cut later, but never earlier."""
+    skews = [fault for fault in facts.record.of(Fault) if fault.kind == "skew clock"]
+    for site, receipts in facts.receipts.items():
+        sent_s, acknowledged_s = _batch_times(facts, site)
+        for content in facts.versions.values():
+            job, cut = content.manifest.job, content.manifest.cuts.get(site)
+            if cut is None:
+                continue
+            begun_s, returned_s = facts.submissions[job]
+            inside = {n for n, receipt in receipts.items() if receipt.time_us <= cut.cutoff_us}
+            if lost := [n for n, s in acknowledged_s.items() if s < begun_s and n not in inside]:
+                yield f"{job} lacks {site}'s batches {lost[:5]}, acknowledged before it was sent"
+            steady = facts.setup.steady_clocks and not any(
+                skew.site in (site, facts.endings[job].home)
+                and skew.start_s < content.end_s
+                and skew.end_s + abs(float(skew.detail)) > begun_s
+                for skew in skews
+            )
+            if steady and (late := sorted(n for n in inside if sent_s[n] > returned_s)):
+                late_s = max(sent_s[n] for n in late) - returned_s
+                yield f"{job} has {site}'s batches {late[:5]}, sent up to {late_s:.2f} s after it"
+
+
+def _batch_times(facts: Facts, site: str) -> tuple[dict[int, float], dict[int, float]]:
+    sent_s: dict[int, float] = {}
+    acknowledged_s: dict[int, float] = {}
+    for put in facts.record.of(Put):
+        if put.site == site:
+            sent_s.setdefault(put.number, put.start_s)
+            if put.receipt:
+                acknowledged_s.setdefault(put.number, put.end_s)
+    return sent_s, acknowledged_s
+
+
+def whole(facts: Facts) -> Findings:
+    """Readers get only committed versions that two sites hold, the same bits everywhere."""
+    shown = {opened.job for opened in facts.record.of(Open) if opened.job}
+    for job in shown | {content.manifest.job for content in facts.versions.values()}:
+        if (state := facts.endings[job].state) != "committed":
+            yield f"readers saw the version of {job}, which is {state}"
+    for witness in facts.record.of(Witness):
+        if not {None, "committing", "committed"} & set(witness.states.values()):
+            yield f"{witness.site} showed {witness.job} while the others had {witness.states}"
+    for read in facts.record.of(Read):
+        what = f"version {read.version} of {read.model} at {read.site}"
+        if read.error not in (None, "Unavailable"):
+            yield f"a reader of {what} got {read.error}: {read.message}"
+        elif read.digest and (content := facts.versions.get((read.model, read.version))):
+            table = content.array()
+            if read.digest != digest_of(table if read.items is None else table[read.items]):
+                yield f"{what} differs from what {content.site} gave"
+
+
+def resumed(facts: Facts) -> Findings:
+    """Faults end no job, and each version has the bits of its failure-free twin."""
+    cancelled = {cancel.job for cancel in facts.record.of(Cancel)}
+    for job, status in facts.endings.items():
+        request, reason = status.request, status.reason or ""
+        asked_for = (
+            (status.state == "cancelled" and job in cancelled)
+            or (status.state == "refused" and request.deadline_s < DAY_S and "deadline" in reason)
+            or (status.state == "refused" and request.cap_bytes and "cap" in reason)
+        )
+        if status.ended and status.state != "committed" and not asked_for:
+            yield f"{job} ended as {status.state}: {reason}"
+    twins = {(twin.model, twin.version): twin for twin in facts.record.of(Twin)}
+    for version, content in facts.versions.items():
+        twin = twins.get(version)
+        if twin is None or twin.error:
+            yield f"{content.manifest.job} has no twin: {twin and twin.message}"
+        elif twin.digest != digest_of(content.array()):
+            yield f"{content.manifest.job} differs from its twin"
+
+
+def complete(facts: Facts) -> Findings:
+    """Every version rests on every site's rows, and no job commits while a site is cut off."""
+    for content in facts.versions.values():
+        manifest, table = content.manifest, content.array().astype(float)
+        absent = [
+            site
+            for index, site in enumerate(facts.setup.sites)
+            if site not in manifest.cuts or table[index, -1] == 0
+        ]
+        pooled = sparse.vstack([rows.matrix for rows in facts.snapshot(manifest).values()])
+        variances = (pooled @ table[:, :-1]).var(axis=0, ddof=1)
+        if absent:
+            yield f"{manifest.job} has no rows of {', '.join(absent)}"
+        elif not np.allclose(manifest.solution.explained_variance, variances, VARIANCE_TOLERANCE):
+            yield f"the variances of {manifest.job} are not those of all sites' rows"
+    for cut in facts.record.of(Fault):
+        if cut.kind.startswith("cut") and not cut.detail:
+            for event in facts.statuses:
+                inside = cut.start_s < facts.submissions[event.job][0] and event.end_s < cut.end_s
+                if inside and event.status.state == "committed":
+                    yield f"{event.job} ran and committed while {cut.site} was cut off"
+
+
+def contained(facts: Facts) -> Findings:
+    """By the links' own count no job passes its cap, and no row's key is at another site."""
+    for wave in facts.record.of(Wave):
+        caps = [facts.endings[job].cap_bytes for job in wave.jobs if job in facts.endings]
+        if caps and (wave.link_bytes or 0) > sum(caps):
+            yield f"the links carried {wave.link_bytes} bytes for {wave.jobs}, capped at {caps}"
+    for job, status in facts.endings.items():
+        if (status.wan_bytes or 0) > status.cap_bytes:
+            yield f"{job} reports {status.wan_bytes} bytes, over its cap of {status.cap_bytes}"
+    disks = facts.record.of(Disk)
+    for disk in disks:
+        if foreign := set(disk.keys_of) - {disk.site}:
+            yield f"{disk.site}/{disk.node} has row keys of {sorted(foreign)}"
+    if disks and not any(disk.site in disk.keys_of for disk in disks):
+        yield "the search for row keys cannot see even a site's own"
+
+
+def latest_never_goes_back(facts: Facts) -> Findings:
+    """Once a site has shown a version, or called it committed, its latest is no older."""
+    floors = defaultdict(list)
+    for event in facts.statuses:
+        if event.status.state == "committed":
+            floors[event.site, event.status.request.model].append(
+                (event.end_s, event.status.version)
+            )
+    opens = defaultdict(list)
+    for opened in facts.record.of(Open):
+        if opened.version or opened.error == "NotReady":
+            opens[opened.site, opened.model].append(opened)
+            floors[opened.site, opened.model].append((opened.end_s, opened.version or 0))
+    for (site, model), asked in opens.items():
+        shown, floor = sorted(floors[site, model], reverse=True), 0
+        for opened in sorted(asked, key=lambda opened: opened.start_s):
+            while shown and shown[-1][0] < opened.start_s:
+                floor = max(floor, shown.pop()[1])
+            if (opened.version or 0) < floor:
+                yield f"the latest of {model} at {site} went from {floor} to {opened.version}"
+
+
+def retries_act_once(facts: Facts) -> Findings:
+    """A repeated batch or submission finds the first, and other rows under its id are refused."""
+    for put in facts.record.of(Put):
+        if put.receipt and (put.forged or put.receipt != facts.receipts[put.site][put.number]):
+            yield f"{put.site} gave batch {put.number} a second receipt: {put.receipt}"
+    jobs_of = defaultdict(set)
+    for event in facts.statuses:
+        status = event.status
+        jobs_of[status.request.model, status.version].add(event.job)
+        if status.version != facts.endings[event.job].version:
+            yield f"{event.job} got a second number, {status.version}"
+    for (model, version), jobs in jobs_of.items():
+        if len(jobs) > 1:
+            yield f"{sorted(jobs)} share version {version} of {model}"
+
+
+def jobs_end_once(facts: Facts) -> Findings:
+    """All sites agree on whether a job committed, and none changes its mind."""
+    ended = defaultdict(list)
+    for event in facts.statuses:
+        if event.status.ended:
+            ended[event.job].append(event)
+    for job, events in ended.items():
+        for a, b in pairwise(events):
+            if (a.status.state == "committed") != (b.status.state == "committed"):
+                yield f"{job} was {a.status.state} at {a.site}, then {b.status.state} at {b.site}"
+    for cancel in facts.record.of(Cancel):
+        if cancel.status and facts.endings[cancel.job].state == "committed":
+            yield f"{cancel.job} committed after its cancellation succeeded"
+
+
+def errors_are_explicit(facts: Facts) -> Findings:
+    """A fault shows only as an error that means "try again", and no node ends by itself."""
+    allowed = {
+        Put: {"Unavailable"},
+        Recall: {"Unavailable"},
+        Submit: {"Unavailable", "Refused"},
+        Poll: {"Unavailable"},
+        Cancel: {"Unavailable", "Conflict"},
+        Open: {"Unavailable", "NotReady"},
+        Wave: set(),
+    }
+    for kind, errors in allowed.items():
+        for event in facts.record.of(kind):
+            foreseen = (kind is Put and event.forged and event.error == "Conflict") or (
+                kind is Poll and event.error == "NotFound" and _unheard_of(facts, event)
+            )
+            if event.error and event.error not in errors and not foreseen:
+                yield f"{kind.__name__} at {event.site} got {event.error}: {event.message}"
+    for fault in facts.record.of(Fault):
+        if fault.kind == "exit":
+            yield f"{fault.site}/{fault.node} ended by itself with exit code {fault.detail}"
+
+
+def _unheard_of(facts: Facts, poll: Poll) -> bool:
+    answers = (event for event in facts.statuses if event.end_s < poll.start_s)
+    return not any((event.site, event.job) == (poll.site, poll.job) for event in answers)
+
+
+def heals(facts: Facts) -> Findings:
+    """After the faults, all jobs end, all sites load and serve, and copies and scratch are tidy."""
+    for goal in facts.record.of(Goal):
+        yield f"{goal.site} never came to {goal.what}"
+    for disk in facts.record.of(Disk):
+        if disk.job_files:
+            yield f"{disk.site}/{disk.node} keeps files of ended jobs: {disk.job_files}"
+
+
+VALIDATORS: list[Callable[[Facts], Findings]] = [
+    saved,
+    whole,
+    resumed,
+    complete,
+    contained,
+    latest_never_goes_back,
+    retries_act_once,
+    jobs_end_once,
+    errors_are_explicit,
+    heals,
+]

@@ -1,0 +1,337 @@
+"""Loaders, submitters and readers. They use only the public clients, so any federation will do."""
+
+import itertools
+import random
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import TypeVar
+
+import numpy as np
+from msgspec.structs import replace
+
+from farspan import Client
+from farspan.client.connection import Connection
+from farspan.client.model import Model
+from farspan.client.operator import OperatorClient
+from farspan.errors import FarspanError, NotFound, Unavailable
+from farspan.jobs.api import JobRequest, JobStatus
+from farspan.specs import ModelSpec, SolverSettings
+from tests.campaign.data import COLUMNS, TASTES, make_rows
+from tests.campaign.record import (
+    Cancel,
+    Content,
+    Goal,
+    Open,
+    Poll,
+    Put,
+    Read,
+    Recall,
+    Record,
+    Setup,
+    Submit,
+    Wave,
+    Witness,
+    digest_of,
+)
+
+HEAL_S = 120.0  # from the end of the faults until everything must be done and mended
+PATIENCE_S = 3.0  # short, so that many requests end without an answer
+PAUSE_S = 0.4
+LOADERS = 2  # at each site
+RESERVE_BYTES = 160 * 2**10  # of a cap, for each site
+GREEDY = SolverSettings(loss=1e-6)  # with k past the data's tastes, it needs twice its estimate
+CUT_OFF_DEADLINE_S = 3.0
+
+T = TypeVar("T")
+
+
+def table_of(model: Model) -> np.ndarray:
+    return np.vstack([np.column_stack([b.components, b.mean]) for _, b in model.blocks()])
+
+
+def unmended(client: Client, setup: Setup) -> str | None:
+    """Why, by the operator's manual, the site cannot yet afford to lose another disk."""
+    operator = OperatorClient(client.connection)
+    try:
+        for address in client.connection.addresses:
+            if not (health := operator.health(address)).ready:
+                return f"node {health.node} is not ready: {health.trouble}"
+        if short := client.rows.holdings(setup.dataset).short_of_copies:
+            return f"{short} files of rows are short of a copy"
+        for model in setup.models:
+            with suppress(NotFound):
+                if any(version.copies < 2 for version in client.versions.history(model.name)):
+                    return f"a version of {model.name} is short of a copy"
+    except Unavailable as error:
+        return str(error)
+    return None
+
+
+class Workload:
+    """Takes an admin's profile for each site. Constructing it declares and loads the dataset."""
+
+    def __init__(
+        self,
+        record: Record,
+        profiles: Sequence[Path],
+        seed: int,
+        steady_clocks: bool,
+        count_link_bytes: Callable[[], int] | None = None,
+    ) -> None:
+        connections = [Connection(p, retry_s=PATIENCE_S, timeout_s=PATIENCE_S) for p in profiles]
+        self.clients = {c.site: Client(c) for c in sorted(connections, key=lambda c: c.site)}
+        self.sites = list(self.clients)
+        name = f"campaign{seed}"
+        models = [ModelSpec(name=f"{name}-k{k}", dataset=name, k=k) for k in (8, 16, TASTES + 8)]
+        self.setup = Setup(
+            seed=seed, sites=self.sites, dataset=name, models=models, steady_clocks=steady_clocks
+        )
+        record.add(self.setup)
+        self._greedy = JobRequest(model=models[-1].name, settings=GREEDY)
+        self._record = record
+        self._count_link_bytes = count_link_bytes
+        self._random = random.Random(f"jobs {seed}")
+        self._batch_numbers = {site: itertools.count(1) for site in self.sites}
+        self._job_numbers = itertools.count(1)
+        self._seen: set[tuple[str, ...]] = set()
+        self._give_up_s = time.monotonic() + HEAL_S
+        self._ending = threading.Event()
+        self._declare({c.site: Client(p) for c, p in zip(connections, profiles, strict=True)})
+
+    def _declare(self, patient: Mapping[str, Client]) -> None:
+        homes = [patient[self.sites[index]] for index in (0, 1, -1)]
+        homes[0].rows.create_dataset(self.setup.dataset, columns=COLUMNS)
+        for home, model in zip(homes, self.setup.models, strict=True):
+            home.jobs.create_model(model)
+            home.jobs.wait_declared(model.name)
+        estimate_bytes = homes[-1].jobs.plan(self._greedy).wan_bytes
+        self._least_cap = estimate_bytes + RESERVE_BYTES * len(self.sites)
+        for site in self.sites:
+            self._insist(site, "the first load", lambda site=site: self._put(site, 0).receipt)
+
+    @contextmanager
+    def running(self) -> Iterator[None]:
+        """Keep the federation busy. The faults must be over when the block ends."""
+        self._give_up_s = float("inf")
+        loops = [(self._load, site, n) for site in self.sites for n in range(LOADERS)]
+        loops += [(self._read, site) for site in self.sites] + [(self._submit_waves,)]
+        with ThreadPoolExecutor(len(loops)) as pool:
+            futures = [pool.submit(*loop) for loop in loops]
+            try:
+                yield
+            finally:
+                self._give_up_s = time.monotonic() + HEAL_S
+                self._ending.set()
+        for future in futures:
+            future.result()
+        self._settle()
+
+    def while_cut_off(self, site: str, cut: Callable[[], object]) -> None:
+        """Run one job, and then two while `site` is cut off by the context manager `cut`."""
+        plain = JobRequest(model=self.setup.models[0].name)
+        home = self.sites[0]
+        self._wave([(home, plain, None)])
+        late, patient = self._job_id(), self._job_id()
+        with self._record.during(Wave(jobs=[late, patient])):
+            with cut():
+                self._submit(home, patient, plain)
+                self._submit(home, late, replace(plain, deadline_s=CUT_OFF_DEADLINE_S))
+                self._await(home, late, lambda status: status.ended)
+                self._await(home, patient, lambda status: site in status.waiting_for)
+                self._insist(site, "a read while cut off", lambda: self._fetch(site, plain.model))
+            self._follow(home, late)
+            self._follow(home, patient)
+
+    def _insist(self, site: str, what: str, attempt: Callable[[], T | None]) -> T | None:
+        """Try until the attempt gives something, or it is too long since the faults ended."""
+        while not (result := attempt()):
+            if time.monotonic() > self._give_up_s:
+                self._record.add(Goal(site=site, what=what, error="TimeoutError"))
+                break
+            time.sleep(PAUSE_S / 2)
+        return result
+
+    # Loaders
+
+    def _load(self, site: str, lane: int) -> None:
+        chance = random.Random(f"loader {self.setup.seed} {site} {lane}")
+        saved = [0]
+        while not self._ending.wait(chance.expovariate(1 / PAUSE_S)):
+            if chance.random() < 0.1:
+                self._put(site, chance.choice(saved[-20:]), forged=chance.random() < 0.3)
+                continue
+            number = next(self._batch_numbers[site])
+            while not (put := self._put(site, number)).receipt and chance.random() < 0.5:
+                pass
+            if put.receipt:
+                saved.append(number)
+
+    def _put(self, site: str, number: int, forged: bool = False) -> Put:
+        batch = make_rows(self.setup.seed, self.sites.index(site), number, forged).batch(site)
+        with self._record.during(Put(site=site, number=number, forged=forged)) as put:
+            put.receipt = self.clients[site].rows.put(self.setup.dataset, f"b{number}", batch)
+        return put
+
+    # Submitters
+
+    def _submit_waves(self) -> None:
+        chance = self._random
+        for wave in itertools.count():
+            if self._ending.is_set():
+                return
+            if wave % 3 == 0:
+                cap = int(self._least_cap * (chance.uniform(1.0, 3.5) if wave else 1.0))
+                capped = replace(self._greedy, cap_bytes=cap)
+                self._wave([(chance.choice(self.sites), capped, None)])
+            else:
+                self._wave([self._draw_job() for _ in range(chance.randint(2, 3))])
+
+    def _draw_job(self) -> tuple[str, JobRequest, float | None]:
+        """Where to submit what, and how soon to cancel it."""
+        chance = self._random
+        request = JobRequest(
+            model=chance.choice(self.setup.models[:-1]).name,
+            settings=SolverSettings(seed=chance.randrange(1000)),
+            warm=chance.random() < 0.3,
+            coordinator=chance.choice([None, *self.sites]),
+        )
+        if chance.random() < 0.1:
+            request = replace(request, deadline_s=chance.uniform(2, 15))
+        cancel_s = chance.uniform(0, 10) if chance.random() < 0.15 else None
+        return chance.choice(self.sites), request, cancel_s
+
+    def _job_id(self) -> str:
+        return f"{self.setup.dataset}-j{next(self._job_numbers)}"
+
+    def _wave(self, plans: Sequence[tuple[str, JobRequest, float | None]]) -> None:
+        count = self._count_link_bytes
+        with self._record.during(Wave(jobs=[self._job_id() for _ in plans])) as wave:
+            before = count() if count else 0
+            with ThreadPoolExecutor(len(plans)) as pool:
+                list(pool.map(self._run_job, wave.jobs, *zip(*plans, strict=True)))
+            wave.link_bytes = count() - before if count else None
+
+    def _run_job(self, job: str, site: str, request: JobRequest, cancel_s: float | None) -> None:
+        if not self._submit(site, job, request):
+            return
+        self._submit(site, job, request)
+        if cancel_s is not None:
+            time.sleep(cancel_s)
+            with self._record.during(Cancel(site=site, job=job)) as cancel:
+                cancel.status = _brief(self.clients[site].jobs.cancel(job))
+        self._follow(site, job)
+
+    def _submit(self, site: str, job: str, request: JobRequest) -> bool:
+        def attempt() -> Submit | None:
+            with self._record.during(Submit(site=site, job=job, request=request)) as submit:
+                submit.status = _brief(self.clients[site].jobs.submit(request, job))
+            return None if submit.error == "Unavailable" else submit
+
+        submit = self._insist(site, f"an answer to the submission of {job}", attempt)
+        return bool(submit and submit.status)
+
+    def _follow(self, site: str, job: str) -> None:
+        """Wait until every site has the job's account, and read its version at one."""
+        for where in dict.fromkeys([site, *self.sites]):
+            status = self._await(where, job, lambda status: status.wan_bytes is not None)
+            if where == site and status and status.state == "committed":
+                model, version = status.request.model, status.version
+                self._insist(site, f"a read of {job}", lambda: self._fetch(site, model, version))  # noqa: B023
+
+    def _await(self, site: str, job: str, done: Callable[[JobStatus], bool]) -> JobStatus | None:
+        def attempt() -> JobStatus | None:
+            with self._record.during(Poll(site=site, job=job)) as poll:
+                poll.status = _brief(self.clients[site].jobs.status(job, wait_s=1))
+            return poll.status if poll.status and done(poll.status) else None
+
+        return self._insist(site, f"progress of {job}", attempt)
+
+    # Readers
+
+    def _read(self, site: str) -> None:
+        """Follow the latest versions, and hold on to one for a long time."""
+        chance = random.Random(f"reader {self.setup.seed} {site}")
+        held: Model | None = None
+        while not self._ending.wait(chance.expovariate(2 / PAUSE_S)):
+            model = self._open(site, chance.choice(self.setup.models).name)
+            for pinned in filter(None, (model, held)):
+                whole = chance.random() < 0.2
+                self._look(site, pinned, None if whole else chance.sample(range(COLUMNS), 20))
+            if held is None or chance.random() < 0.005:
+                held, model = model, held
+            if model:
+                model.close()
+
+    def _open(self, site: str, name: str) -> Model | None:
+        model = None
+        with self._record.during(Open(site=site, model=name)) as opened:
+            model = self.clients[site].model(name, cache_bytes=0)
+            opened.version, opened.job = model.version, model.manifest.job
+        if opened.job and self._first_time(site, opened.job):
+            with self._record.during(Witness(site=site, job=opened.job)) as witness:
+                others = (other for other in self.sites if other != site)
+                witness.states = {other: self._state(other, opened.job) for other in others}
+        return model
+
+    def _state(self, site: str, job: str) -> str | None:
+        try:
+            return self.clients[site].jobs.status(job).state
+        except FarspanError as error:
+            return "unknown" if isinstance(error, NotFound) else None
+
+    def _look(self, site: str, model: Model, items: list[int] | None) -> Read:
+        read = Read(site=site, model=model.name, version=model.version, items=items)
+        with self._record.during(read):
+            if items is None:
+                table = table_of(model)
+            else:
+                block = model.lookup(items)
+                table = np.column_stack([block.components, block.mean])
+            read.digest = digest_of(table)
+            if items is None and self._first_time(model.manifest.job, read.digest):
+                self._record.add(Content(site=site, manifest=model.manifest, table=table.tobytes()))
+        return read
+
+    def _fetch(self, site: str, name: str, version: int | None = None) -> str | None:
+        with suppress(FarspanError), self.clients[site].model(name, version) as model:
+            return self._look(site, model, None).digest
+        return None
+
+    def _first_time(self, *what: str) -> bool:
+        new = what not in self._seen
+        self._seen.add(what)
+        return new
+
+    # After the faults
+
+    def _settle(self) -> None:
+        for site in self.sites:
+            number = next(self._batch_numbers[site])
+            self._insist(site, "a receipt", lambda s=site, n=number: self._put(s, n).receipt)
+        self._wave([(self.sites[-1], JobRequest(model=m.name), None) for m in self.setup.models])
+        with ThreadPoolExecutor(len(self.sites)) as pool:
+            list(pool.map(self._settle_site, self.sites))
+
+    def _settle_site(self, site: str) -> None:
+        client = self.clients[site]
+        self._insist(site, "two copies of everything", lambda: not unmended(client, self.setup))
+        for model in self.setup.models:
+            if opened := self._insist(site, "a version", lambda m=model: self._open(site, m.name)):
+                with opened:
+                    self._insist(site, "a read", lambda m=opened: self._look(site, m, None).digest)
+        self._give_up_s = max(self._give_up_s, time.monotonic() + HEAL_S)  # there are thousands
+        for number in sorted({put.number for put in self._record.of(Put) if put.site == site}):
+            self._insist(site, "its receipts", lambda n=number: not self._recall(site, n).error)
+
+    def _recall(self, site: str, number: int) -> Recall:
+        with self._record.during(Recall(site=site, number=number)) as recall:
+            recall.receipt = self.clients[site].rows.receipt(self.setup.dataset, f"b{number}")
+        return recall
+
+
+def _brief(status: JobStatus) -> JobStatus:
+    return replace(status, progress=None, link_bytes=None)
