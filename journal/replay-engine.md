@@ -1,0 +1,54 @@
+# Messages are the only checkpoint
+
+## The problem
+
+At 40M x 8M and k = 200, a site's job state is about 45 GB: W, the previous move and the forecast
+(8 GB each), and three blocks of scores. A job must survive any node's loss at a cost of about a
+round, and come out with the same bits. Rounding makes the iteration chaotic: before the design, a
+1e-7 nudge moved the result by 0.03 radians, and so did rebuilding the scores as XW where the first
+run had carried them forward.
+
+## Options
+
+These were weighed on paper; only the last was built.
+
+| option | cost without faults | cost of a lost node | verdict |
+| --- | --- | --- | --- |
+| Copy the scores to a second node every round | 14 GB more traffic and disk a round at each site | little | Every night pays for a rare event. |
+| Keep no scores: carry CW beside W | twice the column-side state and products | column state only | A Gram matrix from CW has the square of the scores' condition number, which the "one direction 1000x" case cannot afford. The row guard needs scores too. |
+| Keep every step, and do Rayleigh-Ritz over all | state grows with the rounds | little | Unbounded for data that needs 20 rounds. |
+| Replay the messages | none | the lost share of all rounds so far, without the backward product or the links | Chosen. |
+
+Replay repeats the very operations of the first run, so it gives the same bits.
+
+The same idea made the driver simple. It is one straight program in which every step is "make this
+message unless it exists". There is no resume code: a new leader, a lost node, a slow node and a lost
+message all start the program again.
+
+## Leader, gateway and driver are one node
+
+The starting design kept bulk data off the leader. But only compact messages cross the border, at
+most 31 MB/s, and one role needs one failover instead of three. Steps reach the other nodes through
+each strip's holder, so the gateway sends each once however large the site is.
+
+## Shards have no second copy
+
+A shard is rebuilt from the batches, which have two. Assembling all shards of 700M entries on 8 nodes
+took 3 to 7 s, and one node's share is an eighth of that.
+
+## What went wrong
+
+- Dropping the local SVD's scores when the next product *began* was safe in a straight run. After a
+  failover that product begins at once, while replayed summaries still need them, and every attempt
+  failed in the same way. A task now holds on to what it made.
+- Dealing strips to nodes in turn would have put all of a site's owned strips on one node, since
+  owners repeat every 6 strips and nodes every 3. Owned strips are dealt first.
+- The dense products were expected to dominate. They were 22% of a profile at 270k columns, and much
+  of the rest was page faults: fresh memory cost 1 to 2.3 s a GB on a virtual machine, against 0.05 s
+  for reused memory. `heap.py` keeps freed memory while jobs run. With the passes of `kernels/dense.py`,
+  it cut the profile's samples from 12,100 to 7,850 (one run each, on a busy machine).
+
+## The price
+
+A loss in round 20 replays 20 rounds of one node's share. Messages stay on disk until the job ends,
+which is little for the fast method and 54 GB a round for the textbook method at 1M x 200.
