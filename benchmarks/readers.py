@@ -1,6 +1,6 @@
 """Many readers with uneven demand at one site, while versions commit and a node dies.
 
-    python benchmarks/readers.py [--readers 300] [--rate 1000] [--columns 200000] [--k 200]
+    python benchmarks/readers.py [--readers 300] [--rate 300] [--columns 200000] [--k 200]
 
 Each reader is a thread with its own connection and `Model`. Its lookups come due at random times,
 and latency counts from then, so a stall also shows in the lookups that queue behind it. Every
@@ -182,7 +182,7 @@ def kill_leader_at(federation, site, time_s):
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--readers", type=int, default=300)
-    parser.add_argument("--rate", type=float, default=1000, help="lookups a second, in all")
+    parser.add_argument("--rate", type=float, default=300, help="lookups a second, in all")
     parser.add_argument("--seconds", type=float, default=15, help="of each of the three phases")
     parser.add_argument("--columns", type=int, default=200_000)
     parser.add_argument("--k", type=int, default=200)

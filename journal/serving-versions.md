@@ -32,6 +32,11 @@ other work. Only the ratios mean much.
 - `os.preadv` releases the interpreter lock, 100 times a lookup, and each time a job's thread may
   keep it for the 1 ms switch interval. Cached records are now read with `preadv2(RWF_NOWAIT)`
   through `ctypes.PyDLL`, which keeps the lock. A miss goes to a thread.
+- What remains is about 2 ms of one event loop for each lookup on that machine: a quarter in the 100
+  reads, and most of the rest in TLS, sockets and HTTP for 80 kB. So a node saturates near 450
+  lookups a second, and more readers need more nodes. At 1,000 a second on three nodes, each second's
+  p99 was 18 to 76 ms once the copies were made, but up to 1.1 s in the three seconds before. Copying
+  a new version's popular blocks before it is published would remove that, and was not built.
 - `mmap` was not built. A cold page would stall the event loop with the lock held, and a bad sector
   would kill the node with SIGBUS.
 
