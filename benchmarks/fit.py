@@ -26,8 +26,8 @@ from farspan.report.accuracy import Truth, check, exact_pca
 SITE_SHARES = (0.30, 0.22, 0.17, 0.14, 0.10, 0.07)
 
 
-def parse_options():
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+def option_parser(description):
+    parser = argparse.ArgumentParser(description=description.splitlines()[0])
     parser.add_argument("-k", type=int, default=64)
     parser.add_argument("--data", type=Path, help="an npz file, in place of generated rows")
     parser.add_argument("--rows", type=float, default=200e3)
@@ -38,8 +38,9 @@ def parse_options():
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--cache", type=Path, default=Path.home() / ".cache/farspan-benchmarks")
     parser.add_argument("--no-check", action="store_true", help="for sizes past exact PCA's reach")
+    parser.add_argument("--timeline", action="store_true", help="show the largest site's phases")
     parser.add_argument("fit_options", nargs="*", help="after --: passed on to `farspan fit`")
-    return parser.parse_args()
+    return parser
 
 
 def site_files(options):
@@ -64,16 +65,21 @@ def split(path):
     return [whole[start:stop] for start, stop in pairwise(ends)]
 
 
+def exact_answer(files, matrices, k, centre=True):
+    cached = files[0].with_name(f"exact-{k}-{'centred' if centre else 'plain'}.npz")
+    if not cached.exists():
+        exact_pca(matrices, k, centre).save(cached)
+    return Truth.load(cached)
+
+
 def judge(files, out, manifest):
     """Against the exact answer. What the shield reports as its cost comes on top of the loss."""
     settings, k = manifest["settings"], manifest["k"]
     matrices = [scipy.sparse.load_npz(file) for file in files]
-    cached = files[0].with_name(f"exact-{k}-{'centred' if settings['centre'] else 'plain'}.npz")
-    if not cached.exists():
-        exact_pca(matrices, k, settings["centre"]).save(cached)
+    truth = exact_answer(files, matrices, k, settings["centre"])
     result = [np.load(out / f"{name}.npy") for name in ("components", "explained_variance", "mean")]
     loss = settings["loss"] + manifest["quality"]["shield_cost"]
-    return check(matrices, *result, Truth.load(cached), centre=settings["centre"], loss=loss)
+    return check(matrices, *result, truth, centre=settings["centre"], loss=loss)
 
 
 def run_once(files, options):
@@ -97,12 +103,16 @@ def run_once(files, options):
         f"{bits:.1f} bits per entry; {accuracy or 'NOT CHECKED'}",
         flush=True,
     )
+    if options.timeline:
+        phases = manifest["timeline"][manifest["sites"][0]]
+        times = (f"{t['name']} {t['wall_s']:.2f} ({t['compute_s']:.2f})" for t in phases)
+        print("  seconds (of which computing):", ", ".join(times), flush=True)
     waived = accuracy is None or manifest["settings"]["rounds"] is not None
     return manifest["seconds"], waived or accuracy.passes
 
 
 def main():
-    options = parse_options()
+    options = option_parser(__doc__).parse_args()
     files = site_files(options)
     times, right = zip(*(run_once(files, options) for _ in range(options.repeats)), strict=True)
     print(

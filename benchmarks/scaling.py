@@ -1,0 +1,198 @@
+"""How a job's time and memory follow its size, a slow site, and the choice of coordinator.
+
+    python benchmarks/scaling.py size|crowd|slow|coordinators|centring [-k 32] [--rows N] ...
+
+size: ten times the rows, and ten times the columns. crowd: 12 sites, and one site of 30 or 64 nodes.
+Every job on new rows is checked against exact PCA, and every repeat against the first one's bits.
+CPU time and memory are the node processes' own, as Linux reports them.
+"""
+
+import argparse
+import os
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import replace
+from functools import cache
+from pathlib import Path
+from statistics import median
+
+import numpy as np
+
+from farspan import Client
+from farspan.inputs.generate import Recipe, chunks, matrix
+from farspan.jobs.api import JobRequest
+from farspan.report.accuracy import check, exact_pca
+from farspan.rows.batch import Batch
+from farspan.sim.federation import Federation
+from farspan.sim.wan import SITE_NAMES, Wan
+from farspan.specs import ModelSpec, SolverSettings
+
+NAME = "benchmark"
+
+
+@cache
+def exact_answer(recipe, k, centre):
+    rows = [matrix(recipe, site) for site in range(recipe.sites)]
+    return rows, exact_pca(rows, k, centre)
+
+
+class Trial:
+    """A loaded federation, and the jobs that are timed on it."""
+
+    def __init__(self, federation, recipe, k):
+        self.federation, self._recipe, self._k = federation, recipe, k
+        self._clients = {site: Client(federation.connect(site)) for site in federation.sites}
+        self._home = self._clients[federation.sites[0]]
+        self._digests = {}
+        self._pids = [
+            federation.state(site, node).pid
+            for site in federation.sites
+            for node in federation.nodes(site)
+        ]
+        self._home.rows.create_dataset(NAME, columns=recipe.columns)
+        self._home.jobs.create_model(ModelSpec(name=NAME, dataset=NAME, k=k))
+        self._home.jobs.wait_declared(NAME)
+        with ThreadPoolExecutor(recipe.sites) as pool:
+            list(pool.map(self._load, range(recipe.sites), self._clients.values()))
+
+    def run(self, label, centre=True, coordinator=None):
+        """Time a cold job, and return its final status."""
+        settings = SolverSettings(centre=centre)
+        request = JobRequest(model=NAME, settings=settings, parent="none", coordinator=coordinator)
+        for pid in self._pids:
+            Path(f"/proc/{pid}/clear_refs").write_text("5")  # starts the peak afresh
+        cpu_s = -self._cpu_s()
+        status = self._home.jobs.wait(self._home.jobs.submit(request).job)
+        cpu_s += self._cpu_s()
+        peaks = [_peak_mib(pid) for pid in self._pids]
+        with self._home.model(NAME, status.version) as model:
+            self._check(model, centre)
+            print(
+                f"{label}: {status.seconds:.2f} s, {model.manifest.solution.rounds} rounds, "
+                f"{cpu_s:.0f} CPU s, {status.wan_bytes / 1e6:.0f} MB, node peak "
+                f"{median(peaks):.0f} MiB (most {max(peaks):.0f})",
+                flush=True,
+            )
+        return status
+
+    def compute_s(self, site, status):
+        """How long the site's threads were busy, on average."""
+        with self._clients[site].model(NAME, status.version) as model:
+            return sum(times.compute_s for times in model.manifest.timeline[site])
+
+    def _load(self, site, client):
+        for first, rows in chunks(self._recipe, site):
+            keys = np.arange(first, first + rows.shape[0])
+            client.rows.put(NAME, f"rows{first}", Batch.from_matrix(keys, rows))
+
+    def _cpu_s(self):
+        stats = (Path(f"/proc/{pid}/stat").read_text().split() for pid in self._pids)
+        return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+
+    def _check(self, model, centre):
+        if centre not in self._digests:
+            self._digests[centre] = model.manifest.digests
+            rows, truth = exact_answer(self._recipe, self._k, centre)
+            result = model.components_, model.explained_variance_, model.mean_
+            loss = SolverSettings().loss + model.manifest.solution.quality.shield_cost
+            if not (accuracy := check(rows, *result, truth, centre=centre, loss=loss)).passes:
+                sys.exit(str(accuracy))
+        if model.manifest.digests != self._digests[centre]:
+            sys.exit("the same rows gave other bits")
+
+
+def _peak_mib(pid):
+    return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) / 1024
+
+
+@contextmanager
+def loaded(recipe, k, nodes=3):
+    with tempfile.TemporaryDirectory() as folder, Federation(folder, recipe.sites, nodes) as sites:
+        yield Trial(sites, recipe, k)
+
+
+def compare(cases, options):
+    for label, (recipe, nodes) in cases.items():
+        with loaded(recipe, options.k, nodes) as trial:
+            for _ in range(options.repeats):
+                trial.run(label)
+
+
+def size(recipe, options):
+    cases = {
+        "as given": (recipe, 3),
+        "10x rows": (replace(recipe, rows=10 * recipe.rows), 3),
+        "10x columns": (replace(recipe, columns=10 * recipe.columns), 3),
+    }
+    compare(cases, options)
+
+
+def crowd(recipe, options):
+    others = dict.fromkeys(SITE_NAMES[: recipe.sites], 3)
+    cases = {"as given": (recipe, 3), "12 sites": (replace(recipe, sites=12), 3)}
+    cases |= {f"one site of {n} nodes": (recipe, others | {SITE_NAMES[0]: n}) for n in (30, 64)}
+    compare(cases, options)
+
+
+def slow(recipe, options):
+    """The slow site is the second largest. No job can take less than it is busy for."""
+    with loaded(recipe, options.k) as trial:
+        federation, site, mbit_s = trial.federation, trial.federation.sites[1], Wan().mbit_s / 5
+        for _ in range(options.repeats):
+            trial.run("even")
+
+        federation.slow(site, mbit_s=mbit_s)
+        for _ in range(options.repeats):
+            status = trial.run("links at a fifth")
+            sent = sum(status.link_bytes[site].values())
+            received = sum(to.get(site, 0) for to in status.link_bytes.values())
+            busy_s = max(sent, received) * 8e-6 / mbit_s / (recipe.sites - 1)
+            print(f"  its links need {busy_s:.1f} s; shares {list(status.plan.shares.values())}")
+        federation.heal()
+
+        federation.slow_cpu(site, share=1 / 3)
+        for _ in range(options.repeats):
+            status = trial.run("CPU at a third")
+            busy_s = trial.compute_s(site, status)
+            print(f"  its threads need {busy_s:.1f} s; shares {list(status.plan.shares.values())}")
+
+
+def coordinators(recipe, options):
+    with loaded(recipe, options.k) as trial:
+        chosen = trial.run("chosen").plan.coordinator
+        times = {site: [] for site in trial.federation.sites}
+        for _ in range(options.repeats):
+            for site, seconds in times.items():
+                seconds.append(trial.run(site, coordinator=site).seconds)
+    for site, seconds in times.items():
+        print(site, *(f"{each:.2f}" for each in seconds))
+    best_s = min(map(median, times.values()))
+    print(f"{chosen} was chosen, and takes {median(times[chosen]) / best_s:.3f} of the best's time")
+
+
+def centring(recipe, options):
+    with loaded(recipe, options.k) as trial:
+        for _ in range(options.repeats):
+            trial.run("centred")
+            trial.run("not centred", centre=False)
+
+
+def main():
+    experiments = {each.__name__: each for each in (size, crowd, slow, coordinators, centring)}
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("experiment", choices=experiments)
+    parser.add_argument("-k", type=int, default=32)
+    parser.add_argument("--rows", type=float, default=200e3)
+    parser.add_argument("--columns", type=float, default=100e3)
+    parser.add_argument("--row-length", type=float, default=50)
+    parser.add_argument("--popularity", choices=["zipf", "equal"], default="zipf")
+    parser.add_argument("--repeats", type=int, default=3)
+    options = parser.parse_args()
+    shape = int(options.rows), int(options.columns), options.row_length, options.popularity
+    experiments[options.experiment](Recipe(*shape), options)
+
+
+if __name__ == "__main__":
+    main()
