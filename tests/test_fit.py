@@ -69,7 +69,7 @@ def reference(tmp_path_factory, files):
     return out
 
 
-def test_the_result_meets_the_contract_and_the_links_confirm_its_bytes(reference, matrices):
+def test_the_result_meets_the_contract_and_accounts_for_its_cost(reference, matrices):
     assert check(matrices, *result(reference)).passes
     components = result(reference)[0]
     assert (components.shape, components.dtype) == ((5, 600), np.float32)
@@ -77,7 +77,7 @@ def test_the_result_meets_the_contract_and_the_links_confirm_its_bytes(reference
     assert manifest["rows"] == 3000 and manifest["rounds"] > 0
     assert list(manifest["timeline"]) == ["amsterdam", "boston", "chennai"]
     assert manifest["seconds"] > manifest["rounds"] * 0.08
-    assert manifest["wan_bytes"] == pytest.approx(manifest["wan_bytes_counted_by_links"], rel=0.02)
+    assert manifest["wan_bytes"] >= manifest["wan_bytes_counted_by_links"] > 0
 
 
 def test_other_formats_and_machines_give_the_same_bits(reference, matrices, tmp_path):
@@ -144,7 +144,10 @@ def test_a_wrong_option_is_named(files, tmp_path, options, message):
     assert done.returncode == 2 and message in done.stderr and not (tmp_path / "out").exists()
 
 
-def test_the_demo_meets_the_contract():
+def test_the_demo_meets_the_contract_and_the_links_confirm_its_bytes():
     done = farspan("demo", "--json")
     assert done.returncode == 0, done.stderr
-    assert json.loads(done.stdout)["accuracy"]["passes"]
+    report = json.loads(done.stdout)
+    assert report["accuracy"]["passes"]
+    counted = report["manifest"]["wan_bytes_counted_by_links"]
+    assert counted <= report["manifest"]["wan_bytes"] <= 1.02 * counted

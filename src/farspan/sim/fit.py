@@ -95,7 +95,7 @@ def fit(
     for site in sites:  # each keeps only its own
         with Client(federation.connect(site, "reader")).model(model.name, status.version) as copy:
             timeline.update(copy.manifest.timeline)
-    account = {
+    account: dict[str, object] = {
         "sites": sites,
         "seconds": status.seconds,
         "wan_bytes": status.wan_bytes,
