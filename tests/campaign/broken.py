@@ -40,12 +40,11 @@ MISTAKES = {
         "await site.versions.hold(manifest, blocks)\n"
         "        await site.versions.publish(order.model.name, charter.version)\n",
     ),
-    "shards-follow-the-memory-budget": Mistake(
+    "shards-follow-the-live-nodes": Mistake(
         "resumed",
-        "engine/service.py",
-        "await self._assemble(order, shards, exchange, timeline)",
-        "await self._assemble(order, shards << (self._host.config.memory_bytes < 2**27), "
-        "exchange, timeline)",
+        "engine/attempts.py",
+        "shard_count(rows, entries, order.columns)",
+        "shard_count(rows, entries, order.columns) << len(self._host.log.live()) % 3",
     ),
     "a-late-site-brings-no-rows": Mistake(
         "complete",
@@ -71,11 +70,8 @@ MISTAKES = {
         "receipt = self.receipts.get(batch_id)",
         "receipt = None",
     ),
-    "a-site-withdraws-by-itself": Mistake(
-        "jobs_end_once",
-        "jobs/state.py",
-        "job.outcome = job.outcome or outcome\n        case Withdraw",
-        "job.outcome = outcome\n        case Withdraw",
+    "cancelling-always-succeeds": Mistake(
+        "jobs_end_once", "jobs/service.py", "if outcome and outcome.committed:", "if False:"
     ),
     "a-full-disk-is-an-internal-error": Mistake(
         "errors_are_explicit",

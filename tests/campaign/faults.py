@@ -27,8 +27,8 @@ WEIGHTS = {
     "skew clock": 1.5, "fill disk": 2,
 }  # fmt: skip
 LONGEST_HOLD_S = 8.0
-MEAN_GAP_S = 2.0
-TRAP_WAIT_S = 10.0
+MEAN_GAP_S = 3.0
+TRAP_WAIT_S = 25.0  # some points are passed once in a job
 POLL_S = 0.2
 STEPS = {"jobs": ("fix", "grant", "decide", "tally"), "sitelog": ("write", "checkpoint")}
 AFTER_A_LOSS = ("recopy", "place", "checkpoint")  # steps that only a lost disk brings on soon
@@ -199,7 +199,7 @@ class Saboteur:
 
     def _trap(self, chance: random.Random, site: str) -> None:
         """Arm the fail point that has fired least on the site's nodes, and wait for it."""
-        federation, nodes = self._federation, self._federation.nodes(site)
+        nodes = self._federation.nodes(site)
         points = chance.sample(_POINTS, len(_POINTS))
         point = min(points, key=lambda name: self._tried[name] + 2 * self._fired[name])
         self._tried[point] += 1

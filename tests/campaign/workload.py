@@ -45,6 +45,7 @@ LOADERS = 2  # at each site
 RESERVE_BYTES = 160 * 2**10  # of a cap, for each site
 GREEDY = SolverSettings(loss=1e-6)  # with k past the data's tastes, it needs twice its estimate
 CUT_OFF_DEADLINE_S = 3.0
+TOO_LATE = float("inf")  # a cancellation that waits until the job has ended
 
 T = TypeVar("T")
 
@@ -118,7 +119,9 @@ class Workload:
         """Keep the federation busy. The faults must be over when the block ends."""
         self._give_up_s = float("inf")
         loops = [(self._load, site, n) for site in self.sites for n in range(LOADERS)]
-        loops += [(self._read, site) for site in self.sites] + [(self._submit_waves,)]
+        for site, client in self.clients.items():
+            loops += [(self._read, site, node) for node in (None, *client.connection.addresses)]
+        loops.append((self._submit_waves,))
         with ThreadPoolExecutor(len(loops)) as pool:
             futures = [pool.submit(*loop) for loop in loops]
             try:
@@ -201,7 +204,7 @@ class Workload:
         )
         if chance.random() < 0.1:
             request = replace(request, deadline_s=chance.uniform(2, 15))
-        cancel_s = chance.uniform(0, 10) if chance.random() < 0.15 else None
+        (cancel_s,) = chance.choices([None, chance.uniform(0, 10), TOO_LATE], [60, 15, 25])
         return chance.choice(self.sites), request, cancel_s
 
     def _job_id(self) -> str:
@@ -220,7 +223,10 @@ class Workload:
             return
         self._submit(site, job, request)
         if cancel_s is not None:
-            time.sleep(cancel_s)
+            if cancel_s == TOO_LATE:
+                self._await(site, job, lambda status: status.ended)
+            else:
+                time.sleep(cancel_s)
             with self._record.during(Cancel(site=site, job=job)) as cancel:
                 cancel.status = _brief(self.clients[site].jobs.cancel(job))
         self._follow(site, job)
@@ -252,24 +258,28 @@ class Workload:
 
     # Readers
 
-    def _read(self, site: str) -> None:
-        """Follow the latest versions, and hold on to one for a long time."""
-        chance = random.Random(f"reader {self.setup.seed} {site}")
+    def _read(self, site: str, address: str | None) -> None:
+        """Follow the latest versions at one node, or else at any and hold one for a long time."""
+        chance = random.Random(f"reader {self.setup.seed} {site} {address}")
+        client = self.clients[site]
+        if address:
+            client = Client(Connection(client.connection.profile, retry_s=0, timeout_s=PATIENCE_S))
+            client.connection.addresses = [address]
         held: Model | None = None
-        while not self._ending.wait(chance.expovariate(2 / PAUSE_S)):
-            model = self._open(site, chance.choice(self.setup.models).name)
+        while not self._ending.wait(chance.expovariate(1 / PAUSE_S)):
+            model = self._open(client, chance.choice(self.setup.models).name)
             for pinned in filter(None, (model, held)):
-                whole = chance.random() < 0.2
+                whole = chance.random() < 0.1
                 self._look(site, pinned, None if whole else chance.sample(range(COLUMNS), 20))
-            if held is None or chance.random() < 0.005:
+            if not address and (held is None or chance.random() < 0.005):
                 held, model = model, held
             if model:
                 model.close()
 
-    def _open(self, site: str, name: str) -> Model | None:
-        model = None
+    def _open(self, client: Client, name: str) -> Model | None:
+        site, model = client.connection.site, None
         with self._record.during(Open(site=site, model=name)) as opened:
-            model = self.clients[site].model(name, cache_bytes=0)
+            model = client.model(name, cache_bytes=0)
             opened.version, opened.job = model.version, model.manifest.job
         if opened.job and self._first_time(site, opened.job):
             with self._record.during(Witness(site=site, job=opened.job)) as witness:
@@ -320,7 +330,9 @@ class Workload:
         client = self.clients[site]
         self._insist(site, "two copies of everything", lambda: not unmended(client, self.setup))
         for model in self.setup.models:
-            if opened := self._insist(site, "a version", lambda m=model: self._open(site, m.name)):
+            if opened := self._insist(
+                site, "a version", lambda m=model: self._open(client, m.name)
+            ):
                 with opened:
                     self._insist(site, "a read", lambda m=opened: self._look(site, m, None).digest)
         self._give_up_s = max(self._give_up_s, time.monotonic() + HEAL_S)  # there are thousands

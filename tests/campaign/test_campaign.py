@@ -1,0 +1,106 @@
+"""A short campaign, and that the validators notice when its record is falsified."""
+
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.campaign import broken, validators
+from tests.campaign.campaign import describe, judge, simulate
+from tests.campaign.facts import Facts
+from tests.campaign.record import (
+    Content,
+    Disk,
+    Event,
+    Fault,
+    Goal,
+    Open,
+    Poll,
+    Put,
+    Read,
+    Recall,
+    Record,
+    Twin,
+    Wave,
+    Witness,
+)
+
+FAULTS = 10
+SEED = 1
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory) -> Path:
+    folder = tmp_path_factory.mktemp("campaign")
+    simulate(folder, FAULTS, SEED)
+    judge(folder)
+    return folder
+
+
+def test_every_promise_is_kept(folder):
+    assert {name: found for name, found in judge(folder).items() if found} == {}, describe(folder)
+
+
+def test_the_campaign_reaches_what_it_checks(folder):
+    facts = Facts(record := Record(folder))
+    assert len(record.of(Fault)) > FAULTS
+    assert len(facts.versions) >= 4
+    reasons = [status.reason or "" for status in facts.endings.values()]
+    assert any("byte cap" in reason for reason in reasons)
+    assert any("deadline" in reason and facts.setup.sites[-1] in reason for reason in reasons)
+
+
+def _last(record: Record, kind: type, having: str) -> Event:
+    return next(event for event in reversed(record.of(kind)) if getattr(event, having))
+
+
+def _without_a_site(record: Record) -> Content:
+    content = record.of(Content)[0]
+    cuts = dict(list(content.manifest.cuts.items())[:-1])
+    return replace(content, manifest=replace(content.manifest, version=0, cuts=cuts))
+
+
+def _with_another_ending(record: Record) -> Poll:
+    poll = _last(record, Poll, "status")
+    return replace(poll, status=replace(poll.status, state="cancelled"))
+
+
+def _with_another_receipt(record: Record) -> Put:
+    put = _last(record, Put, "receipt")
+    return replace(put, receipt=replace(put.receipt, index=put.receipt.index + 1))
+
+
+LIES: list[tuple[Callable, Callable[[Record], Event]]] = [
+    (validators.saved, lambda r: replace(_last(r, Recall, "receipt"), receipt=None)),
+    (validators.whole, lambda r: replace(_last(r, Read, "digest"), digest="torn")),
+    (validators.whole, lambda r: replace(r.of(Witness)[0], states={"other": "running"})),
+    (validators.resumed, lambda r: replace(r.of(Twin)[0], digest="other")),
+    (validators.complete, _without_a_site),
+    (validators.contained, lambda r: replace(r.of(Wave)[0], link_bytes=10**12)),
+    (validators.contained, lambda r: replace(r.of(Disk)[0], keys_of=r.setup.sites)),
+    (
+        validators.latest_never_goes_back,
+        lambda r: replace(_last(r, Open, "version"), start_s=0, version=None, error="NotReady"),
+    ),
+    (validators.retries_act_once, _with_another_receipt),
+    (validators.jobs_end_once, _with_another_ending),
+    (validators.errors_are_explicit, lambda r: replace(r.of(Put)[0], error="FarspanError")),
+    (validators.heals, lambda r: Goal(what="a receipt", error="TimeoutError")),
+]
+
+
+@pytest.mark.parametrize(("validator", "lie"), LIES, ids=[each.__name__ for each, _ in LIES])
+def test_a_falsified_record_is_caught(folder, tmp_path, validator, lie):
+    shutil.copy(folder / "record.jsonl", tmp_path)
+    record = Record(tmp_path)
+    record.add(lie(record))
+    assert list(validator(Facts(record)))
+
+
+def test_each_validator_has_a_broken_build_that_still_fits_the_source():
+    mistakes = broken.MISTAKES.values()
+    assert {m.validator for m in mistakes} == {each.__name__ for each in validators.VALIDATORS}
+    for mistake in mistakes:
+        assert (broken.SOURCE / mistake.file).read_text().count(mistake.right) == 1, mistake
