@@ -10,7 +10,7 @@ from farspan.engine.order import Order, Progress
 from farspan.engine.scratch import Scratch
 from farspan.engine.tasks import OPEN, RUN, Assignment, Call, Reply
 from farspan.engine.worker import Worker
-from farspan.engine.workspace import Workspace
+from farspan.engine.workspace import Workspace, quarter_of
 from farspan.errors import Refused, Unavailable
 from farspan.heap import release_freed_memory
 from farspan.rows.service import RowService
@@ -27,7 +27,9 @@ class Engine:
         self._host = host
         self._rows = rows
         self._versions = versions
-        self._scratch = Scratch(host.config.data_dir / "scratch", host.config.memory_bytes // 4)
+        self._scratch = Scratch(
+            host.config.data_dir / "scratch", quarter_of(host.config.memory_bytes)
+        )
         self._workers: dict[str, Worker] = {}
         host.rpc.serve(OPEN, self._open)
         host.rpc.serve(RUN, self._run)

@@ -24,6 +24,7 @@ from farspan.solver.wire import arrays_of
 Args = TypeVarTuple("Args")
 T = TypeVar("T")
 
+_LIBRARY_BYTES, _COLUMN_BYTES = 200 * 2**20, 40
 _ARRAYS_PER_STRIP_TASK = 12  # strip-sized arrays that a task holds at its peak
 
 
@@ -49,6 +50,11 @@ def owners_of(order: Order) -> list[str]:
     return [order.sites[site] for site in deal(layout.strips, order.shares)]
 
 
+def quarter_of(memory_bytes: int, columns: int = 0) -> int:
+    """A quarter of the budget that the libraries and the per-column vectors leave."""
+    return max(memory_bytes // 8, (memory_bytes - _LIBRARY_BYTES - _COLUMN_BYTES * columns) // 4)
+
+
 def as_arrays(payload: bytes) -> Arrays:
     """A message, as a task returns it."""
     return [np.frombuffer(payload, np.uint8)]
@@ -67,7 +73,7 @@ class Workspace:
         self.shards = [i for i, node in enumerate(assignment.shard_nodes) if node == self.node]
         self.strips = [i for i, node in enumerate(assignment.strip_nodes) if node == self.node]
         self.shard_nodes = sorted(set(assignment.shard_nodes))
-        self.quarter_bytes = host.config.memory_bytes // 4
+        self.quarter_bytes = quarter_of(host.config.memory_bytes, self.layout.columns)
         self.row_bytes = self.layout.width * (8 if self.layout.textbook else 4)
         self.strip_bytes = self.layout.strip_width * self.row_bytes
         self._strip_tasks = self.fitting(self.strip_bytes * _ARRAYS_PER_STRIP_TASK, spare=2)
