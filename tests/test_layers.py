@@ -15,7 +15,7 @@ ROOT = Path(farspan.__file__).parent
 LAYERS = [
     {"errors"},
     {"specs"},
-    {"config", "failpoints", "heap"},
+    {"concurrency", "config", "failpoints", "heap"},
     {"disk"},
     {"kernels"},
     {"codec"},

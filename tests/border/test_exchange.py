@@ -106,7 +106,7 @@ def test_only_offered_messages_of_listed_kinds_leave(tmp_path):
     uvloop.run(scenario())
 
 
-def test_a_message_is_written_once_read_anywhere_and_dropped_with_its_job(tmp_path):
+def test_a_message_is_written_once_and_dropped_with_its_job(tmp_path):
     async def scenario():
         async with world(tmp_path) as w:
             a, site = await w.exchange("a"), w.cluster["a"]
@@ -116,8 +116,7 @@ def test_a_message_is_written_once_read_anywhere_and_dropped_with_its_job(tmp_pa
             await a.put(name, b"first")
             with pytest.raises(Refused, match="came out in two ways"):
                 await a.put(name, b"second")
-            for border in site.services.values():
-                assert await border.messages.read("j", name) == b"first"
+            assert await a.read(name) == b"first"
 
             def files():
                 return [f for n in site.nodes for f in site.data_dir(n).glob("messages/j/*.pack")]

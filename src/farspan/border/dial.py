@@ -15,7 +15,7 @@ from farspan.border.channel import READ_BUFFER_BYTES
 from farspan.border.customs import Customs
 from farspan.border.frames import PROTOCOL
 from farspan.border.meter import Meter, Purpose
-from farspan.border.tasks import wait_at_most
+from farspan.concurrency import wait_at_most
 from farspan.config import split_address
 from farspan.errors import FarspanError, Unavailable
 from farspan.sitelog.host import Host
@@ -102,7 +102,7 @@ class Dialler:
         """Wait for an attempt to end, or for word of the gateway."""
         if not any(task.done() for task in self._attempts):
             self._news.clear()
-            await wait_at_most(self._news, timeout_s)
+            await wait_at_most(self._news.wait(), timeout_s)
 
     def _start_attempt(self) -> None:
         node = next((node for node in self._nodes if node not in self._attempts.values()), None)

@@ -10,7 +10,7 @@ from farspan.border.messages import CROSSING_KINDS, MessageName, check_size
 from farspan.border.meter import Meter
 from farspan.border.shelf import Shelf
 from farspan.border.store import Message, Store, hashed
-from farspan.border.tasks import Tasks
+from farspan.concurrency import Tasks
 from farspan.errors import BadInput, FarspanError, Refused, Unavailable
 from farspan.sitelog.host import Host
 

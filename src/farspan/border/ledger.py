@@ -9,7 +9,7 @@ import msgspec
 
 from farspan.border.api import LEDGER_HEADER, Crossing
 from farspan.border.segments import APPEND, Piece
-from farspan.border.tasks import wait_at_most
+from farspan.concurrency import wait_at_most
 from farspan.errors import FarspanError
 from farspan.sitelog.host import Host
 
@@ -41,7 +41,7 @@ class _Segment:
         while sum(copied >= length for copied in self._copied.values()) < COPIES:
             few = hurry and monotonic() - started_at < HEDGE_S
             self._copy_to(self._keepers()[: COPIES if few else None], length)
-            await wait_at_most(self._progress, HEDGE_S if few else RETRY_S)
+            await wait_at_most(self._progress.wait(), HEDGE_S if few else RETRY_S)
         if not hurry:
             self._copy_to(self._keepers(), length)
 

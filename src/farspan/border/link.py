@@ -13,7 +13,7 @@ from farspan.border.messages import MessageName
 from farspan.border.meter import Meter, Purpose
 from farspan.border.session import Receiver, Sample, Session
 from farspan.border.store import Message
-from farspan.border.tasks import wait_at_most
+from farspan.concurrency import wait_at_most
 from farspan.errors import FarspanError
 from farspan.sitelog.host import Host
 
@@ -125,7 +125,7 @@ class Link:
                 elif self._demand():
                     await self._reconnect()
                     continue
-                await wait_at_most(self._wake, TICK_S if self._demand() else None)
+                await wait_at_most(self._wake.wait(), TICK_S if self._demand() else None)
         finally:
             if self._session is not None:
                 self._session.close()
@@ -188,7 +188,7 @@ class Link:
         try:
             while self._demand() and not (dialling.done() or self._healthy()):
                 self._wake.clear()
-                await wait_at_most(self._wake, TICK_S)
+                await wait_at_most(self._wake.wait(), TICK_S)
         finally:
             if not dialling.cancel():
                 self._adopt(dialling.result())

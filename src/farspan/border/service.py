@@ -13,7 +13,6 @@ from farspan.border import accounts
 from farspan.border.accounts import Account, Books, Command
 from farspan.border.api import RESERVE_BYTES, LinkState
 from farspan.border.audit import add_audit_routes
-from farspan.border.calls import call_while_up
 from farspan.border.channel import READ_BUFFER_BYTES, Channel
 from farspan.border.dial import GATEWAY_HEADER, PATH
 from farspan.border.exchange import Exchange
@@ -21,9 +20,9 @@ from farspan.border.frames import PROTOCOL, decode
 from farspan.border.frames import Request as RequestPacket
 from farspan.border.gateway import Gateway
 from farspan.border.ledger import Ledger
-from farspan.border.messages import MessageName, check_size
+from farspan.border.messages import check_size
 from farspan.border.segments import Segments
-from farspan.border.store import Message, Store, Where, hashed
+from farspan.border.store import Store, hashed
 from farspan.border.tap import Tap
 from farspan.errors import BadInput, FarspanError, Unavailable
 from farspan.sitelog.host import Host
@@ -34,27 +33,6 @@ WARM_TIMEOUT_S = 5.0
 PROBE_BYTES = 512 * 2**10
 
 PROBE = Method[None, bytes]("border.probe", None, bytes)
-RELAY = Method[Where, Message]("border.relay", Where, Message)
-
-
-class Messages:
-    """Reads a job's messages on any node."""
-
-    def __init__(self, host: Host, store: Store, exchange: Callable[[str], Exchange]) -> None:
-        self._host = host
-        self._store = store
-        host.rpc.serve(RELAY, lambda where: exchange(where.job).read_message(where.name))
-
-    async def read(self, job: str, name: MessageName) -> bytes:
-        """This node's own copy, or else the gateway's. `Unavailable` if neither is to be had."""
-        where, log = Where(job, name), self._host.log
-        message = await self._store.read(where)
-        if message is None:
-            if log.leader is None:
-                raise Unavailable(f"site {self._host.config.site} has no gateway to read {name} at")
-            message = await call_while_up(self._host, log.leader, RELAY, where)
-            self._store.remember(where, message)
-        return message.payload
 
 
 class Border:
@@ -68,7 +46,6 @@ class Border:
         self._tap = Tap(host, self._table)
         self._handlers: dict[str, tuple[Method[Any, Any], Callable[..., Awaitable[Any]]]] = {}
         self._gateway: Gateway | None = None
-        self.messages = Messages(host, self._store, self._open_exchange)
         self.serve(PROBE, _probe)
         add_audit_routes(host, Segments(host), self._ledger, self._tap)
         host.api.route("GET", PATH, "peer", self._admit)
@@ -185,11 +162,6 @@ class Border:
         if self._gateway is None:
             raise Unavailable(f"node {self._host.config.node} is not its site's gateway")
         return self._gateway
-
-    def _open_exchange(self, job: str) -> Exchange:
-        if (exchange := self._leading().exchanges.get(job)) is None:
-            raise Unavailable(f"job {job} is not open at site {self._host.config.site}'s gateway")
-        return exchange
 
     async def _lead(self) -> None:
         self._gateway = Gateway(self._host, self._table, self._store, self._ledger, self._tap)

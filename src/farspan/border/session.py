@@ -28,7 +28,7 @@ from farspan.border.frames import (
 from farspan.border.messages import CROSSING_KINDS, MessageName
 from farspan.border.meter import Meter, Purpose
 from farspan.border.store import Message, hashed
-from farspan.border.tasks import Tasks
+from farspan.concurrency import Tasks
 from farspan.errors import BadInput, FarspanError, Forbidden, Unavailable
 from farspan.sitelog.host import Host
 from farspan.transport.api import Failure

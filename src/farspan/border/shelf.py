@@ -8,7 +8,6 @@ import contextlib
 import itertools
 from collections.abc import Callable
 
-from farspan.border.calls import call_while_up
 from farspan.border.messages import MessageName
 from farspan.border.store import KEEP, NAMES, READ, Message, Pack, Store, Where
 from farspan.errors import Refused, Unavailable
@@ -97,7 +96,7 @@ class Shelf:
                 message = await self._store.read(where)
             else:
                 with contextlib.suppress(Unavailable):
-                    message = await call_while_up(self._host, node, READ, where)
+                    message = await self._host.call_while_up(node, READ, where)
             if message is not None:
                 self._digests.setdefault(name, message.digest)
                 return message
@@ -138,7 +137,7 @@ class Shelf:
 
     async def _load(self, node: str) -> bool:
         try:
-            names = await call_while_up(self._host, node, NAMES, self._job)
+            names = await self._host.call_while_up(node, NAMES, self._job)
         except Unavailable:
             return False
         for name in names:
@@ -151,7 +150,7 @@ class Shelf:
         problem = Unavailable("no other node is up to hold a copy")
         for node in nodes:
             try:
-                await call_while_up(self._host, node, KEEP, Pack(self._job, messages))
+                await self._host.call_while_up(node, KEEP, Pack(self._job, messages))
             except Unavailable as error:
                 problem = error
                 self._turn += node != self._node

@@ -101,12 +101,12 @@ class Store:
             return None
         message = await self._host.io(_read_message, place)
         if message is not None:
-            self.remember(where, message)
+            self._remember(where, message)
         elif index.get(where.name) is place:
             del index[where.name]
         return message
 
-    def remember(self, where: Where, message: Message) -> None:
+    def _remember(self, where: Where, message: Message) -> None:
         self._forget(where)
         self._cache[where] = message
         self._cache_bytes += message.memory_bytes
@@ -138,7 +138,7 @@ class Store:
         index = await self._index(pack.job)
         index.update(await self._host.io(write_pack, self._folder / pack.job, pack.messages))
         for name, message in pack.messages:
-            self.remember(Where(pack.job, name), message)
+            self._remember(Where(pack.job, name), message)
 
     def _forget(self, where: Where) -> None:
         if (message := self._cache.pop(where, None)) is not None:

@@ -16,7 +16,7 @@ from farspan.border.messages import CROSSING_KINDS, MAX_MESSAGE_BYTES, MessageNa
 from farspan.border.meter import Meter, Purpose
 from farspan.border.session import MAX_OPEN_CALLS
 from farspan.border.store import hashed
-from farspan.border.tasks import Tasks
+from farspan.concurrency import Tasks
 from farspan.errors import BadInput, FarspanError, Forbidden, Refused, Unavailable
 from farspan.sitelog.host import Host
 from farspan.transport.api import Failure, Method

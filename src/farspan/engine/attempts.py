@@ -11,7 +11,7 @@ import numpy as np
 from farspan.border.exchange import Exchange
 from farspan.border.messages import MessageName
 from farspan.codec.exact import pack
-from farspan.engine.concurrency import first_of, together
+from farspan.concurrency import first_of, together
 from farspan.engine.crew import Crew
 from farspan.engine.estimate import estimate
 from farspan.engine.guards import Guards
@@ -119,13 +119,8 @@ class Attempts:
 
     async def _offer(self, node: str, assignment: Assignment) -> bool:
         with contextlib.suppress(Unavailable):
-            opening = self._host.rpc.call(node, OPEN, assignment, _OPEN_TIMEOUT_S)
-            return await first_of(opening, self._until_lost(node))
+            return await self._host.call_while_up(node, OPEN, assignment, _OPEN_TIMEOUT_S)
         return False
-
-    async def _until_lost(self, node: str) -> None:
-        await self._host.log.until_down(node)
-        raise Unavailable(f"node {node} is down")
 
     async def _watch(self, driver: Driver) -> None:
         """Report progress, and end the attempt as soon as one of its nodes is down or slow."""
@@ -146,7 +141,7 @@ class Attempts:
             raise Unavailable(f"node {slow[0]} is slow, so others take over most of its work")
 
         nodes = {*assignment.shard_nodes, *assignment.strip_nodes}
-        await together([follow(), *map(self._until_lost, nodes)])
+        await together([follow(), *map(self._host.fail_when_down, nodes)])
 
 
 async def _census(driver: Driver) -> bytes:

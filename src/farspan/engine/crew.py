@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from farspan.engine.concurrency import together
+from farspan.concurrency import together
 from farspan.engine.scratch import Arrays
 from farspan.engine.tasks import RUN, Assignment, Call, Clock, Op, Task
 from farspan.sitelog.host import Host

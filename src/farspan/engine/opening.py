@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from farspan.codec.exact import pack
-from farspan.engine.concurrency import both, together
+from farspan.concurrency import both, together
 from farspan.engine.coordinator import final_ritz
 from farspan.engine.crew import Crew, summed
 from farspan.engine.guards import Guards

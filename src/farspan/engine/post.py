@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from farspan.border.exchange import Exchange
 from farspan.border.messages import MessageName
-from farspan.engine.concurrency import together
+from farspan.concurrency import together
 from farspan.engine.tasks import Note
 from farspan.failpoints import failpoint
 

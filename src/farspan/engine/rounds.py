@@ -7,8 +7,8 @@ import numpy as np
 
 from farspan.border.messages import MessageName
 from farspan.codec.exact import pack
+from farspan.concurrency import both, together
 from farspan.engine import opening
-from farspan.engine.concurrency import both, together
 from farspan.engine.coordinator import Coordinator, pack_message, scatter_rows
 from farspan.engine.crew import summed
 from farspan.engine.opening import Driver

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Iterator
 
 import numpy as np
 
-from farspan.engine.concurrency import both, together
+from farspan.concurrency import both, together
 from farspan.engine.scratch import Arrays
 from farspan.engine.shards import Shard, Shards
 from farspan.engine.steps import Steps

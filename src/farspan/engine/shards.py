@@ -6,7 +6,7 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 
-from farspan.engine.concurrency import together
+from farspan.concurrency import together
 from farspan.engine.scratch import Arrays
 from farspan.engine.tasks import Task
 from farspan.engine.workspace import Workspace

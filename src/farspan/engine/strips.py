@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from farspan.codec.exact import pack
-from farspan.engine.concurrency import together
+from farspan.concurrency import together
 from farspan.engine.scratch import Arrays
 from farspan.engine.steps import Steps
 from farspan.engine.tasks import Note, Op, Task

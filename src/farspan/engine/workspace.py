@@ -8,9 +8,10 @@ from typing import Any, NamedTuple, TypeVar, TypeVarTuple
 import numpy as np
 
 from farspan.border.messages import MessageName
-from farspan.engine.concurrency import Shared, together
+from farspan.concurrency import together
 from farspan.engine.order import Order
 from farspan.engine.scratch import Arrays, Key, Scratch
+from farspan.engine.shared import Shared
 from farspan.engine.tasks import RUN, Assignment, Call, Clock, Note, Op, Task
 from farspan.errors import Unavailable
 from farspan.sitelog.host import Host

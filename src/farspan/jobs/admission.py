@@ -4,6 +4,7 @@ import asyncio
 
 from msgspec.structs import replace
 
+from farspan.concurrency import race
 from farspan.engine.estimate import estimate
 from farspan.errors import BadInput, Conflict, NotFound, Unavailable
 from farspan.failpoints import failpoint
@@ -12,7 +13,7 @@ from farspan.jobs.api import JobRequest, Model, Plan, Prediction
 from farspan.jobs.office import Office
 from farspan.jobs.planning import Precedent, make_plan, predict, worth_measuring
 from farspan.jobs.protocol import CANCEL, SUBMIT, SURVEY, Capacity, Outcome, Submission, Survey
-from farspan.jobs.site import CALL_TIMEOUT_S, Site, race
+from farspan.jobs.site import CALL_TIMEOUT_S, Site
 from farspan.jobs.state import Accept, Decide, Measured, Withdraw
 from farspan.rows.api import Dataset
 

@@ -4,11 +4,12 @@ import asyncio
 import logging
 from collections.abc import Iterator
 
+from farspan.concurrency import race
 from farspan.errors import FarspanError, Forbidden, Unavailable
 from farspan.jobs.api import Model, ModelStatus
 from farspan.jobs.office import Office
 from farspan.jobs.protocol import Capacity
-from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, Site, race
+from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, Site
 from farspan.jobs.state import Declare, Delivered, Delivery, Measured, topic
 from farspan.transport.api import Method
 

@@ -13,6 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from farspan.border.exchange import Exchange
+from farspan.concurrency import race
 from farspan.engine.order import Order, Progress
 from farspan.errors import FarspanError, NotReady, Refused, Unavailable
 from farspan.failpoints import failpoint
@@ -21,7 +22,7 @@ from farspan.jobs.api import Finding, Plan
 from farspan.jobs.planning import worth_measuring
 from farspan.jobs.protocol import REPORT, Capacity, Outcome, Report, Stage
 from farspan.jobs.ruling import deadline_outcome
-from farspan.jobs.site import RETRY_S, Site, race
+from farspan.jobs.site import RETRY_S, Site
 from farspan.jobs.state import Job, Promise, Withdraw
 from farspan.specs import Cut
 from farspan.versions.api import Manifest

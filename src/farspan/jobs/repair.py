@@ -6,14 +6,13 @@ These bytes are in the audit ledger, but belong to no job and count against no c
 import asyncio
 import contextlib
 import logging
-from typing import TypeVar
 
 from farspan.errors import FarspanError, NotFound, Unavailable
 from farspan.jobs.protocol import Charter
 from farspan.jobs.site import Site
 from farspan.jobs.state import Shelter
 from farspan.specs import Name
-from farspan.transport.api import Method
+from farspan.transport.api import Answer, Method, Request
 from farspan.versions.api import Manifest, StagedBlock
 
 LOST_AFTER_S = 10.0  # nodes that are only restarting come back sooner
@@ -23,8 +22,6 @@ MANIFEST_TIMEOUT_S = 20.0
 MANIFEST: Method[tuple[str, int], Manifest] = Method("jobs.manifest", tuple[Name, int], Manifest)
 BLOCK: Method[tuple[str, int, int], bytes] = Method("jobs.block", tuple[Name, int, int], bytes)
 
-Request = TypeVar("Request")
-Answer = TypeVar("Answer")
 
 logger = logging.getLogger(__name__)
 

@@ -3,13 +3,13 @@
 import asyncio
 import contextlib
 from collections.abc import Callable
-from typing import Annotated, TypeVar
+from typing import Annotated
 
 from aiohttp import web
 from msgspec import Meta
 
 from farspan.border.service import Border
-from farspan.engine.concurrency import first_of
+from farspan.concurrency import first_of, wait_at_most
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.jobs import repair
 from farspan.jobs.admission import Admission
@@ -24,7 +24,7 @@ from farspan.jobs.why import Inspector, explain
 from farspan.rows.service import RowService
 from farspan.sitelog.host import Host
 from farspan.specs import ModelSpec, Spec
-from farspan.transport.api import Method
+from farspan.transport.api import Answer, Method, Request
 from farspan.transport.http import ANY_CLIENT, caller, json_response, path_name, query, read_json
 from farspan.versions.service import VersionService
 
@@ -35,9 +35,6 @@ SWEEP_S = 60.0
 STATUS: Method[str, JobStatus] = Method("jobs.status", str, JobStatus)
 WHY: Method[str, Why] = Method("jobs.why", str, Why)
 DRY_RUN: Method[JobRequest, Prediction] = Method("jobs.dry_run", JobRequest, Prediction)
-
-Request = TypeVar("Request")
-Answer = TypeVar("Answer")
 
 
 class _Wait(Spec, frozen=True, kw_only=True):
@@ -126,9 +123,7 @@ class JobService:
             await self._host.log.sync()
 
     async def _wait(self, request: web.Request, condition: Callable[[], object]) -> None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(query(request, _Wait).wait_s):
-                await self._host.log.until(condition)
+        await wait_at_most(self._host.log.until(condition), query(request, _Wait).wait_s)
 
     async def _create_model(self, request: web.Request) -> web.Response:
         site, spec = self._site, await read_json(request, ModelSpec)

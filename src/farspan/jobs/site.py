@@ -1,31 +1,26 @@
 """The services of one site, as the parts of this package share them."""
 
-import asyncio
-import contextlib
 import math
 import statistics
-from collections.abc import Awaitable, Callable, Collection
-from typing import Protocol, TypeVar
+from collections.abc import Callable, Collection
+from typing import Protocol
 
 from farspan.border.exchange import Exchange
 from farspan.border.service import Border
+from farspan.concurrency import Wakeup, wait_at_most
 from farspan.engine.order import Order, Progress
 from farspan.errors import Refused, Unavailable
 from farspan.jobs.protocol import Capacity, Link
 from farspan.jobs.state import Command, Jobs, apply
 from farspan.rows.service import RowService
 from farspan.sitelog.host import Host
-from farspan.sitelog.wakeup import Wakeup
 from farspan.specs import Cut, Solution
-from farspan.transport.api import Method
+from farspan.transport.api import Answer, Method, Request
 from farspan.versions.api import StagedBlock
 from farspan.versions.service import VersionService
 
 CALL_TIMEOUT_S = 5.0
 RETRY_S = 0.2
-
-Request = TypeVar("Request")
-Answer = TypeVar("Answer")
 
 
 class Engine(Protocol):
@@ -64,9 +59,7 @@ class Site:
 
     async def until(self, condition: Callable[[], object], timeout_s: float | None = None) -> bool:
         """On the leader: wait until `condition` holds, and say whether it does."""
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                await self.news.until(condition)
+        await wait_at_most(self.news.until(condition), timeout_s)
         return bool(condition())
 
     async def call(
@@ -122,16 +115,3 @@ class Site:
 def _coarse(count: int) -> int:
     """Up to the next quarter octave, and to at least 1024, so that it tells nothing of one row."""
     return math.ceil(2 ** (math.ceil(4 * math.log2(max(count, 1024))) / 4))
-
-
-async def race(*contenders: Awaitable[object]) -> None:
-    """Wait until one returns or raises, and then until the others are cancelled."""
-    tasks = [asyncio.ensure_future(contender) for contender in contenders]
-    try:
-        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
-    for task in done:
-        task.result()

@@ -8,12 +8,13 @@ from itertools import islice
 
 from msgspec import Struct
 
+from farspan.concurrency import together
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows import segment
 from farspan.rows.commands import Forget, Swap
 from farspan.rows.records import SLOTS
-from farspan.rows.shards import Shards, gather_all, overlapping, split, stored_bytes
+from farspan.rows.shards import Shards, overlapping, split, stored_bytes
 from farspan.rows.state import File, Ledger, Segment
 from farspan.rows.store import Store
 from farspan.rows.timing import Timing
@@ -114,7 +115,7 @@ class Compactor:
             nodes = self._workers()
             step, ranges = ranges[: len(nodes)], ranges[len(nodes) :]
             merges = [Merge(_within(inputs, *slots), *slots, fences, goal[0]) for slots in step]
-            outputs = await gather_all(map(self._merge_on, nodes, merges))
+            outputs = await together(map(self._merge_on, nodes, merges))
             used = sorted({file for merge in merges for file in merge.files})
             made = [output for output in outputs if output]
             await self._swap(

@@ -1,12 +1,13 @@
 """Builds shards from the segments that overlap them, in parts of bounded size."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import pairwise
 from typing import TypeVar
 
 import numpy as np
 
+from farspan.concurrency import together
 from farspan.errors import BadInput, Unavailable
 from farspan.rows import segment
 from farspan.rows.api import RowShard
@@ -50,7 +51,7 @@ class Shards:
         def build(runs: Runs) -> RowShard:
             return segment.snapshot(runs, cut.cutoff_us, cut.columns, without)
 
-        parts = await gather_all(
+        parts = await together(
             self._latest(cut.dataset, *slots, cut.cutoff_us, build) for slots in ranges
         )
         return parts[0] if len(parts) == 1 else await store.host.compute(_stack, parts)
@@ -121,16 +122,6 @@ def split(start: int, stop: int, size_bytes: int, part_bytes: int) -> list[tuple
     """Halve a range of slots until each part has at most about `part_bytes`."""
     parts = min(1 << (size_bytes // part_bytes).bit_length(), stop - start)
     return list(pairwise(start + (stop - start) * part // parts for part in range(parts + 1)))
-
-
-async def gather_all(work: Iterable[Awaitable[Result]]) -> list[Result]:
-    """Like `asyncio.gather`, but the first failure cancels the rest."""
-    tasks = [asyncio.ensure_future(each) for each in work]
-    try:
-        return await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()
 
 
 def _copies(state: State, files: Iterable[str]) -> list[dict[str, str] | None]:

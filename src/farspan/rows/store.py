@@ -157,22 +157,11 @@ class Store:
     async def ask(
         self, node: str, method: Method[Request, Answer], request: Request, timeout_s: float
     ) -> Answer:
-        """Call a node, and give up as soon as the site sees it go down."""
+        """Like `Host.call_while_up`, but a node that seems down already gets a short try."""
         host = self.host
-        if node == host.config.node:
-            return await host.rpc.call(node, method, request, None)
-        if node not in host.log.live():
-            return await host.rpc.call(node, method, request, min(timeout_s, PATIENCE_S))
-        call = asyncio.create_task(host.rpc.call(node, method, request, timeout_s))
-        down = asyncio.create_task(host.log.until_down(node))
-        try:
-            await asyncio.wait([call, down], return_when="FIRST_COMPLETED")
-            if not call.done():
-                raise Unavailable(f"node {node} went down")
-            return call.result()
-        finally:
-            call.cancel()
-            down.cancel()
+        if node == host.config.node or node in host.log.live():
+            return await host.call_while_up(node, method, request, timeout_s)
+        return await host.rpc.call(node, method, request, min(timeout_s, PATIENCE_S))
 
     def open_nodes(self) -> list[str]:
         """The nodes that take new copies."""

@@ -1,25 +1,26 @@
 """What every service on a node gets: settings, sockets, the site log, threads and a clock."""
 
 import asyncio
-import logging
 import secrets
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar, TypeVarTuple
 
+from farspan.concurrency import Tasks, first_of
 from farspan.config import NodeConfig
+from farspan.errors import Unavailable
 from farspan.failpoints import now_us
 from farspan.sitelog.api import NodeInfo
 from farspan.sitelog.log import SiteLog
+from farspan.transport.api import Answer, Method, Request
 from farspan.transport.http import Api
 from farspan.transport.rpc import Rpc
 
 IO_THREADS = 8
+LONG_CALL_TIMEOUT_S = 60.0
 
 Args = TypeVarTuple("Args")
 Result = TypeVar("Result")
-
-logger = logging.getLogger(__name__)
 
 
 class Host:
@@ -41,8 +42,7 @@ class Host:
         self.log = SiteLog(config, rpc, info, self.now_us)
         self._compute = ThreadPoolExecutor(config.threads, "compute")
         self._io = ThreadPoolExecutor(IO_THREADS, "io")
-        self._tasks: set[asyncio.Task[Any]] = set()
-        self._stopped = False
+        self._tasks = Tasks()
 
     async def start(self) -> None:
         """Load the site log from disk and start taking part. Does not wait for a leader."""
@@ -50,10 +50,8 @@ class Host:
 
     async def stop(self) -> None:
         """End background tasks and the log. For a planned stop, call `log.hand_over` first."""
-        self._stopped = True
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(self.log.stop(), *self._tasks, return_exceptions=True)
+        self._tasks.cancel()
+        await asyncio.gather(self.log.stop(), self._tasks.ended(), return_exceptions=True)
         for pool in (self._compute, self._io):
             pool.shutdown(wait=False, cancel_futures=True)
 
@@ -67,18 +65,32 @@ class Host:
 
     def spawn(self, work: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
         """Run in the background until it ends or the node stops. A failure is logged."""
-        task = asyncio.create_task(work)
-        self._tasks.add(task)
-        task.add_done_callback(self._finished)
-        if self._stopped:
-            task.cancel()
-        return task
+        return self._tasks.start(work)
+
+    async def call_while_up(
+        self,
+        node: str,
+        method: Method[Request, Answer],
+        request: Request,
+        timeout_s: float = LONG_CALL_TIMEOUT_S,
+        grace_s: float = 0.0,
+    ) -> Answer:
+        """A call that may be slow, but is given up once the site sees the node go down.
+
+        A call to this node itself is never given up.
+        """
+        if node == self.config.node:
+            return await self.rpc.call(node, method, request, None)
+        return await first_of(
+            self.rpc.call(node, method, request, timeout_s), self.fail_when_down(node, grace_s)
+        )
+
+    async def fail_when_down(self, node: str, grace_s: float = 0.0) -> None:
+        """Raise `Unavailable`, `grace_s` after the node stops being live or restarts."""
+        await self.log.until_down(node)
+        await asyncio.sleep(grace_s)
+        raise Unavailable(f"node {node} is down")
 
     def now_us(self) -> int:
         """This node's wall clock, which may be skewed against the others'."""
         return now_us()
-
-    def _finished(self, task: asyncio.Task[Any]) -> None:
-        self._tasks.discard(task)
-        if not task.cancelled() and (error := task.exception()):
-            logger.error("background task %s failed", task.get_coro(), exc_info=error)

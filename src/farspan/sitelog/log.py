@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable
 from typing import Any
 
+from farspan.concurrency import wait_at_most
 from farspan.config import NodeConfig
 from farspan.errors import NotFound, Unavailable
 from farspan.sitelog.api import Member, NodeInfo
@@ -185,9 +186,7 @@ class SiteLog:
         """Before a planned stop: pass the leadership on, so that nobody waits for a timeout."""
         self._replica.core.leaving = True
         self._replica.step_soon()
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(HAND_OVER_TIMEOUT_S):
-                await self.until(lambda: not self.is_leader)
+        await wait_at_most(self.until(lambda: not self.is_leader), HAND_OVER_TIMEOUT_S)
 
     async def _join(self) -> None:
         """Catch up, then keep this process registered, also after a recovery drops the entry."""

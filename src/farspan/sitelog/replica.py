@@ -7,6 +7,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
+from farspan.concurrency import Wakeup
 from farspan.config import NodeConfig
 from farspan.errors import Unavailable
 from farspan.sitelog.core import TERM_TAG_BITS, Core
@@ -17,7 +18,6 @@ from farspan.sitelog.messages import AnyMessage
 from farspan.sitelog.post import Post
 from farspan.sitelog.store import Store
 from farspan.sitelog.table import Outcome
-from farspan.sitelog.wakeup import Wakeup
 from farspan.transport.rpc import Rpc
 
 TICK_S = 0.125

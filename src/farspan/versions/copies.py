@@ -6,7 +6,6 @@ import logging
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
-from typing import TypeVar
 
 import numpy as np
 from msgspec import Struct
@@ -14,7 +13,7 @@ from numpy.typing import NDArray
 
 from farspan.errors import Unavailable
 from farspan.sitelog.host import Host
-from farspan.transport.api import Method
+from farspan.transport.api import Answer, Method, Request
 from farspan.versions.block import digest_of, record_words
 from farspan.versions.state import Held
 from farspan.versions.store import BlockStore, Found, Wanted, file_name
@@ -28,8 +27,6 @@ _DISK_SEEK_S = 0.01
 _INLINE_RECORDS = 500  # about a millisecond of the event loop
 _CONCURRENT_COPIES = 4
 
-Request = TypeVar("Request")
-Answer = TypeVar("Answer")
 
 logger = logging.getLogger(__name__)
 
@@ -212,24 +209,12 @@ class Copies:
         raise Unavailable(" ".join(errors))
 
     async def _call(self, node: str, method: Method[Request, Answer], request: Request) -> Answer:
-        """A call that may be slow, but is given up as soon as the node is known to be down."""
-
-        async def down() -> None:
-            await self._host.log.until_down(node)
-            await asyncio.sleep(_SILENT_NODE_TIMEOUT_S)
-
+        """Even this node's own disk is given up on in the end, since another may do."""
         if node == self._node:
-            return await self._host.rpc.call(node, method, request, timeout_s=_BLOCK_TIMEOUT_S)
-        call = asyncio.create_task(self._host.rpc.call(node, method, request, _BLOCK_TIMEOUT_S))
-        watch = asyncio.create_task(down())
-        try:
-            await asyncio.wait((call, watch), return_when=asyncio.FIRST_COMPLETED)
-            if not call.done():
-                raise Unavailable(f"node {node} is down")
-            return call.result()
-        finally:
-            call.cancel()
-            watch.cancel()
+            return await self._host.rpc.call(node, method, request, _BLOCK_TIMEOUT_S)
+        return await self._host.call_while_up(
+            node, method, request, _BLOCK_TIMEOUT_S, grace_s=_SILENT_NODE_TIMEOUT_S
+        )
 
     async def _serve_put(self, file: _File) -> bool:
         await self._host.io(self._store.write, file.name, file.payload)

@@ -1,44 +1,12 @@
-"""Ways of sharing asynchronous work."""
+"""Work that several of an attempt's tasks need, done once."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Hashable, Iterable
+from collections.abc import Awaitable, Callable, Hashable
 from typing import Any, TypeVar, cast
 
 from farspan.errors import Unavailable
 
 T = TypeVar("T")
-U = TypeVar("U")
-
-
-async def together(work: Iterable[Awaitable[T]]) -> list[T]:
-    """All results, in order. The first failure cancels the rest and is raised as itself."""
-    tasks = [asyncio.ensure_future(item) for item in work]
-    try:
-        return await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()
-
-
-async def both(first: Awaitable[T], second: Awaitable[U]) -> tuple[T, U]:
-    """`together`, for two results of different types."""
-    work: list[Awaitable[Any]] = [first, second]
-    return cast(tuple[T, U], tuple(await together(work)))
-
-
-async def first_of(work: Awaitable[T], watchdog: Awaitable[None]) -> T:
-    """The result of `work`, unless the watchdog, which never returns, fails before it."""
-    tasks: list[asyncio.Future[Any]] = [
-        asyncio.ensure_future(work),
-        asyncio.ensure_future(watchdog),
-    ]
-    try:
-        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        return cast(T, (tasks[0] if tasks[0].done() else tasks[1]).result())
-    finally:
-        for task in tasks:
-            task.cancel()
-            task.add_done_callback(lambda done: done.cancelled() or done.exception())  # seen
 
 
 class Shared:

@@ -1,0 +1,116 @@
+"""Ways of running asynchronous work side by side, and of waiting for it."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from typing import Any, TypeVar, cast
+
+T = TypeVar("T")
+U = TypeVar("U")
+
+logger = logging.getLogger(__name__)
+
+
+async def together(work: Iterable[Awaitable[T]]) -> list[T]:
+    """All results, in order. The first failure cancels the rest and is raised as itself."""
+    tasks = [asyncio.ensure_future(item) for item in work]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+async def both(first: Awaitable[T], second: Awaitable[U]) -> tuple[T, U]:
+    """`together`, for two results of different types."""
+    work: list[Awaitable[Any]] = [first, second]
+    return cast(tuple[T, U], tuple(await together(work)))
+
+
+async def first_of(work: Awaitable[T], watchdog: Awaitable[None]) -> T:
+    """The result of `work`, unless the watchdog, which never returns, fails before it."""
+    tasks: list[asyncio.Future[Any]] = [
+        asyncio.ensure_future(work),
+        asyncio.ensure_future(watchdog),
+    ]
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return cast(T, (tasks[0] if tasks[0].done() else tasks[1]).result())
+    finally:
+        for task in tasks:
+            task.cancel()
+            task.add_done_callback(lambda done: done.cancelled() or done.exception())  # seen
+
+
+async def race(*contenders: Awaitable[object]) -> None:
+    """Wait until one returns or raises. Unlike `first_of`, then wait until the others are over."""
+    tasks = [asyncio.ensure_future(contender) for contender in contenders]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+    for task in done:
+        task.result()
+
+
+async def wait_at_most(work: Awaitable[object], timeout_s: float | None) -> None:
+    """Wait for `work`, or cancel it at the timeout, which is no error."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            await work
+
+
+class Wakeup:
+    """A signal that wakes every task waiting on it, again and again."""
+
+    def __init__(self) -> None:
+        self._event = asyncio.Event()
+
+    def fire(self) -> None:
+        self._event.set()
+        self._event.clear()
+
+    async def wait(self, timeout_s: float | None = None) -> None:
+        """Return at the next `fire`, or after the timeout."""
+        await wait_at_most(self._event.wait(), timeout_s)
+
+    async def until(self, condition: Callable[[], object]) -> None:
+        while not condition():
+            await self._event.wait()
+
+
+class Tasks:
+    """Background tasks that end with their owner.
+
+    Unlike a task group, it has no block to stay in, and a failure is only logged.
+    """
+
+    def __init__(self) -> None:
+        self._running: set[asyncio.Task[Any]] = set()
+        self._cancelled = False
+
+    def start(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        task = asyncio.create_task(work)
+        self._running.add(task)
+        task.add_done_callback(self._finished)
+        if self._cancelled:
+            task.cancel()
+        return task
+
+    def cancel(self) -> None:
+        """Cancel those that run, and any that start later."""
+        self._cancelled = True
+        for task in self._running:
+            task.cancel()
+
+    async def ended(self) -> None:
+        """Wait for those that run now."""
+        await asyncio.gather(*self._running, return_exceptions=True)
+
+    def _finished(self, task: asyncio.Task[Any]) -> None:
+        self._running.discard(task)
+        if not task.cancelled() and (error := task.exception()):
+            logger.error("background task %s failed", task.get_coro(), exc_info=error)
