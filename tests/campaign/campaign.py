@@ -33,7 +33,9 @@ def simulate(folder: Path, faults: int, seed: int, sites: int = 3, nodes: int = 
             record, profiles, seed, True, lambda: sum(federation.link_bytes().values())
         )
         saboteur = Saboteur(federation, workload, record)
-        workload.while_cut_off(names[-1], lambda: saboteur.cut_off(names[-1]))
+        workload.while_a_node_lags(saboteur.follower_isolated(names[-1]))
+        workload.while_cut_off(names[-1], saboteur.cut_off(names[-1]))
+        workload.while_one_site_cannot_hold(saboteur.unable_to_hold(names[-1]))
         with workload.running():
             saboteur.run(faults)
         _inspect_disks(federation, record)

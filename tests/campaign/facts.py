@@ -3,6 +3,8 @@
 from bisect import bisect_right
 from functools import cached_property
 
+from scipy import sparse
+
 from farspan.jobs.api import JobStatus
 from farspan.rows.api import Receipt
 from farspan.versions.api import Manifest
@@ -64,10 +66,14 @@ class Facts:
     def snapshot(self, manifest: Manifest) -> dict[str, Rows]:
         """The rows that the manifest's cuts stand for."""
         rows = {}
-        for site, cut in manifest.cuts.items():
-            times_us = [receipt.time_us for receipt in self.receipts[site].values()]
-            rows[site] = self._histories[site].after(bisect_right(times_us, cut.cutoff_us))
+        for site, receipts in self.receipts.items():
+            cutoff_us = manifest.cuts[site].cutoff_us if site in manifest.cuts else 0
+            times_us = [receipt.time_us for receipt in receipts.values()]
+            rows[site] = self._histories[site].after(bisect_right(times_us, cutoff_us))
         return rows
+
+    def pooled(self, manifest: Manifest) -> sparse.csr_array:
+        return sparse.vstack([rows.matrix for rows in self.snapshot(manifest).values()])
 
     @cached_property
     def _histories(self) -> dict[str, History]:

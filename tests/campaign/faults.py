@@ -71,6 +71,19 @@ class Saboteur:
         federation = self._federation
         return self._fault("cut off", site, "", lambda: federation.cut(site), federation.heal)
 
+    def follower_isolated(self, site: str) -> AbstractContextManager[None]:
+        leader = self._federation.leader(site)
+        node = next(node for node in self._federation.nodes(site) if node != leader)
+        return self._node_fault("isolate", site, node, random.Random(0))
+
+    def unable_to_hold(self, site: str) -> AbstractContextManager[None]:
+        def arm(trap: Trap | None) -> None:
+            for node in self._federation.nodes(site):
+                self._federation.arm(site, node, {point: trap})
+
+        point, trap = "versions.before_hold", Trap("enospc", times=None)
+        return self._fault("cannot hold", site, "", lambda: arm(trap), lambda: arm(None))
+
     def _lane(self, index: int, step: Callable[[random.Random], None]) -> None:
         chance = random.Random(f"faults {self._workload.setup.seed} {index}")
         try:

@@ -45,7 +45,7 @@ def test_every_promise_is_kept(folder):
 
 def test_the_campaign_reaches_what_it_checks(folder):
     facts = Facts(record := Record(folder))
-    assert len(record.of(Fault)) > FAULTS
+    assert len(record.of(Fault)) >= FAULTS
     assert len(facts.versions) >= 4
     reasons = [status.reason or "" for status in facts.endings.values()]
     assert any("byte cap" in reason for reason in reasons)

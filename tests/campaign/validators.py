@@ -5,7 +5,6 @@ from collections.abc import Callable, Iterator
 from itertools import pairwise
 
 import numpy as np
-from scipy import sparse
 
 from farspan.jobs.api import DAY_S
 from tests.campaign.facts import Facts
@@ -39,7 +38,7 @@ def saved(facts: Facts) -> Findings:
     yield from _receipts_keep_order(facts)
     for content in facts.versions.values():
         manifest, solution = content.manifest, content.manifest.solution
-        pooled = sparse.vstack([rows.matrix for rows in facts.snapshot(manifest).values()])
+        pooled = facts.pooled(manifest)
         if (solution.rows, solution.entries) != (pooled.shape[0], pooled.nnz):
             yield (
                 f"{manifest.job} has {solution.rows} rows and {solution.entries} entries, "
@@ -144,11 +143,11 @@ def complete(facts: Facts) -> Findings:
             for index, site in enumerate(facts.setup.sites)
             if site not in manifest.cuts or table[index, -1] == 0
         ]
-        pooled = sparse.vstack([rows.matrix for rows in facts.snapshot(manifest).values()])
-        variances = (pooled @ table[:, :-1]).var(axis=0, ddof=1)
         if absent:
             yield f"{manifest.job} has no rows of {', '.join(absent)}"
-        elif not np.allclose(manifest.solution.explained_variance, variances, VARIANCE_TOLERANCE):
+            continue
+        variances = (facts.pooled(manifest) @ table[:, :-1]).var(axis=0, ddof=1)
+        if not np.allclose(manifest.solution.explained_variance, variances, VARIANCE_TOLERANCE):
             yield f"the variances of {manifest.job} are not those of all sites' rows"
     for cut in facts.record.of(Fault):
         if cut.kind.startswith("cut") and not cut.detail:

@@ -6,7 +6,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -92,6 +92,7 @@ class Workload:
             seed=seed, sites=self.sites, dataset=name, models=models, steady_clocks=steady_clocks
         )
         record.add(self.setup)
+        self._plain = JobRequest(model=models[0].name)
         self._greedy = JobRequest(model=models[-1].name, settings=GREEDY)
         self._record = record
         self._count_link_bytes = count_link_bytes
@@ -109,8 +110,7 @@ class Workload:
         for home, model in zip(homes, self.setup.models, strict=True):
             home.jobs.create_model(model)
             home.jobs.wait_declared(model.name)
-        estimate_bytes = homes[-1].jobs.plan(self._greedy).wan_bytes
-        self._least_cap = estimate_bytes + RESERVE_BYTES * len(self.sites)
+        self._estimate_bytes = homes[-1].jobs.plan(self._greedy).wan_bytes
         for site in self.sites:
             self._insist(site, "the first load", lambda site=site: self._put(site, 0).receipt)
 
@@ -133,21 +133,36 @@ class Workload:
             future.result()
         self._settle()
 
-    def while_cut_off(self, site: str, cut: Callable[[], object]) -> None:
-        """Run one job, and then two while `site` is cut off by the context manager `cut`."""
-        plain = JobRequest(model=self.setup.models[0].name)
-        home = self.sites[0]
-        self._wave([(home, plain, None)])
+    def while_a_node_lags(self, fault: AbstractContextManager[None]) -> None:
+        """Commit a version behind the back of a node at the last site, and then ask each there."""
+        site = self.sites[-1]
+        with fault:
+            self._wave([(self.sites[0], self._plain, None)])
+            for address in self.clients[site].connection.addresses:
+                self._open(self._at_node(site, address), self._plain.model)
+
+    def while_one_site_cannot_hold(self, fault: AbstractContextManager[None]) -> None:
+        """Read at the home while only it holds a version, and then cancel that job."""
+        home, job, request = self.sites[0], self._job_id(), self._plain
+        with fault:
+            self._submit(home, job, request)
+            self._await(home, job, lambda status: status.state == "committing" or status.ended)
+            self._open(self.clients[home], request.model)
+            self._insist(home, "a cancellation", lambda: not self._cancel(home, job).error)
+        self._follow(home, job)
+
+    def while_cut_off(self, site: str, fault: AbstractContextManager[None]) -> None:
+        """Submit two jobs while `site` is cut off: one must wait, and one time out."""
+        home, plain = self.sites[0], self._plain
         late, patient = self._job_id(), self._job_id()
-        with self._record.during(Wave(jobs=[late, patient])):
-            with cut():
-                self._submit(home, patient, plain)
-                self._submit(home, late, replace(plain, deadline_s=CUT_OFF_DEADLINE_S))
-                self._await(home, late, lambda status: status.ended)
-                self._await(home, patient, lambda status: site in status.waiting_for)
-                self._insist(site, "a read while cut off", lambda: self._fetch(site, plain.model))
-            self._follow(home, late)
-            self._follow(home, patient)
+        with fault:
+            self._submit(home, patient, plain)
+            self._submit(home, late, replace(plain, deadline_s=CUT_OFF_DEADLINE_S))
+            self._await(home, late, lambda status: status.ended)
+            self._await(home, patient, lambda status: site in status.waiting_for)
+            self._insist(site, "a read while cut off", lambda: self._fetch(site, plain.model))
+        self._follow(home, late)
+        self._follow(home, patient)
 
     def _insist(self, site: str, what: str, attempt: Callable[[], T | None]) -> T | None:
         """Try until the attempt gives something, or it is too long since the faults ended."""
@@ -187,11 +202,17 @@ class Workload:
             if self._ending.is_set():
                 return
             if wave % 3 == 0:
-                cap = int(self._least_cap * (chance.uniform(1.0, 3.5) if wave else 1.0))
-                capped = replace(self._greedy, cap_bytes=cap)
+                capped = self._capped(1 + 2.5 * chance.random() ** 3 if wave else 1)
                 self._wave([(chance.choice(self.sites), capped, None)])
             else:
                 self._wave([self._draw_job() for _ in range(chance.randint(2, 3))])
+
+    def _capped(self, times: float) -> JobRequest:
+        """A job with this many times the least cap that admits it."""
+        with suppress(Unavailable):
+            self._estimate_bytes = self.clients[self.sites[-1]].jobs.plan(self._greedy).wan_bytes
+        least_bytes = self._estimate_bytes + RESERVE_BYTES * len(self.sites)
+        return replace(self._greedy, cap_bytes=int(times * least_bytes))
 
     def _draw_job(self) -> tuple[str, JobRequest, float | None]:
         """Where to submit what, and how soon to cancel it."""
@@ -227,9 +248,13 @@ class Workload:
                 self._await(site, job, lambda status: status.ended)
             else:
                 time.sleep(cancel_s)
-            with self._record.during(Cancel(site=site, job=job)) as cancel:
-                cancel.status = _brief(self.clients[site].jobs.cancel(job))
+            self._cancel(site, job)
         self._follow(site, job)
+
+    def _cancel(self, site: str, job: str) -> Cancel:
+        with self._record.during(Cancel(site=site, job=job)) as cancel:
+            cancel.status = _brief(self.clients[site].jobs.cancel(job))
+        return cancel
 
     def _submit(self, site: str, job: str, request: JobRequest) -> bool:
         def attempt() -> Submit | None:
@@ -261,10 +286,7 @@ class Workload:
     def _read(self, site: str, address: str | None) -> None:
         """Follow the latest versions at one node, or else at any and hold one for a long time."""
         chance = random.Random(f"reader {self.setup.seed} {site} {address}")
-        client = self.clients[site]
-        if address:
-            client = Client(Connection(client.connection.profile, retry_s=0, timeout_s=PATIENCE_S))
-            client.connection.addresses = [address]
+        client = self._at_node(site, address) if address else self.clients[site]
         held: Model | None = None
         while not self._ending.wait(chance.expovariate(1 / PAUSE_S)):
             model = self._open(client, chance.choice(self.setup.models).name)
@@ -275,6 +297,12 @@ class Workload:
                 held, model = model, held
             if model:
                 model.close()
+
+    def _at_node(self, site: str, address: str) -> Client:
+        profile = self.clients[site].connection.profile
+        connection = Connection(profile, retry_s=0, timeout_s=PATIENCE_S)
+        connection.addresses = [address]
+        return Client(connection)
 
     def _open(self, client: Client, name: str) -> Model | None:
         site, model = client.connection.site, None
