@@ -136,6 +136,7 @@ def test_a_refusal_names_the_file_and_row_and_writes_nothing(files, matrices, tm
         (["-k", 5, "--cap", "lots"], "not a size"),
         (["-k", 5, "--coordinator", 4], "from 1 to 3"),
         (["-k", 5, "--nodes", 2], "from 3 to 64"),
+        (["-k", 5, "--out", f"{__file__}/out"], "cannot write the result"),
         (["-k", 5, "missing.npz"], "missing.npz does not exist"),
     ],
 )

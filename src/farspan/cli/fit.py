@@ -1,5 +1,7 @@
 """`farspan fit`: principal components of some files, each at a simulated site of its own."""
 
+import os
+import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
@@ -75,8 +77,7 @@ def fit_files(
         coordinator=_site(coordinator, sites) if coordinator else None,
         cap_bytes=parse_bytes(cap) if cap else None,
     )
-    if out.exists() and not out.is_dir():
-        raise BadInput(f"--out must be a folder, but {out} is a file")
+    _check_writable(out)
     if folder is not None and folder.exists() and (folder.is_file() or any(folder.iterdir())):
         raise BadInput(f"--folder must be new or empty, but {folder} is in use")
     with Steps(quiet=as_json) as steps:
@@ -138,6 +139,15 @@ def summary(manifest: dict[str, Any]) -> str:
             f"which cost about {quality['shield_cost']:.3%} more."
         )
     return "\n".join(lines)
+
+
+def _check_writable(out: Path) -> None:
+    """Before the job rather than after it, and without making the folder."""
+    nearest = next(path for path in (out, *out.absolute().parents) if os.path.exists(path))
+    try:
+        tempfile.TemporaryFile(dir=nearest).close()
+    except OSError as error:
+        raise BadInput(f"cannot write the result to the folder {out}: {error.strerror}") from None
 
 
 def _site(choice: str, sites: Sequence[str]) -> str:
