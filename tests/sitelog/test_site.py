@@ -253,3 +253,25 @@ async def test_an_unknown_format_is_an_error(site):
     db.close()
     with pytest.raises(BadInput, match="format 99"):
         await site.start("n2")
+
+
+@pytest.mark.parametrize("older", ["command", "table"])
+def test_a_node_that_cannot_read_an_entry_stops_rather_than_skip_it(tmp_path, older):
+    def build(host):
+        if host.config.node != "n2":
+            return Claims(host)
+        if older == "command":
+            host.log.table("claims", dict[int, tuple[str, int]], tuple[int, int], {}, _claim)
+        return None
+
+    async def run():
+        async with asyncio.timeout(120), Cluster(tmp_path, build) as cluster:
+            site = cluster.site
+            old = site.hosts["n2"].log
+            await site.services["n0"].put(1)
+            await eventually(lambda: "cannot read" in (old.trouble() or ""))
+            assert "table claims" in old.trouble() and not old.caught_up
+            await eventually(lambda: site.hosts["n0"].log.live() == ["n0", "n1"])
+            await site.services["n1"].put(2)
+
+    asyncio.run(run())

@@ -87,7 +87,7 @@ class SiteLog:
     @property
     def caught_up(self) -> bool:
         """False from the start until this node has applied all that was committed before it."""
-        return self._replica.caught_up
+        return self._replica.caught_up and not self._replica.unreadable
 
     @property
     def leader(self) -> str | None:
@@ -158,6 +158,8 @@ class SiteLog:
 
     def trouble(self) -> str | None:
         """Why this node cannot serve the log now, and what to do about it."""
+        if self._replica.unreadable:
+            return self._replica.unreadable
         if self._info.arithmetic != self.arithmetic():
             return (
                 f"node {self._node} has arithmetic {self._info.arithmetic} and the site has "
@@ -190,7 +192,7 @@ class SiteLog:
 
     async def _join(self) -> None:
         """Catch up, then keep this process registered, also after a recovery drops the entry."""
-        while True:
+        while not self._replica.unreadable:
             self._replica.core.unfit = self._info.arithmetic != self.arithmetic()
             if self._nodes.state.get(self._node) == self._info:
                 if not self.caught_up:

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from farspan.sitelog.journal import Journal
-from farspan.sitelog.table import Entry, Outcome, Table
+from farspan.sitelog.table import Entry, Outcome, Table, Unreadable
 
 COMPACT_RECORDS = 4096
 COMPACT_BYTES = 32 * 2**20
@@ -24,22 +24,30 @@ class Machine:
         self._tables[table.name] = table
 
     def catch_up(self, journal: Journal) -> Iterator[tuple[int, Outcome]]:
-        """Apply the committed entries one by one. The caller may stop after any of them."""
+        """Apply the committed entries one by one. The caller may stop after any of them.
+
+        It never skips what it cannot read, since this node's state would then differ for good.
+        """
         if self.installs != journal.installs:
+            for name in journal.checkpoint.tables:
+                self._table(name)
             for name, table in self._tables.items():
                 table.restore(journal.checkpoint.tables.get(name))
             self.applied, self.installs = journal.checkpoint.index, journal.installs
         while self.applied < journal.commit:
+            record, outcome = journal[self.applied + 1], Outcome()
+            if record.table:
+                entry = Entry(self.applied + 1, record.time_us)
+                outcome = self._table(record.table).run(record.command, entry)
             self.applied += 1
-            record = journal[self.applied]
             self._applied_bytes += len(record.command)
-            if record.table in self._tables:
-                entry = Entry(self.applied, record.time_us)
-                outcome = self._tables[record.table].run(record.command, entry)
-            else:
-                outcome = Outcome(error=("NotFound", f"this release has no table {record.table}"))
             self._compact_if_due(journal)
             yield self.applied, outcome
+
+    def _table(self, name: str) -> Table[Any, Any]:
+        if name not in self._tables:
+            raise Unreadable(f"table {name}")
+        return self._tables[name]
 
     def _compact_if_due(self, journal: Journal) -> None:
         records = self.applied - journal.checkpoint.index

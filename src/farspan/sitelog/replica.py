@@ -17,7 +17,7 @@ from farspan.sitelog.machine import Machine
 from farspan.sitelog.messages import AnyMessage
 from farspan.sitelog.post import Post
 from farspan.sitelog.store import Store
-from farspan.sitelog.table import Outcome
+from farspan.sitelog.table import Outcome, Unreadable
 from farspan.transport.rpc import Rpc
 
 TICK_S = 0.125
@@ -43,6 +43,7 @@ class Replica:
         self.on_new_leader: Callable[[], None] = lambda: None
         self.caught_up = False
         self.disk_error: str | None = None
+        self.unreadable: str | None = None  # why this node has left the log
         self._now_us = now_us
         self._store = Store(config.data_dir / "sitelog" / "log.sqlite", config.site)
         self._disk = ThreadPoolExecutor(1, "sitelog")
@@ -83,7 +84,7 @@ class Replica:
 
     def _step(self, messages: list[AnyMessage] | None = None) -> None:
         self._step_due = False
-        if not self._tasks:
+        if not self._tasks or self.unreadable:
             return
         core, now_s = self.core, time.monotonic()
         core.elapse(now_s - self._stepped_s)
@@ -95,17 +96,30 @@ class Replica:
         self._post.send(outgoing)
         if core.journal.dirty:
             self._dirty.set()
-        for index, outcome in self.machine.catch_up(core.journal):
-            self.on_outcome(index, outcome)
-            if time.monotonic() - now_s > APPLY_SLICE_S:
-                self.step_soon()
-                break
+        self._apply(now_s + APPLY_SLICE_S)
         applied = (self.machine.applied, self.machine.installs)
         seen = (applied, core.term, core.leader, core.established, core.live, self._roster)
         if seen != self._seen:
             self._seen = seen
             self.changed.fire()
         self.stepped.fire()
+
+    def _apply(self, until_s: float) -> None:
+        try:
+            for index, outcome in self.machine.catch_up(self.core.journal):
+                self.on_outcome(index, outcome)
+                if time.monotonic() > until_s:
+                    self.step_soon()
+                    break
+        except Unreadable as error:  # it falls silent, so that its site goes on as if it were down
+            self.unreadable = (
+                f"node {self.core.node} has stopped serving, because its release cannot read "
+                f"{error} in the site log; install the site's newest release on it"
+            )
+            logger.error("%s", self.unreadable)
+            self.core.leader = self.core.leadership = None
+            self._note_changes()
+            self.changed.fire()
 
     def _note_changes(self) -> None:
         core, roster = self.core, self.core.journal.roster

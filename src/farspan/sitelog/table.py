@@ -20,6 +20,10 @@ Result = TypeVar("Result")
 logger = logging.getLogger(__name__)
 
 
+class Unreadable(Exception):
+    """The log holds something that only another release can have written."""
+
+
 class Entry(NamedTuple):
     """Where a command stands in the log. Both fields strictly increase along it."""
 
@@ -89,8 +93,9 @@ class Table(Generic[State, Command]):
 
     def run(self, payload: bytes, entry: Entry) -> Outcome:
         """Apply one committed command."""
+        command = self._decode(self._commands, payload, f"entry {entry.index}")
         try:
-            result = self._apply(self.state, self._commands.decode(payload), entry)
+            result = self._apply(self.state, command, entry)
             return Outcome(msgspec.msgpack.encode(result))
         except FarspanError as error:
             return Outcome(error=(type(error).__name__, str(error)))
@@ -103,4 +108,13 @@ class Table(Generic[State, Command]):
         return msgspec.msgpack.encode(self.state)
 
     def restore(self, dumped: bytes | None) -> None:
-        self.state = copy.deepcopy(self._initial) if dumped is None else self._states.decode(dumped)
+        if dumped is None:
+            self.state = copy.deepcopy(self._initial)
+        else:
+            self.state = self._decode(self._states, dumped, "the checkpoint")
+
+    def _decode(self, decoder: msgspec.msgpack.Decoder[Any], payload: bytes, what: str) -> Any:
+        try:
+            return decoder.decode(payload)
+        except msgspec.DecodeError as error:
+            raise Unreadable(f"{what} of table {self.name} ({error})") from None
