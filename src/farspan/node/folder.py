@@ -16,10 +16,15 @@ FORMAT_VERSION = 1
 LABEL_FILE = "node.json"
 
 
-class Label(Struct, frozen=True):
-    """Whose data a folder holds."""
+class _Versioned(Struct, frozen=True):
+    """All that the labels of different releases have in common."""
 
     version: int
+
+
+class Label(_Versioned, frozen=True):
+    """Whose data a folder holds."""
+
     site: str
     node: str
 
@@ -28,11 +33,13 @@ def check_label(config: NodeConfig) -> bool:
     """Whether the folder has this node's label. Another node's is an error."""
     path = config.data_dir / LABEL_FILE
     try:
-        label = msgspec.json.decode(path.read_bytes(), type=Label)
+        text = path.read_bytes()
+        version = msgspec.json.decode(text, type=_Versioned).version
+        if version != FORMAT_VERSION:
+            raise BadInput(f"{path} has version {version}; this release reads {FORMAT_VERSION}")
+        label = msgspec.json.decode(text, type=Label)
     except (FileNotFoundError, msgspec.DecodeError):
         return False
-    if label.version != FORMAT_VERSION:
-        raise BadInput(f"{path} has version {label.version}; this release reads {FORMAT_VERSION}")
     if (label.site, label.node) != (config.site, config.node):
         raise BadInput(
             f"{config.data_dir} holds the data of node {label.node} of site {label.site}, "
