@@ -6,6 +6,7 @@ import inspect
 
 import pytest
 
+from farspan.border import store
 from farspan.config import Limits
 from farspan.errors import BadInput, Conflict, FarspanError, NotFound, NotReady, Refused
 from farspan.jobs import repair, state
@@ -289,3 +290,25 @@ async def test_a_site_that_lacks_the_parent_version_copies_it_first(stage):
     await stage.wait("k", at="c")
     assert stage.manifest("c", 1).digests == stage.manifest("a", 1).digests
     assert (await stage.jobs["a"].plan(JobRequest(model="m", warm=True))).based_on_version == 2
+
+
+@pytest.fixture
+def uncached(monkeypatch):
+    monkeypatch.setattr(store, "MAX_CACHE_BYTES", 0)
+
+
+@on_stage()
+async def test_a_message_that_rots_before_it_is_pulled_is_made_again(stage, uncached):
+    def packs():
+        site = stage.cluster["a"]
+        return [f for node in site.nodes for f in site.data_dir(node).glob("messages/j/*.pack")]
+
+    reached, opened = stage.script.gate("b", "start")
+    await stage.submit()
+    await reached.wait()
+    folders = await eventually(lambda: len(found := {p.parent for p in packs()}) == 2 and found)
+    await eventually(lambda: all(len(store.read_index(folder)) == 2 for folder in folders))
+    for path in packs():  # of a's own message and c's, in round 0
+        path.write_bytes(bytes(path.stat().st_size))
+    opened.set()
+    assert (await stage.wait()).state == "committed"

@@ -177,7 +177,12 @@ class Part:
         self._capacity = site.capacity(cut)
         self._reach(Stage.CUT, "waiting for the plan")
         await site.until(lambda: self._job.plan)
-        await race(self._compute(exchange, cut), self._watch_bytes(exchange), self._watch_cut(cut))
+        await race(
+            self._compute(exchange, cut),
+            exchange.damaged(),  # a site waits for that message, and starting over makes it again
+            self._watch_bytes(exchange),
+            self._watch_cut(cut),
+        )
 
     async def _make_cut(self) -> Cut:
         site, charter = self._site, self._job.charter
@@ -271,7 +276,7 @@ class Part:
             identity = msgspec.msgpack.encode([solution, manifest.digests])
             self._digest = hashlib.sha256(identity).hexdigest()
             self._reach(Stage.HELD, "waiting for the home to commit")
-        await exchange.damaged()
+        await asyncio.Event().wait()
 
     def _order(self, plan: Plan, cut: Cut) -> Order:
         charter, sites = self._job.charter, self._site.host.config.sites
