@@ -10,7 +10,7 @@ import pytest
 import uvloop
 from typer.testing import CliRunner
 
-from farspan.border import ledger
+from farspan.border import ledger, segments
 from farspan.cli.audit import app
 from farspan.client.audit import AuditClient, totals
 from farspan.errors import Forbidden, NotFound
@@ -108,3 +108,10 @@ def test_the_commands_export_total_and_show_tapped_bytes(tmp_path):
                 await asyncio.to_thread(list, AuditClient(site.connect("reader")).crossings())
 
     uvloop.run(scenario())
+
+
+def test_a_long_torn_tail_does_not_take_the_synced_lines_with_it(tmp_path):
+    path, synced = tmp_path / "segment.jsonl", b'{"line":1}\n' * 10
+    path.write_bytes(synced + b'{"li' + bytes(2 * segments.TAIL_BYTES))
+    assert segments._trim(path) == len(synced)
+    assert path.read_bytes() == synced

@@ -5,6 +5,7 @@ import contextlib
 import os
 import threading
 from pathlib import Path
+from typing import BinaryIO
 
 from msgspec import Struct
 
@@ -16,7 +17,7 @@ from farspan.specs import Name
 from farspan.transport.api import Method
 
 SUFFIX = ".jsonl"
-TAIL_BYTES = 2**20  # how far back a power cut can have torn a file
+TAIL_BYTES = 2**20  # where a power cut usually tears a file
 SYNC_S = 0.5
 REPAIR_S = 60.0
 
@@ -76,8 +77,10 @@ class Segments:
                 await self._append(Piece(segment, offset, lines))
 
     async def _append(self, piece: Piece) -> int:
-        self._appended.set()
-        return await self._host.io(self._write, piece)
+        try:
+            return await self._host.io(self._write, piece)
+        finally:
+            self._appended.set()  # only now, or a slow write could miss the sync
 
     def _path(self, segment: str) -> Path:
         return self._folder / (segment + SUFFIX)
@@ -160,9 +163,14 @@ def _trim(path: Path) -> int:
         return 0
     with file:
         size = file.seek(0, os.SEEK_END)
-        start = file.seek(max(0, size - TAIL_BYTES))
-        whole = file.read().partition(b"\0")[0].rfind(b"\n") + 1
-        length = start + whole if whole else 0
+        length = _end_of_lines(file, max(0, size - TAIL_BYTES)) or _end_of_lines(file, 0)
         if length < size:
             file.truncate(length)
         return length
+
+
+def _end_of_lines(file: BinaryIO, start: int) -> int:
+    """Where the whole lines that follow `start` end, or 0 if there are none."""
+    file.seek(start)
+    whole = file.read().partition(b"\0")[0].rfind(b"\n") + 1
+    return start + whole if whole else 0
