@@ -11,7 +11,15 @@ from farspan.solver.arrays import Array
 from farspan.solver.exact import from_limbs
 from farspan.solver.frame import Gram
 from farspan.solver.layout import Layout
-from farspan.solver.ritz import NULL, Ritz, best_subspace, gram_bits, needs_precision, pack_mix
+from farspan.solver.ritz import (
+    NULL,
+    Ritz,
+    best_subspace,
+    gram_bits,
+    mix_weights,
+    needs_precision,
+    pack_mix,
+)
 from farspan.solver.stop import judge, most_rounds
 from farspan.solver.wire import arrays_of, fold, from_lower, lower, pack_gram, unfold, unpack_gram
 
@@ -44,7 +52,7 @@ def final_ritz(
     """The message that ends the rounds."""
     spectrum = pack(values.astype(np.float32), residuals.astype(np.float32))
     return Ritz(
-        mix=pack_mix(y, overlap, True), spectrum=spectrum, precise=True, final=True, missed=missed
+        mix=pack_mix(y, overlap), spectrum=spectrum, precise=True, final=True, missed=missed
     )
 
 
@@ -98,7 +106,8 @@ class Coordinator:
             )
         precise = needs_precision(values, layout)
         spectrum = pack(values.astype(np.float32))
-        mix = pack_mix(y, overlap, precise)
+        weights = mix_weights(self._scatter.matrix, overlap, values[layout.m - 1])
+        mix = pack_mix(y, overlap, None if precise else weights)
         return Ritz(mix=mix, spectrum=spectrum, precise=precise, final=False, missed=verdict.missed)
 
     def follow(self, ritz: Ritz, y: Array) -> None:

@@ -151,14 +151,14 @@ class Refiner:
         space = self._space
 
         async def make() -> Arrays:
-            blocks, (_, y) = await self._basis(round - 1, strip), await space.ritz(round - 1)
+            blocks, (ritz, y) = await self._basis(round - 1, strip), await space.ritz(round - 1)
             coder = await self._steps.coder(strip)
 
             def rotate() -> Arrays:
                 frame = advance(blocks, y)
-                return np.array(
-                    [coder.size(frame[0]), coder.size(blocks[-1][:, : y.shape[1]])]
-                ), *frame
+                if ritz.final:
+                    return np.zeros(0), *frame
+                return coder.sizes(frame[0], blocks[-1], ritz.values()), *frame
 
             return await space.compute(rotate)
 

@@ -24,8 +24,9 @@ class Steps:
         """Waits for the moments."""
 
         async def make() -> Coder:
-            scale = (await self._space.shape()).columns.item_scale(self._layout.span(strip))
-            return Coder(self._layout, scale, len(self._space.order.sites))
+            columns, span = (await self._space.shape()).columns, self._layout.span(strip)
+            scales = columns.item_scale(span), columns.excess_spread(span)
+            return Coder(self._layout, *scales, len(self._space.order.sites))
 
         return await self._space.shared.run(("coder", strip), make)
 

@@ -8,6 +8,7 @@ from farspan.specs import SolverSettings
 SCOUTS = 4
 _STRIP_BYTES = 8 * 2**20
 _FEWEST_STRIPS = 32
+_SMALL_JOB_VALUES = 2**23
 
 
 def _power_of_two_from(x: float) -> int:
@@ -34,6 +35,11 @@ class Layout:
     def textbook(self) -> bool:
         """Whether this is plain EM in float64, with everything through the coordinator."""
         return self.settings.method == "textbook"
+
+    @property
+    def small(self) -> bool:
+        """Whether a round's latency costs far more than its bytes."""
+        return self.columns * self.k <= _SMALL_JOB_VALUES
 
     @property
     def guarded_directions(self) -> int:

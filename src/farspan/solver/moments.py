@@ -12,7 +12,8 @@ from farspan.solver.wire import arrays_of
 
 UNUSED = -(2**15)  # the level of a column that does not vary
 _EVENNESS_16THS = 3  # rounding steps follow spread ** (3 / 8), so rare items get finer ones
-_LOWEST_LEVEL = -80  # relative to the top, below which steps get no finer
+_HIGHEST_LEVEL = 24  # relative to the median, above which steps get no coarser
+_LOWEST_LEVEL = -80  # relative to the coarsest, below which steps get no finer
 
 
 class Tally(NamedTuple):
@@ -77,7 +78,14 @@ def pack_mean(payloads: Sequence[bytes], centre: bool) -> bytes:
         np.where(full, total, _shorten(total)),
         level,
         np.flatnonzero(full).astype(np.uint16),
+        count,
     )
+
+
+def site_shares(tally: bytes, mean: bytes) -> Array:
+    """A site's float32 share of the entries in each column of a strip."""
+    shares: Array = (site_counts(tally) / np.maximum(arrays_of(mean)[-1], 1)).astype(np.float32)
+    return shares
 
 
 def _power_of_two(sixteenths: Array) -> Array:
@@ -95,7 +103,8 @@ class Columns:
     """
 
     def __init__(self, payloads: Sequence[bytes], strip_width: int) -> None:
-        sizes, spreads, totals, levels, fulls = zip(*map(arrays_of, payloads), strict=True)
+        fields = (arrays_of(payload)[:-1] for payload in payloads)
+        sizes, spreads, totals, levels, fulls = zip(*fields, strict=True)
         self.rows, self.entries, self.smallest_site_rows = map(int, sizes[0])
         self.total_spread = float(np.concatenate(spreads).sum())
         self.mean: Array = np.concatenate(totals) / max(self.rows, 1)
@@ -105,6 +114,8 @@ class Columns:
         full = np.concatenate([f.astype(np.int64) + i * strip_width for i, f in enumerate(fulls)])
         self.full: Array = full[self.used[full]]
         self._top = int(self.level.max()) if self.used_count else 0
+        median = int(np.median(self.level[self.used])) if self.used_count else 0
+        self._coarsest = min(self._top, median + _HIGHEST_LEVEL)
         self.exponent = -self._top // 4
         self.centre: Array = np.where(self.used, np.ldexp(self.mean, self.exponent), 0)
         self.centre[self.full] = 0
@@ -112,7 +123,7 @@ class Columns:
 
     def item_scale(self, span: slice) -> Array:
         """The float32 size of each column's rounding steps, relative to the others'."""
-        level = np.maximum(self.level[span].astype(np.int64) - self._top, _LOWEST_LEVEL)
+        level = np.clip(self.level[span].astype(np.int64) - self._coarsest, _LOWEST_LEVEL, 0)
         return (_power_of_two(level * _EVENNESS_16THS) * self.used[span]).astype(np.float32)
 
     def length_bound(self, span: slice) -> Array:
@@ -120,6 +131,12 @@ class Columns:
         level = np.where(self.used[span], self.level[span].astype(np.int64), self._top)
         bound: Array = _power_of_two(4 * level + 16 * self.exponent + 8) * self.used[span]
         return bound
+
+    def excess_spread(self, span: slice) -> Array:
+        """About how far each stored column's spread is above twice the average, or else 0."""
+        average = np.ldexp(self.total_spread, 2 * self.exponent) / max(self.used_count, 1)
+        excess: Array = np.maximum(np.square(self.length_bound(span)) / 2.4 - 2 * average, 0)
+        return excess.astype(np.float32)
 
     def check_range(self, k: int, octaves: int) -> None:
         """Refuse columns whose scales differ by more than the arithmetic can resolve."""

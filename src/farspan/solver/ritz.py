@@ -12,7 +12,9 @@ _WIDE_RANGE = 1e3  # of eigenvalues, beyond which small matrices need float64
 _SHORTEST_SQUARE = 1e-9  # shorter basis vectors are not measured well enough to use
 _INDEPENDENT = 1e-4
 _USUAL_GAP = 0.05  # relative, between eigenvalues k and m
+_UNKNOWN_GAP = 0.15  # without spares, which leaves the stop rule to go by the rate that it sees
 _MIX_BITS = 12
+_MIX_RANGE = 4  # of eigenvalues, up to which those bits are enough
 _GRAM_BITS = 20
 
 
@@ -55,24 +57,41 @@ def needs_precision(values: Array, layout: Layout) -> bool:
     return exacting or bool(values[0] >= _WIDE_RANGE * values[layout.m - 1])
 
 
+def gaps(values: Array, layout: Layout) -> Array:
+    """How far each value, or the kth if that is larger, is above the last spare's, relatively."""
+    if layout.m == layout.k:
+        return np.full(len(values), _UNKNOWN_GAP)
+    real = np.maximum(values, values[layout.k - 1]) * (values[layout.k - 1] > NULL * values[0])
+    gap = 1 - values[layout.m - 1] * reciprocal(real)
+    bounded: Array = np.maximum(gap, min(4 * layout.settings.loss, _USUAL_GAP))
+    return bounded
+
+
 def crowding(values: Array, layout: Layout) -> Array:
     """How much harder than usual each direction is to tell from those below it: 1 or more.
 
     Where the eigenvalues from k to m nearly tie, a small residual hides a large error, and the
     step that corrects it is too faint to survive coarse rounding.
     """
-    if layout.m == layout.k:
-        return np.ones(len(values))
-    real = np.maximum(values, values[layout.k - 1]) * (values[layout.k - 1] > NULL * values[0])
-    gap = 1 - values[layout.m - 1] * reciprocal(real)
-    crowded: Array = np.maximum(1, _USUAL_GAP / np.maximum(gap, 2 * layout.settings.loss))
+    crowded: Array = np.maximum(1, _USUAL_GAP / gaps(values, layout))
     return crowded
 
 
-def pack_mix(y: Array, overlap: Array, exact: bool) -> bytes:
-    """Round the mix. The Gram matrices follow the rounded one, so this cannot corrupt them."""
+def pack_mix(y: Array, overlap: Array, weights: Array | None = None) -> bytes:
+    """Round the mix, more finely for basis vectors with `weights` over 1, or hardly at all if None.
+
+    The Gram matrices follow the rounded mix, so this cannot corrupt them.
+    """
     size = reciprocal(np.sqrt(np.maximum(np.diag(overlap), _SHORTEST_SQUARE)))
-    return pack_matrix(y, size, FULL_BITS - 8 if exact else _MIX_BITS)
+    if weights is None:
+        return pack_matrix(y, size, FULL_BITS - 8)
+    return pack_matrix(y, size / np.maximum(weights, 1), _MIX_BITS)
+
+
+def mix_weights(scatter: Array, overlap: Array, last_value: float) -> Array:
+    """A stray bit of a strong basis vector leaves a large residual in the weak components."""
+    weights: Array = np.diag(scatter) * reciprocal(_MIX_RANGE * last_value * np.diag(overlap))
+    return np.minimum(weights, _WIDE_RANGE)
 
 
 def _eigenpairs(a: Array, b: Array, count: int) -> tuple[Array, Array]:

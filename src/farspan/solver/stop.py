@@ -7,15 +7,18 @@ import numpy as np
 
 from farspan.solver.arrays import Array, log
 from farspan.solver.layout import Layout
-from farspan.solver.ritz import NULL, crowding
+from farspan.solver.ritz import NULL, gaps
 
 _FEWEST_ROUNDS = 3
 _MOST_ROUNDS = {"fast": 60, "float32": 60, "textbook": 300}
-_CAUTION = 1.5  # where eigenvalues crowd, gains shrink more slowly than a geometric series
-_SLOWEST_RATE = 0.97
-_ANY_COMPONENT = 10  # one component may miss this many times the job's `loss`,
-_CLEAR_COMPONENT = 1.5  # but only this many if it stands clear of eigenvalue k + 1
-_CLEAR_GAP = 1.07
+_CAUTION = 1.2
+_FASTEST_RATE, _SLOWEST_RATE = 0.2, 0.97  # the share of the loss that a round leaves
+_TELLING_GAP = 0.09  # at this gap to the last spare, a component misses its squared residual
+_PLATEAU_ROUNDS = 12  # after which it gets ever less likely that a residual hides that much
+_FEW_COMPONENTS = 12  # with fewer, one lagging direction is not averaged away
+_ANY_COMPONENT = 10  # one component may miss this many times the job's `loss`
+_CLEAR = 0.065  # above eigenvalue k + 1, from where a component's angle is in the contract
+_PER_CLEARANCE = 25  # an angle loses its squared sine times the clearance; this is 9 degrees
 
 
 class Verdict(NamedTuple):
@@ -33,7 +36,9 @@ def most_rounds(layout: Layout) -> int:
 def judge(history: Sequence[Array], residuals: Array, layout: Layout) -> Verdict:
     """Judge from every round's Ritz values and the last step's relative residuals (k,).
 
-    All tests are relative to each component's own eigenvalue, so none can drown the others.
+    There are two estimates: the gains still to come at their recent rate, and what the residuals
+    may hide, which catches plateaus. All tests are relative to each component's own eigenvalue,
+    so none can drown the others.
     """
     if len(history) < 3:
         return Verdict(None, "too few rounds have run to estimate the error")
@@ -42,12 +47,20 @@ def judge(history: Sequence[Array], residuals: Array, layout: Layout) -> Verdict
     older, newer = np.maximum(
         np.diff(log(np.maximum(np.array(history[-3:])[:, :k], zero)), 1, 0), 0
     )
-    rate = np.clip(newer.sum() / max(older.sum(), 1e-30), 0.4, _SLOWEST_RATE)
+    gap = gaps(values, layout)[:k]
+    fastest = np.square((1 - np.sqrt(gap)) / (1 + np.sqrt(gap)))  # Chebyshev's rate
+    seen = newer.sum() / max(older.sum(), 1e-30)
+    seen = np.sqrt(seen * np.sqrt(seen))  # later rounds are slower than early ones
+    rate = np.clip(np.maximum(seen, fastest), _FASTEST_RATE, _SLOWEST_RATE)
     to_gain = _CAUTION * newer * rate / (1 - rate)
-    crowded = crowding(values, layout)[:k]
-    unexplained = float(np.mean(residuals**2 * crowded * np.sqrt(crowded)))
-    missed = max(float(to_gain.mean()), unexplained / 2)
-    clear = values[:k] > _CLEAR_GAP * values[min(k, layout.m - 1)]
+    doubt = min(1, _PLATEAU_ROUNDS / (len(history) - 1))
+    hidden = np.minimum(np.square(_TELLING_GAP / gap), 2 / gap) * doubt * doubt
+    hidden = np.maximum(hidden, _FASTEST_RATE) * (1 + _FEW_COMPONENTS / k)
+    unexplained = np.mean(np.square(residuals) * hidden)
+    missed = float(max(to_gain.mean(), unexplained))
+    clearance = 1 - values[min(k, layout.m - 1)] / np.maximum(values[:k], zero)
+    for_angle = np.minimum(_ANY_COMPONENT, _PER_CLEARANCE * np.maximum(clearance, 0.09))
+    allowed = loss * np.where(clearance > _CLEAR, for_angle, _ANY_COMPONENT)
     scouts = [past[layout.m :].max(initial=0) for past in history[-2:]]
 
     unmet = None
@@ -55,8 +68,8 @@ def judge(history: Sequence[Array], residuals: Array, layout: Layout) -> Verdict
         unmet = "the scouts have not had time to settle"
     elif missed > loss:
         unmet = f"it still misses about {missed:.2g} of the variance, and {loss:g} is allowed"
-    elif (to_gain > loss * np.where(clear, _CLEAR_COMPONENT, _ANY_COMPONENT)).any():
-        unmet = f"the variance of component {int(to_gain.argmax()) + 1} is still rising"
+    elif (to_gain > allowed).any():
+        unmet = f"the variance of component {int((to_gain / allowed).argmax()) + 1} is still rising"
     elif 3 * scouts[1] - 2 * scouts[0] > max(1.01 * values[k - 1], zero):
         unmet = "a scout is still climbing towards a direction outside the result"
     return Verdict(missed, unmet)
