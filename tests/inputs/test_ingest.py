@@ -83,3 +83,20 @@ def test_a_chosen_id_names_one_content(federation, dataset, tmp_path):
     assert [add("u,a", night).batches_found for night in ("mon", "mon", "tue")] == [0, 1, 0]
     with pytest.raises(Conflict):
         add("u,b", "tue")
+
+
+def test_an_interrupted_replacement_starts_over_after_another_load(federation, dataset, tmp_path):
+    def crash(stage, share):
+        if stage == "saving" and share > 0.3:
+            raise Unavailable("the loader died")
+
+    def load(text, **options):
+        return ingest(federation.connect("a"), dataset, write(tmp_path, "a.csv", text), **options)
+
+    for other, resumed in ((None, True), (LINES.replace(",b", ",a"), False)):
+        load("user,item\nsomeone,a\n", load_id=f"before-{resumed}")
+        with pytest.raises(Unavailable):
+            load(LINES, on_progress=crash)
+        if other:
+            load(other)
+        assert (load(LINES).batches_found > 0) == resumed

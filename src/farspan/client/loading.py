@@ -80,13 +80,13 @@ def save(
     """Send the batches that have no receipt yet. The last one goes last, and so marks the end."""
     own_id = load_id is None
     load_id = load_id or _own_id(client, dataset, staged)
-    ids = [f"{load_id}:{number}" for number in range(len(staged))]
+    ids = _batch_ids(load_id, staged)
+    earlier = _receipts(client, dataset, ids)
 
     def send(number: int) -> Receipt:
         return client.put(dataset, ids[number], staged.batch(number))
 
     with ThreadPoolExecutor(SENDERS) as pool:
-        earlier = list(pool.map(partial(client.receipt, dataset), ids))
         found = [number for number, receipt in enumerate(earlier) if receipt]
         if not own_id:  # before anything new is saved, the site checks the id against the content
             list(pool.map(send, found))
@@ -100,17 +100,29 @@ def save(
     return Loaded(dataset, load_id, staged.op, rows, entries, len(staged), len(found))
 
 
+def _batch_ids(load_id: str, staged: Staged) -> list[str]:
+    return [f"{load_id}:{number}" for number in range(len(staged))]
+
+
+def _receipts(client: RowsClient, dataset: str, ids: list[str]) -> list[Receipt | None]:
+    with ThreadPoolExecutor(SENDERS) as pool:
+        return list(pool.map(partial(client.receipt, dataset), ids))
+
+
 def _own_id(client: RowsClient, dataset: str, staged: Staged) -> str:
     """An id that follows from the content.
 
     To add the same content twice takes two ids from the caller. But to replace or erase rows again,
     once other loads may have changed them, is a new load: skipping it would leave the wrong rows.
+    That goes for the saved part of an interrupted load too.
     """
     for reload in range(MAX_RELOADS):
         load_id = f"{staged.digest[:32]}.{reload}"
         if staged.op == "add" or not len(staged):
             return load_id
-        end = client.receipt(dataset, f"{load_id}:{len(staged) - 1}")
-        if end is None or end.index >= client.holdings(dataset).last_receipt_index:
+        ids = _batch_ids(load_id, staged)
+        end = client.receipt(dataset, ids[-1])
+        saved = [r.index for r in ([end] if end else _receipts(client, dataset, ids)) if r]
+        if not saved or max(saved) >= client.holdings(dataset).last_receipt_index:
             return load_id
     raise Conflict(f"this content was loaded {MAX_RELOADS} times; give the load an id of its own")
