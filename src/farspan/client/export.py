@@ -16,7 +16,10 @@ from farspan.errors import BadInput
 Format = Literal["npy", "parquet"]
 
 _MANIFEST = "manifest.json"
-_OPTIONAL_FILES = ("idf.npy", "rotation.npy", "items.json")
+# What an earlier export may have written, and this one may not overwrite.
+_OPTIONAL_FILES = (
+    "components.npy", "mean.npy", "idf.npy", "rotation.npy", "items.json", "items.parquet",
+)  # fmt: skip
 
 
 def export(
