@@ -198,3 +198,22 @@ def test_a_folder_is_one_load(tmp_path):
     write(tmp_path, "part-0.csv", "user,item\nu,a\n")
     write(tmp_path, "part-1.csv", "user,item\nu,b\n")
     assert read(tmp_path) == {"u": {"a": 1, "b": 1}}
+
+
+def test_an_arrow_file_s_offsets_are_not_trusted(tmp_path):
+    path = tmp_path / "a.arrow"
+    table = pa.table({"user": ["aaa", "bbbb", "ccccc"], "item": [1, 2, 3]})
+    pyarrow.feather.write_feather(table, path, compression="uncompressed")
+    good, bad = (np.array([0, 3, end, 12], np.int32).tobytes() for end in (7, 2**30))
+    path.write_bytes(path.read_bytes().replace(good, bad))
+    with pytest.raises(BadInput, match="cannot be read as arrow"):
+        read(path)
+
+
+def test_a_parquet_file_s_checksums_are_checked(tmp_path):
+    path = tmp_path / "a.parquet"
+    table = pa.table({"user": [1], "item": [2], "value": [1234.5]})
+    pq.write_table(table, path, compression="none", write_page_checksum=True)
+    path.write_bytes(path.read_bytes().replace(np.float64(1234.5).tobytes(), bytes(8), 1))
+    with pytest.raises(BadInput, match="cannot be read as parquet"):
+        read(path)

@@ -19,7 +19,7 @@ def open_parquet(path: Path, options: ReadOptions) -> Source:
     import pyarrow.parquet as pq
 
     def batches(columns: list[str]) -> Iterator[tuple[pa.RecordBatch, float]]:
-        with pq.ParquetFile(path) as file:
+        with pq.ParquetFile(path, page_checksum_verification=True) as file:
             seen = 0
             for batch in file.iter_batches(CHUNK_ENTRIES, columns=columns):
                 seen += len(batch)
@@ -45,6 +45,8 @@ def open_arrow(path: Path, options: ReadOptions) -> Source:
         with pa.memory_map(str(path)) as file:
             _, parts, done = reader(file)
             for seen, batch in enumerate(parts, 1):
+                for column in columns:  # Arrow's readers trust a file's offsets
+                    batch[column].validate(full=True)
                 yield batch, done(seen)
 
     with pa.memory_map(str(path)) as file:
