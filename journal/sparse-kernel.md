@@ -46,7 +46,7 @@ panel less well. Laying out a shard runs at 50M to 80M entries a second.
 
 ## Compiling
 
-numba's cache watches only the file of the function itself. After an edit to an inlined helper it served
+numba's cache watches only the file of the function itself. After an edit to an inlined function it served
 old code, which in production would be old arithmetic after an upgrade. Cached names now carry a checksum
-of all kernel and codec sources. A cold compile of both takes about 21 s of one core, spread thinly over
-some forty functions. Moving helpers from numba's inliner to LLVM's did not shorten it.
+of `kernels/` and of the compiled modules in their own package. A cold compile of kernels and codec takes about 21 s of one core, spread thinly over
+some forty functions. Moving them from numba's inliner to LLVM's did not shorten it.

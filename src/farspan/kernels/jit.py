@@ -25,8 +25,9 @@ def kernel(function: Compiled) -> Compiled:
     numba caches the code beside the source, or else in the user's cache folder. If neither can
     be written, each process compiles for itself.
     """
-    # numba notices changes to the function's own file only, not to the helpers that it imports.
-    function.__qualname__ += f"_{_sources_checksum():08x}"
+    # numba notices changes to the function's own file only, not to what it imports.
+    package = Path(function.__code__.co_filename).parent
+    function.__qualname__ += f"_{sources_checksum(package):08x}"
     compiled: Compiled
     try:
         compiled = numba.njit(cache=True, **_OPTIONS)(function)
@@ -36,14 +37,15 @@ def kernel(function: Compiled) -> Compiled:
 
 
 @cache
-def _sources_checksum() -> int:
-    package = Path(__file__).parents[1]
-    sources = sorted(path for part in ("kernels", "codec") for path in package.glob(f"{part}/*.py"))
-    return zlib.crc32(b"".join(path.read_bytes() for path in sources))
+def sources_checksum(package: Path) -> int:
+    """Covers all that a package's kernels can call: this package, and its own compiled modules."""
+    shared = [path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py"))]
+    own = [path.read_bytes() for path in sorted(package.glob("*.py"))]
+    return zlib.crc32(b"".join([*shared, *(text for text in own if b"farspan.kernels" in text)]))
 
 
 def inlined(function: Compiled) -> Compiled:
-    """A helper for kernels, which costs no call."""
+    """A function for kernels, which costs no call."""
     compiled: Compiled = numba.njit(forceinline=True, no_cpython_wrapper=True, **_OPTIONS)(function)
     return compiled
 
