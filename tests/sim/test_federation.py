@@ -129,8 +129,8 @@ def test_no_process_outlives_sim_up_and_its_folder_starts_again(tmp_path):
                     assert RowsClient(connection).dataset("SIGINT").columns == 1
                 command(tmp_path, "pause", "amsterdam", "n0")
                 pids = [node["pid"] for node in command(tmp_path, "overview")["nodes"]]
-                helpers = Path(f"/proc/{up.pid}/task/{up.pid}/children").read_text().split()
-                assert len(helpers) == 2 and all(map(is_alive, pids + helpers))
+                children = Path(f"/proc/{up.pid}/task/{up.pid}/children").read_text().split()
+                assert len(children) == 2 and all(map(is_alive, pids + children))
             finally:
                 os.killpg(up.pid, number)
-        until(lambda: not any(map(is_alive, pids + helpers)))  # noqa: B023
+        until(lambda: not any(map(is_alive, pids + children)))  # noqa: B023

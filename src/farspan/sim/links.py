@@ -12,7 +12,7 @@ import msgspec
 import uvloop
 from msgspec import Struct
 
-from farspan.sim.helper import Helper, send_answer
+from farspan.sim.child import ChildProcess, send_answer
 from farspan.sim.proxy import Caller, Link, Uplink
 from farspan.sim.wan import Conditions, Pair, Wan
 
@@ -51,13 +51,13 @@ class Links:
         plain = dict.fromkeys(permutations(sites, 2), Conditions())
         self.normal = wan.conditions(sites) if wan else plain
         self.conditions: dict[Pair, Conditions] = {}
-        self._helper = Helper("farspan.sim.links")
-        self._helper.ask(_Create(list(sites), wan.mbit_s if wan and wan.uplink else None), bool)
+        self._child = ChildProcess("farspan.sim.links")
+        self._child.ask(_Create(list(sites), wan.mbit_s if wan and wan.uplink else None), bool)
         self.restore(self.normal)
 
     def open(self, routes: Sequence[Route]) -> list[int]:
         """Return, for each route, the loopback port that its source must connect to."""
-        return self._helper.ask(_Open(list(routes)), list[int])
+        return self._child.ask(_Open(list(routes)), list[int])
 
     def change(self, pairs: Iterable[Pair], **fields: float | bool) -> None:
         """Set some fields of `Conditions` on these links."""
@@ -68,14 +68,14 @@ class Links:
 
     def sent_bytes(self) -> dict[Pair, int]:
         """What each directed link has carried: all of TCP's payload, TLS included."""
-        return dict(self._helper.ask(_Count(), list[tuple[Pair, int]]))
+        return dict(self._child.ask(_Count(), list[tuple[Pair, int]]))
 
     def close(self) -> None:
-        self._helper.close()
+        self._child.close()
 
     def _apply(self, conditions: dict[Pair, Conditions]) -> None:
         self.conditions.update(conditions)
-        self._helper.ask(_Change(list(conditions.items())), bool)
+        self._child.ask(_Change(list(conditions.items())), bool)
 
 
 async def _listen(route: Route, links: dict[Pair, Link]) -> int:

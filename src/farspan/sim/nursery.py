@@ -23,7 +23,7 @@ import msgspec
 
 from farspan.node import warm
 from farspan.node.main import main
-from farspan.sim.helper import send_answer
+from farspan.sim.child import send_answer
 from farspan.sim.processes import List, Request, Signal, Start, State, Throttle
 
 THROTTLE_PERIOD_S = 0.03

@@ -4,7 +4,7 @@ from typing import TypeAlias
 
 from msgspec import Struct
 
-from farspan.sim.helper import Helper
+from farspan.sim.child import ChildProcess
 
 
 class Start(Struct, tag=True):
@@ -39,7 +39,7 @@ class State(Struct, frozen=True):
     exit_code: int | None = None  # negative for a signal
 
 
-class Nodes(Helper):
+class Nodes(ChildProcess):
     def __init__(self) -> None:
         super().__init__("farspan.sim.nursery")
 

@@ -1,4 +1,4 @@
-"""A helper process that answers requests on its pipes, and ends when its owner does."""
+"""A child process that answers requests on its pipes, and ends when its owner does."""
 
 import contextlib
 import os
@@ -17,8 +17,8 @@ T = TypeVar("T")
 EXIT_WAIT_S = 10.0
 
 
-class Helper:
-    """`python -m MODULE` in a session of its own, so that Ctrl-C reaches only its owner.
+class ChildProcess:
+    """`python -m MODULE` in its own process group, so that Ctrl-C reaches only its owner.
 
     The module must stop when its standard input ends. That happens however the owner dies.
     """
@@ -54,6 +54,6 @@ class Helper:
 
 
 def send_answer(answer: object) -> None:
-    """The helper's side of `Helper.ask`."""
+    """The child's side of `ChildProcess.ask`."""
     with contextlib.suppress(BrokenPipeError):  # the owner is gone, and the input ends next
         os.write(1, msgspec.json.encode(answer) + b"\n")
