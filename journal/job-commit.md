@@ -40,6 +40,14 @@ A wrong guess: we first counted deadlines from the site log's time, which never 
 node's clock steps back by 15 minutes, that time is 15 minutes in the future, and so is every new
 deadline. Ages and deadlines now use the node's clock, and only cuts use the log's.
 
+Another: we took the age from the home's wall clock. When that jumped 60 s ahead during a partition,
+the late sites cut 60 s early, and a version committed with 310 of its 930 acknowledged rows. Now
+each process notes on its monotonic clock when it saw each log time (`jobs/hindsight.py`). It can
+only have seen them late, so the home's age is never too great, and the late site has a floor for its
+cut. A process that restarted has no such notes. Cutting on arrival would then be safe under any
+clocks, but would take in later rows after every restart, with sound clocks too. So it goes by the
+slower of the two sites' wall clocks.
+
 ## Evidence
 
 `tests/jobs/test_faults.py` kills a leader at each of 16 steps and compares the version with its

@@ -49,7 +49,7 @@ MISTAKES = {
     "a-late-site-brings-no-rows": Mistake(
         "complete",
         "jobs/state.py",
-        "return command.now_us - command.age_us",
+        "return max(command.now_us - command.age_us, command.reached_us)",
         "return 1",
     ),
     "the-home-always-grants-bytes": Mistake(

@@ -224,6 +224,24 @@ def test_cuts_follow_the_submission_whatever_the_clocks_and_however_late(tmp_pat
             world.wait(world.submit(wait_for_seal="never", deadline_s=1))
 
 
+@pytest.mark.parametrize("home_restarts", [False, True])
+def test_a_late_site_keeps_its_rows_when_clocks_jump_meanwhile(tmp_path, home_restarts):
+    with federation(tmp_path) as fed:
+        world = World(fed)
+        fed.skew_clock(FAR, offset_s=4)
+        for site in SITES:
+            world.put("m", site, 10)
+        fed.cut(HOME)
+        status = world.submit()
+        fed.skew_clock(FAR, offset_s=0)  # its log is level with it again by the time it hears
+        fed.skew_clock(HOME, offset_s=60)
+        if home_restarts:
+            fed.restart(HOME)
+        time.sleep(5)
+        fed.heal()
+        assert world.manifest(world.wait(status)).solution.rows == 3 * ROWS + 30
+
+
 def test_a_cut_off_site_ends_the_job_at_its_deadline(world):
     status = world.running(deadline_s=10, cap_bytes=10**8)
     world.fed.cut(FAR, one_way=True)

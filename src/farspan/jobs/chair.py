@@ -77,6 +77,16 @@ class Chair:
         """Where one site is away every site lags, so name the unreachable ones if there are any."""
         return sorted(self._site.unreachable() or self._part.waiting_for() or self.laggards())
 
+    def _age_us(self, now_us: int, peer_now_us: int) -> int:
+        """A late site cuts this long ago, so too great an age would leave out saved rows.
+
+        A process that started after the submission has only wall clocks, and takes the slower.
+        """
+        seen_us = self._site.hindsight.least_age_us(self._job.cutoff_us)
+        if seen_us is None:
+            return max(0, min(now_us, peer_now_us) - self._job.submitted_us)
+        return seen_us
+
     async def _keep_told(self, peer: str) -> None:
         reminder_s = FIRST_REMINDER_S
         while (told := await self._tell(peer)) and told.account is None:
@@ -89,7 +99,7 @@ class Chair:
         offset_us = doubts = 0
         while True:
             directive, now_us = self._job.directive(peer), site.host.now_us()
-            age_us = max(0, now_us - self._job.submitted_us)
+            age_us = self._age_us(now_us, now_us + offset_us)
             timing = Timing(age_us, now_us + offset_us, TOLERANCE_US * (1 + doubts))
             try:
                 answer = await site.call(peer, DIRECT, (directive, timing), self._name)

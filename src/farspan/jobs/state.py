@@ -141,6 +141,7 @@ class Follow(Struct, tag=True):
     directive: Directive
     age_us: int
     now_us: int
+    reached_us: int = 0  # a time that the log had reached `age_us` ago
 
 
 class _OnJob(Struct, tag=True):
@@ -321,7 +322,7 @@ def _cutoff_us(command: Follow, entry: Entry) -> int:
     """
     if command.age_us < PROMPT_US or entry.time_us > command.now_us + PROMPT_US:
         return entry.time_us
-    return command.now_us - command.age_us
+    return max(command.now_us - command.age_us, command.reached_us)
 
 
 def _advance(job: Job, command: Command) -> None:

@@ -107,6 +107,11 @@ class SiteLog:
     def applied_index(self) -> int:
         return self._replica.machine.applied
 
+    @property
+    def applied_time_us(self) -> int:
+        """The time of the last entry that this node applied."""
+        return self._replica.machine.applied_time_us
+
     async def sync(self, timeout_s: float = PROPOSE_TIMEOUT_S) -> None:
         """Wait until this node has applied everything that was committed before the call."""
         await self._requests.sync(timeout_s)

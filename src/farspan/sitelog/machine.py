@@ -14,6 +14,7 @@ class Machine:
     def __init__(self, compact_records: int = COMPACT_RECORDS) -> None:
         self._compact_records = compact_records
         self.applied = 0
+        self.applied_time_us = 0
         self.installs = 0
         self._tables: dict[str, Table[Any, Any]] = {}
         self._applied_bytes = 0
@@ -40,6 +41,7 @@ class Machine:
                 entry = Entry(self.applied + 1, record.time_us)
                 outcome = self._table(record.table).run(record.command, entry)
             self.applied += 1
+            self.applied_time_us = record.time_us
             self._applied_bytes += len(record.command)
             self._compact_if_due(journal)
             yield self.applied, outcome
