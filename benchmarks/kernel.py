@@ -10,6 +10,7 @@ from collections.abc import Callable
 import numpy as np
 import scipy.sparse as sp
 
+from farspan.heap import keep_freed_memory
 from farspan.kernels import sparse
 
 CASES = {  # rows, columns, entries a row, Zipf or equal popularity, strip width, m
@@ -61,10 +62,11 @@ def run(name: str) -> None:
         for start in range(0, columns, block):
             sparse.add_scores(tiles, start // width, w, scores)
 
-    def add_loadings() -> None:
+    def sum_loadings(keep: bool = False) -> None:
         for start in range(0, columns, width):
-            own = out[start % block :][:width]
-            sparse.add_loadings(tiles, start // width, z, item_scale, score_scale, own)
+            items, sums = sparse.sum_loadings([(tiles, z)], start // width, item_scale, score_scale)
+            if keep:
+                out[start % block + items] += sums
 
     def with_scipy() -> None:
         for part, part_transposed in zip(blocks, transposed, strict=True):
@@ -73,11 +75,11 @@ def run(name: str) -> None:
 
     tiles = lay_out()
     add_scores()
-    add_loadings()
+    sum_loadings(keep=True)
     np.testing.assert_allclose(scores, sum(part @ w for part in blocks), atol=0.01)
     np.testing.assert_allclose(out / 1024, sum(part @ z for part in transposed), atol=0.05)
 
-    laying, forward, back, scipy = best_seconds(lay_out, add_scores, add_loadings, with_scipy)
+    laying, forward, back, scipy = best_seconds(lay_out, add_scores, sum_loadings, with_scipy)
     gflop = 2e-9 * x.nnz * m
     print(
         f"{name:15} {x.nnz / 1e6:5.1f}M entries  layout {x.nnz / laying / 1e6:4.0f}M/s  GFLOP/s:"
@@ -87,6 +89,7 @@ def run(name: str) -> None:
 
 
 if __name__ == "__main__":
+    keep_freed_memory()  # as a node does
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
         "cases", nargs="*", metavar="CASE", help=", ".join(CASES).replace("%", "%%")

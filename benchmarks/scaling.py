@@ -2,7 +2,7 @@
 
     python benchmarks/scaling.py size|crowd|slow|coordinators|centring [-k 32] [--rows N] ...
 
-size: ten times the rows, and ten times the columns. crowd: 12 sites, and one site of 30 or 64 nodes.
+size: ten times the rows, or the columns. crowd: 12 sites, or one site of 30 or 64 nodes.
 Every job on new rows is checked against exact PCA, and every repeat against the first one's bits.
 CPU time and memory are the node processes' own, as Linux reports them.
 """

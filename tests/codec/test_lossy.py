@@ -161,3 +161,14 @@ def test_fuzzed_bodies_with_a_right_checksum_are_refused_or_finite(n, m, share):
     finally:
         tracemalloc.stop()
     assert refused > 2000
+
+
+@pytest.mark.parametrize("error", [1e3, np.inf])
+def test_decoding_into_an_array_overwrites_it_or_adds_to_it(error):
+    a, scale = uneven(0, 200, 37), np.ones(200, np.float32)
+    payload = lossy.encode(a, scale, np.full(37, error))
+    decoded, out = lossy.decode(payload, scale, 37), a.copy()
+    assert np.array_equal(lossy.decode(payload, scale, 37, out, add=True), a + decoded)
+    assert lossy.decode(payload, scale, 37, out) is out and np.array_equal(out, decoded)
+    with pytest.raises(ValueError):
+        lossy.decode(payload, scale, 37, out[:199])

@@ -18,7 +18,8 @@ w = np.random.default_rng(0).random((1024, 43), np.float32) - np.float32(0.5)
 z, out = np.zeros((x.shape[0], 43), np.float32), np.zeros((2, 512, 43), np.int32)
 sparse.add_scores(tiles, 0, w, z)
 for strip in range(2):
-    sparse.add_loadings(tiles, strip, z, np.ones(512), np.full(43, 1e6), out[strip])
+    items, sums = sparse.sum_loadings([(tiles, z)], strip, np.ones(512), np.full(43, 1e6))
+    out[strip, items] = sums
 scale = np.ones(len(z), np.float32)
 payload = lossy.encode(z, scale, 2.0 ** -(np.arange(43) % 16))
 parts = z.tobytes(), out.tobytes(), payload, lossy.decode(payload, scale, 43).tobytes()

@@ -40,7 +40,10 @@ def loadings(tiles, z, item_scale, score_scale):
     out = np.zeros((columns, z.shape[1]), FIXED[z.dtype.type])
     for start in range(0, columns, width):
         own = slice(start, start + width)
-        sparse.add_loadings(tiles, start // width, z, item_scale[own], score_scale, out[own])
+        items, sums = sparse.sum_loadings(
+            [(tiles, z)], start // width, item_scale[own], score_scale
+        )
+        out[start + items] = sums
     return out
 
 
@@ -103,17 +106,27 @@ def test_the_last_row_of_the_largest_shard_and_the_last_column_keep_their_place(
 
     sparse.add_scores(tiles, 4095, np.arange(16384, dtype=np.float32)[:, None], z)
     assert z.sum() == z[-1, 0] == 3 * 16383
-    out = np.zeros((16384, 1), np.int32)
-    sparse.add_loadings(tiles, 4095, z, np.ones(16384), np.ones(1), out)
-    assert out.sum() == out[-1, 0] == 9 * 16383
+    items, sums = sparse.sum_loadings([(tiles, z)], 4095, np.ones(16384), np.ones(1))
+    assert (items.tolist(), sums.tolist()) == ([16383], [[9 * 16383]])
 
 
 def test_loadings_wrap_so_that_shards_add_up_in_any_order():
     tiles = tiled(sp.csr_array(np.float32([[1]])), 64)
-    out, one = np.zeros((1, 1), np.int32), np.ones(1)
-    for value in (2**30, 2**30, 2**30, -(2**30), -(2**30)):
-        sparse.add_loadings(tiles, 0, np.float32([[value]]), one, one, out)
-    assert out[0, 0] == 2**30
+    shards = [(tiles, np.float32([[sign * 2**30]])) for sign in (1, 1, 1, -1, -1)]
+    assert sparse.sum_loadings(shards, 0, np.ones(1), np.ones(1))[1][0, 0] == 2**30
+
+
+@pytest.mark.parametrize("fills", [(0.002, 0.002, 0), (0.002, 1, 0.002)])
+def test_a_sum_over_shards_equals_the_sum_of_each_alone(fills):
+    rng, scales = np.random.default_rng(0), (np.ones(64), np.full(5, 99))
+    shards = [
+        (tiled(shard(rng, 100, np.full(64, fill)), 64), rng.standard_normal((100, 5), np.float32))
+        for fill in fills
+    ]
+    items, sums = sparse.sum_loadings(shards, 0, *scales)
+    expected = sum(loadings(*pair, *scales) for pair in shards)
+    assert (len(items) == 64) == (1 in fills)
+    assert np.array_equal(sums, expected[items]) and not np.delete(expected, items, axis=0).any()
 
 
 def test_tiles_work_from_read_only_memory_maps(tmp_path):
@@ -147,16 +160,15 @@ def test_a_malformed_shard_is_refused(indptr, indices):
 def test_wrong_shapes_never_reach_the_unchecked_loops():
     tiles = tiled(shard(np.random.default_rng(0), 10, np.ones(100)), 64)
     w, z, ones = np.ones((100, 4), np.float32), np.zeros((10, 4), np.float32), np.ones(64)
-    out = np.zeros((64, 4), np.int32)
     for call in (
         lambda: sparse.add_scores(tiles, 0, w[:50], z),
         lambda: sparse.add_scores(tiles, 1, w[:64], z),
         lambda: sparse.add_scores(tiles, 0, w, z[:9]),
         lambda: sparse.add_scores(tiles, 0, w, z.astype(float)),
-        lambda: sparse.add_loadings(tiles, 2, z, ones, ones[:4], out),
-        lambda: sparse.add_loadings(tiles, 1, z, ones, ones[:4], out),
-        lambda: sparse.add_loadings(tiles, 0, z[:9], ones, ones[:4], out),
-        lambda: sparse.add_loadings(tiles, 0, z, ones, ones[:4], out[:63]),
+        lambda: sparse.sum_loadings([(tiles, z)], 2, ones, ones[:4]),
+        lambda: sparse.sum_loadings([(tiles, z)], 1, ones, ones[:4]),
+        lambda: sparse.sum_loadings([(tiles, z[:9])], 0, ones, ones[:4]),
+        lambda: sparse.sum_loadings([(tiles, z)], 0, ones, ones[:3]),
     ):
         with pytest.raises(ValueError):
             call()

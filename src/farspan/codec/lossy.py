@@ -12,7 +12,7 @@ import numpy as np
 
 from farspan.codec import ans, header, steps, stream, trellis
 from farspan.errors import BadInput
-from farspan.kernels.jit import Array, aligned, frozen
+from farspan.kernels.jit import Array, aligned, check_output, frozen
 from farspan.kernels.lanes import LANES
 
 FORMAT_VERSION = 1
@@ -54,13 +54,23 @@ def encode(a: Array, item_scale: Array, error: Array) -> bytes:
     return seal(_code(words, rows[:count], root_sums, codes[0, :m], item_scale), n, m)
 
 
-def decode(payload: bytes, item_scale: Array, m: int) -> Array:
-    """The float32 (n, m) matrix that `payload` stands for, given the encoder's `item_scale`."""
+def decode(
+    payload: bytes, item_scale: Array, m: int, out: Array | None = None, add: bool = False
+) -> Array:
+    """The float32 (n, m) matrix that `payload` stands for, given the encoder's `item_scale`.
+
+    It is written into `out`, if that is given, or with `add` it is added to `out`.
+    """
     item_scale = frozen(item_scale, np.float32)
     n, width = len(item_scale), _padded(m)
     body = _unseal(payload, n, m)
+    if out is None:
+        out, add = np.empty((n, m), np.float32), False
+    check_output("out", out, (n, m), np.dtype(np.float32))
     if not body:
-        return np.zeros((n, m), np.float32)
+        if not add:
+            out.fill(0)
+        return out
 
     front = stream.MAX_SYMBOL_BYTES * (m + 1) + _SPARE_BYTES
     buffer = np.zeros(front + len(body) + _SPARE_BYTES, np.uint8)
@@ -71,9 +81,8 @@ def decode(payload: bytes, item_scale: Array, m: int) -> Array:
     if 0 <= 8 * start <= end:
         entries = np.zeros(ans.CONTEXTS * ans.SLOTS, np.int32)
         ans.build_decoder(weights, np.empty((3, ans.SLOTS), np.int64), entries)
-        out, paths = np.empty((n, m), np.float32), np.zeros(width, np.int32)
         model = _steps(codes), item_scale, np.ones(width, np.float32)
-        if stream.read(buffer, start, end, entries, *model, paths, out):
+        if stream.read(buffer, start, end, entries, *model, np.zeros(width, np.int32), out, add):
             return out
     raise BadInput(f"a coded strip of {len(payload)} bytes holds no finite {n} x {m} matrix")
 

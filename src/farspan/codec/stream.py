@@ -31,7 +31,7 @@ from farspan.kernels.lanes import (
     to_float,
     where,
 )
-from farspan.kernels.vectors import load, prefetch, store, store_first
+from farspan.kernels.vectors import load, load_first, prefetch, store, store_first
 
 MAX_SYMBOL_BYTES = 4
 
@@ -170,8 +170,11 @@ def read(
     averages: Array,
     paths: Array,
     out: Array,
+    add: bool,
 ) -> bool:
-    """Fill `out` from the bits between byte `start` and bit `position`. False if they are wrong.
+    """Fill `out`, or add to it, from the bits between byte `start` and bit `position`.
+
+    Returns False if they are wrong.
 
     One row may read before `start`, so the buffer has that much to spare in front.
     `averages` starts as ones, and `paths`, each column's trellis state, as zeros.
@@ -191,7 +194,8 @@ def read(
                 bits_at(buffer, position) & (1 << (entry & 31)) - 1
             )
         if row_class == 0:
-            out[row].fill(0)
+            if not add:
+                out[row].fill(0)
             continue
         gain, weight, seen = _row_model(row_class, m, seen)
         for j in range(0, m, LANES):
@@ -209,10 +213,14 @@ def read(
             size = size_of(level, path & 1)
             value = bits_of(size * load(steps, j, 64) * item_scale[row])
             top = maximum(top, value & 0x7FFFFFFF)
+            signed = from_bits(value | plain << 31)
+            prefetch(out, (row + 2) * m + j)
+            if add:
+                signed = signed + load_first(out, row * m + j, 64, m - j)
             if j + LANES <= m:
-                store(out, row * m + j, from_bits(value | plain << 31))
+                store(out, row * m + j, signed)
             else:
-                store_first(out, row * m + j, from_bits(value | plain << 31), m - j)
+                store_first(out, row * m + j, signed, m - j)
             store(paths, j, next_state(path, level))
             _learn(averages, j, size, weight)
     at_rest = position == 8 * start and row_slot == 0 and lane_max(slots | resting) == 0

@@ -12,6 +12,7 @@ from farspan.engine.steps import Steps
 from farspan.engine.strips import Strips
 from farspan.engine.tasks import Note, Task
 from farspan.engine.workspace import Workspace, as_arrays
+from farspan.kernels.dense import take_off
 from farspan.solver.arrays import Array
 from farspan.solver.exact import to_limbs
 from farspan.solver.finish import extreme
@@ -59,12 +60,10 @@ class Refiner:
 
         def encode() -> tuple[bytes, Array]:
             if ritz.precise:
-                news[:] -= w @ own_gram.astype(w.dtype)
+                projection = w @ own_gram.astype(w.dtype)
+                take_off(news, projection, np.ones(len(w)), np.ones(len(values)), forecast)
             else:
-                part = np.outer(site_shares(*moments), values.astype(w.dtype))
-                news[:] -= np.multiply(part, w, out=part)
-            if forecast is not None:
-                news[:] -= forecast
+                take_off(news, w, site_shares(*moments), values, forecast)
             payload = coder.news(news, values, sizes, first=not round)
             return payload, coder.add_up(forecast, [payload])
 

@@ -15,12 +15,13 @@ from farspan.engine.shards import Shard, Shards
 from farspan.engine.steps import Steps
 from farspan.engine.tasks import Note, Task
 from farspan.engine.workspace import Workspace
-from farspan.kernels.dense import column_survey, rows_in_use
-from farspan.kernels.sparse import add_loadings, add_scores
+from farspan.kernels.dense import column_survey
+from farspan.kernels.sparse import add_scores, sum_loadings
 from farspan.solver.arrays import Array
 from farspan.solver.exact import to_limbs
 from farspan.solver.fixed import FixedPoint
 from farspan.solver.frame import advance, inner
+from farspan.solver.shield import hidden_gain
 from farspan.solver.start import local_passes
 
 _MOST_BLOCK_STRIPS = 12
@@ -97,15 +98,8 @@ class Scores:
 
         def multiply() -> Arrays:
             fixed = FixedPoint(shape.columns.length_bound(span), task.arrays[0], shape.dtype)
-            out = fixed.zeros()
-            for shard, z in scores.items():
-                add_loadings(
-                    shards[shard].shown, task.part, z, fixed.item_scale, fixed.score_scale, out
-                )
-            touched = rows_in_use(out)
-            if len(touched) < 0.9 * len(out):
-                return touched, out.take(touched, axis=0)
-            return np.arange(len(out)), out
+            pairs = [(shards[shard].shown, z) for shard, z in scores.items()]
+            return sum_loadings(pairs, task.part, fixed.item_scale, fixed.score_scale)
 
         async with self._partial_slots:
             return await space.compute(multiply)
@@ -114,12 +108,13 @@ class Scores:
         """The limbs of the final scores' sums of squares and the shield's gain; entries hidden."""
         shards = await self._shards.laid_out()
         await self._frames(task.round + 1)
+        values = (await self._space.ritz(task.round))[0].values()[: self._space.layout.k]
 
         def of_shard(number: int) -> Array:
             shard, z = shards[number], self._held("frame", task.round + 1, number)[0]
             squares = np.square(z[: shard.rows])
             squares[shard.hidden_rows] = np.square(z[shard.hidden_rows] + z[shard.rows :])
-            gain = (squares[shard.hidden_rows] * shard.hidden_squares[:, None]).sum(axis=0)
+            gain = hidden_gain(squares[shard.hidden_rows], shard.hidden_squares, values)
             return to_limbs(np.array([squares.sum(axis=0, dtype=np.float64), gain]), 4)
 
         sums = await self._space.total(shards, lambda shard: self._space.compute(of_shard, shard))
@@ -223,13 +218,16 @@ class Scores:
             span = layout.span(first, block_strips)
             block = np.empty((span.stop - span.start, width), shape.dtype)
 
-            def place(strip: int, w: Array) -> None:
-                block[(strip - first) * layout.strip_width :][: len(w)] = w
-                shifts[strip] = shape.columns.centre[layout.span(strip)].astype(w.dtype) @ w
-
             async def one(strip: int) -> None:
-                w = await (self._steps.local if local else self._steps.step)(round, strip)
-                await space.compute(place, strip, w)
+                out = block[(strip - first) * layout.strip_width :][: layout.strip_width]
+                w = await (self._steps.local if local else self._steps.step)(round, strip, out)
+
+                def place() -> None:
+                    if w is not out:
+                        out[:] = w
+                    shifts[strip] = shape.columns.centre[layout.span(strip)].astype(w.dtype) @ w
+
+                await space.compute(place)
 
             await together(map(one, range(first, min(first + block_strips, layout.strips))))
             return block

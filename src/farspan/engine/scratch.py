@@ -57,11 +57,20 @@ class Scratch:
         item = self._items.get(key)
         return None if item is None else item.arrays
 
+    def has_room(self, arrays: Arrays) -> bool:
+        """Whether `put` would keep these in memory, and so return at once."""
+        return sum(array.nbytes for array in arrays) <= max(self._free_bytes, _SMALL_BYTES)
+
+    def is_spilled(self, key: Key) -> bool:
+        """Whether dropping a value would touch the disk."""
+        item = self._items.get(key)
+        return item is not None and not item.resident_bytes
+
     def put(self, key: Key, arrays: Arrays) -> Arrays:
         """Keep a value, and return it as `get` would."""
         size_bytes = sum(array.nbytes for array in arrays)
         with self._lock:
-            resident = size_bytes <= max(self._free_bytes, _SMALL_BYTES)
+            resident = self.has_room(arrays)
             self._free_bytes -= size_bytes * resident
         item = _Item(arrays, size_bytes) if resident else _Item(self._spill(arrays), 0)
         with self._lock:

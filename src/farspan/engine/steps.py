@@ -39,19 +39,23 @@ class Steps:
             block.components, ((0, span.stop - span.start - len(block.components)), (0, 0))
         )
 
-    async def local(self, number: int, strip: int) -> Array:
-        """What pass `number` of the local SVD multiplies by."""
+    async def local(self, number: int, strip: int, out: Array | None = None) -> Array:
+        """What pass `number` of the local SVD multiplies by. It may be built in `out`."""
         rank, coder = self._layout.summary_rank, await self.coder(strip)
+        out = None if self._layout.inherited else out
         if number:
             payload = await self._space.broadcast("local", number, strip)
-            own = await self._space.compute(coder.decode, payload, rank)
+            own = await self._space.compute(coder.decode, payload, rank, out)
         else:
             shape, seed = (len(coder.item_scale), rank), self._layout.settings.seed
             own = await self._space.compute(noise, shape, seed, _LOCAL_NOISE, strip)
         return await self._after_parent(own, strip)
 
-    async def step(self, round: int, strip: int) -> Array:
-        """A round's new directions: the merged start in round 0, and then the EM steps."""
+    async def step(self, round: int, strip: int, out: Array | None = None) -> Array:
+        """A round's new directions: the merged start in round 0, and then the EM steps.
+
+        They may be built in `out`.
+        """
         space, layout = self._space, self._layout
         shape, coder = await space.shape(), await self.coder(strip)
         if shape.narrow:
@@ -59,7 +63,7 @@ class Steps:
             return await space.compute(narrow.strip_of, vectors, shape.columns, span, layout.k)
         payload = await space.broadcast("step", round, strip)
         if round:
-            return await space.compute(coder.decode, payload, layout.width)
+            return await space.compute(coder.decode, payload, layout.width, out)
         blank = np.r_[~(await self.mix()).any(axis=0), np.ones(layout.scouts, bool)]
 
         def start() -> Array:

@@ -11,7 +11,6 @@ from farspan.engine.scratch import Arrays
 from farspan.engine.steps import Steps
 from farspan.engine.tasks import Note, Op, Task
 from farspan.engine.workspace import Workspace, as_arrays
-from farspan.kernels.dense import add_rows
 from farspan.solver import moments
 from farspan.solver.arrays import Array
 from farspan.solver.exact import to_limbs
@@ -135,15 +134,21 @@ class Strips:
         space, shape = self._space, await self._space.shape()
         span = self._layout.span(task.part)
         fixed = FixedPoint(shape.columns.length_bound(span), task.arrays[0], shape.dtype)
-        total, adding = await space.compute(fixed.zeros), asyncio.Lock()
+        total: Array | None = None
+        adding = asyncio.Lock()
         turn = task.part % len(space.shard_nodes)
         nodes = iter(space.shard_nodes[turn:] + space.shard_nodes[:turn])
 
         async def gather() -> None:
+            nonlocal total
             for node in nodes:
                 touched, part = await space.call(node, task)
                 async with adding:
-                    await space.compute(add_rows, total, touched, part)
+                    if total is None and len(touched) == span.stop - span.start:
+                        total = part
+                    else:
+                        total = await space.compute(fixed.add, total, touched, part)
 
         await together(gather() for _ in range(_NODES_AT_ONCE))
+        assert total is not None
         return await space.compute(fixed.value, total, shape.columns.centre[span], score_sums)

@@ -131,7 +131,7 @@ class Workspace:
                 await after(unit)
             async with self.strip_slots:
                 sums.append(await term(unit))
-                if len(sums) > 1:
+                if len(sums) > 1 and sums[0].size > 1:  # single numbers can wait for the end
                     sums.append(await self.compute(np.add, sums.pop(), sums.pop()))
 
         await together(map(add, units))
@@ -152,15 +152,20 @@ class Workspace:
 
     async def put(self, kind: str, round: int, unit: int, arrays: Arrays) -> Arrays:
         """Keep a value in scratch."""
-        start = time.perf_counter()
-        kept = await self.host.io(self._scratch.put, Key(self.order.job, kind, round, unit), arrays)
+        key, start = Key(self.order.job, kind, round, unit), time.perf_counter()
+        if self._scratch.has_room(arrays):
+            return self._scratch.put(key, arrays)
+        kept = await self.host.io(self._scratch.put, key, arrays)
         self.clock.disk_s += (time.perf_counter() - start) / self.host.config.threads
         return kept
 
     async def drop(self, kind: str, round: int, unit: int) -> None:
         """Forget a value."""
-        if self.get(kind, round, unit) is not None:
-            await self.host.io(self._scratch.drop, Key(self.order.job, kind, round, unit))
+        key = Key(self.order.job, kind, round, unit)
+        if self._scratch.is_spilled(key):
+            await self.host.io(self._scratch.drop, key)
+        else:
+            self._scratch.drop(key)
 
     async def drop_kinds(self, *kinds: str, before_round: int = 2**31) -> None:
         """Forget all values of some kinds."""

@@ -29,10 +29,18 @@ def rescale(
     return out
 
 
-def rows_in_use(a: Array) -> Array:
-    """The indices of the rows of an integer matrix that are not all zero."""
-    out = np.empty(len(a), np.int64)
-    return out[: _rows_in_use(frozen(a), out)]
+def take_off(a: Array, b: Array, row_scale: Array, column_scale: Array, c: Array | None) -> None:
+    """a -= b * outer(row_scale, column_scale), and then a -= c."""
+    if (
+        not a.shape
+        == b.shape
+        == (len(row_scale), len(column_scale))
+        == (a if c is None else c).shape
+    ):
+        raise ValueError(f"cannot take a {b.shape} matrix and its scales off a {a.shape} one")
+    _take_off(
+        a, *(frozen(x, a.dtype) for x in (b, row_scale, column_scale, b[:0] if c is None else c))
+    )
 
 
 def add_rows(total: Array, rows: Array, part: Array) -> None:
@@ -74,15 +82,15 @@ def _rescale(
 
 
 @kernel
-def _rows_in_use(a: Array, out: Array) -> int:
-    count = 0
+def _take_off(a: Array, b: Array, row_scale: Array, column_scale: Array, c: Array) -> None:
     for i in range(a.shape[0]):
-        for value in a[i]:
-            if value:
-                out[count] = i
-                count += 1
-                break
-    return count
+        row, source, scale = a[i], b[i], row_scale[i]
+        for j in range(len(row)):
+            row[j] -= scale * column_scale[j] * source[j]
+        if len(c):
+            source = c[i]
+            for j in range(len(row)):
+                row[j] -= source[j]
 
 
 @kernel

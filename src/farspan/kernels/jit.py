@@ -78,3 +78,9 @@ def aligned(size: int, dtype: DTypeLike, boundary_bytes: int = LINE_BYTES) -> Ar
     raw = np.empty(size_bytes + boundary_bytes, np.uint8)
     start = -raw.ctypes.data % boundary_bytes
     return raw[start : start + size_bytes].view(dtype)
+
+
+def check_output(name: str, array: Array, shape: tuple[int, int], dtype: np.dtype) -> None:
+    """Kernels check no bounds, so what they write to must be just as they expect."""
+    if array.shape != shape or array.dtype != dtype or not array.flags.c_contiguous:
+        raise ValueError(f"{name} is {array.dtype} {array.shape}, not contiguous {dtype} {shape}")

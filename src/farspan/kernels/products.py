@@ -220,17 +220,26 @@ def add_thin_loadings(
     item_scale: Array,
     score_scale: Array,
     out: Array,
+    places: Array,
     sums: Array,
 ) -> None:
-    """out += X.T @ z in fixed point. `sums` is scratch: a row of `out` in whole cache lines."""
+    """out[places] += X.T @ z in fixed point. `sums` is scratch: a row in whole cache lines."""
     m, ahead, entry = z.shape[1], _entries_ahead(z), 0
     sums.fill(0)
     while entry < len(keys):
         item = element(keys, entry) >> ROW_BITS
-        _prefetch_row(out, (element(keys, min(entry + ahead, len(keys) - 1)) >> ROW_BITS) * m, m)
+        coming = element(keys, min(entry + ahead, len(keys) - 1)) >> ROW_BITS
+        _prefetch_row(out, element(places, coming) * m, m)
         while entry < len(keys) and element(keys, entry) >> ROW_BITS == item:
             row, later = element(keys, entry), element(keys, min(entry + ahead, len(keys) - 1))
             at = (row & ROW_MASK) * m
             _add_row(sums, 0, element(values, entry), z, at, m, (later & ROW_MASK) * m)
             entry += 1
-        _add_rounded(sums, item_scale[item], score_scale, out[item])
+        _add_rounded(sums, item_scale[item], score_scale, out[places[item]])
+
+
+@kernel
+def mark_items(keys: Array, used: Array) -> None:
+    """Set `used` for the items of one strip's entries."""
+    for key in keys:
+        used[np.uint64(key >> ROW_BITS)] = True

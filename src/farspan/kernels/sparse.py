@@ -5,12 +5,13 @@ its bits depend on the shard's entries alone. Calls are single-threaded and rele
 """
 
 import threading
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from farspan.kernels import layout, products
-from farspan.kernels.jit import LINE_BYTES, Array, aligned, frozen
+from farspan.kernels.jit import LINE_BYTES, Array, aligned, check_output, frozen
 
 MAX_ROWS = 1 << layout.ROW_BITS
 MAX_STRIP_WIDTH = 1 << layout.COLUMN_BITS
@@ -78,7 +79,7 @@ def add_scores(tiles: Tiles, first_strip: int, w: Array, z: Array) -> None:
     stop = first_strip * strip_width + len(w)
     if first_strip < 0 or stop > columns or (stop % strip_width and stop != columns):
         raise ValueError(f"{len(w)} columns from strip {first_strip} are no run of whole strips")
-    _check_output("z", z, (rows, w.shape[1]), w.dtype)
+    check_output("z", z, (rows, w.shape[1]), w.dtype)
     end_strip = -(-stop // strip_width)
     if z.size == 0:
         return
@@ -99,31 +100,48 @@ def add_scores(tiles: Tiles, first_strip: int, w: Array, z: Array) -> None:
     add_thin(done, len(starts) - 1)
 
 
-def add_loadings(
-    tiles: Tiles, strip: int, z: Array, item_scale: Array, score_scale: Array, out: Array
-) -> None:
-    """out[i, j] += rint((X[:, strip].T @ z)[i, j] * item_scale[i] * score_scale[j]).
+def sum_loadings(
+    shards: Sequence[tuple[Tiles, Array]], strip: int, item_scale: Array, score_scale: Array
+) -> tuple[Array, Array]:
+    """Sum rint((X[:, strip].T @ z)[i, j] * item_scale[i] * score_scale[j]) over the pairs (X, z).
 
-    The scales are taken in the precision of z (rows, m). `out` (n, m) is int32 for float32 and
-    int64 for float64. Its sum wraps, so shards can be added in any order.
+    Returns some items, which include all that have entries, and their rows of the sum. The scales
+    are taken in the precision of z (rows, m). The sum is int32 for float32 and int64 for float64.
+    It wraps, so shards can be added in any order.
     """
+    n, m, dtype = len(item_scale), len(score_scale), shards[0][1].dtype
+    scales = frozen(item_scale, dtype), frozen(score_scale, dtype)
+    used, work = np.zeros(n, bool), []
+    for tiles, z in shards:
+        keys, values = _by_column(tiles, strip, z, (n, m))
+        if tiles.crowded[strip]:
+            used[:] = True
+        else:
+            products.mark_items(keys, used)
+        if len(keys) and m:
+            work.append((tiles.crowded[strip], (keys, values, frozen(z, dtype), *scales)))
+
+    items, places = np.flatnonzero(used), np.cumsum(used) - 1
+    out = np.zeros((len(items), m), _FIXED_POINT[dtype])
+    for crowded, inputs in work:
+        if crowded:
+            sums = aligned(n * products.PANEL_BYTES // dtype.itemsize, dtype).reshape(n, -1)
+            products.add_crowded_loadings(*inputs, out, _panel(dtype), sums)
+        else:
+            products.add_thin_loadings(*inputs, out, places, aligned(m + LINE_BYTES, dtype))
+    return items, out
+
+
+def _by_column(tiles: Tiles, strip: int, z: Array, shape: tuple[int, int]) -> tuple[Array, Array]:
+    """A strip's keys and values, once its product with z is known to have this shape."""
     rows, columns, strip_width = tiles.shape.tolist()
     if not 0 <= strip < len(tiles.starts) - 1:
         raise ValueError(f"strip {strip} is outside 0 to {len(tiles.starts) - 2}")
-    n, m = min(strip_width, columns - strip * strip_width), len(score_scale)
-    if z.shape != (rows, m) or len(item_scale) != n:
-        raise ValueError(f"z is {z.shape} with {len(item_scale)} items, not {rows, m} with {n}")
-    _check_output("out", out, (n, m), np.dtype(_FIXED_POINT[z.dtype]))
+    n = min(strip_width, columns - strip * strip_width)
+    if z.shape != (rows, shape[1]) or n != shape[0]:
+        raise ValueError(f"z is {z.shape} with {shape[0]} items, not {rows, shape[1]} with {n}")
     part = slice(*tiles.starts[strip : strip + 2].tolist())
-    if part.start == part.stop or m == 0:
-        return
-    entries = frozen(tiles.column_keys[part]), frozen(tiles.column_values[part])
-    dense = frozen(z), frozen(item_scale, z.dtype), frozen(score_scale, z.dtype), out
-    if tiles.crowded[strip]:
-        sums = aligned(n * products.PANEL_BYTES // z.itemsize, z.dtype).reshape(n, -1)
-        products.add_crowded_loadings(*entries, *dense, _panel(z.dtype), sums)
-    else:
-        products.add_thin_loadings(*entries, *dense, aligned(m + LINE_BYTES, z.dtype))
+    return frozen(tiles.column_keys[part]), frozen(tiles.column_values[part])
 
 
 def _panel(dtype: np.dtype) -> Array:
@@ -136,8 +154,3 @@ def _panel(dtype: np.dtype) -> Array:
         _thread.panel = aligned(_HUGE_PAGE_BYTES, np.uint8, _HUGE_PAGE_BYTES)
     panel: Array = _thread.panel.view(dtype)
     return panel
-
-
-def _check_output(name: str, array: Array, shape: tuple[int, int], dtype: np.dtype) -> None:
-    if array.shape != shape or array.dtype != dtype or not array.flags.c_contiguous:
-        raise ValueError(f"{name} is {array.dtype} {array.shape}, not contiguous {dtype} {shape}")

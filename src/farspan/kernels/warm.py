@@ -20,7 +20,8 @@ def compile_all() -> None:
         dense.column_squares(z, ones)
         dense.column_survey(z)
         dense.rescale(z.astype(fixed), ones, ones[:1], ones, ones[:1])
-        dense.add_rows(z.astype(fixed), dense.rows_in_use(z.astype(fixed)), z[:0])
+        dense.add_rows(z.astype(fixed), row[:0], z[:0])
+        dense.take_off(z, z, ones, ones[:1], None)
         sparse.add_scores(tiles, 0, np.ones((2 * _SIDE, 1), real), z)
         for strip in range(2):
-            sparse.add_loadings(tiles, strip, z, np.ones(_SIDE), np.ones(1), z.astype(fixed))
+            sparse.sum_loadings([(tiles, z)], strip, ones, ones[:1])

@@ -53,19 +53,21 @@ class Coder:
         """The weighted length of each column."""
         return self._length(column_squares(a, reciprocal(self.item_scale)), a)
 
-    def decode(self, payload: bytes, width: int) -> Array:
-        """The (strip's columns, width) matrix that a message stands for."""
+    def decode(self, payload: bytes, width: int, out: Array | None = None) -> Array:
+        """The (strip's columns, width) matrix that a message stands for. It may be put in `out`."""
         if self.layout.settings.method == "fast":
-            return lossy.decode(payload, self.item_scale, width)
+            return lossy.decode(payload, self.item_scale, width, out)
         return arrays_of(payload)[0].reshape(len(self.item_scale), width)
 
     def add_up(self, forecast: Array | None, payloads: Sequence[bytes]) -> Array:
-        """A forecast plus the news, in the order given."""
-        total = self.decode(payloads[0], self.layout.width)
-        for payload in payloads[1:]:
-            total += self.decode(payload, self.layout.width)
-        if forecast is not None:
-            total += forecast
+        """A forecast plus the news, in the order given. The sum takes the forecast's place."""
+        width = self.layout.width
+        total = self.decode(payloads[0], width) if forecast is None else forecast
+        for payload in payloads[forecast is None :]:
+            if self.layout.settings.method == "fast":
+                lossy.decode(payload, self.item_scale, width, total, add=True)
+            else:
+                total += self.decode(payload, width)
         return total
 
     def local(self, a: Array) -> bytes:

@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from farspan.kernels.dense import rescale
+from farspan.kernels.dense import add_rows, rescale
 from farspan.solver.arrays import Array
 
 
@@ -12,15 +12,17 @@ class FixedPoint:
     """Scales one strip of X'Z by its bound |x_i' z_j| <= |x_i| |z_j|, which no part can pass."""
 
     def __init__(self, item_lengths: Array, score_lengths: Array, dtype: Any) -> None:
-        size_bytes = np.dtype(dtype).itemsize
-        self._integer, bits = np.dtype(f"i{size_bytes}"), 8 * size_bytes - 2
+        bits = 8 * np.dtype(dtype).itemsize - 2
         # Lengths this far below the largest column's, which is about 1, only need to stay finite.
         self.item_scale: Array = (1 / np.maximum(item_lengths, 2.0**-40)).astype(dtype)
         self.score_scale: Array = (2.0**bits / np.maximum(score_lengths, 2.0**-40)).astype(dtype)
 
-    def zeros(self) -> Array:
-        """An empty sum."""
-        return np.zeros((len(self.item_scale), len(self.score_scale)), self._integer)
+    def add(self, total: Array | None, items: Array, part: Array) -> Array:
+        """Add some items' rows to a sum, in place, or start one."""
+        if total is None:
+            total = np.zeros((len(self.item_scale), len(self.score_scale)), part.dtype)
+        add_rows(total, items, part)
+        return total
 
     def value(self, total: Array, centre: Array, score_sums: Array) -> Array:
         """A sum as floats, corrected for the part of the mean that the rows leave implicit."""

@@ -7,7 +7,7 @@ from farspan.specs import SolverSettings
 
 SCOUTS = 4
 _STRIP_BYTES = 8 * 2**20
-_FEWEST_STRIPS = 32
+_USUAL_STRIPS, _FEWEST_STRIPS = 32, 8
 _SMALL_JOB_VALUES = 2**23
 
 
@@ -69,7 +69,10 @@ class Layout:
     @cached_property
     def strip_width(self) -> int:
         """Columns in a strip, a power of two."""
-        widest = min(8192, _STRIP_BYTES // (4 * self.width), self.columns // _FEWEST_STRIPS)
+        fitting = min(8192, _STRIP_BYTES // (4 * self.width))
+        # More strips share out better, but each costs some thirty calls a round at every site.
+        worth_its_calls = min(_STRIP_BYTES // (8 * self.width), self.columns // _FEWEST_STRIPS)
+        widest = min(fitting, max(self.columns // _USUAL_STRIPS, worth_its_calls))
         return 1 << max(512, widest).bit_length() - 1
 
     @property
