@@ -73,11 +73,11 @@ MISTAKES = {
     "cancelling-always-succeeds": Mistake(
         "jobs_end_once", "jobs/service.py", "if outcome and outcome.committed:", "if False:"
     ),
-    "a-full-disk-is-an-internal-error": Mistake(
+    "catching-up-is-forbidden": Mistake(
         "errors_are_explicit",
-        "disk.py",
-        'raise Unavailable(f"cannot write',
-        'raise RuntimeError(f"cannot write',
+        "node/credentials.py",
+        "raise Unavailable(log.trouble()",
+        "raise Forbidden(log.trouble()",
     ),
     "lost-copies-stay-lost": Mistake(
         "heals",

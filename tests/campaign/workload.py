@@ -353,6 +353,7 @@ class Workload:
         self._wave([(self.sites[-1], JobRequest(model=m.name), None) for m in self.setup.models])
         with ThreadPoolExecutor(len(self.sites)) as pool:
             list(pool.map(self._settle_site, self.sites))
+            list(pool.map(self._recall_all, self.sites))
 
     def _settle_site(self, site: str) -> None:
         client = self.clients[site]
@@ -363,9 +364,11 @@ class Workload:
             ):
                 with opened:
                     self._insist(site, "a read", lambda m=opened: self._look(site, m, None).digest)
-        self._give_up_s = max(self._give_up_s, time.monotonic() + HEAL_S)  # there are thousands
+
+    def _recall_all(self, site: str) -> None:
         for number in sorted({put.number for put in self._record.of(Put) if put.site == site}):
-            self._insist(site, "its receipts", lambda n=number: not self._recall(site, n).error)
+            if not self._insist(site, "a recall", lambda n=number: not self._recall(site, n).error):
+                return
 
     def _recall(self, site: str, number: int) -> Recall:
         with self._record.during(Recall(site=site, number=number)) as recall:
