@@ -73,11 +73,11 @@ MISTAKES = {
     "cancelling-always-succeeds": Mistake(
         "jobs_end_once", "jobs/service.py", "if outcome and outcome.committed:", "if False:"
     ),
-    "catching-up-is-forbidden": Mistake(
+    "catching-up-is-bad-input": Mistake(
         "errors_are_explicit",
         "node/credentials.py",
         "raise Unavailable(log.trouble()",
-        "raise Forbidden(log.trouble()",
+        "raise BadInput(log.trouble()",
     ),
     "lost-copies-stay-lost": Mistake(
         "heals",
