@@ -36,6 +36,7 @@ def acceptance(job="j", queue_limit=8, **request):
         cap_bytes=CAP_BYTES,
         estimate_bytes=10**6,
         columns=1000,
+        arithmetic="test",
         allowances=budget.first_allowances(CAP_BYTES, SITES),
         plan=None,
         queue_limit=queue_limit,

@@ -312,3 +312,15 @@ async def test_a_message_that_rots_before_it_is_pulled_is_made_again(stage, unca
         path.write_bytes(bytes(path.stat().st_size))
     opened.set()
     assert (await stage.wait()).state == "committed"
+
+
+@on_stage()
+async def test_a_site_with_other_arithmetic_refuses_before_it_computes(stage):
+    await stage.stop("c")
+    for node in stage.cluster["c"].nodes:
+        await stage.cluster["c"].start(node, arithmetic="newer")
+    await stage.cluster["c"].settled()
+    await stage.submit()
+    with pytest.raises(Refused, match=r"site c has arithmetic newer, .* under test"):
+        await stage.wait()
+    assert not stage.script.orders["c"]

@@ -78,6 +78,7 @@ class Admission:
             cap_bytes=cap_bytes,
             estimate_bytes=estimate_bytes,
             columns=dataset.columns,
+            arithmetic=site.host.log.arithmetic(),
             allowances=budget.first_allowances(cap_bytes, sites),
             plan=self._early_plan(request, model, dataset, estimate_bytes),
             queue_limit=site.host.config.limits.max_queued_jobs,

@@ -169,6 +169,11 @@ class Part:
 
     async def _work(self) -> None:
         site, charter = self._site, self._job.charter
+        if (arithmetic := site.host.log.arithmetic()) != charter.arithmetic:
+            raise Refused(
+                f"site {site.name} has arithmetic {arithmetic}, and the job was submitted under "
+                f"{charter.arithmetic}; install the same release at every site, and submit again"
+            )
         allowance = self._job.allowances[site.name]
         exchange = self.exchange = site.border.exchange(self._name, charter.submitter, allowance)
         cut = self._cut = await self._make_cut()

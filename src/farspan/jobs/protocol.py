@@ -32,6 +32,7 @@ class Charter(Struct, frozen=True, kw_only=True):
     cap_bytes: Count
     estimate_bytes: Count
     columns: Count  # the width that the estimate is for
+    arithmetic: str  # the home's fingerprint, which is also the version of the job's messages
 
     @property
     def home(self) -> str:

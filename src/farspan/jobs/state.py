@@ -128,6 +128,7 @@ class Accept(Struct, tag=True, kw_only=True):
     cap_bytes: int
     estimate_bytes: int
     columns: int
+    arithmetic: str
     allowances: dict[str, int]
     plan: Plan | None  # kept only if there is room for the job to start
     queue_limit: int
@@ -282,6 +283,7 @@ def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
         cap_bytes=command.cap_bytes,
         estimate_bytes=command.estimate_bytes,
         columns=command.columns,
+        arithmetic=command.arithmetic,
     )
     state.open[charter.job] = Job(
         charter=charter,
