@@ -258,7 +258,7 @@ def test_an_erased_key_leaves_every_disk_even_an_offline_or_restored_one(
             assert disks_with(site, key.encode()) == {"n2"}
             with pytest.raises(Refused, match="erasure"):
                 await rows.shard(running, 0, 1)
-            assert rows.previous_cut("d") is None
+            assert rows.store.state.ledger("d").previous is None
 
             await site.restart("n2")
             await eventually(lambda: erasure("unhurried").done)

@@ -126,7 +126,7 @@ def test_a_catalogue_grows_at_its_owner_and_reaches_other_sites(tmp_path):
             await owner.host.log.sync()
             assert (await other.adopt("a", await owner.export("d", len(items)))).columns == 0
             known = 0
-            while known < owner.declarations()["d"]:
+            while known < owner.dataset("d").columns:
                 step = await owner.export("d", known)
                 known = (await other.adopt("a", step)).columns
                 assert (await other.adopt("a", step)).columns == known

@@ -9,12 +9,12 @@ import msgspec
 
 from farspan.border.api import LEDGER_HEADER, Crossing
 from farspan.border.segments import APPEND, Piece
-from farspan.concurrency import wait_at_most
+from farspan.concurrency import Wakeup
+from farspan.config import COPIES
 from farspan.errors import FarspanError
 from farspan.sitelog.host import Host
 
 SEGMENT_BYTES = 4 * 2**20
-COPIES = 2
 GATHER_S = 0.5  # how long a line that nobody waits for may stay in memory
 HEDGE_S = 0.05
 RETRY_S = 0.25
@@ -32,7 +32,7 @@ class _Segment:
         self.lines = bytearray(LEDGER_HEADER)
         self._copied: dict[str, int] = {}
         self._due: dict[str, int] = {}  # for each keeper that is being written to
-        self._progress = asyncio.Event()
+        self._progress = Wakeup()
 
     async def flush(self, hurry: bool) -> None:
         """Wait until two keepers have the lines. In a hurry, ask a third only if one is slow."""
@@ -41,7 +41,7 @@ class _Segment:
         while sum(copied >= length for copied in self._copied.values()) < COPIES:
             few = hurry and monotonic() - started_at < HEDGE_S
             self._copy_to(self._keepers()[: COPIES if few else None], length)
-            await wait_at_most(self._progress.wait(), HEDGE_S if few else RETRY_S)
+            await self._progress.wait(HEDGE_S if few else RETRY_S)
         if not hurry:
             self._copy_to(self._keepers(), length)
 
@@ -62,8 +62,7 @@ class _Segment:
             while (offset := self._copied.get(node, 0)) < self._due[node]:
                 piece = Piece(self._name, offset, bytes(self.lines[offset:]))
                 self._copied[node] = await self._host.rpc.call(node, APPEND, piece, CALL_TIMEOUT_S)
-                self._progress.set()
-                self._progress = asyncio.Event()
+                self._progress.fire()
         except FarspanError:
             await asyncio.sleep(RETRY_S)
         finally:

@@ -8,6 +8,7 @@ from collections import Counter
 
 from farspan.border import accounts
 from farspan.border.accounts import Account, Books, Command, Holding, Lease, Settle
+from farspan.concurrency import Wakeup
 from farspan.errors import Refused, Unavailable
 from farspan.failpoints import failpoint
 from farspan.sitelog.host import Host
@@ -48,7 +49,7 @@ class Meter:
         self._waiting_bytes = 0  # of sends that wait for a lease
         self._blocked_bytes = 0  # of sends that wait for a higher allowance
         self._leasing: asyncio.Task[None] | None = None
-        self._changed = asyncio.Event()
+        self._changed = Wakeup()
         self._closed = False
         self._settled = False
 
@@ -60,12 +61,12 @@ class Meter:
     def close(self) -> None:
         """Let no more messages out. Calls go on."""
         self._closed = True
-        self._wake()
+        self._changed.fire()
 
     def allow(self, allowance_bytes: int) -> None:
         """The allowance never falls."""
         self._allowance_bytes = max(self._allowance_bytes, allowance_bytes)
-        self._wake()
+        self._changed.fire()
         self._top_up()
 
     def affords(self, size_bytes: int, purpose: Purpose) -> bool:
@@ -100,7 +101,7 @@ class Meter:
         self._sent[peer] += size_bytes
         self._spent_bytes += size_bytes
         if size_bytes < 0:
-            self._wake()
+            self._changed.fire()
 
     def receive(self, peer: str, size_bytes: int) -> None:
         self._received[peer] += size_bytes
@@ -141,13 +142,9 @@ class Meter:
     def _holding(self, granted_bytes: int) -> Holding:
         return Holding(granted_bytes, dict(self._sent), dict(self._received))
 
-    def _wake(self) -> None:
-        self._changed.set()
-        self._changed = asyncio.Event()
-
     async def _wait_for_allowance(self, size_bytes: int) -> None:
         self._blocked_bytes += size_bytes
-        self._wake()
+        self._changed.fire()
         try:
             while not (self._closed or self.affords(size_bytes, Purpose.MESSAGES)):
                 await self._changed.wait()
@@ -198,4 +195,4 @@ class Meter:
             self._granted_bytes = granted
         except (Unavailable, OSError):
             await asyncio.sleep(RETRY_S)
-        self._wake()
+        self._changed.fire()

@@ -10,10 +10,10 @@ from collections.abc import Callable
 
 from farspan.border.messages import MessageName
 from farspan.border.store import KEEP, NAMES, READ, Message, Pack, Store, Where
+from farspan.config import COPIES
 from farspan.errors import Refused, Unavailable
 from farspan.sitelog.host import Host
 
-COPIES = 2
 COPY_BATCH_BYTES = 4 * 2**20
 COPY_BATCH_MESSAGES = 1024
 UNWRITTEN_BYTES = 32 * 2**20  # past this, `put` waits for a disk

@@ -16,8 +16,8 @@ import scipy.sparse as sp
 
 from farspan.errors import BadInput
 from farspan.kernels.jit import Array, inlined, kernel
+from farspan.specs import MAX_COLUMNS
 
-MAX_COLUMNS = 1 << 26
 PLANTED_ITEMS = 16
 
 _PICKS_PER_SORT = 1 << 15  # stays in cache

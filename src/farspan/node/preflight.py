@@ -13,17 +13,15 @@ from typing import Literal
 
 from msgspec import Struct
 
-from farspan.config import MIB, NodeConfig, machine_memory_bytes, split_address, usable_cores
+from farspan.config import NodeConfig, machine_memory_bytes, split_address, usable_cores
 from farspan.disk import write_durably
 from farspan.errors import FarspanError, Unavailable
 from farspan.node.folder import check_label
+from farspan.node.status_problems import CERTIFICATE_NOTICE_DAYS, DAY_S, LOW_DISK_BYTES
 from farspan.transport.identity import Identity
 from farspan.transport.sockets import CONNECT_TIMEOUT_S, listen
 
-DAY_S = 86_400
-EXPIRY_WARNING_DAYS = 30
 SLOW_SYNC_S = 0.1
-LOW_DISK_BYTES = 1024 * MIB
 CLOCK_WARNING_S = 3.0
 PROBE_THREADS = 32
 
@@ -72,7 +70,7 @@ def _keys(config: NodeConfig) -> Finding:
         return "failed", f"the certificate has expired; {renew}"
     if config.key_file.stat().st_mode & 0o077:
         return "warning", f"other users can read {config.key_file}; set its mode to 600"
-    if days < EXPIRY_WARNING_DAYS:
+    if days < CERTIFICATE_NOTICE_DAYS:
         return "warning", f"the certificate expires in {days:.0f} days; {renew}"
     return "ok", f"valid for {days:.0f} days; trusts {', '.join(config.sites)}"
 

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from farspan.config import COPIES
 from farspan.errors import NotFound, Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows import commands, fingerprint, segment
@@ -30,7 +31,7 @@ from farspan.rows.repair import Repairer
 from farspan.rows.routes import add_routes
 from farspan.rows.shards import Shards, overlapping
 from farspan.rows.state import Ledger
-from farspan.rows.store import COPIES, Store
+from farspan.rows.store import Store
 from farspan.rows.sweeper import Sweeper
 from farspan.rows.texts import Texts
 from farspan.rows.timing import Timing
@@ -61,10 +62,6 @@ class RowService:
 
     def datasets(self) -> list[Dataset]:
         return [ledger.dataset for _, ledger in sorted(self.store.state.ledgers.items())]
-
-    def declarations(self) -> dict[str, int]:
-        """The width of each dataset that this site owns, and so must tell the others about."""
-        return {d.name: d.columns for d in self.datasets() if d.owner == self.host.config.site}
 
     async def export(self, name: str, known_columns: int = 0) -> bytes:
         """The next step of a declaration, of a few MB at most, for another site's `adopt`."""
@@ -122,10 +119,6 @@ class RowService:
     async def keep_previous_cut(self, dataset: str, job: str) -> Cut:
         """Like `cut`, with the cut that was last cleared for a summary."""
         return await self._pin(commands.Pin(job, dataset, None, keep_previous=True))
-
-    def previous_cut(self, dataset: str) -> Cut | None:
-        """The latest cut that was cleared for a summary."""
-        return self._ledger(dataset).previous
 
     def check_cut(self, cut: Cut) -> None:
         """Raise Refused if an erasure that has fallen due has made the cut unreadable."""

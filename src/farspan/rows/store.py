@@ -11,6 +11,7 @@ from typing import Annotated
 import numpy as np
 from msgspec import Meta, Struct
 
+from farspan.config import COPIES
 from farspan.disk import write_durably
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
@@ -23,7 +24,6 @@ from farspan.rows.state import File, State
 from farspan.sitelog.host import Host
 from farspan.transport.api import Answer, Method, Request
 
-COPIES = 2
 COPY_PATTERN = r"\A[0-9]{1,12}-[0-9a-f]{24}\Z"  # the epoch, then a random part
 PATIENCE_S = 3.0  # before another node is tried, plus the time to move the bytes
 SLOW_BYTES_PER_S = 10e6

@@ -1,7 +1,7 @@
 """Says in words why a node cannot use the site log, and what an operator can do."""
 
+from farspan.config import MIN_NODES
 from farspan.sitelog.core import Core
-from farspan.sitelog.keepers import MIN_NODES
 
 RECOVER = "`farspan node recover`"
 

@@ -4,10 +4,10 @@ from collections.abc import Mapping, Set
 
 from msgspec.structs import replace
 
+from farspan.config import MIN_NODES
 from farspan.errors import NotFound, Refused
 from farspan.sitelog.messages import AddNode, Change, DrainNode, Roster
 
-MIN_NODES = 3
 MIN_KEEPERS = 2  # an entry is always on two disks
 
 

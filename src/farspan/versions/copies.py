@@ -11,6 +11,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from farspan.config import COPIES
 from farspan.errors import Unavailable
 from farspan.sitelog.host import Host
 from farspan.transport.api import Answer, Method, Request
@@ -18,7 +19,6 @@ from farspan.versions.block import digest_of, record_words
 from farspan.versions.state import Held
 from farspan.versions.store import BlockStore, Found, Wanted, file_name
 
-COPIES = 2
 MISSES_BEFORE_COPY = 32  # about where lookups through a neighbour have cost as much as a copy
 _MAX_COUNTED_BLOCKS = 100_000
 _BLOCK_TIMEOUT_S = 60.0

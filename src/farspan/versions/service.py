@@ -9,12 +9,13 @@ import math
 
 import numpy as np
 
+from farspan.config import COPIES
 from farspan.errors import BadInput, Unavailable
 from farspan.failpoints import failpoint
 from farspan.sitelog.host import Host
 from farspan.versions.api import Manifest, StagedBlock
 from farspan.versions.block import Block, Payload, digest_of, encode, mean_products, parse, split
-from farspan.versions.copies import COPIES, Copies
+from farspan.versions.copies import Copies
 from farspan.versions.reads import Reads
 from farspan.versions.state import Amend, Command, Discard, Held, Hold, Publish, Versions, apply
 from farspan.versions.store import BlockStore, file_name

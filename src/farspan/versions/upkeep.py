@@ -10,11 +10,12 @@ import logging
 import time
 from collections.abc import Callable, Mapping
 
+from farspan.config import COPIES
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.sitelog.host import Host
 from farspan.sitelog.table import Table
-from farspan.versions.copies import COPIES, Copies
+from farspan.versions.copies import Copies
 from farspan.versions.state import Command, Held, Place, Renew, Retire, Versions
 from farspan.versions.store import BlockStore, job_of
 
