@@ -6,6 +6,7 @@ import threading
 from contextlib import ExitStack
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import scipy.sparse
@@ -124,6 +125,16 @@ def test_transform_matches_scikit_learn(client, form, cache_bytes):
     assert plain.transform(given(X[:0])).shape == (0, K)
 
 
+def test_a_table_is_scored_by_the_names_of_its_columns(client):
+    backwards = pa.table(dict(zip(NAMES[::-1], X.T[::-1], strict=True)))
+    close(client.model("m").transform(backwards), PLAIN.transform(X))
+    few = pa.table({"NA": [2, 0], "newer item": [1, 1], "007": [0, 5]})
+    with pytest.raises(NotFound, match="newer item"):
+        client.model("m").transform(few)
+    model = client.model("m", ignore_unknown=True)
+    close(model.transform(few), model.transform([{"NA": 2}, {"007": 5}]))
+
+
 def test_scoring_a_short_row_downloads_no_block(client, monkeypatch):
     model, request, paths = client.model("m"), client.connection.request, []
 
@@ -204,6 +215,14 @@ def test_export(client, tmp_path):
     close(table["idf"], weighted.idf_)
 
 
+def test_an_export_leaves_nothing_of_another_version_in_the_other_format(client, tmp_path):
+    export(client.model("m", 1), tmp_path)
+    export(client.model("m"), tmp_path, "parquet")
+    assert not (tmp_path / "components.npy").exists() and not (tmp_path / "mean.npy").exists()
+    export(client.model("m", 1), tmp_path)
+    assert not (tmp_path / "items.parquet").exists()
+
+
 def test_the_report_keeps_item_names_as_text(client):
     page = render(client.model("m"))
     assert "&lt;script&gt;alert(1)" in page and "<script" not in page
@@ -222,7 +241,7 @@ def test_commands(client, tmp_path, capsys):
     assert [s["latest"] for s in farspan("list", "m")] == [False, True]
     assert farspan("show", "m", "--version", 1)["job"] == "job-1"
     assert farspan("wait", "m", "--after", 1)["version"] == 2
-    assert farspan("wait", "m", "--after", 2, "--timeout", 0.1, code=75)["error"] == "NotReady"
+    assert farspan("wait", "m", "--after", 2, "--timeout", "0.1s", code=75)["error"] == "NotReady"
     assert farspan("rollback", "m", code=77)["error"] == "Forbidden"
     close(farspan("lookup", "m", "007")["components"], PLAIN.components_.T[:1])
     assert len(farspan("similar", "m", "007", "-n", 3)) == 3

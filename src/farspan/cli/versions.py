@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import typer
 
 from farspan.cli.common import JsonOption, ProfileOption, connect, print_json, show, table
+from farspan.cli.units import parse_seconds
 from farspan.disk import writing_to
 
 if TYPE_CHECKING:
@@ -20,8 +21,7 @@ app.add_typer(versions, name="version")
 
 VersionOption = Annotated[int | None, typer.Option("--version", help="Default: the latest.")]
 MaxAgeOption = Annotated[
-    float | None,
-    typer.Option("--max-age", min=0, help="Not ready if its rows are more seconds old than this."),
+    str | None, typer.Option(help="Not ready if its rows are older than this, such as 26h.")
 ]
 
 
@@ -58,15 +58,16 @@ def wait(
     model: str,
     version: VersionOption = None,
     after: Annotated[int | None, typer.Option(help="Wait for a higher number than this.")] = None,
-    max_age_s: MaxAgeOption = None,
-    timeout: Annotated[float, typer.Option(min=0, help="Seconds; then exit with 75.")] = 3600,
+    max_age: MaxAgeOption = None,
+    timeout: Annotated[str, typer.Option(help="Exit with 75 after this long.")] = "1h",
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Wait until a version is readable here, and print its number."""
+    max_age_s, wait_s = parse_seconds(max_age) if max_age else None, parse_seconds(timeout)
     manifest = (
         _client(profile)
-        .versions.open(model, version, after=after, max_age_s=max_age_s, wait_s=timeout)
+        .versions.open(model, version, after=after, max_age_s=max_age_s, wait_s=wait_s)
         .manifest
     )
     show({"version": manifest.version, "job": manifest.job}, as_json, str(manifest.version))
@@ -90,13 +91,14 @@ def export_version(
     out: Annotated[Path, typer.Option(help="The folder to write.")],
     format: Literal["npy", "parquet"] = "npy",
     version: VersionOption = None,
-    max_age_s: MaxAgeOption = None,
+    max_age: MaxAgeOption = None,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Write a version as npy or Parquet files."""
     from farspan.client.export import export
 
+    max_age_s = parse_seconds(max_age) if max_age else None
     opened = _client(profile).model(model, version, max_age_s=max_age_s, cache_bytes=0)
     export(opened, out, format)
     _wrote(opened, out, as_json)

@@ -13,7 +13,8 @@ from farspan.config import usable_cores
 from farspan.errors import BadInput
 
 Rows = Any
-"""A sparse matrix or 2-D array (rows, D) of raw values, or one `{item: value}` for each row."""
+"""A sparse matrix or 2-D array (rows, D) of raw values, one `{item: value}` for each row, or a
+data frame with a column for each item."""
 
 _PANEL = 32  # components multiplied at once, which bounds their float64 copy
 _FLOPS_PER_THREAD = 2e7
@@ -39,6 +40,14 @@ def as_matrix(rows: Rows, names: ItemNames, ignore_unknown: bool) -> Any:
             values = np.array([value for row in rows for value in row.values()], np.float64)
             arrays = (values, columns, np.cumsum([0, *map(len, rows)]))
             rows = scipy.sparse.csr_array(arrays, (len(rows), width + ignore_unknown))
+        elif (labels := _column_labels(rows)) and names.has_catalogue:
+            given = scipy.sparse.csr_array(np.asarray(rows, dtype=np.float64))
+            arrays = (
+                given.data,
+                names.columns(labels, ignore_unknown)[given.indices],
+                given.indptr,
+            )
+            rows = scipy.sparse.csr_array(arrays, (given.shape[0], width + ignore_unknown))
         elif not scipy.sparse.issparse(rows):
             rows = np.asarray(rows, dtype=np.float64)
         if rows.ndim != 2:
@@ -57,6 +66,12 @@ def as_matrix(rows: Rows, names: ItemNames, ignore_unknown: bool) -> Any:
         row = np.searchsorted(matrix.indptr, bad[0], side="right") - 1
         raise BadInput(f"row {row} has the value {matrix.data[bad[0]]}; it must be finite")
     return matrix
+
+
+def _column_labels(rows: Rows) -> list[str]:
+    """The names of an Arrow table's or a data frame's columns, if they have names."""
+    labels = list(getattr(rows, "column_names", getattr(rows, "columns", ())))
+    return labels if all(isinstance(label, str) for label in labels) else []
 
 
 def renumber(indices: NDArray[Any], width: int) -> tuple[NDArray[Any], NDArray[Any]]:
