@@ -3,15 +3,18 @@
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 import time
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
 from farspan.client.connection import Connection
 from farspan.client.rows import RowsClient
+from farspan.config import split_address
 from farspan.errors import BadInput, NotFound, Unavailable
 from farspan.failpoints import Trap
 from farspan.rows.batch import Batch
@@ -134,3 +137,16 @@ def test_no_process_outlives_sim_up_and_its_folder_starts_again(tmp_path):
             finally:
                 os.killpg(up.pid, number)
         until(lambda: not any(map(is_alive, pids + children)))  # noqa: B023
+
+
+def test_a_folder_starts_again_when_its_ports_are_taken(tmp_path):
+    with Federation(tmp_path, sites=["a"]) as first:
+        RowsClient(first.connect("a")).create_dataset("d", columns=7)
+        addresses = [split_address(first.address("a", node)) for node in first.nodes("a")]
+        with pytest.raises(BadInput, match="already running"):
+            Federation(tmp_path, sites=["a"])
+    with ExitStack() as stack:
+        for address in addresses:
+            stack.enter_context(socket.create_server(address))
+        second = stack.enter_context(Federation(tmp_path, sites=["a"]))
+        assert RowsClient(second.connect("a")).dataset("d").columns == 7

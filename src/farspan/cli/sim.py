@@ -1,5 +1,7 @@
 """`farspan sim`: a federation on this machine, and faults to watch it ride out."""
 
+import itertools
+import shlex
 import shutil
 import signal
 import sys
@@ -20,6 +22,7 @@ from farspan.sim.control import Action, command, controlled
 from farspan.sim.overview import Overview
 from farspan.sim.wan import Wan
 from farspan.specs import Policy
+from farspan.transport.api import ANY_CLIENT
 
 if TYPE_CHECKING:
     from farspan.sim.federation import Federation
@@ -97,9 +100,13 @@ def up(
 ) -> None:
     """Run until Ctrl-C. The folder keeps the rows and versions for the next time."""
     with running(folder, sites, shape) as federation:
+        for site, role in itertools.product(federation.sites, ANY_CLIENT):
+            federation.profile(site, role)
         rows = [[s, len(federation.nodes(s)), federation.profile(s)] for s in federation.sites]
+        profile = shlex.quote(str(rows[0][2]))
         print(table(["site", "nodes", "profile"], rows))
-        print(f"\nIn another terminal:\n  export FARSPAN_PROFILE={rows[0][2]}\n  farspan status")
+        print("\nBeside each are SITE-loader.toml, SITE-submitter.toml and SITE-reader.toml.")
+        print(f"In another terminal:\n  export FARSPAN_PROFILE={profile}\n  farspan status")
         print("\nReady. Ctrl-C stops every node.", flush=True)
         signal.pause()
 

@@ -105,7 +105,7 @@ class Federation:
 
     def profile(self, site: str, role: str = "admin") -> Path:
         """The file for `farspan --profile`."""
-        path = self.folder / "profiles" / f"{site}-{role}.toml"
+        path = self.layout.profiles / f"{site}-{role}.toml"
         if not path.exists():
             self.layout.authority(site).issue_profile(path, role, [role])
         return path

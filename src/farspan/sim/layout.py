@@ -1,5 +1,8 @@
 """A simulated federation's folder: its ports, its configuration file and its keys."""
 
+import fcntl
+import os
+import shutil
 import socket
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -8,7 +11,7 @@ from typing import Any
 import msgspec
 
 from farspan.config import FederationConfig, read_file, split_address
-from farspan.errors import BadInput, Unavailable
+from farspan.errors import BadInput
 from farspan.sim.links import LOOPBACK, Links, Route
 from farspan.transport.authority import Authority
 
@@ -18,12 +21,13 @@ CONFIG_FILE = "federation.json"
 class Layout:
     """Holds each node's port, bound but not listening, so that nothing takes it between lives.
 
-    A folder that was used before keeps its ports, because its sites' logs name them.
+    A folder that was used before keeps its ports where they are free, since profiles name them.
     """
 
     def __init__(self, folder: Path, links: Links, settings: Mapping[str, dict[str, Any]]) -> None:
         self.folder = folder
         self.config_file = folder / CONFIG_FILE
+        self.profiles = folder / "profiles"
         self.config: FederationConfig
         self.addresses: dict[str, dict[str, str]] = {site: {} for site in settings}
         self._links = links
@@ -31,12 +35,20 @@ class Layout:
         self._routes: dict[str, dict[str, dict[str, str]]] = {site: {} for site in settings}
         self._sockets: list[socket.socket] = []
         self._old_ports = self._read_ports() if self.config_file.exists() else {}
+        self._lock = os.open(folder, os.O_RDONLY)
+        try:
+            fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            os.close(self._lock)
+            raise BadInput(f"a federation is already running in {folder}") from None
 
     def add(self, nodes: Sequence[tuple[str, str]]) -> None:
         """Give these nodes a port, a route from each other site, a key and an entry in the file."""
         if self._old_ports and not self._sockets and set(nodes) != set(self._old_ports):
             raise BadInput(f"{self.folder} holds a federation of other sites or nodes; use another")
         ports = {node: self._reserve(self._old_ports.get(node, 0)) for node in nodes}
+        if any(self._old_ports.get(node, port) != port for node, port in ports.items()):
+            shutil.rmtree(self.profiles, ignore_errors=True)
         ways = [(source, *node) for node in nodes for source in self.addresses if source != node[0]]
         proxies = self._links.open([Route(a, b, ports[b, node]) for a, b, node in ways])
         for (site, node), port in ports.items():
@@ -51,6 +63,7 @@ class Layout:
     def close(self) -> None:
         for reserved in self._sockets:
             reserved.close()
+        os.close(self._lock)
 
     def _write(self) -> None:
         sites = {
@@ -82,8 +95,6 @@ class Layout:
         reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         try:
             reserved.bind((LOOPBACK, port))
-        except OSError as error:
-            raise Unavailable(
-                f"cannot use port {port} for {self.folder}: {error.strerror}"
-            ) from None
+        except OSError:  # any outgoing connection on this machine may have been given it
+            reserved.bind((LOOPBACK, 0))
         return int(reserved.getsockname()[1])
