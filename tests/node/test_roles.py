@@ -27,6 +27,7 @@ ALLOWED = {
         "GET /v1/datasets",
         "GET /v1/datasets/{dataset}",
         "GET /v1/datasets/{dataset}/items",
+        "GET /v1/datasets/{dataset}/spread",
         "POST /v1/datasets/{dataset}/lookup",
         "GET /v1/models",
         "GET /v1/models/{model}",

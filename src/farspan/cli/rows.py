@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from farspan.cli.common import JsonOption, ProfileOption, connect, show, table
+from farspan.client.jobs import JobsClient
 from farspan.errors import BadInput, NotReady
 
 if TYPE_CHECKING:
@@ -24,6 +25,7 @@ app.add_typer(rows, name="rows")
 
 ItemsOption = Annotated[Path | None, typer.Option(help="A UTF-8 file with one item name a line.")]
 ColumnsOption = Annotated[int | None, typer.Option(help="The width, for integer item ids.")]
+WaitOption = Annotated[bool, typer.Option(help="Wait until every site can load these columns.")]
 
 
 @datasets.command()
@@ -31,11 +33,14 @@ def create(
     name: str,
     columns: ColumnsOption = None,
     items: ItemsOption = None,
+    wait: WaitOption = True,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Declare a dataset to all sites. This site becomes its owner."""
     dataset = _client(profile).create_dataset(name, columns, _lines(items) if items else None)
+    if wait:
+        JobsClient(connect(profile)).wait_dataset_declared(name)
     show(dataset, as_json, _describe(dataset))
 
 
@@ -44,6 +49,7 @@ def extend(
     name: str,
     columns: ColumnsOption = None,
     items: ItemsOption = None,
+    wait: WaitOption = True,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -56,6 +62,8 @@ def extend(
         dataset = client.widen(name, columns)
     else:
         raise BadInput("pass either --columns or --items")
+    if wait:
+        JobsClient(connect(profile)).wait_dataset_declared(name)
     show(dataset, as_json, _describe(dataset))
 
 

@@ -3,14 +3,17 @@
 import secrets
 import time
 from collections.abc import Callable
+from typing import TypeVar
 
 from farspan.client.connection import Connection, url
 from farspan.errors import Conflict, FarspanError, NotReady, Refused
-from farspan.jobs.api import JobRequest, JobStatus, ModelStatus, Prediction, Why
+from farspan.jobs.api import JobRequest, JobStatus, ModelStatus, Prediction, Spread, Why
 from farspan.specs import ModelSpec
 
 POLL_S = 5.0
 LIVE_POLL_S = 0.2
+
+Status = TypeVar("Status", ModelStatus, Spread)
 
 
 class JobsClient:
@@ -28,17 +31,25 @@ class JobsClient:
 
     def wait_declared(self, model: str, timeout_s: float = 60.0) -> ModelStatus:
         """At the home: wait until all sites have the model, and its dataset if declared here."""
+        return self._wait_spread(f"model {model}", url("models", model), ModelStatus, timeout_s)
+
+    def wait_dataset_declared(self, dataset: str, timeout_s: float = 60.0) -> None:
+        """At the owner: wait until all sites have every column, and so can load rows with them."""
+        path = url("datasets", dataset, "spread")
+        self._wait_spread(f"dataset {dataset}", path, Spread, timeout_s)
+
+    def _wait_spread(self, what: str, path: str, answer: type[Status], timeout_s: float) -> Status:
         deadline_s = time.monotonic() + timeout_s
         while True:
             wait = {"wait_s": _clamp(deadline_s - time.monotonic(), POLL_S)}
-            status = self._connection.call("GET", url("models", model), ModelStatus, query=wait)
+            status = self._connection.call("GET", path, answer, query=wait)
             for site, cause in status.conflicts.items():
                 raise Conflict(f"site {site} rejects the declaration: {cause}")
             if not status.pending_sites:
                 return status
             if time.monotonic() >= deadline_s:
                 sites = ", ".join(status.pending_sites)
-                raise NotReady(f"model {model} has not reached site {sites} in {timeout_s:g} s")
+                raise NotReady(f"{what} has not reached site {sites} in {timeout_s:g} s")
 
     def submit(self, request: JobRequest, job: str | None = None) -> JobStatus:
         """Start a job. Submitting the same request under the same id again finds the first one."""

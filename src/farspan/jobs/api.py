@@ -29,6 +29,13 @@ class ModelStatus(Struct, frozen=True):
     conflicts: dict[str, str]  # by site: why it rejects the declaration
 
 
+class Spread(Struct, frozen=True):
+    """How far a dataset's declaration has come. Only its owner knows of sites that lack it."""
+
+    pending_sites: list[str]
+    conflicts: dict[str, str]  # by site: why it rejects the declaration
+
+
 class JobRequest(Spec, frozen=True, kw_only=True):
     """What a submitter asks for."""
 

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from farspan.concurrency import race
 from farspan.errors import FarspanError, Forbidden, Unavailable
-from farspan.jobs.api import Model, ModelStatus
+from farspan.jobs.api import Model, ModelStatus, Spread
 from farspan.jobs.office import Office
 from farspan.jobs.protocol import Capacity
 from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, Site
@@ -34,9 +34,16 @@ class Declarations:
 
     def status(self, name: str) -> ModelStatus:
         """Which sites still lack the model, or the part of its dataset that this site declared."""
+        model = self._site.state.model(name)
+        spread = self._spread_of({topic("model", name), topic("dataset", model.spec.dataset)})
+        return ModelStatus(model, spread.pending_sites, spread.conflicts)
+
+    def dataset_spread(self, name: str) -> Spread:
+        """Which sites still lack some of the dataset's columns, if this site owns it."""
+        return self._spread_of({topic("dataset", self._site.rows.dataset(name).name)})
+
+    def _spread_of(self, mine: set[str]) -> Spread:
         site = self._site
-        model = site.state.model(name)
-        mine = {topic("model", name), topic("dataset", model.spec.dataset)}
         pending = [p for p in site.peers if any(topic(*each) in mine for each in self._due(p))]
         conflicts = {
             peer: delivery.conflict
@@ -44,7 +51,7 @@ class Declarations:
             for peer, delivery in site.state.deliveries.get(key, {}).items()
             if delivery.conflict
         }
-        return ModelStatus(model, pending, conflicts)
+        return Spread(pending, conflicts)
 
     def _delivery(self, kind: str, name: str, peer: str) -> Delivery | None:
         return self._site.state.deliveries.get(topic(kind, name), {}).get(peer)

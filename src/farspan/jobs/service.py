@@ -71,6 +71,7 @@ class JobService:
         route("POST", "/v1/models", "submitter", self._create_model)
         route("GET", "/v1/models", ANY_CLIENT, self._list_models)
         route("GET", "/v1/models/{model}", ANY_CLIENT, self._get_model)
+        route("GET", "/v1/datasets/{dataset}/spread", ANY_CLIENT, self._get_spread)
         route("POST", "/v1/plans", "submitter", self._dry_run)
         route("GET", "/v1/jobs", "submitter", self._list_jobs)
         route("PUT", "/v1/jobs/{job}", "submitter", self._submit)
@@ -144,6 +145,12 @@ class JobService:
         await self._host.log.sync()
         await self._wait(request, lambda: not self._declarations.status(name).pending_sites)
         return json_response(self._declarations.status(name))
+
+    async def _get_spread(self, request: web.Request) -> web.Response:
+        name = path_name(request, "dataset")
+        await self._host.log.sync()
+        await self._wait(request, lambda: not self._declarations.dataset_spread(name).pending_sites)
+        return json_response(self._declarations.dataset_spread(name))
 
     async def _dry_run(self, request: web.Request) -> web.Response:
         return json_response(await self._ask_leader(DRY_RUN, await read_json(request, JobRequest)))
