@@ -133,6 +133,7 @@ def test_a_refusal_names_the_file_and_row_and_writes_nothing(files, matrices, tm
     [
         (["-k", 0], "k is 0"),
         (["-k", 601], "only 600 columns"),
+        (["-k", 5, "--seed", 2**64], "seed is 18446744073709551616"),
         (["-k", 5, "--cap", "lots"], "not a size"),
         (["-k", 5, "--coordinator", 4], "from 1 to 3"),
         (["-k", 5, "--nodes", 2], "from 3 to 64"),

@@ -8,8 +8,17 @@ MAX_COLUMNS = 2**26
 MAX_COMPONENTS = 1024
 MAX_SITES = 12
 
-Name = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
+_NAME_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z"
+
+Name = Annotated[str, Meta(pattern=_NAME_PATTERN)]
 """The name of a site, node, dataset, model or job. It is safe as a file name."""
+
+
+def plain_words(error: Exception) -> str:
+    """Why a value was rejected, with the rule for a `Name` in words."""
+    if repr(_NAME_PATTERN) not in str(error):
+        return str(error)
+    return "a name has 1 to 64 letters, digits and `_.-`, and starts with a letter or digit"
 
 
 class Spec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -31,16 +40,19 @@ class Policy(Spec, frozen=True, kw_only=True):
     shorten_long_rows: bool = True
     max_row_cosine: Annotated[float, Meta(gt=0, le=1)] | None = 0.99
     min_rows_per_direction: Annotated[int, Meta(ge=0)] = 2
+    refuse_thin_scatter: bool = True
     min_changed_rows: Annotated[int, Meta(ge=0, le=200)] = 10
     shield: bool = True
+    short_row_entries: Annotated[int, Meta(ge=0)] = 16
     min_support: Annotated[int, Meta(ge=0)] = 0
-    max_shield_cost: Annotated[float, Meta(ge=0)] = 0.01
+    max_shield_cost: Annotated[float, Meta(ge=0)] = 0.015
 
 
 OPEN_POLICY = Policy(
     shorten_long_rows=False,
     max_row_cosine=None,
     min_rows_per_direction=0,
+    refuse_thin_scatter=False,
     min_changed_rows=0,
     shield=False,
 )
@@ -58,7 +70,7 @@ class ModelSpec(Spec, frozen=True, kw_only=True):
 class SolverSettings(Spec, frozen=True, kw_only=True):
     """The settings of a job that its bits depend on."""
 
-    seed: Annotated[int, Meta(ge=0)] = 0
+    seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
     method: Literal["fast", "float32", "textbook"] = "fast"
     rounds: Annotated[int, Meta(ge=0, le=1000)] | None = None  # fixed; waives the contract
     loss: Annotated[float, Meta(ge=1e-6, le=0.1)] = 1e-3  # share of the best variance to miss

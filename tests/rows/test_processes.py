@@ -36,6 +36,7 @@ def test_the_commands(site, tmp_path, capsys):
     run("dataset", "extend", "d", "--items", items)
     assert run("dataset", "items", "d") == "007\nNA\ncafé\n"
     assert "either" in run("dataset", "create", "e", code=2)
+    assert "letters, digits" in run("dataset", "create", "my data", "--columns", 5, code=2)
     assert "not declared" in run("dataset", "extend", "e", "--columns", 5, code=2)
     assert [each["name"] for each in json.loads(run("dataset", "list", "--json"))] == ["d"]
 

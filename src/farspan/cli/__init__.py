@@ -2,6 +2,7 @@
 
 import importlib
 import sys
+from typing import Annotated
 
 import typer
 
@@ -24,6 +25,22 @@ MODULES = [
 ]
 
 
+def _print_release(asked: bool) -> None:
+    if asked:
+        from importlib import metadata
+
+        print(f"farspan {metadata.version('farspan')}")
+        raise typer.Exit
+
+
+def _common_options(
+    _: Annotated[
+        bool, typer.Option("--version", callback=_print_release, help="Print the release.")
+    ] = False,
+) -> None:
+    pass
+
+
 def build_app() -> typer.Typer:
     app = typer.Typer(
         help="Principal components of a sparse matrix whose rows stay at distant sites.",
@@ -32,6 +49,7 @@ def build_app() -> typer.Typer:
         pretty_exceptions_enable=False,
         rich_markup_mode=None,
     )
+    app.callback()(_common_options)
     for name in MODULES:
         app.add_typer(importlib.import_module(f"farspan.cli.{name}").app)
     return app

@@ -11,7 +11,7 @@ from typer import Option
 
 from farspan.errors import BadInput
 from farspan.inputs.options import Format, ReadOptions
-from farspan.specs import SolverSettings, Weighting
+from farspan.specs import SolverSettings, Weighting, plain_words
 
 T = TypeVar("T")
 BYTE_UNITS = {"": 1, "k": 10**3, "m": 10**6, "g": 10**9, "ki": 2**10, "mi": 2**20, "gi": 2**30}
@@ -57,7 +57,7 @@ def checked(kind: type[T], **fields: object) -> T:
         return msgspec.convert(fields, kind, from_attributes=True)
     except msgspec.ValidationError as error:
         name = str(error).rpartition("$.")[2].rstrip("`")
-        raise BadInput(f"{name} is {fields.get(name)!r}: {error}") from None
+        raise BadInput(f"{name} is {fields.get(name)!r}: {plain_words(error)}") from None
 
 
 def parse_bytes(text: str) -> int:

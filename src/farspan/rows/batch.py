@@ -98,7 +98,9 @@ class Batch:
     def decode(cls, body: bytes | bytearray | memoryview) -> "Batch":
         """Check and read what `encode` wrote. The arrays share memory with `body`."""
         if len(body) < _HEADER.size or body[:4] != _MAGIC:
-            raise BadInput("the body is not a farspan batch")
+            raise BadInput(
+                "the body is not a binary batch; JSON needs Content-Type: application/json"
+            )
         _, version, op, value_bytes, rows, entries, key_bytes = _HEADER.unpack_from(body)
         if version != _VERSION:
             raise BadInput(f"the batch has format {version}; this node reads format {_VERSION}")

@@ -115,7 +115,7 @@ class State(Struct):
 
     def ledger(self, dataset: str) -> Ledger:
         if dataset not in self.ledgers:
-            raise NotFound(f"dataset {dataset} is not declared at this site")
+            raise NotFound(f"dataset {dataset} is not declared here; see `farspan dataset list`")
         return self.ledgers[dataset]
 
     def expired(self, copy: str) -> bool:

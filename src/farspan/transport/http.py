@@ -11,7 +11,7 @@ from aiohttp import web
 
 from farspan.config import Limits, NodeConfig
 from farspan.errors import BadInput, FarspanError, Forbidden, NotFound, TooLarge, Unavailable
-from farspan.specs import Name
+from farspan.specs import Name, plain_words
 from farspan.transport.api import ANY_CLIENT, Caller, Failure, Role
 from farspan.transport.identity import Identity
 
@@ -218,7 +218,7 @@ def _convert(text: object, kind: Any, what: str) -> Any:
     try:
         return msgspec.convert(text, kind, strict=False)
     except (msgspec.ValidationError, UnicodeError) as error:
-        raise BadInput(f"bad {what} {text!r}: {error}") from error
+        raise BadInput(f"bad {what} {text!r}: {plain_words(error)}") from error
 
 
 def _check_size(size: int, limit: int) -> None:
