@@ -6,6 +6,7 @@ import statistics
 import time
 from collections.abc import Iterator
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from farspan.disk import write_atomically
@@ -25,6 +26,7 @@ NODE_TIMEOUT_S = 1.0
 WATCH_S = 0.25
 TICK_S = 0.005
 STARVED_SHARE = 0.45
+IDLE_SHARE = 0.05
 PROBE_BYTES = 2**16
 SLOW_TASK_S = 2.0
 SLOW_SITE_TIMES = 2.0
@@ -32,7 +34,15 @@ NOTICEABLE_S = 0.2
 SLOW_LINK_TIMES = 2.5
 LONG_TRIP_S = 1.0
 
-TROUBLE: Method[None, str | None] = Method("jobs.trouble", None, str | None)
+
+class Checkup(Struct, frozen=True):
+    """What a node finds when it watches itself for a moment."""
+
+    trouble: str | None = None
+    idle: bool = False  # its threads did next to nothing, so its open tasks wait for others
+
+
+CHECKUP: Method[None, Checkup] = Method("jobs.checkup", None, Checkup)
 
 _GRAVEST_FIRST = ("ending", "site", "link", "error", "node", "seal", "cutoff", "bytes", "queue")
 _GOES_ON = "The job goes on by itself once that is mended, and is refused at its deadline."
@@ -45,7 +55,7 @@ class Inspector:
         self._site = site
         self._office = office
         site.border.serve(INSPECT, self._inspect_for)
-        site.host.rpc.serve(TROUBLE, self._own_trouble)
+        site.host.rpc.serve(CHECKUP, self._check_self)
 
     async def status(self, name: str) -> JobStatus:
         office = self._office
@@ -83,15 +93,21 @@ class Inspector:
     async def _inspect_for(self, _peer: str, name: str) -> Inspection:
         site, started_s = self._site, time.monotonic()
         self._office.attend()
-        nodes = await self._troubled_nodes() if name in site.state.open else []
+        checkups = await self._check_nodes() if name in site.state.open else {}
         part = self._office.parts.get(name)
         idle = "done" if site.state.find(name) else "has not heard of the job"
         progress = (part and part.progress) or Progress()
+        tasks = {
+            node: age_s
+            for node, age_s in progress.waiting_on_nodes.items()
+            if node in checkups and not checkups[node].idle
+        }
+        nodes = self._troubled_nodes(checkups)
         return Inspection(
             doing=_doing(part) if part else idle,
-            busy=bool(progress.waiting_on_nodes),
+            busy=bool(tasks),
             recent_work_s=sum(t.compute_s + t.disk_s for t in progress.timeline[-4:]),
-            findings=[*nodes, *self._findings(site.state.job(name), part)] if part else [],
+            findings=[*nodes, *self._findings(site.state.job(name), part, tasks)] if part else [],
             waiting_for=part.waiting_for() if part else {},
             links=site.links(),
             unreachable=site.unreachable() if part else {},
@@ -99,38 +115,46 @@ class Inspector:
             took_s=time.monotonic() - started_s,
         )
 
-    async def _own_trouble(self, _request: None) -> str | None:
+    async def _check_self(self, _request: None) -> Checkup:
         """The border sends nothing that it cannot record, so a full disk looks like a cut link."""
         host = self._site.host
         try:
             await host.io(write_atomically, host.config.data_dir / "probe", bytes(PROBE_BYTES))
         except Unavailable as error:
-            return f"node {host.config.node} {error}"
+            return Checkup(f"node {host.config.node} {error}")
+        before_s = _threads_cpu_s()
         if (share := await _running_share()) < STARVED_SHARE:
-            return f"node {host.config.node} is slow: it gets to run only {share:.0%} of the time"
-        return host.log.trouble()
+            cause = f"node {host.config.node} is slow: it gets to run only {share:.0%} of the time"
+            return Checkup(cause)
+        return Checkup(host.log.trouble(), _threads_cpu_s() - before_s < IDLE_SHARE * WATCH_S)
 
-    async def _troubled_nodes(self) -> list[Finding]:
-        site, host = self._site.name, self._site.host
+    async def _check_nodes(self) -> dict[str, Checkup]:
+        host = self._site.host
 
-        async def examine(node: str) -> Finding | None:
+        async def check(node: str) -> Checkup:
             try:
-                trouble = await host.rpc.call(node, TROUBLE, None, NODE_TIMEOUT_S)
+                return await host.rpc.call(node, CHECKUP, None, NODE_TIMEOUT_S)
             except Unavailable:
-                trouble = None
-            if trouble is None and node in host.log.live():
-                return None
-            cause = f"at site {site}, {trouble or f'node {node} is down or cut off'}"
-            advice = "Other nodes take its work while most of them are well. Mend or replace it."
-            return Finding("node", f"{site}/{node}", cause, advice)
+                return Checkup()
 
-        return list(filter(None, await asyncio.gather(*map(examine, host.log.members()))))
+        nodes = list(host.log.members())
+        return dict(zip(nodes, await asyncio.gather(*map(check, nodes)), strict=True))
 
-    def _findings(self, job: Job, part: Part) -> Iterator[Finding]:
-        site, log = self._site.name, self._site.host.log
-        tasks = part.progress.waiting_on_nodes if part.progress and not job.outcome else {}
+    def _troubled_nodes(self, checkups: dict[str, Checkup]) -> Iterator[Finding]:
+        site, live = self._site.name, self._site.host.log.live()
+        for node, checkup in checkups.items():
+            if checkup.trouble or node not in live:
+                cause = f"at site {site}, {checkup.trouble or f'node {node} is down or cut off'}"
+                advice = (
+                    "Other nodes take its work while most of them are well. Mend or replace it."
+                )
+                yield Finding("node", f"{site}/{node}", cause, advice)
+
+    def _findings(self, job: Job, part: Part, tasks: dict[str, float]) -> Iterator[Finding]:
+        """`tasks` has the age of the oldest task of each node that is at work."""
+        site, live = self._site.name, self._site.host.log.live()
         for node, age_s in tasks.items():
-            if age_s > SLOW_TASK_S and node in log.live() and len(tasks) < len(log.live()):
+            if age_s > SLOW_TASK_S and node in live and len(tasks) < len(live) and not job.outcome:
                 cause = f"node {node} of site {site} has spent {age_s:.0f} s on one task"
                 yield Finding("node", f"{site}/{node}", cause, "Check its load, memory and disk.")
         if trouble := part.trouble or (part.progress and part.progress.trouble):
@@ -140,6 +164,11 @@ class Inspector:
         if job.outcome is None and part.needs_bytes > job.allowances[site]:
             cause = f"site {site} has used its share of the byte cap, and asks the home for more"
             yield Finding("bytes", site, cause, "The job is refused if the cap has no more room.")
+
+
+def _threads_cpu_s() -> float:
+    """The CPU time of all threads but the caller's."""
+    return time.process_time() - time.thread_time()
 
 
 async def _running_share() -> float:
