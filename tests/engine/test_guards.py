@@ -66,3 +66,13 @@ def test_a_costly_shield_is_refused(guarded_sites):
     x = sp.random_array((3000, 9000), density=5 / 9000, rng=0).astype(bool).astype(np.float32)
     with pytest.raises(Refused, match="shielding rare items would cost"):
         Run(guarded_sites, split(x), 8).fit()
+
+
+def test_a_thin_scatter_matrix_is_refused_but_a_fuller_one_is_not(guarded_sites):
+    def rows(density):
+        return split(sp.random_array((900, 90), density=density, rng=0).astype(bool) * 1.0)
+
+    with pytest.raises(Refused, match=r"zeros would outline.*refuse_thin_scatter"):
+        Run(guarded_sites, rows(0.03), 25).fit()
+    run = Run(guarded_sites, rows(0.15), 25)
+    assert run.accuracy(run.fit()).passes

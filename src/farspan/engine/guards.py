@@ -11,6 +11,7 @@ from farspan.engine.workspace import Workspace
 from farspan.errors import Refused
 from farspan.rows.service import RowService
 from farspan.solver.arrays import Array, reciprocal
+from farspan.solver.narrow import companions
 from farspan.solver.start import principal_axes
 
 
@@ -56,7 +57,9 @@ class Guards:
         )
 
     async def check_scatter(self, scatter: Array) -> None:
-        """The same for the leading eigenvectors of a narrow site's scatter matrix."""
+        """The same for the leading eigenvectors of a narrow site's scatter matrix, and its zeros."""
+        if self._policy.refuse_thin_scatter:
+            await self._check_pairs()
         if self._policy.max_row_cosine is None or not scatter.any():
             return
         _, axes = await self._space.compute(
@@ -66,6 +69,24 @@ class Guards:
             Task(Op.CLOSEST_ROWS, arrays=[np.ascontiguousarray(axes)])
         )
         await self._check(*map(np.concatenate, zip(*replies, strict=True)))
+
+    async def _check_pairs(self) -> None:
+        """Where few items go together, the items that go with both of two items are one row."""
+        columns = (await self._space.shape()).columns
+        if len(columns.full) == columns.used_count:
+            return
+        replies = await self._crew.on_shards(Task(Op.PAIRS))
+        counts = await self._space.compute(lambda: companions(np.sum(replies, axis=0)[0]))
+        if not counts.any():
+            return
+        replies = await self._crew.on_shards(Task(Op.OUTLINED_ROWS, arrays=[counts]))
+        if any(reply[0].any() for reply in replies):
+            raise Refused(
+                f"site {self._space.site}: with so few columns its whole scatter matrix would be "
+                "sent, and its rows are so sparse that the zeros would outline some of them. Ask "
+                "for fewer components, load more rows there, or have it turn off "
+                "refuse_thin_scatter in its policy"
+            )
 
     async def _check(self, key_hashes: Array, cosines: Array) -> None:
         if cosines.max(initial=0) >= (self._policy.max_row_cosine or 2):

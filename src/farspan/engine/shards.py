@@ -118,6 +118,23 @@ class Shards:
 
         return [np.concatenate(field) for field in zip(*await self._each(one), strict=True)]
 
+    async def pairs(self, task: Task) -> Arrays:
+        """How many of these shards' rows have each pair of a narrow job's columns."""
+        return [await self._add_up(narrow.pair_counts)]
+
+    async def outlined_rows(self, task: Task) -> Arrays:
+        """How many of these shards' rows the zeros of the scatter matrix would outline."""
+        return [await self._add_up(narrow.outlined_rows, task.arrays[0])]
+
+    async def _add_up(self, count: Callable[..., Array | int], *more: Array) -> Array:
+        columns = (await self._space.shape()).columns
+
+        async def one(shard: int) -> Array | int:
+            rows = (await self._prepared(shard)).shown
+            return await self._space.compute(lambda: count(rows, columns, *more))
+
+        return np.atleast_1d(sum(await self._each(one)))
+
     async def laid_out(self) -> dict[int, Shard]:
         """All of this node's shards. Waits for the moments."""
 

@@ -19,6 +19,8 @@ class Op(Enum):
     TALLY = "tally"
     SCATTER = "scatter"
     CLOSEST_ROWS = "closest_rows"
+    PAIRS = "pairs"
+    OUTLINED_ROWS = "outlined_rows"
     GRAM = "gram"
     SURVEY = "survey"
     PARTIAL = "partial"

@@ -43,6 +43,8 @@ class Worker:
             Op.TALLY: shards.tally,
             Op.SCATTER: shards.scatter,
             Op.CLOSEST_ROWS: shards.closest_rows,
+            Op.PAIRS: shards.pairs,
+            Op.OUTLINED_ROWS: shards.outlined_rows,
             Op.GRAM: scores.gram,
             Op.SURVEY: scores.survey,
             Op.PARTIAL: scores.partial,

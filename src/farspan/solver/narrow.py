@@ -21,7 +21,7 @@ def is_narrow(columns: Columns, layout: Layout) -> bool:
     return cheap or used <= layout.width
 
 
-def _centred_chunks(rows: Rows, columns: Columns) -> Iterator[tuple[int, Array]]:
+def _chunks(rows: Rows, columns: Columns) -> Iterator[tuple[int, Array]]:
     used = np.flatnonzero(columns.used)
     for start in range(0, len(rows.indptr) - 1, _CHUNK_ROWS):
         indptr = rows.indptr[start : start + _CHUNK_ROWS + 1]
@@ -29,7 +29,12 @@ def _centred_chunks(rows: Rows, columns: Columns) -> Iterator[tuple[int, Array]]
         chunk = np.zeros((len(indptr) - 1, len(used)))
         where = row_of_each_entry(indptr), np.searchsorted(used, rows.indices[part])
         chunk[where] = rows.values[part]
-        yield start, chunk - columns.centre[used]
+        yield start, chunk
+
+
+def _centred_chunks(rows: Rows, columns: Columns) -> Iterator[tuple[int, Array]]:
+    for start, chunk in _chunks(rows, columns):
+        yield start, chunk - columns.centre[columns.used]
 
 
 def scatter(rows: Rows, columns: Columns) -> Array:
@@ -54,6 +59,39 @@ def closest_rows(rows: Rows, columns: Columns, scaled_axes: Array) -> tuple[Arra
         length = np.linalg.norm(chunk[row], axis=1)
         cosines.append(abs(scores[row, axis]) * axis_scale[axis] / length)
     return np.concatenate(found), np.concatenate(cosines)
+
+
+def _patterns(rows: Rows, columns: Columns) -> Iterator[Array]:
+    """Chunks of 1 for each entry and 0 elsewhere, over the used columns that are not full."""
+    thin = ~np.isin(np.flatnonzero(columns.used), columns.full)
+    for _, chunk in _chunks(rows, columns):
+        yield (chunk[:, thin] != 0).astype(np.float32)
+
+
+def pair_counts(rows: Rows, columns: Columns) -> Array:
+    """How many of a shard's rows have each pair of the used columns that are not full."""
+    total = np.zeros((columns.used_count - len(columns.full),) * 2, np.int64)
+    for chunk in _patterns(rows, columns):
+        total += (chunk.T @ chunk).astype(np.int64)
+    return total
+
+
+def companions(pairs: Array) -> Array:
+    """For each pair of columns that one row alone has, how many columns go with both; else 0."""
+    together = (pairs > 0).astype(np.float32)
+    counts: Array = np.where(np.triu(pairs == 1, 1), together @ together, 0).astype(np.int32)
+    return counts * (2 * counts <= len(pairs))  # a row of most columns is told by its values
+
+
+def outlined_rows(rows: Rows, columns: Columns, companion_counts: Array) -> int:
+    """How many rows are exactly the columns that go with one of their pairs."""
+    found, sizes = 0, np.unique(companion_counts[companion_counts > 0])
+    for chunk in _patterns(rows, columns):
+        lengths = chunk.sum(axis=1)
+        for size in np.intersect1d(sizes, lengths):
+            alike = chunk[lengths == size]
+            found += int((alike @ (companion_counts == size) * alike).any(axis=1).sum())
+    return found
 
 
 def solve(payloads: Sequence[bytes], used: int, k: int) -> tuple[Array, bytes]:

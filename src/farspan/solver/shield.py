@@ -5,27 +5,43 @@ import numpy as np
 from farspan.solver.arrays import Array, reciprocal
 from farspan.specs import Policy
 
-SHORT_ROW = 7  # entries
+_FEEDBACK, _MOST_GROWTH = 2, 4  # fitted to exact PCA of real and generated rows
 
 
 def shielded(row: Array, rows: int, support: Array, policy: Policy, narrow: bool) -> Array:
     """Which entries to leave out, given each one's row and the rows at the site with its item."""
     hidden: Array = support < policy.min_support
-    if policy.shield:
-        lone = support == 1
-        length = np.bincount(row, minlength=rows)
-        exposed = (length <= SHORT_ROW) | (2 * np.bincount(row[lone], minlength=rows) > length)
-        # In a scatter matrix, a lone item's line is its whole row.
-        hidden |= lone & (exposed[row] | narrow)
+    if not policy.shield:
+        return hidden
+    lone = support == 1
+    if narrow:  # in a scatter matrix, a lone item's line is its whole row
+        return hidden | lone
+    length, lone_count = np.bincount(row, minlength=rows), np.bincount(row[lone], minlength=rows)
+    exposed = (length <= policy.short_row_entries) | (2 * lone_count > length)
+    hidden |= lone & exposed[row]
+    # Longer rows can be solved for too, and so can rows with an item that only two rows have.
+    # Hiding all such entries costs several percent of the variance, so each of those rows keeps
+    # back just its rarest. That makes what can be rebuilt incomplete, not harmless.
+    rare = np.flatnonzero(support <= 2)
+    rarest = rare[lone[rare] | (lone_count[row[rare]] == 0)]
+    hidden[rarest[np.diff(row[rarest], prepend=-1) > 0]] = True
     return hidden
 
 
-def shield_cost(gain: Array, sums_of_squares: Array) -> float:
-    """The share of captured variance that leaving entries out has cost, to first order.
+def hidden_gain(score_squares: Array, hidden_squares: Array, values: Array) -> Array:
+    """What rows' left-out entries would add to each component, times its eigenvalue in `values`.
 
-    `gain[j]` is the squared length of the left-out entries' part of component j's residual.
-    An EM step along it would add `gain[j] / sums_of_squares[j]` to that component.
+    To first order that is a row's squared score times those entries' sum of squares. Their
+    loadings would also raise the row's own score, which counts once they rival the eigenvalue.
     """
+    feedback = _FEEDBACK * hidden_squares[:, None] * reciprocal(values)
+    gains = score_squares * hidden_squares[:, None] / np.maximum(1 - feedback, 1 / _MOST_GROWTH)
+    total: Array = gains.sum(axis=0)
+    return total
+
+
+def shield_cost(gain: Array, sums_of_squares: Array) -> float:
+    """The share of captured variance that leaving entries out has cost, from all `hidden_gain`."""
     total = sums_of_squares.sum()
     real = np.where(sums_of_squares > 1e-11 * total, sums_of_squares, 0)
     lost = float((gain * reciprocal(real)).sum())
