@@ -201,3 +201,5 @@ def test_the_fingerprint_counts_changed_rows_that_are_not_empty(changed):
     moved = Batch(range(changed), range(changed + 1), np.ones(changed, int), np.ones(changed))
     empty = Batch(range(6000, 6020), np.zeros(21, int), [], [])
     assert changed_rows(sketch(base, moved, empty), [sketch(base)]) == [changed]
+    renamed = Batch(range(9000, 14001), range(5002), np.zeros(5001, int), np.ones(5001))
+    assert changed_rows(sketch(renamed), [sketch(base)]) == [1]

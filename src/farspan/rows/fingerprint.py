@@ -3,6 +3,8 @@
 Each non-empty row adds a hash of its key and entries to one cell in each of a few tables. Two
 snapshots differ in at least as many rows as any one table has differing cells. So the count can
 only err towards refusal: exactly 10 changed rows count as fewer about once in 20,000 times.
+
+The same rows under new keys would pass that count, so more tables count rows by entries alone.
 """
 
 from collections.abc import Sequence
@@ -15,7 +17,8 @@ from farspan.kernels.jit import frozen, kernel
 from farspan.rows.api import RowShard
 from farspan.rows.records import mix
 
-TABLES = 4
+KEYED_TABLES = 4
+TABLES = KEYED_TABLES + 2
 CELLS = 512
 
 Fingerprint = NDArray[np.uint32]
@@ -36,7 +39,10 @@ def encode(summed: NDArray[Any]) -> bytes:
 def changed_rows(new: bytes, earlier: Sequence[bytes]) -> list[int]:
     """A lower bound on the number of non-empty rows in which `new` differs from each other."""
     cells = np.frombuffer(b"".join([new, *earlier]), "<u4").reshape(-1, TABLES, CELLS)
-    counts: list[int] = (cells[1:] != cells[0]).sum(axis=2).max(axis=1).tolist()
+    change = (cells[1:] - cells[0]).view("<i4")
+    by_key = np.count_nonzero(change[:, :KEYED_TABLES], axis=2).max(axis=1)
+    by_entries = abs(change[:, KEYED_TABLES:]).sum(axis=2).max(axis=1)
+    counts: list[int] = np.where(by_entries, np.minimum(by_key, by_entries), by_key).tolist()
     return counts
 
 
@@ -53,10 +59,13 @@ def _sketch(
         numbers = values[indptr[row] : indptr[row + 1]]
         if len(columns) == 0:
             continue
-        content = key_hash
+        content = np.uint64(0)
         for i in range(len(columns)):
             column = np.uint64(columns[i]) * np.uint64(0x9E3779B97F4A7C15)
             content += mix(np.float64(numbers[i]).view(np.uint64) + column)
-        for table in range(TABLES):
+        for table in range(KEYED_TABLES):
             cell = (key_hash >> np.uint64(16 * table)) % np.uint64(CELLS)
-            cells[table, cell] += np.uint32(mix(content))
+            cells[table, cell] += np.uint32(mix(content + key_hash))
+        for table in range(KEYED_TABLES, TABLES):
+            content = mix(content)
+            cells[table, content % np.uint64(CELLS)] += np.uint32(1)
