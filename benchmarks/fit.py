@@ -66,10 +66,14 @@ def split(path):
 
 
 def exact_answer(files, matrices, k, centre=True):
-    cached = files[0].with_name(f"exact-{k}-{'centred' if centre else 'plain'}.npz")
-    if not cached.exists():
-        exact_pca(matrices, k, centre).save(cached)
-    return Truth.load(cached)
+    """An answer that was kept for a larger k serves as well."""
+    kind = "centred" if centre else "plain"
+    for kept in files[0].parent.glob(f"exact-*-{kind}.npz"):
+        if int(kept.name.split("-")[1]) >= k:
+            return Truth.load(kept)
+    truth = exact_pca(matrices, k, centre)
+    truth.save(files[0].with_name(f"exact-{k}-{kind}.npz"))
+    return truth
 
 
 def judge(files, out, manifest):
@@ -94,13 +98,14 @@ def run_once(files, options):
         if fit.returncode:
             sys.exit(fit.returncode)
         manifest = json.loads(fit.stdout)
+        digest = hashlib.sha256(Path(out, "components.npy").read_bytes()).hexdigest()[:8]
         accuracy = None if options.no_check else judge(files, Path(out), manifest)
     bits = manifest["wan_bytes"] * 8 / ((len(files) - 1) * manifest["columns"] * manifest["k"])
     print(
         f"{manifest['seconds']:.2f} s ({command_s:.1f} s for the whole command), "
         f"{manifest['rounds']} rounds, {manifest['wan_bytes'] / 1e6:.1f} MB "
         f"({manifest['wan_bytes_counted_by_links'] / 1e6:.1f} by the links' count), "
-        f"{bits:.1f} bits per entry; {accuracy or 'NOT CHECKED'}",
+        f"{bits:.1f} bits per entry, digest {digest}; {accuracy or 'NOT CHECKED'}",
         flush=True,
     )
     if options.timeline:

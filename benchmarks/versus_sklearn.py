@@ -16,7 +16,7 @@ from sklearn.decomposition import PCA
 
 from farspan.report.accuracy import check
 
-TOLERANCES = (1.0, 0.5, 0.3, 0.1, 0.01)
+TOLERANCES = (1.0, 0.3, 0.2, 0.1, 0.01)
 
 
 def run_sklearn(pooled, truth, k, tolerances):
