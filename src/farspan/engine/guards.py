@@ -57,7 +57,7 @@ class Guards:
         )
 
     async def check_scatter(self, scatter: Array) -> None:
-        """The same for the leading eigenvectors of a narrow site's scatter matrix, and its zeros."""
+        """The same for a narrow site's scatter matrix: its leading eigenvectors, and its zeros."""
         if self._policy.refuse_thin_scatter:
             await self._check_pairs()
         if self._policy.max_row_cosine is None or not scatter.any():

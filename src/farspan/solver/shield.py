@@ -15,7 +15,8 @@ def shielded(row: Array, rows: int, support: Array, policy: Policy, narrow: bool
         return hidden
     lone = support == 1
     if narrow:  # in a scatter matrix, a lone item's line is its whole row
-        return hidden | lone
+        hidden |= lone
+        return hidden
     length, lone_count = np.bincount(row, minlength=rows), np.bincount(row[lone], minlength=rows)
     exposed = (length <= policy.short_row_entries) | (2 * lone_count > length)
     hidden |= lone & exposed[row]
