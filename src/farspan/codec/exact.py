@@ -7,6 +7,8 @@ first, which puts the repetitive signs, exponents and high bytes of numbers side
 
 import math
 import struct
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
@@ -45,25 +47,13 @@ def pack(*arrays: NDArray[Any], compress: bool = True) -> bytes:
 
 def unpack(payload: bytes, max_bytes: int) -> list[NDArray[Any]]:
     """The writable arrays of a payload. They may take at most `max_bytes` in all."""
-    view = memoryview(payload)
-    try:
-        version, count = _START.unpack_from(view)
-        if version != FORMAT_VERSION:
-            raise BadInput(f"packed arrays have format version {version}, not {FORMAT_VERSION}")
-        at, total_bytes, arrays = _START.size, 0, []
-        for _ in range(count):
-            kind, rank, compressed, stored_bytes = _ARRAY.unpack_from(view, at)
-            if kind >= len(_TYPES) or rank > MAX_RANK:
-                raise ValueError(f"type {kind} with rank {rank} is unknown")
-            dtype, shape = _TYPES[kind], struct.unpack_from(f"<{rank}I", view, at + _ARRAY.size)
-            at += _ARRAY.size + 4 * rank + stored_bytes
-            if at > len(view):
-                raise ValueError(f"an array ends at byte {at} of {len(view)}")
+    total_bytes, arrays = 0, []
+    with _naming_damage():
+        for dtype, shape, compressed, stored in _parts(payload):
             size_bytes = math.prod(shape) * dtype.itemsize
             total_bytes += size_bytes
             if total_bytes > max_bytes:
                 raise TooLarge(f"packed arrays take {total_bytes} bytes or more, over {max_bytes}")
-            stored = view[at - stored_bytes : at]
             if compressed:
                 plain = _decompress(stored, size_bytes, dtype.itemsize)
             else:
@@ -71,11 +61,40 @@ def unpack(payload: bytes, max_bytes: int) -> list[NDArray[Any]]:
             if dtype.kind == "b" and plain.max(initial=0) > 1:
                 raise ValueError("a boolean is neither 0 nor 1")
             arrays.append(plain.view(dtype).reshape(shape))
-        if at != len(view):
-            raise ValueError(f"{len(view) - at} bytes follow the last array")
+    return arrays
+
+
+def describe(payload: bytes) -> list[tuple[str, tuple[int, ...]]]:
+    """Each array's type, such as "f8", and shape, from the headers alone."""
+    with _naming_damage():
+        return [(dtype.str[1:], shape) for dtype, shape, _, _ in _parts(payload)]
+
+
+@contextmanager
+def _naming_damage() -> Iterator[None]:
+    try:
+        yield
     except (struct.error, zstandard.ZstdError, ValueError) as error:
         raise BadInput(f"packed arrays are damaged: {error}") from error
-    return arrays
+
+
+def _parts(payload: bytes) -> Iterator[tuple[np.dtype[Any], tuple[int, ...], bool, memoryview]]:
+    view = memoryview(payload)
+    version, count = _START.unpack_from(view)
+    if version != FORMAT_VERSION:
+        raise BadInput(f"packed arrays have format version {version}, not {FORMAT_VERSION}")
+    at = _START.size
+    for _ in range(count):
+        kind, rank, compressed, stored_bytes = _ARRAY.unpack_from(view, at)
+        if kind >= len(_TYPES) or rank > MAX_RANK:
+            raise ValueError(f"type {kind} with rank {rank} is unknown")
+        shape = struct.unpack_from(f"<{rank}I", view, at + _ARRAY.size)
+        at += _ARRAY.size + 4 * rank + stored_bytes
+        if at > len(view):
+            raise ValueError(f"an array ends at byte {at} of {len(view)}")
+        yield _TYPES[kind], shape, compressed, view[at - stored_bytes : at]
+    if at != len(view):
+        raise ValueError(f"{len(view) - at} bytes follow the last array")
 
 
 def _compress(plain: NDArray[np.uint8], item_bytes: int) -> bytes:

@@ -63,7 +63,7 @@ def decode(
     """
     item_scale = frozen(item_scale, np.float32)
     n, width = len(item_scale), _padded(m)
-    body = _unseal(payload, n, m)
+    body = unseal(payload, n, m)
     if out is None:
         out, add = np.empty((n, m), np.float32), False
     check_output("out", out, (n, m), np.dtype(np.float32))
@@ -92,7 +92,8 @@ def seal(body: bytes | memoryview, n: int, m: int) -> bytes:
     return _START.pack(FORMAT_VERSION, _checksum(body, n, m)) + body
 
 
-def _unseal(payload: bytes, n: int, m: int) -> memoryview:
+def unseal(payload: bytes, n: int, m: int) -> memoryview:
+    """The inverse of `seal`, which checks the payload's size, version and checksum."""
     if not _START.size <= len(payload) <= _START.size + _most_bytes(n, m):
         raise BadInput(f"a coded strip of {len(payload)} bytes cannot hold a {n} x {m} matrix")
     version, checksum = _START.unpack_from(payload)

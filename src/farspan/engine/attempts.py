@@ -14,6 +14,7 @@ from farspan.codec.exact import pack
 from farspan.concurrency import first_of, together
 from farspan.engine.crew import Crew
 from farspan.engine.estimate import estimate
+from farspan.engine.forms import Forms
 from farspan.engine.guards import Guards
 from farspan.engine.opening import Driver
 from farspan.engine.order import Order, Progress
@@ -108,7 +109,8 @@ class Attempts:
                 strip_nodes=place(strips, threads, pace),
             )
             worker = self._start_worker(assignment)
-            space, worker.post = worker.space, Post(self._exchange, site, self._order.sites)
+            space, sites = worker.space, self._order.sites
+            worker.post = Post(self._exchange, site, sites, Forms(space.layout, len(sites)))
             taken = await together(self._offer(node, assignment) for node in up)
             if all(taken):
                 crew = Crew(host, assignment)

@@ -89,6 +89,7 @@ async def solve_narrow(driver: Driver, used: int) -> None:
     space, post, k = driver.space, driver.post, driver.space.layout.k
     coordinator = space.order.coordinator
     driver.timeline.begin("scatter")
+    post.forms.narrow_columns = used
 
     async def scatter() -> bytes:
         entries = summed(await driver.crew.on_shards(Task(Op.SCATTER)))

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from farspan.border.exchange import Exchange
 from farspan.border.messages import MessageName
 from farspan.concurrency import together
+from farspan.engine.forms import Forms
 from farspan.engine.tasks import Note
 from farspan.failpoints import failpoint
 
@@ -16,7 +17,8 @@ Make = Callable[[], Awaitable[bytes]]
 class Post:
     """Lives for one attempt. A message that is already stored is never made again."""
 
-    def __init__(self, exchange: Exchange, site: str, sites: list[str]) -> None:
+    def __init__(self, exchange: Exchange, site: str, sites: list[str], forms: Forms) -> None:
+        self.forms = forms
         self._exchange = exchange
         self._site = site
         self._sites = sites
@@ -61,9 +63,12 @@ class Post:
         await together(self.arrival(MessageName(kind, round, part, site)) for site in self._sites)
 
     async def read(self, name: MessageName) -> bytes:
-        """Wait for a message and read it."""
+        """Wait for a message and read it. One from another site is checked first."""
         await self.arrival(name)
-        return await self._exchange.read(name)
+        payload = await self._exchange.read(name)
+        if name.site != self._site:
+            self.forms.check(name, payload)
+        return payload
 
     async def collect(self, kind: str, round: int = 0) -> list[bytes]:
         """One small message from every site, in the sites' order."""
