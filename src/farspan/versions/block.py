@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from farspan.errors import BadInput
+from farspan.specs import MAX_COMPONENTS
 
 Floats = NDArray[np.float32]
 Records = NDArray[np.uint32]  # (items, words)
@@ -67,6 +68,8 @@ def parse(payload: Payload) -> tuple[Header, Records]:
     _, version, index, items, k, has_idf = _HEADER.unpack(bytes(payload[:HEADER_BYTES]))
     if version != _FORMAT:
         raise BadInput(f"the block has format {version}, but this release reads only {_FORMAT}")
+    if k > MAX_COMPONENTS:
+        raise BadInput(f"the block claims {k} components; the limit is {MAX_COMPONENTS}")
     words = record_words(k, bool(has_idf))
     if len(payload) != (expected := HEADER_BYTES + 4 * items * words):
         raise BadInput(f"the block has {len(payload)} bytes, but its header implies {expected}")
