@@ -153,11 +153,11 @@ class Replay(Workspace):
         if self.layout.settings.method != "fast":
             return finest.astype(np.float64)
         steps = []
-        for strip in (s for s, owner in enumerate(self.owners) if owner != site):
+        for strip, owner in enumerate(self.owners):
+            author = site if owner != site else self.order.coordinator
             coder = await self.steps.coder(strip)
-            news = abs(
-                coder.decode(await self.message("residual", round, strip, site), len(finest))
-            )
+            payload = await self.message("residual", round, strip, author)
+            news = abs(coder.decode(payload, self.layout.width))
             news *= reciprocal(coder.item_scale)[:, None]
             steps.append(np.where(news > 0, news, np.inf).min(axis=0))
         steps = np.ma.median(np.ma.masked_invalid(steps), axis=0).filled(1e30)
@@ -174,6 +174,8 @@ class Replay(Workspace):
             return await sent_by(site)
         values = (await self.ritz(round))[0].values()
         total = await self.steps.step(round + 1, strip) * values
+        heavy, boost = (await self.steps.coder(strip))._boost(values)
+        total[heavy] /= boost
         return total - sum([await sent_by(other) for other in self.order.sites if other != site])
 
 

@@ -1,0 +1,102 @@
+"""Each recovery rebuilds rows under the open policy, and none rebuilds a whole one by default."""
+
+import numpy as np
+import pytest
+import scipy.sparse as sp
+
+from farspan.errors import Refused
+from farspan.specs import SolverSettings
+from tests.engine.harness import Run, split, tastes
+from tests.leak.recover import from_two_snapshots
+from tests.leak.score import closest_cosine
+from tests.leak.trial import marks, observe
+
+FAST, TEXTBOOK = SolverSettings(rounds=6), SolverSettings(method="textbook", rounds=4)
+METHODS = pytest.mark.parametrize("settings", [FAST, TEXTBOOK], ids=["fast", "textbook"])
+
+
+def mixed_lengths():
+    """Rows of 3 to 24 entries, with a tail of items that one or two rows at a site have."""
+    parts = [1.0 * (tastes(1000, 2500, length, seed=length) > 0) for length in (3, 10, 24)]
+    return split(sp.vstack(parts, format="csr")[np.random.default_rng(0).permutation(3000)])
+
+
+def rebuilt(federation, matrices, k, settings=FAST):
+    """How many whole rows each recovery rebuilt at the last site, and its largest fragment."""
+    found = marks(*observe(federation, Run(federation, matrices, k), settings)[1].popitem()[1])
+    whole = {name: len(mark.whole) for name, mark in found.items()}
+    return whole, max(mark.fragment for mark in found.values())
+
+
+@METHODS
+def test_the_decoded_answers_are_the_sites_own_products(open_sites, settings):
+    """Without this, a change of format could blind every other test here."""
+    run = Run(open_sites, mixed_lengths(), 24)
+    for view, rows, _ in observe(open_sites, run, settings)[1].values():
+        w, product, _ = view.answers[-1]
+        scores = rows @ w - view.mean @ w
+        true = rows.T @ scores - np.outer(view.mean, scores.sum(axis=0))
+        assert np.linalg.norm(product - true) < 0.15 * np.linalg.norm(true)
+        assert np.allclose(view.totals, rows.sum(axis=0), atol=1e-4)
+
+
+@METHODS
+def test_rare_items_give_rows_away_unless_shielded(open_sites, guarded_sites, settings):
+    whole, _ = rebuilt(open_sites, mixed_lengths(), 40, settings)
+    assert whole["lone items"] >= 10 and whole["twin items"] >= (settings is TEXTBOOK)
+    whole, fragment = rebuilt(guarded_sites, mixed_lengths(), 40, settings)
+    assert not any(whole.values()), f"the largest fragment has {fragment[0]} of {fragment[1]}"
+
+
+def test_a_heavy_row_is_a_direction_unless_shortened(open_sites, guarded_sites):
+    sites, heavy = split(tastes(3000, 900, groups=6)), 11.0 * (np.arange(900)[None] % 15 == 7)
+    sites[-1] = sp.vstack([sites[-1], sp.csr_array(heavy)], format="csr")
+
+    def cosine(federation):
+        view, rows, _ = observe(federation, Run(federation, sites, 4), TEXTBOOK)[1].popitem()[1]
+        return closest_cosine(view, rows)
+
+    assert cosine(open_sites) > 0.99
+    assert cosine(guarded_sites) < 0.9
+
+
+@METHODS
+@pytest.mark.parametrize(("rows", "recovery"), [(1, "moments"), (20, "span")])
+def test_a_tiny_site_gives_its_rows_away(open_sites, guarded_sites, settings, rows, recovery):
+    x = tastes(2000, 900) > 0
+    sites = [1.0 * part for part in (x[:1000], x[1000:-rows], x[-rows:])]
+    assert rebuilt(open_sites, sites, 16, settings)[0][recovery] >= rows / 2
+    with pytest.raises(Refused, match="non-empty rows"):
+        rebuilt(guarded_sites, sites, 16, settings)
+
+
+def test_a_thin_scatter_matrix_gives_rows_away(open_sites, guarded_sites):
+    sites = split(sp.random_array((1200, 120), density=0.025, rng=0).astype(bool) * 1.0)
+    assert rebuilt(open_sites, sites, 32)[0]["pairs"] >= 20
+    with pytest.raises(Refused, match="outline"):
+        rebuilt(guarded_sites, sites, 32)
+
+
+def test_a_lone_item_of_narrow_data_gives_its_row_away(open_sites, guarded_sites):
+    common = sp.random_array((1500, 60), density=0.2, rng=0).astype(bool)
+    sites = split(1.0 * sp.hstack([common, sp.eye_array(1500, 10, k=-1490)]))
+    assert rebuilt(open_sites, sites, 20)[0]["pairs"] == 10
+    assert not any(rebuilt(guarded_sites, sites, 20)[0].values())
+
+
+@pytest.mark.parametrize("new_keys", [False, True])
+def test_two_snapshots_give_away_the_row_between_them(open_sites, guarded_sites, new_keys):
+    sites, row = split(tastes(1500, 300, seed=1 + new_keys)), tastes(1, 300, seed=9)
+
+    def difference(federation):
+        run, more = Run(federation, sites, 4), sp.vstack([sites[-1], row], format="csr")
+        before = observe(federation, run)[1].popitem()[1][0]
+        if new_keys:
+            run.clients[-1].rows.erase(run.name, range(sites[-1].shape[0]))
+        run.put(-1, np.arange(more.shape[0]) + 10_000 * new_keys, more)
+        after = observe(federation, run)[1].popitem()[1][0]
+        return from_two_snapshots(before, after)
+
+    assert difference(open_sites).tolist() == row.indices.tolist()
+    with pytest.raises(Refused, match="two means"):
+        difference(guarded_sites)
