@@ -53,19 +53,25 @@ def dominant_everywhere():
     return split(x + 1000 * np.outer(random.normal(size=1500), axis / np.linalg.norm(axis))), 10
 
 
-def near_ties():
+def near_ties(spread=0.02, k=32):
     random = rng()
     group = np.arange(12000) % 240
     columns = (5 * group[:, None] + np.arange(5)).ravel()
-    scores = random.choice([-1.0, 1.0], 12000) * (1 + 0.02 * random.random(240))[group]
+    scores = random.choice([-1.0, 1.0], 12000) * (1 + spread * random.random(240))[group]
     x = sp.csr_array((scores.repeat(5), (np.arange(12000).repeat(5), columns)))
-    return split(x + 0.1 * sp.random_array(x.shape, density=0.005, rng=random)), 32
+    return split(x + 0.1 * sp.random_array(x.shape, density=0.005, rng=random)), k
 
 
 def low_rank(rank, columns):
     random = rng()
     x = random.integers(-3, 4, (900, rank)) @ random.integers(-3, 4, (rank, columns))
     return split(x.astype(np.float32)), 10
+
+
+def low_rank_with_faint_noise():
+    random = rng()
+    x = random.integers(-3, 4, (900, 2)) @ random.integers(-3, 4, (2, 500))
+    return split(x + 0.01 * random.normal(size=x.shape)), 4
 
 
 def with_empty_parts():
@@ -89,6 +95,8 @@ CASES = {
         10,
     ),
     "near ties": near_ties,
+    "nearer ties, few components": lambda: near_ties(0.003, 4),
+    "low rank with faint noise": low_rank_with_faint_noise,
     "rank below k, wide": lambda: low_rank(3, 500),
     "rank below m, wide": lambda: low_rank(13, 500),
     "rank below k, narrow": lambda: low_rank(3, 20),
@@ -198,3 +206,18 @@ def test_a_warm_start_finds_a_new_trend_and_keeps_its_axes(open_sites):
     assert max(drift) > 1 and np.median(drift) < 0.1
     overlap = model.components_ @ parent.components_.T
     assert (overlap.min(axis=1) > -0.5).all()
+
+
+def test_a_warm_start_is_cheaper_and_finds_a_trend_too_thin_for_any_site(open_sites):
+    matrices, k = buried_direction()
+    old = [x.tocsr()[:4000] for x in matrices]
+    run = Run(open_sites, old, k)
+    cold = run.fit().manifest
+    trend = sp.lil_array((100, 1300))
+    trend[:, :10] = 0.85
+    for site in range(3):
+        run.put(site, 10_000 + np.arange(100), trend.tocsr())
+    model = run.fit(parent="latest", warm=True)
+    assert run.accuracy(model, [*old, *[trend.tocsr()] * 3]).passes
+    assert np.linalg.norm(model.components_[0, :10]) > 0.99
+    assert model.manifest.solution.rounds < cold.solution.rounds

@@ -2,10 +2,11 @@
 
 from msgspec import Struct
 
+from farspan.solver.layout import Layout
 from farspan.specs import SolverSettings
 
-_BITS_PER_ROUND = {"fast": 3.5, "float32": 64.0, "textbook": 128.0}  # per value, up and down
-_TYPICAL_ROUNDS = {"fast": 7, "float32": 6, "textbook": 30}
+_BITS_PER_ROUND = {"fast": 3.8, "float32": 64.0, "textbook": 128.0}  # per value, up and down
+_TYPICAL_ROUNDS = {"fast": 4, "float32": 4, "textbook": 30}
 
 
 class Estimate(Struct, frozen=True):
@@ -16,9 +17,9 @@ class Estimate(Struct, frozen=True):
 
 
 def estimate(columns: int, k: int, sites: int, settings: SolverSettings) -> Estimate:
-    """All links' bytes, without retries."""
-    width = min(columns, k + max(8, k // 4) + 4)
+    """All links' bytes, without retries. Heavy tails take a quarter less, and flat spectra more."""
+    width = min(columns, Layout(columns, k, settings).width)
     rounds = _TYPICAL_ROUNDS[settings.method] if settings.rounds is None else settings.rounds
-    large = columns * (16 + width * (rounds + 1) * _BITS_PER_ROUND[settings.method] / 8)
-    small = width * width * (32 * rounds + 2 * sites * sites) + 50_000
+    large = columns * (6 + width * (rounds + 1) * _BITS_PER_ROUND[settings.method] / 8)
+    small = width * width * (10 * (rounds + 1) + 0.6 * sites * sites) + 30_000
     return Estimate(int((sites - 1) * (large + small)), rounds)

@@ -6,6 +6,7 @@ from farspan.engine.workspace import Workspace
 from farspan.solver import narrow
 from farspan.solver.arrays import Array, noise
 from farspan.solver.coding import Coder
+from farspan.solver.start import trend_scout
 from farspan.solver.wire import unpack_matrix
 from farspan.versions.service import VersionService
 
@@ -32,12 +33,7 @@ class Steps:
 
     async def parent(self, strip: int) -> Array:
         """The parent version's components, with zeros for items that came later."""
-        order, span = self._space.order, self._layout.span(strip)
-        assert order.parent is not None
-        block = await self._versions.items(order.model.name, order.parent, span.start, span.stop)
-        return np.pad(
-            block.components, ((0, span.stop - span.start - len(block.components)), (0, 0))
-        )
+        return (await self._parent_strip(strip))[0]
 
     async def local(self, number: int, strip: int, out: Array | None = None) -> Array:
         """What pass `number` of the local SVD multiplies by. It may be built in `out`."""
@@ -65,6 +61,7 @@ class Steps:
         if round:
             return await space.compute(coder.decode, payload, layout.width, out)
         blank = np.r_[~(await self.mix()).any(axis=0), np.ones(layout.scouts, bool)]
+        old_mean = (await self._parent_strip(strip))[1] if layout.inherited else None
 
         def start() -> Array:
             """Noise fills the scouts, and whatever the summaries' rank leaves empty."""
@@ -75,6 +72,10 @@ class Steps:
                 (len(merged), int(blank.sum())), layout.settings.seed, _START_NOISE, strip
             )
             merged[:, blank] = filler * coder.item_scale[:, None]
+            if old_mean is not None:
+                merged[:, -1] = trend_scout(
+                    shape.columns, layout.span(strip), old_mean, merged[:, -1]
+                )
             return merged
 
         return await self._after_parent(await space.compute(start), strip)
@@ -86,6 +87,13 @@ class Steps:
             return await self._space.compute(unpack_matrix, await self._space.decision("mix"))
 
         return await self._space.shared.run("merged mix", read)
+
+    async def _parent_strip(self, strip: int) -> tuple[Array, Array]:
+        order, span = self._space.order, self._layout.span(strip)
+        assert order.parent is not None
+        block = await self._versions.items(order.model.name, order.parent, span.start, span.stop)
+        later = 0, span.stop - span.start - len(block.mean)
+        return np.pad(block.components, (later, (0, 0))), np.pad(block.mean, later)
 
     async def _after_parent(self, own: Array, strip: int) -> Array:
         shape = await self._space.shape()

@@ -20,10 +20,12 @@ class _Errors(NamedTuple):
     start: float
     news: float
     step: float
+    first_residual: float = 0.7  # the total's likely size, over that of independent sites' sum
 
 
 _FINE = _Errors(0.3, 0.2, 0.15, 0.15)  # for small jobs, where this saves rounds at little cost
 _LEAN = _Errors(0.4, 0.25, 0.25, 0.3)
+_WARM = _Errors(0.4, 0.25, 0.35, 0.3, 0.22)
 _LOCAL_ERROR = 0.1
 _SCOUT_ERROR = 0.1  # more rounding noise would blind the scouts
 _FINEST_ERROR = 0.02
@@ -88,7 +90,9 @@ class Coder:
     def news(self, news: Array, values: Array, sizes: Array, first: bool) -> bytes:
         """A site's residual minus its forecast. `sizes` holds those of W and of the last step."""
         size, root = self.size(news), np.sqrt(self.sites)
-        expected = 0.7 * root * size * _inverse(values) if first else _SHRINKAGE * sizes[1]
+        expected = _SHRINKAGE * sizes[1]
+        if first:
+            expected = self._errors.first_residual * root * size * _inverse(values)
         total = self._error(self._errors.news, expected, sizes[0], values) * values
         # Sites' errors add in quadrature, unless all have the same faint news and all drop it.
         error = np.clip(_COARSEST_NEWS * size, total / self.sites, total / root)
@@ -132,6 +136,8 @@ class Coder:
 
     @property
     def _errors(self) -> _Errors:
+        if self.layout.inherited:
+            return _WARM
         return _FINE if self.layout.small else _LEAN
 
     def _error(self, share: float, step: Array, w: Array, values: Array) -> Array:

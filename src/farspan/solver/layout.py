@@ -48,7 +48,9 @@ class Layout:
 
     @property
     def m(self) -> int:
-        """The directions that the rounds refine: k and some spares."""
+        """The directions that the rounds refine: k and some spares, fewer after a warm start."""
+        if self.inherited:
+            return min(self.columns, self.k + max(8, self.k // 8))
         return self.k if self.textbook else self.guarded_directions
 
     @property

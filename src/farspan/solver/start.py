@@ -7,10 +7,12 @@ import numpy as np
 from farspan.codec.exact import pack
 from farspan.solver.arrays import Array, reciprocal
 from farspan.solver.layout import Layout
+from farspan.solver.moments import Columns
 from farspan.solver.wire import FULL_BITS, arrays_of, fold, from_lower, lower, pack_matrix, unfold
 
 _NEGLIGIBLE = 1e-12  # share of the largest eigenvalue
 _MERGE_BITS = 10
+_TREND_GAIN, _TREND_NOISE = 16, 2**-10
 
 
 def local_passes(layout: Layout) -> int:
@@ -37,6 +39,17 @@ def whitening(gram: Array, inherited: int) -> Array:
         rest[:inherited] = -known @ (known.T @ gram[:inherited, inherited:])
     mix: Array = rest @ principal_axes(rest.T @ gram @ rest, rest.shape[1])[1]
     return mix
+
+
+def trend_scout(columns: Columns, span: slice, old_mean: Array, noise: Array) -> Array:
+    """One strip of a scout that starts along the mean's move since the parent version.
+
+    A trend too thin to show at any one site still moves the federation's mean. A trace of `noise`
+    keeps the scout alive when the mean stands still.
+    """
+    move = np.ldexp(columns.mean[span] - old_mean, columns.exponent) * np.sqrt(columns.rows)
+    scout: Array = np.clip(_TREND_GAIN * move, -1, 1) * columns.used[span] + _TREND_NOISE * noise
+    return scout
 
 
 def _grid(layout: Layout) -> float:

@@ -9,16 +9,16 @@ from farspan.solver.arrays import Array, log
 from farspan.solver.layout import Layout
 from farspan.solver.ritz import NULL, gaps
 
-_FEWEST_ROUNDS = 3
 _MOST_ROUNDS = {"fast": 60, "float32": 60, "textbook": 300}
 _CAUTION = 1.2
+_EARLY_CAUTION = 1.5  # in round 2 the spares are still low, which flatters the gaps
 _FASTEST_RATE, _SLOWEST_RATE = 0.2, 0.97  # the share of the loss that a round leaves
 _TELLING_GAP = 0.09  # at this gap to the last spare, a component misses its squared residual
 _PLATEAU_ROUNDS = 12  # after which it gets ever less likely that a residual hides that much
 _FEW_COMPONENTS = 12  # with fewer, one lagging direction is not averaged away
 _ANY_COMPONENT = 10  # one component may miss this many times the job's `loss`
 _CLEAR = 0.065  # above eigenvalue k + 1, from where a component's angle is in the contract
-_PER_CLEARANCE = 25  # an angle loses its squared sine times the clearance; this is 9 degrees
+_PER_GAP = 25  # an angle loses its squared sine times the gap; this is 9 degrees
 
 
 class Verdict(NamedTuple):
@@ -57,19 +57,21 @@ def judge(history: Sequence[Array], residuals: Array, layout: Layout) -> Verdict
     hidden = np.minimum(np.square(_TELLING_GAP / gap), 2 / gap) * doubt * doubt
     hidden = np.maximum(hidden, _FASTEST_RATE) * (1 + _FEW_COMPONENTS / k)
     unexplained = np.mean(np.square(residuals) * hidden)
-    missed = float(max(to_gain.mean(), unexplained))
+    early = len(history) == 3
+    missed = float(max(to_gain.mean(), unexplained)) * (_EARLY_CAUTION if early else 1)
     clearance = 1 - values[min(k, layout.m - 1)] / np.maximum(values[:k], zero)
-    for_angle = np.minimum(_ANY_COMPONENT, _PER_CLEARANCE * np.maximum(clearance, 0.09))
+    for_angle = np.minimum(_ANY_COMPONENT, _PER_GAP * np.maximum(gap, 0.09))
     allowed = loss * np.where(clearance > _CLEAR, for_angle, _ANY_COMPONENT)
-    scouts = [past[layout.m :].max(initial=0) for past in history[-2:]]
+    was, scout = (past[layout.m :].max(initial=0) for past in history[-2:])
+    heading = scout + (scout - was) * (1 if early else 2)  # their first climb is always steep
 
     unmet = None
-    if len(history) <= _FEWEST_ROUNDS:
+    if early and not layout.inherited:
         unmet = "the scouts have not had time to settle"
     elif missed > loss:
         unmet = f"it still misses about {missed:.2g} of the variance, and {loss:g} is allowed"
     elif (to_gain > allowed).any():
         unmet = f"the variance of component {int((to_gain / allowed).argmax()) + 1} is still rising"
-    elif 3 * scouts[1] - 2 * scouts[0] > max(1.01 * values[k - 1], zero):
+    elif heading > max(1.01 * values[k - 1], zero):
         unmet = "a scout is still climbing towards a direction outside the result"
     return Verdict(missed, unmet)

@@ -1,0 +1,57 @@
+"""The stop rule, on made-up histories whose true loss is known."""
+
+import numpy as np
+import pytest
+
+from farspan.solver.layout import Layout
+from farspan.solver.stop import judge
+from farspan.specs import SolverSettings
+
+K = 32
+COLD, WARM = (Layout(10_000, K, SolverSettings(), inherited) for inherited in (0, K))
+
+
+def history(losses, gap=0.2, scouts=0.7):
+    """Ritz values that lack `losses` of a spectrum which falls by `gap` over the spares."""
+    exact = np.r_[np.linspace(3, 1, K), np.linspace(1, 1 - gap, COLD.m - K + 1)[1:]]
+    levels = np.broadcast_to(scouts, len(losses))
+    return [
+        np.r_[exact * (1 - loss), np.full(COLD.scouts, level)]
+        for loss, level in zip(losses, levels, strict=True)
+    ]
+
+
+@pytest.mark.parametrize("rate", [0.1, 0.3, 0.6, 0.9])
+def test_steady_convergence_stops_within_the_loss_and_not_long_after(rate):
+    losses = 0.05 * rate ** np.arange(100)
+    for round in range(len(losses)):
+        verdict = judge(history(losses[: round + 1]), np.zeros(K), COLD)
+        if not verdict.unmet:
+            break
+    assert losses[round] <= verdict.missed <= COLD.settings.loss
+    assert round == 3 or losses[round - 1] > COLD.settings.loss / 3
+
+
+def test_a_plateau_among_near_ties_is_not_convergence():
+    stalled, residuals = [0.02, 0.0031, 0.003, 0.003], np.full(K, 0.004)
+    assert not judge(history(stalled), residuals, COLD).unmet
+    tied = [np.minimum(values, 1) for values in history(stalled, gap=0.003)]
+    assert "still misses" in judge(tied, residuals, COLD).unmet
+
+
+def test_one_lagging_component_is_named():
+    values = history(np.zeros(4))
+    for round, past in enumerate(values):
+        past[4] *= 1 - 0.2 * 0.35**round
+    assert "component 5 " in judge(values, np.zeros(K), COLD).unmet
+
+
+def test_a_climbing_scout_holds_the_job():
+    values = history(np.zeros(4), scouts=[0.1, 0.5, 0.7, 0.9])
+    assert "scout is still climbing" in judge(values, np.zeros(K), COLD).unmet
+
+
+def test_only_a_warm_job_may_stop_after_two_rounds():
+    values = history([2e-3, 4e-4, 8e-5], scouts=[0.1, 0.55, 0.75])
+    assert judge(values, np.zeros(K), COLD).unmet
+    assert not judge(values, np.zeros(K), WARM).unmet
