@@ -1,5 +1,6 @@
 """`farspan demo`: six sites, thin links, generated users, and a check against exact PCA."""
 
+import os
 import tempfile
 from pathlib import Path
 from typing import Annotated
@@ -12,7 +13,7 @@ from farspan.cli.fit import NAME, fit_and_export, summary
 from farspan.cli.options import grouped
 from farspan.cli.progress import Steps
 from farspan.cli.sim import ShapeOptions
-from farspan.errors import FarspanError
+from farspan.errors import BadInput, FarspanError
 from farspan.jobs.api import JobRequest
 from farspan.specs import ModelSpec
 
@@ -26,17 +27,25 @@ app = typer.Typer()
 def demo(
     *,
     out: Annotated[Path | None, Option(metavar="DIR", help="Keep the result here.")] = None,
+    picture: Annotated[
+        Path | None, Option(metavar="FILE.png", help="Draw the result beside the exact answer.")
+    ] = None,
     shape: ShapeOptions,
     as_json: JsonOption = False,
 ) -> None:
     """Compute principal components across six simulated sites, and check them."""
+    # The check has its own threads. Those of BLAS spin, which on a busy machine is far slower.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     import numpy as np
 
+    from farspan.client.export import make_output_folder
     from farspan.inputs.arrays import open_matrix
     from farspan.inputs.generate import Recipe, matrix
-    from farspan.report.accuracy import check
+    from farspan.report.accuracy import check, exact_pca
     from farspan.sim.fit import read_inputs
 
+    if picture and picture.suffix != ".png":
+        raise BadInput(f"--picture is {picture}; its name must end in .png")
     with Steps(quiet=as_json) as steps, tempfile.TemporaryDirectory() as scratch:
         steps.show("generating", 0.0, words := "users with regional tastes, at six uneven sites")
         recipe = Recipe(ROWS, COLUMNS, ROW_LENGTH)
@@ -47,8 +56,15 @@ def demo(
         manifest = fit_and_export(inputs, model, JobRequest(model=NAME), shape, None, result, steps)
         steps.show("checking", 0.0, words := "exact PCA of the pooled rows, which no site could do")
         names = ("components", "explained_variance", "mean")
-        accuracy = check(matrices, *(np.load(result / f"{name}.npy") for name in names))
+        components, variances, mean = (np.load(result / f"{name}.npy") for name in names)
+        truth = exact_pca(matrices, K)
+        accuracy = check(matrices, components, variances, mean, truth)
         steps.show("checking", 1.0, words)
+    if picture:
+        from farspan.report.picture import draw
+
+        make_output_folder(picture.parent)
+        draw(picture, matrices, components, manifest, truth)
     text = f"\n{summary(manifest)}\nAgainst exact PCA, it {accuracy}."
     show({"manifest": manifest, "accuracy": accuracy}, as_json, text)
     if not accuracy.passes:

@@ -11,8 +11,8 @@ from matplotlib.ticker import MaxNLocator, PercentFormatter
 
 from farspan.specs import Solution
 
-_BLUE = "#2457a6"
-_GREY = "#5c6670"
+BLUE = "#2457a6"
+GREY = "#5c6670"
 _WIDE_RANGE = 30  # of largest to smallest, from which a logarithmic axis reads better
 
 
@@ -35,13 +35,18 @@ def convergence(history: Sequence[float], missed_estimate: float, loss: float) -
     best = (history[-1] or 1) / (1 - min(missed_estimate, 0.99))
     missed = [max(1 - captured / best, 1e-7) for captured in history]
     axes = _line(missed, 0, "round", "variance missed (estimated)")
-    axes.axhline(loss, color=_GREY, linestyle="--", linewidth=1, label="contract")
+    missed_axis(axes, missed, loss)
+    return _svg(axes)
+
+
+def missed_axis(axes: Axes, missed: Sequence[float], loss: float) -> None:
+    """A logarithmic axis of shares of variance missed, with the contract's line."""
+    axes.axhline(loss, color=GREY, linestyle="--", linewidth=1, label="contract")
     axes.set_yscale("log")
     axes.yaxis.set_major_formatter(lambda share, _: f"{100 * share:g}%")
     axes.tick_params(axis="y", which="minor", labelleft=False)
     axes.set_ylim(bottom=min(loss, *missed) / 4, top=max(loss, *missed) * 4)
     axes.legend(frameon=False)
-    return _svg(axes)
 
 
 def residuals(solution: Solution) -> str:
@@ -66,7 +71,7 @@ def _by_component(values: Sequence[float], label: str) -> str:
 def _line(values: Sequence[float], first: int, x_label: str, y_label: str) -> Axes:
     axes = Figure(figsize=(5.2, 3.1), layout="constrained").subplots()
     marker = "o" if len(values) <= 64 else ""
-    axes.plot(range(first, first + len(values)), values, color=_BLUE, marker=marker, markersize=3)
+    axes.plot(range(first, first + len(values)), values, color=BLUE, marker=marker, markersize=3)
     axes.set(xlabel=x_label, ylabel=y_label)
     axes.xaxis.set_major_locator(MaxNLocator(integer=True, min_n_ticks=1))
     axes.spines[["top", "right"]].set_visible(False)
