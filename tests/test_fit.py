@@ -1,6 +1,7 @@
 """`farspan fit` and `farspan demo`, run as a user runs them."""
 
 import json
+import signal
 import subprocess
 import sys
 
@@ -126,6 +127,18 @@ def test_a_refusal_names_the_file_and_row_and_writes_nothing(files, matrices, tm
     done = farspan("fit", "-k", 5, "--out", out, "--wan", "none", files[0], tmp_path / "bot.npz")
     assert done.returncode == 3 and not out.exists()
     assert "has the key '17'" in done.stderr and f"boston holds {tmp_path}/bot.npz" in done.stderr
+    assert "--policy open" in done.stderr
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
+def test_an_ended_fit_leaves_no_result_and_no_rows(files, tmp_path, number):
+    line = [*FARSPAN, "fit", "-k", "5", "--rounds", "1000", "--out", tmp_path / "out", *files[:2]]
+    line = ["env", "--default-signal=HUP", f"TMPDIR={tmp_path}", *line]
+    with subprocess.Popen(line, stderr=subprocess.PIPE, text=True) as run:
+        assert any(text.startswith("solving") for text in run.stderr)
+        run.send_signal(number)
+        assert run.wait(TIMEOUT_S) == 128 + number
+    assert not list(tmp_path.iterdir())
 
 
 @pytest.mark.parametrize(
@@ -146,10 +159,11 @@ def test_a_wrong_option_is_named(files, tmp_path, options, message):
     assert done.returncode == 2 and message in done.stderr and not (tmp_path / "out").exists()
 
 
-def test_the_demo_meets_the_contract_and_the_links_confirm_its_bytes():
-    done = farspan("demo", "--json")
+def test_the_demo_meets_the_contract_and_the_links_confirm_its_bytes(tmp_path):
+    done = farspan("demo", "--json", "--picture", tmp_path / "demo.png")
     assert done.returncode == 0, done.stderr
     report = json.loads(done.stdout)
     assert report["accuracy"]["passes"]
     counted = report["manifest"]["wan_bytes_counted_by_links"]
     assert counted <= report["manifest"]["wan_bytes"] <= 1.02 * counted
+    assert (tmp_path / "demo.png").read_bytes().startswith(b"\x89PNG")

@@ -88,8 +88,7 @@ def fit_files(
         try:
             manifest = fit_and_export(inputs, model, request, shape, folder, out, steps)
         except Refused as error:
-            named = [f"{s} holds {f}" for s, f in zip(sites, files, strict=True) if s in str(error)]
-            raise Refused(f"{error} ({'; '.join(named)})" if named else str(error)) from None
+            raise Refused(_for_one_owner(str(error), sites, files)) from None
     show(manifest, as_json, f"{summary(manifest)}\nThe result is in {out}.")
 
 
@@ -148,6 +147,17 @@ def _check_writable(out: Path) -> None:
         tempfile.TemporaryFile(dir=nearest).close()
     except OSError as error:
         raise BadInput(f"cannot write the result to the folder {out}: {error.strerror}") from None
+
+
+def _for_one_owner(refusal: str, sites: Sequence[str], files: Sequence[Path]) -> str:
+    """Sites word a refusal for each other. Whoever runs `fit` has their files and their policy."""
+    named = [
+        f"{site} holds {file}" for site, file in zip(sites, files, strict=True) if site in refusal
+    ]
+    text = f"{refusal} ({'; '.join(named)})" if named else refusal
+    if "policy" in refusal or "reveal" in refusal:
+        text += ". If these rows need no protection, --policy open turns the guards off"
+    return text
 
 
 def _site(choice: str, sites: Sequence[str]) -> str:

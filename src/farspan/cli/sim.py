@@ -75,7 +75,9 @@ def running(folder: Path | None, sites: int, shape: dict[str, Any]) -> Iterator[
     """Takes `farspan sim` commands. With no folder, only a failure leaves files."""
     from farspan.sim.federation import Federation
 
-    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    for ending in (signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(ending) != signal.SIG_IGN:  # as under nohup
+            signal.signal(ending, lambda number, _: sys.exit(128 + number))
     with ExitStack() as stack:
         home = folder or stack.enter_context(tempfile.TemporaryDirectory(prefix="farspan-"))
         federation = stack.enter_context(Federation(home, sites, **shape))

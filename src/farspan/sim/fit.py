@@ -75,8 +75,8 @@ def fit(
         if progress := status.progress:
             share = progress.round / (max(progress.rounds_estimate, progress.round) + 1)
             words = f"round {progress.round}" if progress.phase == "round" else progress.phase
-            if progress.missed_estimate is not None:
-                words += f", about {progress.missed_estimate:.3%} short of the best"
+            if progress.phase == "round" and progress.missed_estimate is not None:
+                words += f", from about {progress.missed_estimate:.3%} short of the best"
             show("solving", share, words)
 
     bytes_before = sum(federation.link_bytes().values())
