@@ -39,7 +39,7 @@ class Policy(Spec, frozen=True, kw_only=True):
 
     shorten_long_rows: bool = True
     max_row_cosine: Annotated[float, Meta(gt=0, le=1)] | None = 0.99
-    min_rows_per_direction: Annotated[int, Meta(ge=0)] = 2
+    min_rows_per_direction: Annotated[float, Meta(ge=0, le=1e9)] = 1.5
     refuse_thin_scatter: bool = True
     min_changed_rows: Annotated[int, Meta(ge=0, le=200)] = 10
     shield: bool = True

@@ -32,8 +32,8 @@ def test_clipping_lets_the_same_rows_through(guarded_sites):
 
 def test_a_tiny_site_is_refused_but_an_empty_one_is_not(guarded_sites):
     x = tastes(3000, 300)
-    with pytest.raises(Refused, match=f"site {guarded_sites.sites[2]}.*32 non-empty rows"):
-        Run(guarded_sites, [x[:1500], x[1500:2969], x[2969:]], 8).fit()
+    with pytest.raises(Refused, match=f"site {guarded_sites.sites[2]}.*24 non-empty rows"):
+        Run(guarded_sites, [x[:1500], x[1500:2977], x[2977:]], 8).fit()
     run = Run(guarded_sites, split(x, (0.5, 0.5, 0)), 8)
     assert run.accuracy(run.fit()).passes
 

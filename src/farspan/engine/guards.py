@@ -1,5 +1,6 @@
 """The checks that a site makes before it lets a summary leave."""
 
+import math
 from typing import NoReturn
 
 import numpy as np
@@ -26,7 +27,8 @@ class Guards:
 
     async def check_snapshot(self, filled_rows: int, fingerprint: Array) -> None:
         """Refuse a snapshot that is too small, or too like an earlier one, to hide a row."""
-        fewest = self._policy.min_rows_per_direction * self._space.layout.guarded_directions
+        directions = self._space.layout.guarded_directions
+        fewest = math.ceil(self._policy.min_rows_per_direction * directions)
         if 0 < filled_rows < fewest:
             raise Refused(
                 f"site {self._space.site} has fewer than the {fewest} non-empty rows that its "
