@@ -10,6 +10,7 @@ import json
 import sys
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
+from itertools import chain
 
 import msgspec
 import scipy.sparse as sp
@@ -17,9 +18,9 @@ import scipy.sparse as sp
 from farspan.errors import Refused
 from farspan.inputs.generate import Recipe, matrix
 from farspan.sim.federation import Federation
-from farspan.specs import OPEN_POLICY, Policy, SolverSettings
+from farspan.specs import OPEN_POLICY, Policy, SolverSettings, Weighting
 from tests.engine.harness import Run, split
-from tests.leak.score import closest_cosine
+from tests.leak.score import Mark, closest_cosine
 from tests.leak.trial import marks, observe
 
 SHARES = 0.30, 0.22, 0.17, 0.14, 0.10, 0.07
@@ -33,6 +34,7 @@ def arguments():
     parser.add_argument("--set", action="append", default=[], metavar="SETTING=VALUE")
     parser.add_argument("--method", choices=["fast", "float32", "textbook"], default="fast")
     parser.add_argument("--rounds", type=int)
+    parser.add_argument("--weighting", default="{}", help='JSON, such as {"row_norm": "unit"}')
     return parser.parse_args()
 
 
@@ -46,11 +48,12 @@ def main():
     fields = msgspec.to_builtins(OPEN_POLICY if options.policy == "open" else Policy())
     fields |= {name: json.loads(value) for name, value in (s.split("=") for s in options.set)}
     policy = msgspec.convert(fields, Policy)
+    weighting = msgspec.json.decode(options.weighting, type=Weighting)
     with (
         tempfile.TemporaryDirectory() as folder,
         Federation(folder, len(matrices), wan=None, policy=policy) as federation,
     ):
-        run = Run(federation, matrices, options.k)
+        run = Run(federation, matrices, options.k, weighting)
         try:
             model, sites = observe(
                 federation, run, SolverSettings(method=options.method, rounds=options.rounds)
@@ -61,20 +64,22 @@ def main():
         quality = model.manifest.solution.quality
         print(f"The shield left out {quality.shield_entries:,} entries, ", end="")
         print(f"and puts their cost at {quality.shield_cost:.2%}.")
-        print(
-            f"After {model.manifest.solution.rounds} rounds the result {run.accuracy(model)}.",
-            flush=True,
-        )
-    whole = 0
+        if weighting == Weighting():
+            print(f"With that, the result {run.accuracy(model)}.", flush=True)
+    totals = []
     with ProcessPoolExecutor(3) as pool:
         pending = {site: pool.submit(marks, *seen) for site, seen in sites.items()}
         for site, (view, rows, _) in sites.items():
-            cosine = closest_cosine(view, rows)
-            print(f"{site}, {view.rows:,} rows: the closest direction has cosine {cosine:.3f}")
+            print(f"{site}, {view.rows:,} rows")
+            if weighting == Weighting():
+                print(f"  the closest direction has cosine {closest_cosine(view, rows):.3f}")
             for name, mark in pending[site].result().items():
                 print(f"  {name:11}{mark}", flush=True)
-                whole += len(mark.whole)
-    return int(whole > 0)
+            totals.append(mark)
+    whole, common, fragments, mostly = zip(*totals, strict=True)
+    total = Mark([*chain(*whole)], sum(common), max(fragments), sum(mostly))
+    print(f"Of {sum(view.rows for view, *_ in sites.values()):,} rows in all: {total}.")
+    return int(bool(total.whole))
 
 
 if __name__ == "__main__":

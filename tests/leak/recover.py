@@ -15,8 +15,15 @@ def standing_out(vector):
 
 
 def from_moments(view):
-    """A site with one row sends it as its totals."""
-    yield np.flatnonzero(view.counts)
+    """A site with one row sends it as its totals. Elsewhere, a lone item's total is its value,
+    and once rows are scaled by their lengths, equal values point to one row.
+    """
+    lone = np.flatnonzero(view.counts == 1)
+    yield lone
+    values = view.totals[lone] / view.idf[lone]
+    order = np.argsort(values)
+    steps = np.diff(values[order]) > 3e-7 * abs(values[order][1:])
+    yield from np.split(lone[order], np.flatnonzero(steps) + 1)
 
 
 def from_two_snapshots(before, after):
@@ -185,8 +192,7 @@ def from_pairs(products):
 
 def guesses(view):
     """Every recovery that applies to one job: its name and its guesses."""
-    if view.rows == 1:
-        yield "moments", from_moments(view)
+    yield "moments", from_moments(view)
     yield "directions", from_directions(view)
     if view.scatter is not None:
         yield "pairs", from_pairs(uncentred(view))

@@ -20,5 +20,7 @@ def observe(federation, run, settings=None):
 
 
 def marks(view, rows, everyone):
-    """What each recovery achieves, by its name."""
-    return {name: mark(found, rows, everyone) for name, found in guesses(view)}
+    """What each recovery achieves, by its name, and what they achieve together."""
+    found = {name: list(each) for name, each in guesses(view)}
+    found["together"] = [items for each in found.values() for items in each]
+    return {name: mark(each, rows, everyone) for name, each in found.items()}

@@ -36,6 +36,7 @@ class View:
     counts: np.ndarray  # of its rows that have each item
     totals: np.ndarray  # of each item's values there
     mean: np.ndarray  # the federation's
+    idf: np.ndarray  # or ones
     item_scale: np.ndarray  # the size of each item's rounding errors, relative to the others'
     directions: list[np.ndarray] = field(default_factory=list)  # (items, any): summary, components
     answers: list[Answer] = field(default_factory=list)
@@ -88,7 +89,10 @@ class Replay(Workspace):
         shape = await self.shape()
         counts, totals, rows = await self._moments(site)
         scale = shape.columns.item_scale(slice(None))
-        view = View(rows, counts, totals, shape.columns.mean, scale, [components.T])
+        idf = np.ones(len(scale))
+        if self.manifest.model.weighting.idf:
+            idf = np.concatenate([arrays_of(strip)[0] for strip in await self.broadcasts("idf")])
+        view = View(rows, counts, totals, shape.columns.mean, idf, scale, [components.T])
         unit = 4.0**-shape.columns.exponent
         if shape.narrow:
             used, width = shape.columns.used, shape.columns.used_count
