@@ -19,7 +19,7 @@ from farspan.errors import BadInput, NotFound, Unavailable
 from farspan.failpoints import Trap
 from farspan.rows.batch import Batch
 from farspan.sim.control import command, controlled
-from farspan.sim.federation import Federation
+from farspan.sim.federation import Federation, _fair_memory_bytes
 
 FARSPAN = [sys.executable, "-m", "farspan.cli"]
 
@@ -150,3 +150,8 @@ def test_a_folder_starts_again_when_its_ports_are_taken(tmp_path):
             stack.enter_context(socket.create_server(address))
         second = stack.enter_context(Federation(tmp_path, sites=["a"]))
         assert RowsClient(second.connect("a")).dataset("d").columns == 7
+
+
+def test_the_nodes_share_a_container_s_memory_and_not_the_machine_s(monkeypatch):
+    monkeypatch.setattr("farspan.sim.federation.machine_memory_bytes", lambda: 6 * 2**30)
+    assert _fair_memory_bytes(6) == 2**29

@@ -1,7 +1,6 @@
 """A federation of real node processes on this machine, and the faults that it can be given."""
 
 import math
-import os
 import shutil
 import signal
 import time
@@ -13,7 +12,7 @@ from typing import Any, Literal, Self, TypeVar
 import msgspec
 
 from farspan.client.connection import Connection, url
-from farspan.config import MAX_NODES, MIB, MIN_NODES, usable_cores
+from farspan.config import MAX_NODES, MIB, MIN_NODES, machine_memory_bytes, usable_cores
 from farspan.errors import BadInput, FarspanError, NotFound, Unavailable
 from farspan.failpoints import FaultReport, Faults, Trap
 from farspan.node.api import AddNode, Health, MemberStatus
@@ -364,8 +363,7 @@ def _fair_threads(nodes: int) -> int:
 
 
 def _fair_memory_bytes(nodes: int) -> int:
-    machine_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    return max(256 * MIB, machine_bytes // 2 // nodes)
+    return max(256 * MIB, machine_memory_bytes() // 2 // nodes)
 
 
 def _replace_tree(source: Path, target: Path) -> None:
