@@ -76,3 +76,11 @@ def test_a_thin_scatter_matrix_is_refused_but_a_fuller_one_is_not(guarded_sites)
         Run(guarded_sites, rows(0.03), 25).fit()
     run = Run(guarded_sites, rows(0.15), 25)
     assert run.accuracy(run.fit()).passes
+
+
+def test_a_dense_table_with_a_few_thin_columns_passes(guarded_sites):
+    thin = sp.random_array((900, 30), density=0.02, rng=0).astype(bool)
+    run = Run(
+        guarded_sites, split(sp.hstack([np.random.default_rng(0).random((900, 40)), thin])), 25
+    )
+    assert run.fit().manifest.solution.rows == 900

@@ -75,7 +75,7 @@ class Guards:
     async def _check_pairs(self) -> None:
         """Where few items go together, the items that go with both of two items are one row."""
         columns = (await self._space.shape()).columns
-        if len(columns.full) == columns.used_count:
+        if 2 * len(columns.full) > columns.used_count:
             return
         replies = await self._crew.on_shards(Task(Op.PAIRS))
         counts = await self._space.compute(lambda: companions(np.sum(replies, axis=0)[0]))

@@ -62,15 +62,15 @@ def closest_rows(rows: Rows, columns: Columns, scaled_axes: Array) -> tuple[Arra
 
 
 def _patterns(rows: Rows, columns: Columns) -> Iterator[Array]:
-    """Chunks of 1 for each entry and 0 elsewhere, over the used columns that are not full."""
-    thin = ~np.isin(np.flatnonzero(columns.used), columns.full)
+    """Chunks of 1 for each entry and 0 elsewhere. Every row has the full columns."""
+    full = np.isin(np.flatnonzero(columns.used), columns.full)
     for _, chunk in _chunks(rows, columns):
-        yield (chunk[:, thin] != 0).astype(np.float32)
+        yield ((chunk != 0) | full).astype(np.float32)
 
 
 def pair_counts(rows: Rows, columns: Columns) -> Array:
-    """How many of a shard's rows have each pair of the used columns that are not full."""
-    total = np.zeros((columns.used_count - len(columns.full),) * 2, np.int64)
+    """How many of a shard's rows have each pair of the used columns."""
+    total = np.zeros((columns.used_count,) * 2, np.int64)
     for chunk in _patterns(rows, columns):
         total += (chunk.T @ chunk).astype(np.int64)
     return total
