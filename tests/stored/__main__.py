@@ -1,0 +1,135 @@
+"""`python -m tests.stored` keeps the data folders of a short history, as this release writes them.
+
+Run it once for each release, and commit the archive. An older release's is never made again.
+"""
+
+import json
+import tarfile
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from importlib import metadata
+from pathlib import Path
+
+import numpy as np
+import scipy.sparse as sp
+
+from farspan import Client
+from farspan.client.operator import OperatorClient
+from farspan.jobs.api import JobRequest
+from farspan.node.api import Revoke
+from farspan.rows.batch import Batch
+from farspan.sim.federation import Federation
+from farspan.sitelog.machine import COMPACT_RECORDS
+from farspan.specs import ModelSpec, Weighting
+from tests.stored.survey import DATASET, SITES, survey
+
+ITEMS = ["007", "naïve", *(f"track {number}" for number in range(22))]
+KEPT = ("node.json", "sitelog", "rows", "versions", "audit")  # the rest is cache
+PATIENCE_S = 300
+
+
+class History:
+    """Loads rows, and keeps its own account of what each site should then hold."""
+
+    def __init__(self, federation):
+        self.at = {site: Client(federation.connect(site)) for site in SITES}
+        self.rows = {site: {} for site in SITES}
+        self.batch_ids = {site: [] for site in SITES}
+        self.jobs = []
+        self._random = np.random.default_rng(0)
+
+    def put(self, site, numbers, op="replace", scale=1.0):
+        tastes = self._random.random((len(numbers), 3)) ** 2 * [6, 3, 1.5]
+        liked = np.eye(3)[np.arange(len(ITEMS)) % 3].T
+        values = self._random.poisson(0.3 + tastes @ liked) * scale
+        keys = [f"listener {number}" for number in numbers]
+        batch = Batch.from_matrix(keys, sp.csr_array(values), op)
+        self.at[site].rows.put(DATASET, self._batch_id(site), batch)
+        for key, row in zip(keys, values, strict=True):
+            self.rows[site][key] = row + (self.rows[site].get(key, 0) if op == "add" else 0)
+
+    def erase(self, site, number, **when):
+        key = f"listener {number}"
+        self.at[site].rows.erase(DATASET, [key], batch_id=self._batch_id(site), **when)
+        del self.rows[site][key]
+
+    def run(self, model, **request):
+        self.jobs.append(job := f"night-{len(self.jobs) + 1}")
+        jobs = self.at[SITES[0]].jobs
+        jobs.submit(JobRequest(model=model, **request), job)
+        jobs.wait(job, PATIENCE_S, linger_s=PATIENCE_S)
+
+    def _batch_id(self, site):
+        self.batch_ids[site].append(batch_id := f"batch-{len(self.batch_ids[site])}")
+        return batch_id
+
+
+def until(condition):
+    deadline_s = time.monotonic() + PATIENCE_S
+    while not condition():
+        assert time.monotonic() < deadline_s
+        time.sleep(0.2)
+
+
+def live(federation):
+    """Play the history, and return what a later release must find."""
+    history, (east, west) = History(federation), SITES
+    home = history.at[east]
+    home.rows.create_dataset(DATASET, items=ITEMS[:20])
+    home.rows.add_items(DATASET, ITEMS[20:])
+    weighting = Weighting(values="log1p", idf=True, row_norm="unit")
+    for name, fields in (("raw", {}), ("weighted", {"weighting": weighting})):
+        home.jobs.create_model(ModelSpec(name=name, dataset=DATASET, k=3, **fields))
+        home.jobs.wait_declared(name)
+    for site in SITES:
+        history.put(site, range(80))
+        history.at[site].rows.seal(DATASET, "monday")
+    history.run("raw", wait_for_seal="monday")
+
+    history.erase(east, 3, within_s=0)  # compacted at once
+    until(lambda: home.rows.holdings(DATASET).erasures[0].done)
+    history.erase(west, 4)  # left for whoever opens the folders
+    for site in SITES:
+        history.put(site, range(70, 100))
+        history.put(site, range(60, 75), "add", scale=0.1)  # these need float64
+    history.at[west].rows.quarantine(DATASET, "listener 5", "a robot")
+    del history.rows[west]["listener 5"]
+    history.run("raw", warm=True)
+    history.run("weighted")
+    OperatorClient(home.connection).revoke(Revoke(east, "abc123", "lost"))
+
+    # One site's log keeps every command, and the other's becomes a checkpoint of every table.
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(lambda _: home.rows.seal(DATASET, "monday"), range(COMPACT_RECORDS)))
+    return {
+        "batch_ids": history.batch_ids,
+        "jobs": history.jobs,
+        "rows": {s: [row.tolist() for row in rows.values()] for s, rows in history.rows.items()},
+        "survey": survey(federation, history.batch_ids, history.jobs),
+    }
+
+
+def anonymous(member):
+    return member.replace(uid=0, gid=0, uname="", gname="", mtime=0, deep=False)
+
+
+def main():
+    archive = Path(__file__).with_name(f"{metadata.version('farspan')}.tar.xz")
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        with Federation(folder, SITES, wan=None, threads=1) as federation:
+            (folder / "expected.json").write_text(json.dumps(live(federation)))
+            nodes = [(site, node) for site in SITES for node in federation.nodes(site)]
+            for site in SITES:
+                federation.stop(site)
+            until(lambda: all(federation.state(*node).pid is None for node in nodes))
+        kept = [path for part in KEPT for path in sorted(folder.glob(f"data/*/*/{part}"))]
+        with tarfile.open(archive, "x:xz") as tar:
+            for path in [folder / "expected.json", *kept]:
+                tar.add(path, path.relative_to(folder), filter=anonymous)
+    print(f"wrote {archive.name}, {archive.stat().st_size:,} bytes")
+
+
+if __name__ == "__main__":
+    main()

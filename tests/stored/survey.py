@@ -1,0 +1,52 @@
+"""All that a federation's clients can read of its stored data, as plain values."""
+
+import msgspec
+
+from farspan import Client
+from farspan.client.operator import OperatorClient
+
+SITES = ("east", "west")
+DATASET = "plays"
+
+
+def survey(federation, batch_ids, jobs):
+    """`batch_ids` are by site. Nothing in the answer depends on when it is asked for."""
+    return {site: _of_site(federation.connect(site), batch_ids[site], jobs) for site in SITES}
+
+
+def _of_site(connection, batch_ids, jobs):
+    client = Client(connection)
+    held = client.rows.holdings(DATASET)
+    models = [status.model for status in client.jobs.models()]
+    statuses = [client.jobs.status(job) for job in jobs]
+    found = {
+        "datasets": client.rows.datasets(),
+        "catalogue": client.rows.catalogue(DATASET),
+        "receipts": [client.rows.receipt(DATASET, batch_id) for batch_id in batch_ids],
+        "seals": held.seals,
+        "erasures": [(each.batch_id, each.rows, each.deadline_us) for each in held.erasures],
+        "quarantines": client.rows.quarantines(DATASET),
+        "models": models,
+        "versions": {model.spec.name: _versions(client, model.spec.name) for model in models},
+        "jobs": [(s.job, s.request, s.state, s.version, s.reason, s.wan_bytes) for s in statuses],
+        "ledger": {job: list(client.audit.crossings(job)) for job in jobs},
+        "revocations": OperatorClient(connection).revocations(),
+    }
+    return msgspec.json.decode(msgspec.json.encode(found))
+
+
+def _versions(client, name):
+    versions = []
+    for summary in client.versions.history(name):
+        with client.model(name, summary.version, cache_bytes=0) as model:
+            versions.append(
+                {
+                    "latest": summary.latest,
+                    "manifest": model.manifest,
+                    "components": model.components_.tolist(),
+                    "mean": model.mean_.tolist(),
+                    "idf": None if model.idf_ is None else model.idf_.tolist(),
+                    "looked up": model.lookup([1]).components.tolist(),
+                }
+            )
+    return versions

@@ -1,0 +1,84 @@
+"""This release opens the data folders of every release before it, whole.
+
+The nodes get new keys and ports, and a clock that is years from the one that wrote the folders.
+"""
+
+import json
+import tarfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+import scipy.sparse as sp
+
+from farspan import Client
+from farspan.errors import Refused
+from farspan.jobs.api import JobRequest
+from farspan.report.accuracy import check
+from farspan.rows.batch import Batch
+from farspan.sim.federation import Federation
+from tests.stored.survey import DATASET, SITES, survey
+
+ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
+YEAR_S = 365 * 86_400
+PATIENCE_S = 300
+
+each_release = pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+
+
+def files(archive):
+    with tarfile.open(archive) as tar:
+        return {each.name: tar.extractfile(each).read() for each in tar if each.isfile()}
+
+
+def narrowed(found, expected):
+    """`found`, without the fields that later releases have added."""
+    if isinstance(found, dict) and isinstance(expected, dict):
+        return {name: narrowed(found[name], expected[name]) for name in found.keys() & expected}
+    if isinstance(found, list) and isinstance(expected, list) and len(found) == len(expected):
+        return list(map(narrowed, found, expected))
+    return found
+
+
+def test_the_first_release_is_kept():
+    assert "0.1.0.tar.xz" in [archive.name for archive in ARCHIVES]
+
+
+@each_release
+def test_an_archive_holds_no_key_no_path_and_no_erased_row(archive):
+    for name, content in files(archive).items():
+        assert not [text for text in (b"-----BEGIN", b"/tmp/", b"/home/") if text in content], name
+        assert not (name.startswith("data/east") and b"listener 3\0" in content), name
+
+
+@each_release
+@pytest.mark.parametrize("years", [-5, 20])
+def test_everything_is_read_back_and_the_next_job_runs(archive, years, tmp_path):
+    for name, content in files(archive).items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_bytes(content)
+    expected = json.loads((tmp_path / "expected.json").read_text())
+    with Federation(tmp_path, SITES, wan=None, threads=1) as federation:
+        for site in SITES:
+            federation.skew_clock(site, offset_s=years * YEAR_S)
+        found = survey(federation, expected["batch_ids"], expected["jobs"])
+        assert narrowed(found, expected["survey"]) == expected["survey"]
+
+        client = Client(federation.connect(SITES[1]))
+
+        def run():
+            job = client.jobs.submit(JobRequest(model="raw", warm=True)).job
+            return client.model("raw", client.jobs.wait(job, PATIENCE_S).version)
+
+        model = run()
+        rows = [sp.csr_array(np.array(expected["rows"][site])) for site in SITES]
+        assert (model.version, model.manifest.parent) == (3, 2)
+        assert model.n_samples_ == sum(each.shape[0] for each in rows)
+        accuracy = check(rows, model.components_, model.explained_variance_, model.mean_)
+        assert accuracy.passes, accuracy
+
+        # The guard still knows the snapshots that the old release summarised.
+        keys, row = ["listener 9"], rows[1][[0]]
+        client.rows.put(DATASET, "one-more", Batch.from_matrix(keys, row))
+        with pytest.raises(Refused, match="already summarised"):
+            run()
