@@ -7,6 +7,7 @@ from farspan.specs import SolverSettings
 
 SCOUTS = 4
 _STRIP_BYTES = 8 * 2**20
+_WIDEST_STRIP = 2**14  # that the kernels take
 _USUAL_STRIPS, _FEWEST_STRIPS = 32, 8
 _SMALL_JOB_VALUES = 2**23
 
@@ -71,7 +72,7 @@ class Layout:
     @cached_property
     def strip_width(self) -> int:
         """Columns in a strip, a power of two."""
-        fitting = min(8192, _STRIP_BYTES // (4 * self.width))
+        fitting = min(_WIDEST_STRIP, _STRIP_BYTES // (4 * self.width))
         # More strips share out better, but each costs some thirty calls a round at every site.
         worth_its_calls = min(_STRIP_BYTES // (8 * self.width), self.columns // _FEWEST_STRIPS)
         widest = min(fitting, max(self.columns // _USUAL_STRIPS, worth_its_calls))
