@@ -6,6 +6,7 @@ from farspan.solver.arrays import Array, reciprocal
 from farspan.specs import Policy
 
 _FEEDBACK, _MOST_GROWTH = 2, 4  # fitted to exact PCA of real and generated rows
+_CAUTION = 1.2  # other rows follow too
 
 
 def shielded(row: Array, rows: int, support: Array, policy: Policy, narrow: bool) -> Array:
@@ -45,5 +46,5 @@ def shield_cost(gain: Array, sums_of_squares: Array) -> float:
     """The share of captured variance that leaving entries out has cost, from all `hidden_gain`."""
     total = sums_of_squares.sum()
     real = np.where(sums_of_squares > 1e-11 * total, sums_of_squares, 0)
-    lost = float((gain * reciprocal(real)).sum())
+    lost = _CAUTION * float((gain * reciprocal(real)).sum())
     return lost / float(total + lost) if lost else 0.0
