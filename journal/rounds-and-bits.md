@@ -1,0 +1,69 @@
+# Spending fewer rounds and bits
+
+## Problem
+
+The first engine took 7 rounds and 33.7 bits per entry on Gowalla at k = 64. The goals were 25 bits
+there and 20 at k = 200 on large inputs, with the median item's loadings within 10%. A round costs
+about 0.6 s of latency and a pass over the rows, so bits must not be bought with rounds.
+
+## Options
+
+Each ran once, in one process, over the real solver and codec with six sites. Bits leave out the small
+matrices. "Tail" is the median item's error after the best rotation onto exact PCA.
+
+Gowalla, k = 64, after 6 rounds:
+
+| change | missed | tail | bits | outcome |
+| --- | --- | --- | --- | --- |
+| none: 40% error, each site takes off its projection on W | 0.025% | 9% | 26.6 | |
+| **each site takes off its share of each item's Wθ** | 0.040% | 11% | 20.3 | Kept; the rows below build on it. It halves the bits up. |
+| drop the centring term from the residual | 0.038% | 10% | 20.0 | Too little for a second code path. |
+| error targets from whole columns, not strips | 0.037% | 11% | 19.7 | Needs a barrier. The rows below have it, but the product does not. |
+| **Davidson's correction, boost up to 4** | 0.019% | 8% | 18.5 | Kept. |
+| **25% error up** | 0.016% | 7% | 21.9 | Kept, and then finer. |
+| 25% up, 50% down | 0.038% | 11% | 19.4 | Costs a round. |
+| spares at 1.5 times the error | 0.054% | 14% | 18.5 | Costs half a round. |
+| 50% spares | 0.014% | 6% | 23.2 | No better than finer rounding, and more work. |
+| 1 local pass | 0.053% | 13% | 22.6 | Worse in both. |
+| 4 local passes | 0.029% | 9% | 18.8 | Two more passes save a quarter of a round. |
+| 25% up, **lagging columns finer than leading ones** | 0.012% | 6% | 22.1 | Kept. |
+| 25% up, scouts at 20% and not 2% | 0.017% | 8% | 19.9 | They now get 10%. |
+| 25% up, converged columns dropped 2.5 times sooner | 0.023% | 8% | 20.1 | The estimate cannot see below that floor. |
+| 25% up, one step size for all items | 0.025% | 10% | 18.0 | Hurts the tail on Zipf data. |
+
+The surprise was that rounding, not the spectrum, set the pace. With the correction, 15% error both ways
+reached 0.013% in 4 rounds and 20.7 bits: about the same bits as 40% error in two more rounds.
+
+Blending the two ways of splitting Wθ by an item's popularity gained nothing. Nor did a correction
+from exact spreads with W deflated out (0.013% either way). Coarse rare items with one fine last
+step was not tried: it needs to know the last round in advance, and 3 or 4 rounds leave little to save.
+
+## What went wrong on the way
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| The correction slowed equal popularity: 1.4% missed at round 3, against 0.8%. | Every item was boosted, and the next round's error followed the inflated step. | Boost only spread above twice the average, and size errors from the plain residual. |
+| Jobs with one dominant direction never converged. | The boost amplified rounding noise on items far heavier than θ. | No boost above 2θ, and a cap on the heaviest items' step size. |
+| Low rank at 12 sites stalled 0.6% short. | Every site had the same faint news and rounded it to zero. | A site's error stays under 35% of its own news. |
+| The same input stopped with a component 6% off. | Noise on a few tiny items made up the weighted length, and all other items rounded to zero. | The weighted length is bounded by the plain one. |
+
+## Equal popularity misses its goal
+
+Its loadings are dense, its merged start misses 30%, and every site has every item. On a hard case
+(100,000 x 20,000, k = 200), after 6 rounds unless noted:
+
+| errors: summary, start, up, down | missed | bits |
+| --- | --- | --- |
+| 60, 50, 50, 50% | 1.4% | 18.7 |
+| 60, 50, 40, 40% | 0.48% | 23.7 |
+| the same, with 4 local passes | 0.18% | 23.5 |
+| 30, 20, 40, 40%, with 6 local passes | 0.058% | 27.3 |
+| **40, 25, 25, 30%** | 0.026% | 37.6 |
+| 40, 25, 15, 15%, 5 rounds | 0.028% | 41.9 |
+
+The first four rows had the faulty boost above. No setting met the contract there in 20 bits.
+
+An easier case (400,000 x 80,000) takes 4 rounds and about 25 bits. Errors of 55, 40, 30 and 35% got it
+to 20.5 in the same rounds, but with an estimate of 0.07%, and 60, 50, 35 and 40% took a fifth round.
+That margin would cost rounds on other inputs, and Zipf data has none to spare in its tail, so time won.
+[The algorithm](../docs/algorithm.md) has the current figures.

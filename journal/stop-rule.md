@@ -1,0 +1,74 @@
+# Knowing when to stop
+
+## Problem
+
+A job has no exact answer to compare with, yet must miss under 0.1% of the best variance. Every extra
+round costs wall time, and a false stop publishes a wrong model.
+
+## Attempts
+
+| rule | result |
+| --- | --- |
+| Extrapolated gain alone | Stopped on a plateau on Amazon books with 4.8% missed. |
+| Gain and residual against the total variance | One dominant direction hid 7% errors in the rest. Every test became relative to its own component. |
+| Gain, and half the squared residual | Near-ties missed 0.46% with an estimate of 0.07%. |
+| The residual weighted, and rounding refined, by the gap from k to m | That case missed 0.086%. But 8 of 48 other near-ties and buried directions stopped outside the contract, the worst with 1.2% missed. Gowalla took 7 rounds to miss 0.01%. |
+
+Low rank diverged until precise mode measured the whole Gram matrix each round, and directions
+without variance were frozen.
+
+## Choice
+
+We recorded whole runs on generated inputs, past their stop, and replayed candidate rules on them.
+Inputs varied in k (1 to 64), sites (2 to 12), shape and seed. The weight on the squared residual
+decided the false stops, out of 280 runs:
+
+| weight, for a gap g | false stops | mean rounds on near-ties |
+| --- | --- | --- |
+| (0.04 / g)^1.5 | 22 | 8.8 |
+| (0.06 / g)^1.5 | 13 | 10.2 |
+| (0.07 / g)² | 5 | 11.8 |
+| **(0.09 / g)²** | 4 | 12.2 |
+| (0.11 / g)³ | 1 | 13.0, and 2.5 more on flat spectra |
+
+The last rows are lower bounds on rounds, since some recordings ended first. The remaining failures
+all had k of 8 or less, so the weight also grows by 1 + 12/k. That rule refused two near-ties after 60
+rounds with under 0.005% missed, so the weight now fades after round 12. With a clear gap, the
+estimate became less cautious than before, which saves Gowalla a round.
+
+The final rule then ran on 270 inputs with new seeds, 30 of each kind, in one process:
+
+| input | mean rounds | most | worst missed | worst truth over estimate |
+| --- | --- | --- | --- | --- |
+| near-ties | 15.7 | 36 | 0.015% | 0.26 |
+| flat noise | 13.6 | 25 | 0.052% | 0.74 |
+| spikes near the noise edge | 5.9 | 10 | 0.044% | 0.61 |
+| buried directions | 13.0 | 30 | 0.092% | 3.2 |
+| a dominant direction | 4.0 | 6 | 0.050% | 0.59 |
+| low rank, with and without noise | 5.9 | 60 | 0.034% | 0.93 |
+| power-law spectra | 3.6 | 6 | 0.034% | 0.60 |
+| generated users and items | 8.2 | 19 | 0.033% | 0.68 |
+| samples of Gowalla and CiteULike-a | 4.1 | 6 | 0.029% | 0.52 |
+
+None stopped outside the contract. One was refused: dense low rank plus faint noise, whose eigenvalue
+k is 2e-8 of the first, where float32 scores cannot resolve the residual. Among the tuning inputs, one
+buried case still stopped with 0.104% missed, before the last change to the rule.
+
+## The shield's cost
+
+The first-order estimate, one EM step along the hidden entries, gave 0.31% on Gowalla at k = 64 against
+a true 0.64%. It ignores that those loadings would raise the row's own score. Eight corrections were
+compared on ten inputs and two shields. Growth by the row's whole length overshot on CiteULike-a, and a
+constant factor could not fit both sets. Growth by twice the hidden entries' squares over the
+eigenvalue fitted best, and it gets 20% on top. With today's shield:
+
+| input | true | first order | reported |
+| --- | --- | --- | --- |
+| Gowalla, k = 16 | 0.37% | 0.31% | 0.42% |
+| Gowalla, k = 64 | 1.00% | 0.63% | 1.05% |
+| Gowalla, k = 200 | 1.90% | 1.11% | 2.3% |
+| CiteULike-a, k = 16 | 0.17% | 0.29% | 0.44% |
+| CiteULike-a, k = 200 | 0.66% | 0.53% | 1.1% |
+| equal popularity, 20,000 x 30,000, k = 32 | 0.78% | 0.55% | 0.66% |
+
+These are the inputs that it was fitted to.
