@@ -4,10 +4,11 @@ import itertools
 import json
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 
 from farspan.cli import main
-from farspan.client.connection import url
+from farspan.client.connection import Connection, url
 from farspan.client.rows import RowsClient
 from farspan.failpoints import Trap
 from farspan.rows.api import Receipt
@@ -75,3 +76,18 @@ def test_each_batch_is_saved_once_through_a_crash_at_each_step(site):
             site.wait_ready("a")
     assert {name: put(name) for name in receipts} == receipts
     assert client.holdings("d").batches == len(receipts)
+
+
+@pytest.mark.parametrize("entries", [1, 2**22])  # the larger fills the socket's buffers
+def test_a_loader_leaves_a_node_that_died_without_hanging_up(site, entries):
+    connection = Connection(site.profile("a"), timeout_s=3600)
+    RowsClient(connection).create_dataset("d", columns=entries)
+    address = connection.request("GET", url("whoami")).address
+    site.pause("a", next(node for node in site.nodes("a") if site.address("a", node) == address))
+    batch = Batch(["row"], [0, entries], np.arange(entries), np.ones(entries))
+    with ThreadPoolExecutor(1) as loader:
+        try:
+            receipt = loader.submit(RowsClient(connection).put, "d", "b", batch).result(timeout=120)
+        finally:
+            site.kill("a")
+    assert receipt.entries == entries

@@ -3,10 +3,12 @@
 import http.client
 import os
 import random
+import socket
 import ssl
 import threading
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import closing, contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import Any, NamedTuple, Self, TypeVar, overload
 from urllib.parse import quote, urlencode
@@ -24,6 +26,7 @@ LONGEST_PAUSE_S = 0.5
 MAX_IDLE_PER_NODE = 32
 AVOID_BUSY_S = 1.0  # for how long a node that failed is tried last
 AVOID_SILENT_S = 30.0
+PULSE_S = 1.5  # a write that takes longer checks that its node lives, and waits this long to hear
 
 T = TypeVar("T")
 
@@ -97,11 +100,12 @@ class Connection:
             path += "?" + urlencode(fields, doseq=True)
         deadline = time.monotonic() + (self.retry_s if retry_s is None else retry_s)
         pause_s = FIRST_PAUSE_S
+        watched = verb == "PUT" and not address
         while True:
             errors: dict[str, Unavailable] = {}
             for target in [address] if address else self._in_order(spread):
                 try:
-                    return self._attempt(target, verb, path, buffers, headers, timeout_s)
+                    return self._attempt(target, verb, path, buffers, headers, timeout_s, watched)
                 except Unavailable as error:
                     errors[target] = error
                     silent = isinstance(error.__cause__, TimeoutError)
@@ -112,6 +116,7 @@ class Connection:
                 raise Forbidden(f"{self.profile} does not trust site {self.site} ({causes})")
             if time.monotonic() + pause_s > deadline:
                 raise Unavailable(f"site {self.site} is unavailable ({causes})")
+            watched = False  # every node may be merely overloaded
             time.sleep(pause_s)
             pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
 
@@ -155,6 +160,7 @@ class Connection:
         buffers: Sequence[memoryview],
         headers: Mapping[str, str],
         timeout_s: float | None,
+        watched: bool,
     ) -> Reply:
         link = self._borrow(address)
         just_shook_hands = False
@@ -163,9 +169,10 @@ class Connection:
                 link.connect()
                 just_shook_hands = True
             link.sock.settimeout(timeout_s or self.timeout_s)
-            link.request(verb, path, buffers or None, headers)
-            response = link.getresponse()
-            body = response.read()
+            with self._while_alive(address, link.sock) if watched else nullcontext():
+                link.request(verb, path, buffers or None, headers)
+                response = link.getresponse()
+                body = response.read()
         except BaseException as error:
             link.close()
             if just_shook_hands and isinstance(error, ssl.SSLError | ConnectionError):
@@ -178,6 +185,38 @@ class Connection:
             raise _error(response.status, body)
         return Reply(body, response.headers, address)
 
+    @contextmanager
+    def _while_alive(self, address: str, sock: socket.socket) -> Iterator[None]:
+        """Break off a request to a machine that died without closing its connections."""
+        done, dead = threading.Event(), threading.Event()
+
+        def watch() -> None:
+            while not done.wait(PULSE_S):
+                if self._is_silent(address) and not done.is_set():
+                    dead.set()
+                    with suppress(OSError):
+                        socket.socket.shutdown(sock, socket.SHUT_RDWR)  # beneath TLS
+                    return
+
+        threading.Thread(target=watch, name="farspan pulse", daemon=True).start()
+        try:
+            yield
+        except (OSError, http.client.HTTPException) as error:
+            if dead.is_set():
+                raise TimeoutError("it has stopped answering") from error
+            raise
+        finally:
+            done.set()
+
+    def _is_silent(self, address: str) -> bool:
+        try:
+            with closing(self._new_link(address, PULSE_S)) as link:
+                link.request("GET", url("whoami"))
+                link.getresponse()
+        except (OSError, http.client.HTTPException) as error:
+            return isinstance(error, TimeoutError)
+        return False
+
     def _borrow(self, address: str) -> http.client.HTTPSConnection:
         if self._pid != os.getpid():  # a forked child must not share its parent's TLS streams
             self._pid, self._lock, self._idle = os.getpid(), threading.Lock(), {}
@@ -188,10 +227,11 @@ class Connection:
                 if _still_open(link):
                     return link
                 link.close()
+        return self._new_link(address, CONNECT_TIMEOUT_S)
+
+    def _new_link(self, address: str, timeout_s: float) -> http.client.HTTPSConnection:
         host, port = split_address(address)
-        return http.client.HTTPSConnection(
-            host, port, timeout=CONNECT_TIMEOUT_S, context=self._context
-        )
+        return http.client.HTTPSConnection(host, port, timeout=timeout_s, context=self._context)
 
     def _give_back(self, address: str, link: http.client.HTTPSConnection) -> None:
         with self._lock:
