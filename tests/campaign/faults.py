@@ -214,10 +214,10 @@ class Saboteur:
         """Arm the fail point that has fired least on the site's nodes, and wait for it."""
         nodes = self._federation.nodes(site)
         points = chance.sample(_POINTS, len(_POINTS))
-        point = min(points, key=lambda name: self._tried[name] + 2 * self._fired[name])
+        point = min(points, key=lambda name: self._tried[name] + 4 * self._fired[name])
         self._tried[point] += 1
         action = chance.choices(["crash", "pause", "raise", "enospc"], [5, 2, 1, 1])[0]
-        trap = Trap(action, at_hit=chance.choice([1, 1, 2]))
+        trap = Trap(action, at_hit=chance.choice([1, 2, 3]) if self._fired[point] else 1)
         if point.endswith(AFTER_A_LOSS):
             self._lose_disk("wipe", site, chance.choice(nodes))
         before = {node: self._arm(site, node, point, trap) for node in nodes}
