@@ -21,8 +21,8 @@ def manifest_for(number, whole, digests, width, weighting=None, **solution_field
         missed_estimate=4e-4,
         residuals=[0.01] * k,
         history=[0.4, 0.48, 0.499, 0.5],
-        shield_entries=0,
-        shield_cost=0.0,
+        shield_entries=12,
+        shield_cost=3e-3,
     )
     fields = {"rows": 500, "explained_variance": [1.0] * k, "total_variance": 2.0 * k}
     solution = Solution(

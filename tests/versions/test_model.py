@@ -239,6 +239,7 @@ def test_commands(client, tmp_path, capsys):
         return json.loads(capsys.readouterr().out)
 
     assert [s["latest"] for s in farspan("list", "m")] == [False, True]
+    assert farspan("list", "m")[0]["missed_estimate"] == pytest.approx(4e-4 + 3e-3)
     assert farspan("show", "m", "--version", 1)["job"] == "job-1"
     assert farspan("wait", "m", "--after", 1)["version"] == 2
     assert farspan("wait", "m", "--after", 2, "--timeout", "0.1s", code=75)["error"] == "NotReady"
