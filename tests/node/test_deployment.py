@@ -196,6 +196,7 @@ def test_credentials_are_revoked_and_rotated_on_a_running_site(site):
     assert bundle.cert.certificate.serial_number == int(serial, 16)
     with Connection(profile) as bob:
         assert accepted(bob) == 3
+        site.operate("credentials", "revoke", serial[:8], code=2)
         site.operate("credentials", "revoke", serial.upper(), "--reason", "left")
         site.wait_until(lambda: accepted(bob) == 0)
     assert site.operate("credentials", "revoked")[0]["by"] == "ada"

@@ -17,6 +17,8 @@ from farspan.transport.api import ANY_CLIENT, CERTIFICATE_DAYS, Caller
 if TYPE_CHECKING:
     from farspan.transport.authority import Authority
 
+MIN_SERIAL_DIGITS = 32  # of 159 random bits, in hexadecimal
+
 app = typer.Typer()
 credentials_app = typer.Typer(help="Issue, renew and revoke certificates.", no_args_is_help=True)
 app.add_typer(credentials_app, name="credentials")
@@ -77,6 +79,10 @@ def revoke(
     """Refuse a certificate at your site from now on, on open connections too."""
     connection = connect(profile)
     serial = serial.lower().replace(":", "").lstrip("0")
+    if len(serial) < MIN_SERIAL_DIGITS:  # it would revoke nothing, and seem to have worked
+        raise BadInput(
+            f"{serial!r} is too short for a serial; copy all of it from `farspan credentials list`"
+        )
     certificate = Revoke(site or connection.site, serial, reason)
     _show_revocations([OperatorClient(connection).revoke(certificate)], as_json)
 
