@@ -20,7 +20,8 @@ def test_only_the_work_of_a_dead_or_slow_node_moves():
 
 def test_a_laggard_is_far_behind_nodes_with_a_like_share():
     even = ["a", "b", "c"] * 4
-    assert laggard({"a": 30, "b": 10, "c": 10}, even) == ("a", 1 / 3)
-    assert laggard({"a": 3, "b": 1, "c": 1}, even) is None
-    assert laggard({"a": 130, "b": 100, "c": 100}, even) is None
-    assert laggard({"a": 30, "b": 10, "c": 10}, ["a"]) is None
+    assert laggard({"a": 30, "b": 10, "c": 10}, 30, even) == ("a", 1 / 3)
+    assert laggard({"a": 3, "b": 1, "c": 1}, 3, even) is None
+    assert laggard({"a": 130, "b": 100, "c": 100}, 130, even) is None
+    assert laggard({"a": 30, "b": 10, "c": 10}, 30, ["a"]) is None
+    assert laggard({"a": 30, "b": 10, "c": 10}, 100, even) is None

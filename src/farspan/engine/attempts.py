@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import secrets
+import time
 from collections.abc import Callable
 
 import numpy as np
@@ -136,7 +137,9 @@ class Attempts:
                 driver.timeline.tick()
                 driver.timeline.progress.trouble = None
                 busy_s = {node: clock.compute_s for node, clock in driver.crew.clocks.items()}
-                slow = laggard(busy_s, assignment.shard_nodes)
+                slow = laggard(
+                    busy_s, time.monotonic() - driver.crew.since_s, assignment.shard_nodes
+                )
                 lagging_ticks = lagging_ticks + 1 if slow and slow[0] not in self._slow else 0
             assert slow is not None
             self._slow[slow[0]] = slow[1]

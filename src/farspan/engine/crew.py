@@ -23,6 +23,7 @@ class Crew:
         self._assignment = assignment
         self._slots: dict[tuple[str, Op], asyncio.Semaphore] = {}
         self._started: defaultdict[str, dict[object, float]] = defaultdict(dict)
+        self.since_s = time.monotonic()
         self.clocks: dict[str, Clock] = {}
 
     async def on_shards(self, task: Task) -> list[Arrays]:

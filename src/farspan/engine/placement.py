@@ -7,6 +7,7 @@ from statistics import median
 from farspan.solver.layout import deal
 
 _SLOW_RATIO = 2.0
+_BUSY_SHARE = 0.5  # a node that mostly waits is not what holds a job up
 _SLOW_MARGIN_S = 4.0  # moving work costs a replay, which a smaller lag does not repay
 
 
@@ -31,13 +32,15 @@ def place(units: Sequence[int], threads: Mapping[str, int], pace: Mapping[str, f
     return [placed[unit] for unit in sorted(units)]
 
 
-def laggard(busy_s: Mapping[str, float], shard_nodes: Sequence[str]) -> tuple[str, float] | None:
+def laggard(
+    busy_s: Mapping[str, float], wall_s: float, shard_nodes: Sequence[str]
+) -> tuple[str, float] | None:
     """The node that holds the others up, and its pace against those with a like share of shards."""
     if not busy_s:
         return None
     node, shards = max(busy_s, key=busy_s.__getitem__), Counter(shard_nodes)
     peers = [s for n, s in busy_s.items() if n != node and 3 * shards[n] >= 2 * shards[node]]
     usual_s = median(peers) if peers else busy_s[node]
-    if busy_s[node] < max(_SLOW_RATIO * usual_s, usual_s + _SLOW_MARGIN_S):
+    if busy_s[node] < max(_SLOW_RATIO * usual_s, usual_s + _SLOW_MARGIN_S, _BUSY_SHARE * wall_s):
         return None
     return node, usual_s / busy_s[node]

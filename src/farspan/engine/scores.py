@@ -15,7 +15,7 @@ from farspan.engine.shards import Shard, Shards
 from farspan.engine.steps import Steps
 from farspan.engine.tasks import Note, Task
 from farspan.engine.workspace import Workspace
-from farspan.kernels.dense import column_survey
+from farspan.kernels.dense import column_survey, split_by_size
 from farspan.kernels.sparse import add_scores, sum_loadings
 from farspan.solver.arrays import Array
 from farspan.solver.exact import to_limbs
@@ -97,9 +97,12 @@ class Scores:
             space.shared.forget(("probe", False, task.round - 1))
 
         def multiply() -> Arrays:
-            fixed = FixedPoint(shape.columns.length_bound(span), task.arrays[0], shape.dtype)
+            bound = shape.columns.length_bound(span)
+            fixed = FixedPoint(bound, task.arrays[0], shape.dtype, task.bits)
             pairs = [(shards[shard].shown, z) for shard, z in scores.items()]
-            return sum_loadings(pairs, task.part, fixed.item_scale, fixed.score_scale)
+            part = sum_loadings(pairs, task.part, fixed.item_scale, fixed.score_scale)
+            travels = space.assignment.strip_nodes[task.part] != space.node
+            return split_by_size(*part) if task.bits and travels else part
 
         async with self._partial_slots:
             return await space.compute(multiply)
@@ -191,7 +194,7 @@ class Scores:
         """Put X times a step in scratch, for the wanted shards that lack it."""
         space, shards, local = self._space, await self._shards.laid_out(), kind == "local scores"
         wanted = [shard for shard in wanted if space.get(kind, round, shard) is None]
-        for group in _groups(wanted, shards, space.quarter_bytes // space.row_bytes):
+        for group in _groups(wanted, shards, space.share_bytes // space.row_bytes):
             scores = await self._product([shards[shard] for shard in group], round, local)
             await self._drop_passes(round if local else local_passes(space.layout))
             await together(
@@ -208,7 +211,7 @@ class Scores:
         """Stream the step past the shards, decoding one block while multiplying another."""
         space, layout, shape = self._space, self._space.layout, await self._space.shape()
         width = layout.k if shape.narrow else layout.m if local else layout.width
-        fits = space.quarter_bytes // (4 * space.strip_bytes)
+        fits = space.share_bytes // (4 * space.strip_bytes)
         block_strips = max(1, min(fits, _MOST_BLOCK_STRIPS, -(-layout.strips // _FEWEST_BLOCKS)))
         heights = [shard.rows + (0 if local else len(shard.hidden_rows)) for shard in group]
         scores = [np.zeros((height, width), shape.dtype) for height in heights]

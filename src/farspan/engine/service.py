@@ -10,7 +10,7 @@ from farspan.engine.order import Order, Progress
 from farspan.engine.scratch import Scratch
 from farspan.engine.tasks import OPEN, RUN, Assignment, Call, Reply
 from farspan.engine.worker import Worker
-from farspan.engine.workspace import Workspace, quarter_of
+from farspan.engine.workspace import Workspace, memory_share
 from farspan.errors import Refused, Unavailable
 from farspan.heap import release_freed_memory
 from farspan.rows.service import RowService
@@ -28,7 +28,7 @@ class Engine:
         self._rows = rows
         self._versions = versions
         self._scratch = Scratch(
-            host.config.data_dir / "scratch", quarter_of(host.config.memory_bytes)
+            host.config.data_dir / "scratch", memory_share(host.config.memory_bytes)
         )
         self._workers: dict[str, Worker] = {}
         host.rpc.serve(OPEN, self._open)

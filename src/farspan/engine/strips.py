@@ -14,7 +14,7 @@ from farspan.engine.workspace import Workspace, as_arrays
 from farspan.solver import moments
 from farspan.solver.arrays import Array
 from farspan.solver.exact import to_limbs
-from farspan.solver.fixed import FixedPoint
+from farspan.solver.fixed import FixedPoint, coarse_bits
 from farspan.solver.frame import advance, inner
 from farspan.solver.start import local_passes, merge_term
 from farspan.solver.weighting import inverse_frequency
@@ -63,7 +63,10 @@ class Strips:
         """One strip of the centred X'Z."""
         space = self._space
         sums, lengths, *_ = await space.note(Note.LOCAL_SURVEY if local else Note.SURVEY, round)
-        return await self._product(Task(Op.PARTIAL, round, strip, local, [lengths]), sums)
+        precise = self._layout.textbook if local else (await space.ritz(round))[0].precise
+        bits = None if precise else coarse_bits((await space.shape()).columns.rows)
+        task = Task(Op.PARTIAL, round, strip, local, [lengths], bits=bits)
+        return await self._product(task, sums)
 
     async def probe(self, task: Task) -> Arrays:
         """The limbs of (g'x, g'g, x'x) for each suspect direction g and its row x."""
@@ -133,7 +136,7 @@ class Strips:
         """Add up every node's part of one strip of X'Z."""
         space, shape = self._space, await self._space.shape()
         span = self._layout.span(task.part)
-        fixed = FixedPoint(shape.columns.length_bound(span), task.arrays[0], shape.dtype)
+        fixed = FixedPoint(shape.columns.length_bound(span), task.arrays[0], shape.dtype, task.bits)
         total: Array | None = None
         adding = asyncio.Lock()
         turn = task.part % len(space.shard_nodes)
@@ -142,12 +145,9 @@ class Strips:
         async def gather() -> None:
             nonlocal total
             for node in nodes:
-                touched, part = await space.call(node, task)
+                parts = await space.call(node, task)
                 async with adding:
-                    if total is None and len(touched) == span.stop - span.start:
-                        total = part
-                    else:
-                        total = await space.compute(fixed.add, total, touched, part)
+                    total = await space.compute(fixed.add, total, parts)
 
         await together(gather() for _ in range(_NODES_AT_ONCE))
         assert total is not None

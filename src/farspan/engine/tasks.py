@@ -76,6 +76,7 @@ class Task(Struct, frozen=True, array_like=True):
     local: bool = False
     arrays: list[np.ndarray[Any, Any]] = []
     name: MessageName | None = None
+    bits: int | None = None  # of a product's fixed point, if fewer than its type holds
 
 
 class Clock(Struct, array_like=True):

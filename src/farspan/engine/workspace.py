@@ -51,9 +51,9 @@ def owners_of(order: Order) -> list[str]:
     return [order.sites[site] for site in deal(layout.strips, order.shares)]
 
 
-def quarter_of(memory_bytes: int, columns: int = 0) -> int:
-    """A quarter of the budget that the libraries and the per-column vectors leave."""
-    return max(memory_bytes // 8, (memory_bytes - _LIBRARY_BYTES - _COLUMN_BYTES * columns) // 4)
+def memory_share(memory_bytes: int, columns: int = 0) -> int:
+    """A fifth of the budget that the libraries and the per-column vectors leave."""
+    return max(memory_bytes // 8, (memory_bytes - _LIBRARY_BYTES - _COLUMN_BYTES * columns) // 5)
 
 
 def as_arrays(payload: bytes) -> Arrays:
@@ -62,7 +62,7 @@ def as_arrays(payload: bytes) -> Arrays:
 
 
 class Workspace:
-    """The memory budget is split in quarters: scratch, scores being summed, tasks, and the rest."""
+    """Scratch, scores being summed and tasks each get a share of memory, and buffers get two."""
 
     def __init__(self, host: Host, scratch: Scratch, assignment: Assignment) -> None:
         self.host = host
@@ -74,7 +74,7 @@ class Workspace:
         self.shards = [i for i, node in enumerate(assignment.shard_nodes) if node == self.node]
         self.strips = [i for i, node in enumerate(assignment.strip_nodes) if node == self.node]
         self.shard_nodes = sorted(set(assignment.shard_nodes))
-        self.quarter_bytes = quarter_of(host.config.memory_bytes, self.layout.columns)
+        self.share_bytes = memory_share(host.config.memory_bytes, self.layout.columns)
         self.row_bytes = self.layout.width * (8 if self.layout.textbook else 4)
         self.strip_bytes = self.layout.strip_width * self.row_bytes
         self._strip_tasks = self.fitting(self.strip_bytes * _ARRAYS_PER_STRIP_TASK, spare=2)
@@ -85,7 +85,7 @@ class Workspace:
 
     def fitting(self, task_bytes: int, spare: int = 0) -> int:
         """How many tasks of this size may run at once. `spare` ones can wait on the network."""
-        return max(1, min(self.host.config.threads + spare, self.quarter_bytes // (task_bytes + 1)))
+        return max(1, min(self.host.config.threads + spare, self.share_bytes // (task_bytes + 1)))
 
     async def compute(self, fn: Callable[[*Args], T], *args: *Args) -> T:
         """Run array work on a thread."""

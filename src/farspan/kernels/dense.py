@@ -47,7 +47,28 @@ def add_rows(total: Array, rows: Array, part: Array) -> None:
     """total[rows] += part, for distinct rows."""
     if part.shape != (len(rows), total.shape[1]) or not ((rows >= 0) & (rows < len(total))).all():
         raise ValueError(f"{part.shape} values for {len(rows)} rows do not fit into {total.shape}")
-    _add_rows(total, frozen(rows, np.int64), frozen(part, total.dtype))
+    _add_rows(total, frozen(rows, np.int64), frozen(part))
+
+
+def split_by_size(items: Array, part: Array) -> list[Array]:
+    """The items whose integer rows fit into int16 and those rows, then the others and theirs."""
+    small, fits = np.empty(part.shape, np.int16), np.empty(len(part), bool)
+    count = _shrink(frozen(part), small, fits)
+    return [items[fits], small[:count], items[~fits], part[~fits]]
+
+
+@kernel
+def _shrink(part: Array, small: Array, fits: Array) -> int:
+    count = 0
+    for i in range(len(part)):
+        source, target, lost = part[i], small[count], 0
+        for j in range(len(source)):
+            short = np.int16(source[j])
+            target[j] = short
+            lost |= source[j] ^ short
+        fits[i] = lost == 0
+        count += lost == 0
+    return count
 
 
 @kernel

@@ -20,7 +20,9 @@ def compile_all() -> None:
         dense.column_squares(z, ones)
         dense.column_survey(z)
         dense.rescale(z.astype(fixed), ones, ones[:1], ones, ones[:1])
-        dense.add_rows(z.astype(fixed), row[:0], z[:0])
+        parts = dense.split_by_size(row, z.astype(fixed))
+        for items, part in (parts[:2], parts[2:]):
+            dense.add_rows(z.astype(fixed), items, part)
         dense.take_off(z, z, ones, ones[:1], None)
         sparse.add_scores(tiles, 0, np.ones((2 * _SIDE, 1), real), z)
         for strip in range(2):
