@@ -5,6 +5,7 @@ import numpy as np
 from farspan.solver.arrays import Array, reciprocal
 from farspan.specs import Policy
 
+_TINY_ROW = 4  # entries; such a row can be pieced together from its neighbours
 _FEEDBACK, _MOST_GROWTH = 2, 4  # fitted to exact PCA of real and generated rows
 _CAUTION = 1.2  # other rows follow too
 
@@ -26,6 +27,7 @@ def shielded(row: Array, rows: int, support: Array, policy: Policy, narrow: bool
     # back just its rarest. That makes what can be rebuilt incomplete, not harmless.
     rare = np.flatnonzero(support <= 2)
     rarest = rare[lone[rare] | (lone_count[row[rare]] == 0)]
+    hidden[rare[length[row[rare]] <= _TINY_ROW]] = True
     hidden[rarest[np.diff(row[rarest], prepend=-1) > 0]] = True
     return hidden
 
