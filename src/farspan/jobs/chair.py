@@ -115,4 +115,5 @@ class Chair:
                 if answer.report:
                     self.hear(peer, answer.report)
                     return directive
-                offset_us, doubts = answer.clock_us - now_us, doubts + 1
+                # Read after the call, which may have been held up: the offset must not be too high.
+                offset_us, doubts = answer.clock_us - site.host.now_us(), doubts + 1
