@@ -1,6 +1,6 @@
 """Measures what the loss of one node costs: a job in mid-course, and receipts.
 
-python benchmarks/failover.py [--rows N] [--columns N] [--k K] [--repeats N]
+python benchmarks/failover.py [--rows N] [--columns N] [--k K] [--rounds N] [--repeats N]
 
 The node stays down until the job has ended. "Lost capacity" is what the same node's absence from
 the start costs, for the share of the job that was left.
@@ -19,6 +19,7 @@ from farspan.inputs.generate import Recipe
 from farspan.jobs.api import JobRequest, JobStatus
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
+from farspan.specs import SolverSettings
 
 SLACK_S = 10.0
 
@@ -41,10 +42,14 @@ def mend(federation: Federation, site: str) -> None:
     federation.wait_ready()
 
 
-def run(federation: Federation, lose: tuple[str, str] | None = None, in_round: int = 0) -> Run:
-    """The last site watches, and the first is the home and the coordinator."""
+def run(
+    federation: Federation,
+    request: JobRequest,
+    lose: tuple[str, str] | None = None,
+    in_round: int = 0,
+) -> Run:
+    """The last site, which loses no node, watches the rounds."""
     watcher = Client(federation.connect(federation.sites[-1]))
-    request = JobRequest(model="m", parent="none", coordinator=federation.sites[0])
     lost_at_s, start_s = 0.0, time.monotonic()
 
     def watch(status: JobStatus) -> None:
@@ -60,22 +65,22 @@ def run(federation: Federation, lose: tuple[str, str] | None = None, in_round: i
     return Run(status.seconds, round_s, manifest.solution.rounds, lost_at_s, manifest.digests)
 
 
-def measure_jobs(federation: Federation, repeats: int) -> None:
-    run(federation)
-    runs = sorted(run(federation) for _ in range(3))
+def measure_jobs(federation: Federation, request: JobRequest, repeats: int) -> None:
+    run(federation, request)
+    runs = sorted(run(federation, request) for _ in range(3))
     whole = runs[1]
     print(f"no loss: {[round(each.seconds, 1) for each in runs]} s, ", end="")
     print(f"{whole.rounds} rounds of {whole.round_s:.1f} s")
     print(f"allowed beyond the lost capacity: {2 * whole.round_s + SLACK_S:.1f} s")
-    for site in federation.sites[:2]:
+    for site in federation.sites[:-1][:2]:
         federation.kill(site, victim(federation, site, "follower"))
         time.sleep(5)  # until the site counts it as down
-        short = run(federation)
+        short = run(federation, request)
         mend(federation, site)
         print(f"{site} with a node down throughout: {short.seconds:.1f} s")
         for role in ("leader", "follower"):
             for in_round in (1, whole.rounds - 1) * repeats:
-                hit = run(federation, (site, victim(federation, site, role)), in_round)
+                hit = run(federation, request, (site, victim(federation, site, role)), in_round)
                 mend(federation, site)
                 left = max(0.0, 1 - hit.lost_at_s / whole.seconds)
                 capacity_s = left * max(0.0, short.seconds - whole.seconds)
@@ -108,6 +113,7 @@ def main() -> None:
     parser.add_argument("--rows", type=int, default=300_000)
     parser.add_argument("--columns", type=int, default=100_000)
     parser.add_argument("--k", type=int, default=100)
+    parser.add_argument("--rounds", type=int, help="fixed; a late loss replays them all")
     parser.add_argument("--sites", type=int, default=3)
     parser.add_argument("--repeats", type=int, default=1)
     options = parser.parse_args()
@@ -116,7 +122,9 @@ def main() -> None:
         Federation(folder, options.sites, threads=1) as federation,
     ):
         load(federation, Recipe(options.rows, options.columns, sites=options.sites), options.k)
-        measure_jobs(federation, options.repeats)
+        settings, home = SolverSettings(rounds=options.rounds), federation.sites[0]
+        request = JobRequest(model="m", settings=settings, parent="none", coordinator=home)
+        measure_jobs(federation, request, options.repeats)
         measure_receipts(federation, options.repeats)
 
 

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -41,6 +42,7 @@ from tests.campaign.record import (
 HEAL_S = 120.0  # from the end of the faults until everything must be done and mended
 PATIENCE_S = 3.0  # short, so that many requests end without an answer
 PAUSE_S = 0.4
+RECALLS_AT_ONCE = 31  # a distant site takes a round trip for each
 LOADERS = 2  # at each site
 RESERVE_BYTES = 160 * 2**10  # of a cap, for each site
 GREEDY = SolverSettings(loss=1e-6)  # with k past the data's tastes, it needs twice its estimate
@@ -351,9 +353,11 @@ class Workload:
             number = next(self._batch_numbers[site])
             self._insist(site, "a receipt", lambda s=site, n=number: self._put(s, n).receipt)
         self._wave([(self.sites[-1], JobRequest(model=m.name), None) for m in self.setup.models])
-        with ThreadPoolExecutor(len(self.sites)) as pool:
+        with ThreadPoolExecutor(RECALLS_AT_ONCE) as pool:
             list(pool.map(self._settle_site, self.sites))
-            list(pool.map(self._recall_all, self.sites))
+            batches = sorted({(put.number, put.site) for put in self._record.of(Put)})
+            shares = (batches[first::RECALLS_AT_ONCE] for first in range(RECALLS_AT_ONCE))
+            list(pool.map(self._recall_all, shares))
 
     def _settle_site(self, site: str) -> None:
         client = self.clients[site]
@@ -365,15 +369,15 @@ class Workload:
                 with opened:
                     self._insist(site, "a read", lambda m=opened: self._look(site, m, None).digest)
 
-    def _recall_all(self, site: str) -> None:
-        for number in sorted({put.number for put in self._record.of(Put) if put.site == site}):
-            if not self._insist(site, "a recall", lambda n=number: not self._recall(site, n).error):
+    def _recall_all(self, batches: Sequence[tuple[int, str]]) -> None:
+        for number, site in batches:
+            if not self._insist(site, "a recall", partial(self._recall, site, number)):
                 return
 
-    def _recall(self, site: str, number: int) -> Recall:
+    def _recall(self, site: str, number: int) -> bool:
         with self._record.during(Recall(site=site, number=number)) as recall:
             recall.receipt = self.clients[site].rows.receipt(self.setup.dataset, f"b{number}")
-        return recall
+        return not recall.error
 
 
 def _brief(status: JobStatus) -> JobStatus:
