@@ -23,6 +23,7 @@ class Crew:
         self._assignment = assignment
         self._slots: dict[tuple[str, Op], asyncio.Semaphore] = {}
         self._started: defaultdict[str, dict[object, float]] = defaultdict(dict)
+        self.nodes = {*assignment.shard_nodes, *assignment.strip_nodes}
         self.since_s = time.monotonic()
         self.clocks: dict[str, Clock] = {}
 
@@ -53,9 +54,7 @@ class Crew:
 
     async def read_clocks(self) -> None:
         """Bring the clocks of nodes that are in a long task up to date."""
-        await self._on(
-            {*self._assignment.shard_nodes, *self._assignment.strip_nodes}, Task(Op.CLOCK)
-        )
+        await self._on(self.nodes, Task(Op.CLOCK))
 
     def waiting_on(self) -> dict[str, float]:
         """The age in seconds of each node's oldest open task."""

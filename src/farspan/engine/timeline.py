@@ -62,7 +62,7 @@ class Timeline:
 
     def _totals(self) -> tuple[float, ...]:
         clocks = list(self._crew.clocks.values()) if self._crew else []
-        nodes = max(1, len(clocks))
+        nodes = len(self._crew.nodes) if self._crew else 1
         return (
             time.monotonic(),
             sum(clock.compute_s for clock in clocks) / nodes,
