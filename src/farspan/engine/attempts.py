@@ -145,8 +145,7 @@ class Attempts:
             self._slow[slow[0]] = slow[1]
             raise Unavailable(f"node {slow[0]} is slow, so others take over most of its work")
 
-        nodes = {*assignment.shard_nodes, *assignment.strip_nodes}
-        await together([follow(), *map(self._host.fail_when_down, nodes)])
+        await together([follow(), *map(self._host.fail_when_down, driver.crew.nodes)])
 
 
 async def _census(driver: Driver) -> bytes:
