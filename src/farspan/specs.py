@@ -41,6 +41,7 @@ class Policy(Spec, frozen=True, kw_only=True):
     max_row_cosine: Annotated[float, Meta(gt=0, le=1)] | None = 0.99
     min_rows_per_direction: Annotated[float, Meta(ge=0, le=1e9)] = 1.5
     refuse_thin_scatter: bool = True
+    refuse_linked_rows: bool = True
     min_changed_rows: Annotated[int, Meta(ge=0, le=200)] = 10
     shield: bool = True
     short_row_entries: Annotated[int, Meta(ge=0)] = 16
@@ -53,6 +54,7 @@ OPEN_POLICY = Policy(
     max_row_cosine=None,
     min_rows_per_direction=0,
     refuse_thin_scatter=False,
+    refuse_linked_rows=False,
     min_changed_rows=0,
     shield=False,
 )

@@ -5,10 +5,10 @@ import pytest
 import scipy.sparse as sp
 
 from farspan.errors import Refused
-from farspan.specs import SolverSettings
+from farspan.specs import SolverSettings, Weighting
 from tests.engine.harness import Run, split, tastes
-from tests.leak.recover import from_two_snapshots
-from tests.leak.score import closest_cosine
+from tests.leak.recover import from_moments, from_two_snapshots
+from tests.leak.score import closest_cosine, mark
 from tests.leak.trial import marks, observe
 
 FAST, TEXTBOOK = SolverSettings(rounds=6), SolverSettings(method="textbook", rounds=4)
@@ -82,6 +82,29 @@ def test_a_lone_item_of_narrow_data_gives_its_row_away(open_sites, guarded_sites
     sites = split(1.0 * sp.hstack([common, sp.eye_array(1500, 10, k=-1490)]))
     assert rebuilt(open_sites, sites, 20)[0]["pairs"] == 10
     assert not any(rebuilt(guarded_sites, sites, 20)[0].values())
+
+
+def with_private_row(values):
+    """Ordinary rows, and at the last site one whose items nobody else has."""
+    sites = split(sp.hstack([tastes(3000, 900), sp.csr_array((3000, len(values)))]))
+    sites[-1] = sp.vstack([sites[-1], sp.csr_array([[0.0] * 900 + values])], format="csr")
+    return sites
+
+
+@pytest.mark.parametrize("row_norm", ["clip", "unit"])
+@pytest.mark.parametrize("idf", [False, True])
+@pytest.mark.parametrize("values", ["raw", "log1p", "binary"])
+def test_a_scale_factor_links_a_rows_items(open_sites, guarded_sites, values, idf, row_norm):
+    sites = with_private_row([2.0] * 5)
+    weighting = Weighting(values=values, idf=idf, row_norm=row_norm)
+    view, *truth = observe(open_sites, Run(open_sites, sites, 4, weighting), FAST)[1].popitem()[1]
+    assert mark(from_moments(view), *truth).whole == [5]
+    run, last = Run(guarded_sites, sites, 4, weighting), guarded_sites.sites[-1]
+    job = run.submit()
+    with pytest.raises(Refused, match=f"site {last}.*whole rows.*refuse_linked_rows"):
+        run.wait(job)
+    sent = {c.kind for c in run.clients[-1].audit.crossings(job=job) if c.direction == "out"}
+    assert sent and not sent & {"moments", "mean"}
 
 
 @pytest.mark.parametrize("new_keys", [False, True])

@@ -12,6 +12,7 @@ from farspan.engine.workspace import Workspace
 from farspan.errors import Refused
 from farspan.rows.service import RowService
 from farspan.solver.arrays import Array, reciprocal
+from farspan.solver.linking import any_linked
 from farspan.solver.narrow import companions
 from farspan.solver.start import principal_axes
 
@@ -36,6 +37,28 @@ class Guards:
                 "Load more rows there, ask for fewer components, or have it change its policy"
             )
         await self._rows.clear_for_summary(self._space.order.cut, fingerprint)
+
+    @property
+    def checks_moments(self) -> bool:
+        """Whether the moments must wait for `check_moments`."""
+        scaled = self._space.order.model.weighting.row_norm != "none"
+        return scaled and self._policy.refuse_linked_rows
+
+    async def check_moments(self) -> None:
+        """Refuse if a row's scale factor would link all of its items. The moments must be made."""
+        replies = await self._crew.on_shards(Task(Op.RARE_ROWS))
+        lengths, marks = map(np.concatenate, zip(*replies, strict=True))
+        if not len(lengths):
+            return
+        wanted, place = await self._space.compute(lambda: np.unique(marks, return_inverse=True))
+        replies = await self._crew.on_shards(Task(Op.MARK_COUNTS, arrays=[wanted]))
+        if await self._space.compute(lambda: any_linked(lengths, np.sum(replies, 0)[0][place])):
+            raise Refused(
+                f"site {self._space.site}: some of its rows have only rare items, and scaling "
+                "rows by their lengths would let its item sums link those into whole rows. Use a "
+                "weighting without a row norm, or clip with a max_norm that only heavy rows pass, "
+                "or load more rows there, or have it turn off refuse_linked_rows in its policy"
+            )
 
     async def check_directions(self, task: Task, survey: Arrays) -> None:
         """Refuse if a column of X'Z is nearly one row that makes up most of that column of Z.

@@ -76,12 +76,25 @@ async def moments(driver: Driver) -> Shape:
     driver.timeline.begin("moments")
     if driver.space.order.model.weighting.idf:
         await driver.through_owners("fill", "idf", Task(Op.MOMENTS), Task(Op.POOL), (0, 0))
+    if driver.guards.checks_moments:
+        await driver.post.note(Note.MOMENTS_PASSED, 0, partial(_vet_moments, driver))
     await driver.through_owners("moments", "mean", Task(Op.MOMENTS, 1), Task(Op.POOL, 1), (0, 0))
     shape = await driver.space.shape()
     if shape.columns.rows < 2:
         raise Refused(f"the snapshot has {shape.columns.rows} rows, and a variance needs 2 or more")
     await driver.space.compute(shape.columns.check_range, layout.k, _RANGE_OCTAVES[shape.narrow])
     return shape
+
+
+async def _vet_moments(driver: Driver) -> bytes:
+    """Make the site's moments without offering them, since the guard needs all of their counts."""
+    tasks = (Task(Op.MOMENTS, 1, strip) for strip in range(driver.space.layout.strips))
+    await together(
+        driver.post.send("moments", 0, task.part, (), partial(driver.crew.message, task))
+        for task in tasks
+    )
+    await driver.guards.check_moments()
+    return pack(np.array(True))
 
 
 async def solve_narrow(driver: Driver, used: int) -> None:

@@ -15,7 +15,7 @@ from farspan.kernels.sparse import Tiles, lay_out
 from farspan.kernels.tally import tally
 from farspan.rows.fingerprint import fingerprint
 from farspan.rows.service import RowService
-from farspan.solver import narrow
+from farspan.solver import linking, narrow
 from farspan.solver.arrays import Array
 from farspan.solver.exact import to_limbs
 from farspan.solver.moments import site_counts
@@ -92,6 +92,23 @@ class Shards:
 
         tallies = await space.shared.run(("tallies", task.round), lambda: self._each(of_shard))
         return await space.compute(cut, tallies)
+
+    async def rare_rows(self, task: Task) -> Arrays:
+        """The lengths and marks of these shards' rows whose values the moments would all show."""
+        found = await self._on_marks(linking.rare_rows, self._space.order.model.weighting)
+        return [np.concatenate(field) for field in zip(*found, strict=True)]
+
+    async def mark_counts(self, task: Task) -> Arrays:
+        """How many of these shards' rows would show each of some marks."""
+        return [np.sum(await self._on_marks(linking.mark_counts, task.arrays[0]), axis=0)]
+
+    async def _on_marks(self, work: Callable[..., T], more: object) -> list[T]:
+        support, idf = await self._support(), await self.idf()
+
+        async def one(shard: int) -> T:
+            return await self._space.compute(work, await self._weighted(shard), support, idf, more)
+
+        return await self._each(one)
 
     async def scatter(self, task: Task) -> Arrays:
         """The limbs of these shards' scatter matrix."""
@@ -181,20 +198,19 @@ class Shards:
             raise Refused(f"site {self._space.site}: {error}") from error
         return Rows(indptr, indices, values)
 
-    async def _support(self) -> Array | None:
+    async def _support(self) -> Array:
         async def read() -> Array:
             payloads = await self._space.broadcasts("moments")
             return await self._space.compute(
                 lambda: np.concatenate([site_counts(p).astype(np.int32) for p in payloads])
             )
 
-        policy = self._space.host.config.policy
-        needed = policy.shield or policy.min_support
-        return await self._space.shared.run("support", read) if needed else None
+        return await self._space.shared.run("support", read)
 
     async def _prepared(self, shard: int) -> Prepared:
         shape, policy = await self._space.shape(), self._space.host.config.policy
-        rows, support = await self._weighted(shard), await self._support()
+        rows = await self._weighted(shard)
+        support = await self._support() if policy.shield or policy.min_support else None
         return await self._space.compute(
             prepare, rows, shape.columns, support, policy, shape.narrow, shape.dtype
         )

@@ -17,6 +17,8 @@ class Op(Enum):
     # on shards
     CENSUS = "census"
     TALLY = "tally"
+    RARE_ROWS = "rare_rows"
+    MARK_COUNTS = "mark_counts"
     SCATTER = "scatter"
     CLOSEST_ROWS = "closest_rows"
     PAIRS = "pairs"
@@ -55,6 +57,7 @@ class Note(IntEnum):
     LOCAL_SURVEY = 2**30 + 2
     AXES = 2**30 + 3
     SURVEY = 2**30 + 4
+    MOMENTS_PASSED = 2**30 + 5
 
 
 class Assignment(Struct, frozen=True, kw_only=True):

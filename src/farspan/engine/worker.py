@@ -41,6 +41,8 @@ class Worker:
         self._others: dict[Op, Handler] = {
             Op.CENSUS: shards.census,
             Op.TALLY: shards.tally,
+            Op.RARE_ROWS: shards.rare_rows,
+            Op.MARK_COUNTS: shards.mark_counts,
             Op.SCATTER: shards.scatter,
             Op.CLOSEST_ROWS: shards.closest_rows,
             Op.PAIRS: shards.pairs,
