@@ -132,7 +132,8 @@ def test_a_refusal_names_the_file_and_row_and_writes_nothing(files, matrices, tm
 
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
 def test_an_ended_fit_leaves_no_result_and_no_rows(files, tmp_path, number):
-    line = [*FARSPAN, "fit", "-k", "5", "--rounds", "1000", "--out", tmp_path / "out", *files[:2]]
+    endless = "--rounds", "1000", "--policy", "open"
+    line = [*FARSPAN, "fit", "-k", "5", *endless, "--out", tmp_path / "out", *files[:2]]
     line = ["env", "--default-signal=HUP", f"TMPDIR={tmp_path}", *line]
     with subprocess.Popen(line, stderr=subprocess.PIPE, text=True) as run:
         assert any(text.startswith("solving") for text in run.stderr)

@@ -43,6 +43,7 @@ class Policy(Spec, frozen=True, kw_only=True):
     refuse_thin_scatter: bool = True
     refuse_linked_rows: bool = True
     min_changed_rows: Annotated[int, Meta(ge=0, le=200)] = 10
+    max_rounds: Annotated[int, Meta(ge=0)] | None = 100
     shield: bool = True
     short_row_entries: Annotated[int, Meta(ge=0)] = 16
     min_support: Annotated[int, Meta(ge=0)] = 0
@@ -56,6 +57,7 @@ OPEN_POLICY = Policy(
     refuse_thin_scatter=False,
     refuse_linked_rows=False,
     min_changed_rows=0,
+    max_rounds=None,
     shield=False,
 )
 

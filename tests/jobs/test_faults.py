@@ -109,7 +109,7 @@ class World:
 
 def federation(folder):
     wan = Wan(min_round_trip_ms=10, max_round_trip_ms=30)
-    guarded = {NEAR: {"policy": Policy(shield=False, max_row_cosine=None)}}
+    guarded = {NEAR: {"policy": Policy(shield=False, max_row_cosine=None, max_rounds=None)}}
     return Federation(folder, SITES, 3, wan, policy="open", threads=1, overrides=guarded)
 
 

@@ -38,6 +38,15 @@ class Guards:
             )
         await self._rows.clear_for_summary(self._space.order.cut, fingerprint)
 
+    def check_rounds(self, rounds: int) -> None:
+        """Refuse a job that needs more rounds than this site answers, since each reveals more."""
+        if self._policy.max_rounds is not None and rounds > self._policy.max_rounds:
+            raise Refused(
+                f"site {self._space.site} takes part in at most {self._policy.max_rounds} rounds, "
+                f"and the job needs {rounds} or more. Ask for fewer rounds, a larger loss or the "
+                "default method, or have it raise max_rounds in its policy"
+            )
+
     @property
     def checks_moments(self) -> bool:
         """Whether the moments must wait for `check_moments`."""

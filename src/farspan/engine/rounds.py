@@ -30,6 +30,7 @@ _SHARED_OVERLAP_COLUMNS = 100_000
 
 async def solve(driver: Driver) -> tuple[Solution, list[StagedBlock]]:
     """Walk a job from its moments to its staged blocks."""
+    driver.guards.check_rounds(driver.space.layout.settings.rounds or 0)
     shape = await opening.moments(driver)
     if shape.narrow:
         await opening.solve_narrow(driver, shape.columns.used_count)
@@ -68,6 +69,7 @@ class _Rounds:
             driver.timeline.progress.history = _captured(
                 self._history, await driver.space.shape(), driver.space.layout.k
             )
+            driver.guards.check_rounds(round + 1)
             driver.timeline.begin("round", round + 1)
             await driver.survey(Task(Op.SURVEY, round), True, self._own.matrix[:width, :width])
             steps = driver.through_owners(
