@@ -7,6 +7,7 @@ import secrets
 import time
 from collections.abc import Callable
 
+import msgspec
 import numpy as np
 
 from farspan.border.exchange import Exchange
@@ -81,18 +82,27 @@ class Attempts:
     async def _attempt(self, timeline: Timeline) -> Result:
         """The number of shards follows from the exact size, which only assembling them shows."""
         order, exchange, driver = self._order, self._exchange, None
+        policy = await self._pinned_policy()
         size_note = MessageName("local", 0, int(Note.SIZE), self._host.config.site)
         if not await exchange.has(size_note):
             guess = shard_count(*self._rows.size_bound(order.cut), order.columns)
-            driver = await self._assemble(guess, timeline)
+            driver = await self._assemble(guess, policy, timeline)
             await exchange.put(size_note, await first_of(_census(driver), self._watch(driver)))
         rows, entries = arrays_of(await exchange.read(size_note))[0].tolist()
         shards = shard_count(rows, entries, order.columns)
         if driver is None or shards != len(driver.space.assignment.shard_nodes):
-            driver = await self._assemble(shards, timeline)
+            driver = await self._assemble(shards, policy, timeline)
         return await first_of(solve(driver), self._watch(driver))
 
-    async def _assemble(self, shards: int, timeline: Timeline) -> Driver:
+    async def _pinned_policy(self) -> bytes:
+        """The policy of the leader that began the job, noted before anything depends on it."""
+        config = self._host.config
+        note = MessageName("local", 0, int(Note.POLICY), config.site)
+        if not await self._exchange.has(note):
+            await self._exchange.put(note, msgspec.json.encode(config.policy))
+        return await self._exchange.read(note)
+
+    async def _assemble(self, shards: int, policy: bytes, timeline: Timeline) -> Driver:
         """Open an attempt on every node that will take it."""
         host, log, owners = self._host, self._host.log, owners_of(self._order)
         site, members = host.config.site, log.members()
@@ -104,6 +114,7 @@ class Attempts:
             pace = {node: self._slow.get(node, 1.0) for node in up}
             assignment = Assignment(
                 order=self._order,
+                policy=policy,
                 attempt=secrets.randbits(62),
                 gateway=host.config.node,
                 shard_nodes=place(range(shards), threads, pace),

@@ -4,6 +4,8 @@ import asyncio
 import time
 from collections.abc import Callable, Collection
 
+import msgspec
+
 from farspan.border.exchange import Exchange
 from farspan.engine.attempts import Attempts, Result
 from farspan.engine.order import Order, Progress
@@ -58,7 +60,13 @@ class Engine:
             await self._host.io(release_freed_memory)
 
     def _start_worker(self, assignment: Assignment) -> Worker:
-        job = assignment.order.job
+        job, config = assignment.order.job, self._host.config
+        if assignment.policy != msgspec.json.encode(config.policy):
+            raise Refused(
+                f"site {config.site}: node {config.node} has another policy than the one that the "
+                "job began under, and one result cannot mix two. Give all of that site's nodes "
+                "the same policy and restart them, then submit again"
+            )
         if job not in self._workers or self._workers[job].space.assignment != assignment:
             worker = Worker(
                 Workspace(self._host, self._scratch, assignment), self._rows, self._versions

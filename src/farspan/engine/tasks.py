@@ -58,12 +58,14 @@ class Note(IntEnum):
     AXES = 2**30 + 3
     SURVEY = 2**30 + 4
     MOMENTS_PASSED = 2**30 + 5
+    POLICY = 2**30 + 6
 
 
 class Assignment(Struct, frozen=True, kw_only=True):
     """Who does what in one attempt at a job. Any failure ends the attempt, and none the job."""
 
     order: Order
+    policy: bytes  # that the job began under at this site, as JSON
     attempt: int
     gateway: str
     shard_nodes: list[str]

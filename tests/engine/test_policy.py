@@ -1,0 +1,67 @@
+"""A job runs under one policy at each site, and for no more rounds than that allows."""
+
+import json
+import time
+
+import pytest
+
+from farspan.errors import Refused
+from farspan.failpoints import Trap
+from farspan.sim.federation import Federation
+from farspan.specs import Policy, SolverSettings
+from tests.engine.harness import Run, split, tastes
+
+
+@pytest.fixture
+def fed(tmp_path):
+    with Federation(tmp_path, ["a", "b"], wan=None, policy=Policy(max_rounds=3)) as federation:
+        yield federation
+
+
+def new_run(fed):
+    return Run(fed, split(tastes(3000, 900), (0.5, 0.5)), 4)
+
+
+def change_policy(fed):
+    config = json.loads(fed.layout.config_file.read_text())
+    config["sites"]["b"]["policy"]["min_support"] = 2
+    fed.layout.config_file.write_text(json.dumps(config))
+
+
+def test_a_node_with_another_policy_refuses_the_job(fed):
+    run = new_run(fed)
+    follower = next(node for node in fed.nodes("b") if node != fed.leader("b"))
+    change_policy(fed)
+    fed.restart("b", follower)
+    fed.wait_ready()
+    with pytest.raises(Refused, match=r"site b: node n\d has another policy"):
+        run.fit(SolverSettings(rounds=3))
+
+
+def test_a_job_does_not_go_on_under_a_new_policy_but_the_next_one_runs(fed):
+    run, leader = new_run(fed), fed.leader("b")
+    fed.arm("b", leader, {"engine.after_message": Trap("pause", 12)})
+    job = run.submit(SolverSettings(rounds=3))
+    deadline_s = time.monotonic() + 90
+    while not fed.state("b", leader).paused:
+        assert time.monotonic() < deadline_s
+        time.sleep(0.01)
+    change_policy(fed)
+    fed.restart("b")
+    with pytest.raises(Refused, match=r"site b: node n\d has another policy"):
+        run.wait(job)
+    fed.wait_ready()
+    assert run.fit(SolverSettings(rounds=3)).manifest.solution.rounds == 3
+
+
+def test_a_site_answers_no_more_rounds_than_its_policy_allows(fed):
+    run = new_run(fed)
+
+    def residuals_sent(settings):
+        job = run.submit(settings, coordinator="a")
+        with pytest.raises(Refused, match=r"at most 3 rounds.*max_rounds"):
+            run.wait(job)
+        return {c.round for c in run.clients[1].audit.crossings(job) if c.kind == "residual"}
+
+    assert not residuals_sent(SolverSettings(rounds=4))
+    assert residuals_sent(SolverSettings(method="textbook", loss=1e-6)) == {0, 1, 2}
