@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import os
 from collections.abc import Awaitable, Callable, Collection
-from typing import Any, cast
+from typing import cast
 
 import msgspec
 from aiohttp import web
@@ -24,6 +24,7 @@ from farspan.border.messages import check_size
 from farspan.border.segments import Segments
 from farspan.border.store import Store, hashed
 from farspan.border.tap import Tap
+from farspan.border.visitor import Listed
 from farspan.errors import BadInput, FarspanError, Unavailable
 from farspan.sitelog.host import Host
 from farspan.transport.api import Answer, Method, Request
@@ -44,7 +45,7 @@ class Border:
         self._store = Store(host)
         self._ledger = Ledger(host)
         self._tap = Tap(host, self._table)
-        self._handlers: dict[str, tuple[Method[Any, Any], Callable[..., Awaitable[Any]]]] = {}
+        self._handlers: dict[str, Listed] = {}
         self._gateway: Gateway | None = None
         self.serve(PROBE, _probe)
         add_audit_routes(host, Segments(host), self._ledger, self._tap)
@@ -52,16 +53,21 @@ class Border:
         host.log.while_leader(self._lead)
 
     def serve(
-        self, method: Method[Request, Answer], handler: Callable[[str, Request], Awaitable[Answer]]
+        self,
+        method: Method[Request, Answer],
+        handler: Callable[[str, Request], Awaitable[Answer]],
+        *,
+        last_word: bool = False,
     ) -> None:
         """List a method for other sites. The handler gets the calling site's proven name.
 
         The text of a `FarspanError` that it raises crosses the border. The handler is cancelled
-        at the caller's timeout, or when the connection ends.
+        at the caller's timeout, or when the connection ends. A call whose job cannot pay for the
+        answer gets none, but with `last_word` it gets a `Refused` that no job pays for.
         """
         if method.name in self._handlers:
             raise ValueError(f"method {method.name} is served twice")
-        self._handlers[method.name] = (method, handler)
+        self._handlers[method.name] = Listed(method, handler, last_word)
 
     async def call(
         self,
@@ -81,7 +87,7 @@ class Border:
         try:
             async with asyncio.timeout(timeout_s):
                 if site == self._host.config.site:
-                    return cast(Answer, await self._handlers[method.name][1](site, request))
+                    return cast(Answer, await self._handlers[method.name].handler(site, request))
                 if site not in gateway.links:
                     raise BadInput(f"{site!r} is not one of {', '.join(self._host.config.sites)}")
                 payload = msgspec.msgpack.encode(request)

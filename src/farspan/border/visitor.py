@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections import deque
 from collections.abc import Awaitable, Callable, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -28,9 +28,18 @@ BATCH_BYTES = 512 * 2**10  # one lease check and one ledger write cover this muc
 BATCH_MESSAGES = 512
 GATHER_S = 0.005  # after a small batch, so that a trickle of messages does not cost a write each
 
-Handlers = Mapping[str, tuple[Method[Any, Any], Callable[[str, Any], Awaitable[Any]]]]
-
 logger = logging.getLogger(__name__)
+
+
+class Listed(NamedTuple):
+    """A method that other sites may call. See `Border.serve`."""
+
+    method: Method[Any, Any]
+    handler: Callable[[str, Any], Awaitable[Any]]
+    last_word: bool
+
+
+Handlers = Mapping[str, Listed]
 
 
 class Visitor:
@@ -170,9 +179,9 @@ class Visitor:
         try:
             try:
                 answer = await self._handle(call, payload)
-                await self._reply(call, method, False, answer)
+                await self._reply(call, method, False, answer, call.job)
             except FarspanError as error:
-                await self._reply(call, method, True, msgspec.msgpack.encode(Failure.of(error)))
+                await self._fail(call, method, msgspec.msgpack.encode(Failure.of(error)))
         except (FarspanError, OSError) as error:
             logger.warning("cannot answer site %s: %s", self._peer, error)
             if not isinstance(error, Refused):
@@ -180,16 +189,26 @@ class Visitor:
         finally:
             del self._calls[call.ticket]
 
-    async def _reply(self, call: Call, method: str, failed: bool, payload: bytes) -> None:
+    async def _fail(self, call: Call, method: str, failure: bytes) -> None:
+        try:
+            await self._reply(call, method, True, failure, call.job)
+        except Refused:
+            if method not in self._handlers or not self._handlers[method].last_word:
+                raise
+            await self._reply(call, method, True, failure, None)
+
+    async def _reply(
+        self, call: Call, method: str, failed: bool, payload: bytes, payer: str | None
+    ) -> None:
         message = await hashed(self._host, payload)
         parcel = Parcel(Answer(call.ticket, failed), message, f"answer:{method}")
-        await self._customs.send(self._channel, self._meter_of(call.job), Purpose.CALLS, [parcel])
+        await self._customs.send(self._channel, self._meter_of(payer), Purpose.CALLS, [parcel])
 
     async def _handle(self, call: Call, payload: bytes) -> bytes:
         site = self._host.config.site
         if call.method not in self._handlers:
             raise Forbidden(f"the border of site {site} does not admit {call.method[:64]!r}")
-        method, handler = self._handlers[call.method]
+        method, handler, _ = self._handlers[call.method]
         request = decode(payload, method.request_type)
         try:
             async with asyncio.timeout(call.timeout_s):

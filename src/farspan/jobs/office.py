@@ -23,7 +23,7 @@ class Office:
         self._tasks: asyncio.TaskGroup | None = None
         self.parts: dict[str, Part] = {}
         self.chairs: dict[str, Chair] = {}
-        site.border.serve(DIRECT, self._follow)
+        site.border.serve(DIRECT, self._follow, last_word=True)
         site.border.serve(REPORT, self._hear)
         site.host.log.while_leader(self._run)
 
