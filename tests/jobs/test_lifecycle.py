@@ -7,9 +7,10 @@ import inspect
 import pytest
 
 from farspan.border import store
+from farspan.border.meter import Purpose
 from farspan.config import Limits
 from farspan.errors import BadInput, Conflict, FarspanError, NotFound, NotReady, Refused
-from farspan.jobs import repair, state
+from farspan.jobs import chair, repair, state
 from farspan.jobs.api import JobRequest
 from farspan.specs import ModelSpec, SolverSettings
 from tests.jobs.stage import COLUMNS, SITES, staged
@@ -324,3 +325,47 @@ async def test_a_site_with_other_arithmetic_refuses_before_it_computes(stage):
     with pytest.raises(Refused, match=r"site c has arithmetic newer, .* under test"):
         await stage.wait()
     assert not stage.script.orders["c"]
+
+
+@on_stage()
+async def test_a_job_ends_when_a_site_cannot_pay_even_for_an_answer(stage, monkeypatch):
+    monkeypatch.setattr(chair, "FIRST_REMINDER_S", 0.2)
+    reached, _ = stage.script.gate("b", "start")
+    await stage.submit()
+    await reached.wait()
+    site = stage.cluster["b"]
+    meter = site.services[await site.leader()].border._gateway.meter("j")
+    for size_bytes in (2**power for power in range(40, -1, -1)):
+        if meter.affords(size_bytes, Purpose.CALLS):
+            meter.adjust("a", size_bytes)
+    for at in SITES:
+        with pytest.raises(Refused, match=r"at site b .* higher cap"):
+            await stage.jobs[at].wait("j", timeout_s=20)
+    await eventually(lambda: not any(stage.services(s).jobs._site.state.open for s in SITES))
+    await stage.tidy()
+
+
+@pytest.mark.parametrize("cancelled", [False, True])
+@on_stage()
+async def test_a_copied_parent_is_published_though_its_leader_died(stage, monkeypatch, cancelled):
+    monkeypatch.setattr(repair, "LOST_AFTER_S", 0.2)
+    await stage.submit()
+    await stage.wait(at="c")
+    await eventually(lambda: not stage.services("a").jobs._site.state.open)
+    site, held = stage.cluster["c"], asyncio.Event()
+    await site.restart(*site.nodes, wipe=True)
+    await stage.jobs["a"].create_model(ModelSpec(name="m", dataset="d", k=2))
+
+    async def hang(model, number):
+        held.set()
+        await asyncio.Event().wait()
+
+    for services in site.services.values():
+        services.versions.publish = hang
+    await stage.submit("k", warm=True)
+    await held.wait()
+    if cancelled:
+        await stage.jobs["a"].cancel("k")
+        await eventually(lambda: stage.services("c").jobs._site.state.job("k").outcome)
+    await site.restart(*site.nodes)
+    await eventually(lambda: stage.services("c").versions.published("m", 1), 20)

@@ -10,7 +10,7 @@ import logging
 from farspan.errors import FarspanError, NotFound, Unavailable
 from farspan.jobs.protocol import Charter
 from farspan.jobs.site import Site
-from farspan.jobs.state import Shelter
+from farspan.jobs.state import Job, Shelter
 from farspan.specs import Name
 from farspan.transport.api import Answer, Method, Request
 from farspan.versions.api import Manifest, StagedBlock
@@ -51,6 +51,7 @@ async def obtain(site: Site, charter: Charter, number: int) -> None:
     """Make sure that this site has a committed version of a job's model."""
     model = charter.model.spec.name
     if site.versions.manifest(model, number):
+        await _publish_copied_parent(site, site.state.job(charter.job))
         return
     manifest = await _from_any(site, MANIFEST, (model, number), MANIFEST_TIMEOUT_S)
     await site.propose(Shelter(charter.job, manifest.job))
@@ -59,9 +60,22 @@ async def obtain(site: Site, charter: Charter, number: int) -> None:
     await site.versions.publish(model, number)
 
 
+async def _publish_copied_parent(site: Site, job: Job) -> None:
+    """Finish an `obtain` that stopped after its hold. Only a published version is ever retired."""
+    model, number = job.charter.model.spec.name, job.charter.parent
+    if number is None or site.versions.published(model, number):
+        return
+    manifest = site.versions.manifest(model, number)
+    if manifest and manifest.job == job.sheltered and manifest.job not in site.state.open:
+        await site.versions.publish(model, number)
+
+
 async def _keep_repaired(site: Site) -> None:
     while True:
         await asyncio.sleep(LOST_AFTER_S)
+        for job in [*site.state.open.values(), *site.state.closed.values()]:
+            if job.outcome and job.sheltered:
+                await _publish_copied_parent(site, job)
         if not site.versions.lost():
             continue
         await asyncio.sleep(LOST_AFTER_S)
