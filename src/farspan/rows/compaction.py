@@ -9,7 +9,7 @@ from itertools import islice
 from msgspec import Struct
 
 from farspan.concurrency import together
-from farspan.errors import Unavailable
+from farspan.errors import Refused, Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows import segment
 from farspan.rows.commands import Forget, Swap
@@ -69,7 +69,7 @@ class Compactor:
             for dataset in list(self._store.state.ledgers):
                 try:
                     await self._tend(dataset)
-                except Unavailable as error:
+                except (Unavailable, Refused) as error:
                     logger.warning("compaction of dataset %s must wait: %s", dataset, error)
                     failed = True
             ticks = min(2 * ticks, LONGEST_BACKOFF_TICKS) if failed else 1

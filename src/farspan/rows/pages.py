@@ -9,6 +9,7 @@ import struct
 import zlib
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -42,6 +43,10 @@ _close = types.ExternalFunction("close", types.intc(types.intc))
 
 class Damaged(Exception):
     """A stored file is not what was written."""
+
+
+class UnknownFormat(Exception):
+    """A segment that another release wrote. It may be intact, so it must be left as it is."""
 
 
 class Table(NamedTuple):
@@ -82,7 +87,7 @@ def parse_head(head: bytes, size_bytes: int) -> Table:
         raise Damaged("it is not a segment")
     _, version, pages, checksum = _PREAMBLE.unpack_from(head)
     if version != _VERSION:
-        raise Damaged(f"it has format {version}; this node reads format {_VERSION}")
+        raise UnknownFormat(f"it has format {version}, and this release reads format {_VERSION}")
     listing = head[_PREAMBLE.size : 4 * head_words(pages)]
     if len(listing) != (pages + 1) * _COLUMN_BYTES or zlib.crc32(listing) != checksum:
         raise Damaged("its page table fails its checksum")
@@ -95,13 +100,13 @@ def parse_head(head: bytes, size_bytes: int) -> Table:
 def read(wanted: Sequence[tuple[str, int, int]]) -> tuple[Words, list[Span | None]]:
     """Read the pages for each (path, first slot, slot past the last) into one array.
 
-    Also return where each lies in it, or None if the file is missing or damaged.
+    Also return where each lies in it, or None if the file is missing, damaged or unknown.
     """
     plan, end = [], 0
     for path, start, stop in wanted:
         try:
             offset, length, checksum = _table(path).locate(start, stop)
-        except (OSError, Damaged):
+        except (OSError, Damaged, UnknownFormat):
             offset, length, checksum = 0, 0, -1
         plan.append((end, end + length, offset, checksum))
         end += length
@@ -109,6 +114,16 @@ def read(wanted: Sequence[tuple[str, int, int]]) -> tuple[Words, list[Span | Non
     words, intact = np.empty(end, np.uint32), np.zeros(len(plan), np.bool_)
     _read(paths.ctypes.data, paths.itemsize, frozen(np.array(plan, np.int64)), words, intact)
     return words, [row[:2] if good else None for row, good in zip(plan, intact, strict=True)]
+
+
+def unknown_format(path: str) -> str | None:
+    """Why a file cannot be read, if that is because it is a segment of an unknown format."""
+    try:
+        with suppress(OSError, Damaged), open(path, "rb") as file:
+            parse_head(file.read(_PREAMBLE.size), 0)
+    except UnknownFormat as error:
+        return str(error)
+    return None
 
 
 @lru_cache(CACHED_TABLES)

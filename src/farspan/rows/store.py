@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
 from itertools import cycle
@@ -13,7 +14,7 @@ from msgspec import Meta, Struct
 
 from farspan.config import COPIES
 from farspan.disk import write_durably
-from farspan.errors import Unavailable
+from farspan.errors import Refused, Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows import pages
 from farspan.rows.commands import Command, apply
@@ -47,7 +48,8 @@ class Range(Struct, array_like=True, frozen=True):
 
 class Pages(Struct, array_like=True):
     words: np.ndarray
-    spans: list[Span | None]  # None where the copy is missing or damaged
+    spans: list[Span | None]  # None where the copy is missing, damaged or of an unknown format
+    unknown: dict[int, str] = {}  # by index, what is known of the latter
 
 
 class Whole(Struct, array_like=True):
@@ -125,15 +127,18 @@ class Store:
         choices = self._by_preference([each.name for each in ranges])
         buffers: list[Words] = []
         spans: dict[int, Span] = {}
+        unknown: defaultdict[int, dict[str, str]] = defaultdict(dict)  # by range and node
 
         async def read_from(node: str, wanted: dict[int, Range], timeout_s: float) -> None:
             with suppress(Unavailable):
                 answer = await self.ask(node, READ_PAGES, list(wanted.values()), timeout_s)
                 base = sum(map(len, buffers))
                 buffers.append(answer.words)
-                for i, span in zip(wanted, answer.spans, strict=True):
+                for place, (i, span) in enumerate(zip(wanted, answer.spans, strict=True)):
                     if span:
                         spans[i] = base + span[0], base + span[1]
+                    elif place in answer.unknown:
+                        unknown[i][node] = answer.unknown[place]
 
         for attempt, timeout_s in enumerate(_timeouts_s(expected_bytes)):
             plan: dict[str, dict[int, Range]] = {}
@@ -144,6 +149,13 @@ class Store:
             await asyncio.gather(*(read_from(*call, timeout_s) for call in plan.items()))
             if len(spans) == len(ranges):
                 return buffers, [spans[i] for i in range(len(ranges))]
+        for i, causes in unknown.items():
+            if i not in spans and len(causes) == len(choices[i]):
+                node, copy = min(choices[i])
+                raise Refused(
+                    f"site {self.host.config.site} cannot read a file of rows, such as {copy} on "
+                    f"node {node}: {causes[node]}. Run the release that wrote it"
+                )
         raise self._unreadable(next(choices[i] for i in range(len(ranges)) if i not in spans))
 
     async def read_whole(self, name: str) -> Bytes:
@@ -219,8 +231,12 @@ class Store:
     async def _read_pages_here(self, ranges: list[Range]) -> Pages:
         wanted = [(f"{self.folder}/{each.name}", each.start, each.stop) for each in ranges]
         words, spans = await self.host.io(pages.read, wanted)
-        self.suspects.update(r.name for r, span in zip(ranges, spans, strict=True) if not span)
-        return Pages(words, spans)
+        failed = [i for i, span in enumerate(spans) if not span]
+        if not failed:
+            return Pages(words, spans)
+        self.suspects.update(ranges[i].name for i in failed)
+        causes = await self.host.io(lambda: {i: pages.unknown_format(wanted[i][0]) for i in failed})
+        return Pages(words, spans, {i: cause for i, cause in causes.items() if cause})
 
 
 def _timeouts_s(size_bytes: int) -> list[float]:

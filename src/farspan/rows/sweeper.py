@@ -12,6 +12,7 @@ from farspan.disk import sync_folder
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows.commands import EndEpoch, Mark, Swept
+from farspan.rows.pages import unknown_format
 from farspan.rows.state import epoch_of
 from farspan.rows.store import COPY_PATTERN, Store, Whole
 from farspan.rows.timing import Timing
@@ -100,6 +101,9 @@ class Sweeper:
         store, node = self._store, self._host.config.node
         file = store.state.files.get(name)
         if file is None or file.copies.get(node) != copy:
+            return
+        if cause := await self._host.io(unknown_format, f"{store.folder}/{copy}"):
+            logger.error("copy %s of rows cannot be read, and is left as it is: %s", copy, cause)
             return
         damaged = await self._host.io(store.verified, Whole(copy, file.digest)) is None
         if damaged != (node in file.damaged):
