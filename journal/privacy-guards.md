@@ -68,10 +68,26 @@ the dense columns, and refused scikit-learn's digits.
 **Changed rows.** The guard matched rows by key, so loading the same rows under new keys, plus one, got
 past it. Two more tables of its sketch count rows by their entries alone.
 
+**Scaled rows.** Scaling rows by their lengths puts a row's signature in each rare item's sum. With IDF
+and unit rows, equal values among lone items gave 488 whole Gowalla rows from the moments alone. Rounding
+the signature away would break the exact mean, and refusing every scaled job would take away clipping,
+the remedy for a heavy row. So the site makes its moments, looks for rows that they would outline, and
+only then offers them. It looks further than the leak test does: at items of two rows, whose values
+follow from a sum and a spread, and at counts, which are multiples of one factor. Over 32 pairs of data
+and weighting, every site where the test rebuilt a row from the moments had a row that the guard finds.
+The guard also refuses CiteULike-a clipped at length 1, for one list of 178 articles.
+
+**Rounds.** The limit is 100, above the default method's own 60. It holds for the rounds that a job
+comes to need too, or a tiny `loss` would get round it.
+
+**One policy for a job.** Each node shields its own shards, so a rolling restart could mix two shields.
+Having all nodes follow the first leader's policy would let a job run on under one that the operator has
+since tightened, so a node that differs refuses instead. The pin is one of the job's messages, and is
+lost only if both of its copies are.
+
 ## Not solved
 
-- Scaling rows by their lengths puts a row's signature in each lone item's mean. Rounding it away would
-  break the exact mean.
+- A scale factor still links the rare items of a row that also has common ones.
 - Sending only the few largest scores in a lone item's line might protect long rows for far less than
   hiding it. The stop rule would have to allow for a residual that never vanishes. It was not tried.
-- A policy cannot limit a job's method or rounds.
+- A policy cannot limit a job's method, or the number of jobs.
