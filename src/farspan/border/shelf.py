@@ -6,6 +6,7 @@ A new message can be read and sent at once, from memory. It goes to two disks in
 import asyncio
 import contextlib
 import itertools
+import shutil
 from collections.abc import Callable
 
 from farspan.border.messages import MessageName
@@ -17,6 +18,8 @@ from farspan.sitelog.host import Host
 COPY_BATCH_BYTES = 4 * 2**20
 COPY_BATCH_MESSAGES = 1024
 UNWRITTEN_BYTES = 32 * 2**20  # past this, `put` waits for a disk
+TURN_BYTES = 64 * 2**20  # stored before the next node takes the copies
+SPARE_DISK_BYTES = 4 * 2**30  # for the gateway's site log, rows and scratch
 GATHER_S = 0.05
 RETRY_S = 0.5
 
@@ -44,6 +47,7 @@ class Shelf:
         self._work = asyncio.Event()
         self._live = self._processes()
         self._turn = 0  # which other node takes copies
+        self._stored_bytes = 0
 
     async def run(self) -> None:
         """Learn what the site's nodes hold, then make second copies until cancelled."""
@@ -113,13 +117,15 @@ class Shelf:
         others = [node for node in self._live if node in holders] if holders else []
         return [self._node, *others] if self._node in holders else others
 
-    def _others(self) -> list[str]:
-        """Other live nodes, likely next gateways first."""
+    def _places(self) -> list[str]:
+        """Where to store: here while there is room to spare, and then the other nodes in turn."""
         members = self._host.log.members()
         nodes = [node for node in self._live if node in members]
         nodes.sort(key=lambda node: (members[node].draining, not members[node].keeper))
-        turn = self._turn % max(len(nodes), 1)
-        return nodes[turn:] + nodes[:turn]
+        turn = (self._turn + self._stored_bytes // TURN_BYTES) % max(len(nodes), 1)
+        nodes = nodes[turn:] + nodes[:turn]
+        roomy = shutil.disk_usage(self._host.config.data_dir).free > SPARE_DISK_BYTES
+        return [self._node, *nodes] if roomy else [*nodes, self._node]
 
     def _check(self, name: MessageName) -> None:
         self._single[name] = None
@@ -155,6 +161,7 @@ class Shelf:
                 problem = error
                 self._turn += node != self._node
                 continue
+            self._stored_bytes += sum(len(message.payload) for _, message in messages)
             for name, _ in messages:
                 self._holders.setdefault(name, set()).add(node)
                 self._check(name)
@@ -169,7 +176,7 @@ class Shelf:
                 await asyncio.sleep(GATHER_S)
             batch = list(itertools.islice(self._unwritten.items(), COPY_BATCH_MESSAGES))
             try:
-                await self._keep([self._node, *self._others()], batch)
+                await self._keep(self._places(), batch)
             except Unavailable as error:
                 self._problem = error
                 self._written.set()
@@ -189,9 +196,7 @@ class Shelf:
                 holder, batch = await self._next_batch()
                 try:
                     if batch:
-                        await self._keep(
-                            [n for n in (self._node, *self._others()) if n != holder], batch
-                        )
+                        await self._keep([n for n in self._places() if n != holder], batch)
                 except Unavailable:
                     self._single.update((name, None) for name, _ in batch)
                     await asyncio.sleep(RETRY_S)

@@ -240,7 +240,7 @@ class _Inbound:
             reply = rpc.frame(Kind.ANSWER, frame.call, frame.method, answer)
         except (Exception, asyncio.CancelledError) as error:
             if self._forgotten():
-                raise
+                return
             reply = rpc.frame(Kind.FAILURE, frame.call, "", self._failure(frame.method, error))
         if reply.parcel:
             self._parcels[frame.call] = reply.parcel
