@@ -52,8 +52,8 @@ def owners_of(order: Order) -> list[str]:
 
 
 def memory_share(memory_bytes: int, columns: int = 0) -> int:
-    """A fifth of the budget that the libraries and the per-column vectors leave."""
-    return max(memory_bytes // 8, (memory_bytes - _LIBRARY_BYTES - _COLUMN_BYTES * columns) // 5)
+    """A sixth of the budget that the libraries and the per-column vectors leave."""
+    return max(memory_bytes // 8, (memory_bytes - _LIBRARY_BYTES - _COLUMN_BYTES * columns) // 6)
 
 
 def as_arrays(payload: bytes) -> Arrays:
@@ -62,7 +62,7 @@ def as_arrays(payload: bytes) -> Arrays:
 
 
 class Workspace:
-    """Scratch, scores being summed and tasks each get a share of memory, and buffers get two."""
+    """Scratch, scores being summed and tasks each get a share of memory, and buffers get three."""
 
     def __init__(self, host: Host, scratch: Scratch, assignment: Assignment) -> None:
         self.host = host
