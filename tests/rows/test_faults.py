@@ -363,7 +363,8 @@ def test_a_segment_of_an_unknown_format_is_refused_and_left_as_it_is(tmp_path):
             new = old[:4] + b"\2" + old[5:]
 
             async def rewrite(path, content):
-                path.write_bytes(content)
+                with path.open("r+b") as stored:  # never empty, which would be damage
+                    stored.write(content)
                 pages._table.cache_clear()
                 await asyncio.sleep(1)  # many scrubs and repair passes
                 assert path.read_bytes() == content

@@ -102,10 +102,10 @@ class Sweeper:
         file = store.state.files.get(name)
         if file is None or file.copies.get(node) != copy:
             return
+        damaged = await self._host.io(store.verified, Whole(copy, file.digest)) is None
         if cause := await self._host.io(unknown_format, f"{store.folder}/{copy}"):
             logger.error("copy %s of rows cannot be read, and is left as it is: %s", copy, cause)
             return
-        damaged = await self._host.io(store.verified, Whole(copy, file.digest)) is None
         if damaged != (node in file.damaged):
             logger.warning("copy %s of rows is %s", copy, "damaged" if damaged else "back")
             await store.table.propose(Mark(node, {name: copy}, damaged))
