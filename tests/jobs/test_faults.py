@@ -242,6 +242,23 @@ def test_a_late_site_keeps_its_rows_when_clocks_jump_meanwhile(tmp_path, home_re
         assert world.manifest(world.wait(status)).solution.rows == 3 * ROWS + 30
 
 
+def test_a_late_site_keeps_its_rows_when_it_restarts_with_its_clock_set_back(tmp_path):
+    with federation(tmp_path) as fed:
+        world = World(fed)
+        fed.skew_clock(FAR, offset_s=600)
+        for site in SITES:
+            world.put("m", site, 10)
+        fed.cut(HOME)
+        status = world.submit()
+        fed.skew_clock(FAR, offset_s=0)
+        fed.restart(FAR)
+        fed.wait_ready(FAR)
+        fed.skew_clock(FAR, offset_s=596)  # stands for the wait until it is level with its log
+        time.sleep(5)
+        fed.heal()
+        assert world.manifest(world.wait(status)).solution.rows == 3 * ROWS + 30
+
+
 def test_a_cut_off_site_ends_the_job_at_its_deadline(world):
     status = world.running(deadline_s=10, cap_bytes=10**8)
     world.fed.cut(FAR, one_way=True)

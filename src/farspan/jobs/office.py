@@ -76,7 +76,7 @@ class Office:
             return Answer(now_us, None)
         if job is None or job.directive(site.name) != directive:
             failpoint("jobs.before_follow")
-            reached_us = site.hindsight.reached_us(timing.age_us)
+            reached_us = site.hindsight.floor_us(timing.age_us)
             await site.propose(Follow(site.name, directive, timing.age_us, now_us, reached_us))
             failpoint("jobs.after_follow")
             self.attend()

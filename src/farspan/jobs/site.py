@@ -48,7 +48,7 @@ class Site:
         self.name = host.config.site
         self.peers = [site for site in host.config.sites if site != self.name]
         self._table = host.log.table("jobs", Jobs, Command, Jobs(), apply)
-        self.hindsight = Hindsight(host.log)
+        self.hindsight = Hindsight(host.log, host.now_us)
         host.spawn(self.hindsight.run())
         self.news = Wakeup()
         """Fired on the leader for each change of its log, or of what it keeps in memory."""

@@ -142,7 +142,7 @@ class Follow(Struct, tag=True):
     directive: Directive
     age_us: int
     now_us: int
-    reached_us: int = 0  # a time that the log had reached `age_us` ago
+    reached_us: int = 0  # a time that the log had, or may have, reached `age_us` ago
 
 
 class _OnJob(Struct, tag=True):
