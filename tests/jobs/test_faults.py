@@ -259,6 +259,22 @@ def test_a_late_site_keeps_its_rows_when_it_restarts_with_its_clock_set_back(tmp
         assert world.manifest(world.wait(status)).solution.rows == 3 * ROWS + 30
 
 
+def test_a_late_site_keeps_its_rows_when_its_clock_goes_back_after_a_restart(tmp_path):
+    with federation(tmp_path) as fed:
+        world = World(fed)
+        fed.skew_clock(FAR, offset_s=4)
+        for site in SITES:
+            world.put("m", site, 10)
+        fed.cut(HOME)
+        status = world.submit()
+        fed.restart(FAR)
+        fed.wait_ready(FAR)
+        time.sleep(5)  # so that its log is never ahead of its clock
+        fed.skew_clock(FAR, offset_s=0)
+        fed.heal()
+        assert world.manifest(world.wait(status)).solution.rows == 3 * ROWS + 30
+
+
 def test_a_cut_off_site_ends_the_job_at_its_deadline(world):
     status = world.running(deadline_s=10, cap_bytes=10**8)
     world.fed.cut(FAR, one_way=True)

@@ -75,8 +75,8 @@ class Office:
         if joining and abs(now_us - timing.clock_us) > timing.tolerance_us:
             return Answer(now_us, None)
         if job is None or job.directive(site.name) != directive:
+            reached_us = site.hindsight.floor_us(timing.age_us)  # at once: it goes with `now_us`
             failpoint("jobs.before_follow")
-            reached_us = site.hindsight.floor_us(timing.age_us)
             await site.propose(Follow(site.name, directive, timing.age_us, now_us, reached_us))
             failpoint("jobs.after_follow")
             self.attend()
