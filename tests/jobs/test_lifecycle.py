@@ -6,6 +6,7 @@ import inspect
 
 import pytest
 
+from farspan import failpoints
 from farspan.border import store
 from farspan.border.meter import Purpose
 from farspan.config import Limits
@@ -224,6 +225,16 @@ async def test_a_job_may_use_most_of_its_cap_and_is_refused_before_passing_it(st
         await asyncio.sleep(0.05)
     assert 3_000_000 < spent < 5_000_000
     assert stage.latest()[0] == 1
+
+
+@pytest.mark.parametrize("point", ["jobs.before_grant", "jobs.after_grant"])
+@on_stage()
+async def test_a_grant_of_bytes_may_be_interrupted(stage, point):
+    failpoints.arm(failpoints.Faults({point: failpoints.Trap("raise", times=2)}))
+    stage.script.padding_bytes, stage.script.rounds = 100_000, 10  # 6 MB over six links
+    await stage.submit(cap_bytes=8_000_000)
+    assert 6_000_000 < (await stage.wait()).wan_bytes <= 8_000_000
+    assert failpoints.report().fired[point] == 2
 
 
 @on_stage()

@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import sqlite3
+from contextlib import suppress
 
 import pytest
 
@@ -139,6 +140,24 @@ async def test_an_empty_disk_catches_up_from_a_checkpoint(site):
     await site.stop("n0")
     with sqlite3.connect(site.data_dir("n0") / "sitelog" / "log.sqlite") as db:
         assert db.execute("SELECT count(*) FROM records").fetchone()[0] < 200
+
+
+@scenario()
+async def test_a_checkpoint_may_fail_before_or_after_it_is_written(site):
+    points = ["sitelog.before_checkpoint", "sitelog.after_checkpoint"]
+    failpoints.arm(failpoints.Faults(dict.fromkeys(points, failpoints.Trap("enospc"))))
+    keys = range(COMPACT_RECORDS + 100)
+
+    async def put(key):
+        while True:
+            with suppress(Unavailable):
+                return await site.services["n0"].put(key)
+            await asyncio.sleep(0.5)
+
+    await asyncio.gather(*map(put, keys))
+    await eventually(lambda: set(failpoints.report().fired) == set(points))
+    await site.restart(*site.nodes)
+    assert await keys_everywhere(site) == set(keys)
 
 
 @scenario()
