@@ -48,6 +48,12 @@ cut. A process that restarted has no such notes. Cutting on arrival would then b
 clocks, but would take in later rows after every restart, with sound clocks too. So it goes by the
 slower of the two sites' wall clocks.
 
+That still lost rows when the late site both restarted and had its clock set back: 920 of 930. Two
+more floors cost nothing under sound clocks. A log that is seen ahead of the wall clock shows that
+the clock went back. And counting back from the process's first sight of the log ignores later steps.
+What remains is a clock that went back and had drawn level again before that first sight. Nothing in
+the log tells this from rows that came after the submission.
+
 ## Evidence
 
 `tests/jobs/test_faults.py` kills a leader at each of 16 steps and compares the version with its
