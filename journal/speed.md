@@ -1,0 +1,84 @@
+# Speed on one machine
+
+**Problem.** The number that matters is a job's wall time. On one machine all six sites share 32 vCPUs,
+so work that a real federation does side by side is added up here.
+
+The `baseline` tag is 7ed15a12aa27affbd0abfd212a4c40a970620eac. On that commit and a busy machine,
+Gowalla at k = 64 with the open policy over capped links took 16.3 s, 7 rounds and 33.7 bits per entry.
+The textbook method's 30 rounds took 173 s and 3,985 bits.
+
+"Quiet" below is an idle Zen 3 machine. "Busy" is a Zen 4 one at a load of 30 to 130, where only CPU
+seconds and shares mean much. Current figures are in `docs/performance.md`.
+
+## Where the time went
+
+Quiet, at 57c2a7f, one run each:
+
+| job | s | a round, s | of which computing |
+| --- | --- | --- | --- |
+| Gowalla, k = 64 | 11.5 | 1.14 | 0.3 |
+| the same with no delay and no cap | 7.9 | 0.82 | 0.3 |
+| Zipf 400k x 100k, k = 64 | 11.6 | 1.6 | 0.65 |
+| the same, k = 200 | 23.3 | 3.6 | 1.6 |
+| Zipf 1M x 1M, k = 200 | 111.6 | 17 | 13 |
+
+The second line was the surprise. Small jobs were slow because of calls and thread hand-offs, not links.
+The large job was limited by CPU. At 300k columns (busy, `perf`), it was 32% BLAS, 27% our kernels and
+codec, 14% the operating system (half of it fresh pages), 10% Python and 7% copying and clearing.
+
+## Attempts
+
+| attempt | result | kept |
+| --- | --- | --- |
+| No thread hop for scratch that stays in memory, timed with the next four | Gowalla, busy: 43.8 to 41.5 CPU s. We had expected the hops to be most of it. | yes |
+| Build a node's part of the loadings compact, rather than scan and copy it | The scan and copy were about 5% of samples at 1M columns. | yes |
+| Start a strip's sum from the first full part | One clearing and one addition fewer. Not timed alone. | yes |
+| Decode into the block that is multiplied, and add while decoding | The copy was about 2% of samples. | yes |
+| Take W's share and the forecast off a residual in one pass | Four numpy passes before. Not timed alone. | yes |
+| At least 8 strips rather than 32, up to 4 MiB each | Gowalla has 11 rather than 41. Busy: 41.5 to 23.5 CPU s, and 23.6 to 22.8 bits. Quiet, with the above: a round fell from 1.14 to 0.70 s. | yes |
+| Strips of 16,384 where k is small | For the same reason. Not timed. | yes |
+| Our own matrix product for the rotations: 6 rows in registers, accumulating, no packing of the tall side | GFLOP/s against OpenBLAS's Haswell kernel at m = 254: 77 to 71 with AVX-512, 68 to 65 with AVX2, and 31 to 31 when crowded. Both wait on the multipliers, so it would save under 2% of a job. Only a sketch was written. | no |
+| 7 threads a node rather than 4 | Quiet, 300k x 300k: 24.0 against 24.8 s, one run each. | no |
+
+Considered and not built:
+
+- **Never rotate W,** but keep the steps and their coefficients. Over four rounds that takes 15 products
+  in place of 12. Fixing W's gauge saves one product, and coding in the eigenbasis costs it again.
+- **Split a site's work by columns.** At 1M x 1M it would cut the traffic inside a site about sixfold,
+  and each step would be decoded once rather than on every node. At 40M x 8M a site has about as many
+  rows as columns, and the saving in traffic is gone.
+- **Keep the decoded step** for the next rotation. It saves about 2%, and needs another matrix of scratch.
+
+Fewer rounds came from the solver (`rounds-and-bits.md`). They are most of the gain at 1M columns.
+
+## Result
+
+Quiet, taking turns, at 3a89ec8:
+
+| job | baseline, s | now, s |
+| --- | --- | --- |
+| Zipf 1M x 1M, k = 200 | 102.2, 107.6, 108.8 | 90.2, 78.1, 80.5 |
+| Zipf 400k x 100k, k = 64 | 11.3, 11.3, 11.3 | 6.7, 6.8, 7.0 |
+| Gowalla, k = 64 | 10.9, 10.1, 11.2 | 5.4, 5.2, 5.3 |
+
+The CPU time of a whole turn, all three jobs with their loading, fell from about 2,980 to 1,950 s. The
+wall time at 1M fell by less. Round 3 took 17 to 20 s where round 1 took 11, and publishing took 7 to
+18 s with 2 s of computing. All sites spill scratch to one disk and then sync 9.6 GB to it, so the disk
+is the likely cause. That was not confirmed.
+
+What is left of the CPU time is flat. At 300k columns, dense products are about 32%, decoding 15%,
+transfers and files 14%, event loops 12% and sparse products 11%. The merge's eigenproblem (1.7 s, busy)
+and each Ritz step (0.2 to 0.5 s) run on one core while every site waits.
+
+## Comparisons
+
+- **scikit-learn.** Loosening ARPACK helps less than expected. On Zipf rows at k = 64, tolerances of 1,
+  0.5 and 0.3 all stop after the first cycle and miss 0.24% of the variance, and 0.2 is exact to four
+  digits. With equal popularity, 0.3 misses 4.4%, 0.2 and 0.15 miss 0.22%, and 0.1 passes.
+- **Textbook.** At 125k columns a round took 43 to 49 s in two runs, where its link needs 32 s. The
+  difference was not traced, so the docs also give the ratio to the links' bound.
+- **A slow CPU** at one site cost 15.2 s against 8.1 s at 45a805f (one run), and 18.1 to 18.7 s at
+  3a89ec8. It misses its target. The cause of the difference was not found.
+- **A false alarm.** The 1M result's digest differed between the two machines. The baseline's generator
+  had written the files on one, and the current one on the other. On the same files, both commits gave
+  the same bits on Zen 3 and Zen 4.
