@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import inspect
+import time
 
 import pytest
 
@@ -11,7 +12,7 @@ from farspan.border import store
 from farspan.border.meter import Purpose
 from farspan.config import Limits
 from farspan.errors import BadInput, Conflict, FarspanError, NotFound, NotReady, Refused
-from farspan.jobs import chair, repair, state
+from farspan.jobs import admission, chair, repair, state
 from farspan.jobs.api import JobRequest
 from farspan.specs import ModelSpec, SolverSettings
 from tests.jobs.stage import COLUMNS, SITES, staged
@@ -145,6 +146,17 @@ async def test_a_job_waits_for_a_site_that_is_away_and_never_ends_without_it(sta
     with pytest.raises(Refused, match="deadline"):
         await stage.wait("short", at="c")
     await stage.tidy()
+
+
+@on_stage()
+async def test_a_repeated_submission_also_gives_the_other_sites_time_to_join(stage):
+    await stage.stop("c")
+    began_s = time.monotonic()
+    first = asyncio.create_task(stage.submit(at="b"))
+    await eventually(lambda: stage.services("b").jobs._site.state.find("j"))
+    await stage.submit(at="b")
+    assert time.monotonic() - began_s >= admission.JOIN_WAIT_S - 0.01
+    await first
 
 
 @on_stage()

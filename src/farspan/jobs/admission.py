@@ -40,7 +40,12 @@ class Admission:
         home = site.state.model(submission.request.model).home
         if home == site.name:
             await self._accept(submission)
-        elif not site.state.submitted(submission):
+        elif job := site.state.submitted(submission):
+            # A repeat: this site has joined, but the home may still be waiting for others.
+            age_s = max(0, site.host.now_us() - job.submitted_us) / 1e6
+            if age_s < JOIN_WAIT_S:
+                await site.until(lambda: job.outcome, JOIN_WAIT_S - age_s)
+        else:
             timeout_s = CALL_TIMEOUT_S + JOIN_WAIT_S
             try:
                 await site.border.call(home, SUBMIT, submission, job=None, timeout_s=timeout_s)
