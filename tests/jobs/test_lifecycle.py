@@ -249,6 +249,16 @@ async def test_a_grant_of_bytes_may_be_interrupted(stage, point):
     assert failpoints.report().fired[point] == 2
 
 
+@pytest.mark.parametrize("point", ["jobs.before_follow", "jobs.after_follow"])
+@on_stage()
+async def test_a_disk_error_while_a_site_takes_a_directive_ends_no_job(stage, point):
+    failpoints.arm(failpoints.Faults({point: failpoints.Trap("enospc")}))
+    await stage.submit()
+    assert (await stage.wait()).state == "committed"
+    assert failpoints.report().fired[point] == 1
+    await stage.tidy()
+
+
 @on_stage()
 async def test_a_site_that_lost_a_version_gets_it_from_another(stage, monkeypatch):
     monkeypatch.setattr(repair, "LOST_AFTER_S", 0.2)

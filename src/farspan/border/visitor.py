@@ -217,6 +217,9 @@ class Visitor:
             raise
         except TimeoutError as error:
             raise Unavailable(f"site {site} ran out of time in {call.method}") from error
+        except OSError as error:  # a disk or socket may mend, so the caller tries again
+            logger.warning("%s failed: %s", call.method, error)
+            raise Unavailable(f"{call.method} met an I/O error at site {site}") from error
         except Exception as error:  # its text could hold anything, so it stays in the site
             logger.exception("%s failed", call.method)
             raise FarspanError(f"{call.method} failed at site {site}; see its log") from error
