@@ -65,7 +65,8 @@ def test_what_left_is_on_record_after_the_gateway_is_destroyed(tmp_path):
             await site.settled()
             assert sum(line.kind == "residual" for line in await lines(site)) == 5
             await site.restart(gateway)
-            repaired = await eventually(lambda: ledger_of(site, gateway))
+            await eventually(lambda: any(ledger_of(site, gateway).values()))  # files start empty
+            repaired = ledger_of(site, gateway)
             assert b"".join(repaired.values()).count(b'"residual"') == 5
 
             await site.stop(gateway)
