@@ -67,7 +67,16 @@ def _shape(
     }
 
 
+_EXIT_AGAIN_S = 5.0
+
 ShapeOptions = Annotated[dict[str, Any], Group(_shape)]
+
+
+def _exit_insistently(code: int) -> None:
+    """Python drops an exception that a signal raises inside a finaliser, so raise it until seen."""
+    signal.signal(signal.SIGALRM, lambda *_: sys.exit(code))
+    signal.setitimer(signal.ITIMER_REAL, _EXIT_AGAIN_S, _EXIT_AGAIN_S)
+    sys.exit(code)
 
 
 @contextmanager
@@ -77,11 +86,12 @@ def running(folder: Path | None, sites: int, shape: dict[str, Any]) -> Iterator[
 
     for ending in (signal.SIGTERM, signal.SIGHUP):
         if signal.getsignal(ending) != signal.SIG_IGN:  # as under nohup
-            signal.signal(ending, lambda number, _: sys.exit(128 + number))
+            signal.signal(ending, lambda number, _: _exit_insistently(128 + number))
     with ExitStack() as stack:
         home = folder or stack.enter_context(tempfile.TemporaryDirectory(prefix="farspan-"))
         federation = stack.enter_context(Federation(home, sites, **shape))
         stack.enter_context(controlled(federation))
+        stack.callback(signal.setitimer, signal.ITIMER_REAL, 0)  # an exit has got through
         try:
             yield federation
         except FarspanError as error:
