@@ -242,6 +242,12 @@ def test_an_erased_key_leaves_every_disk_even_an_offline_or_restored_one(
             running = await rows.cut("d", None, "running")
             await rows.clear_for_summary(running, fingerprint(await rows.shard(running, 0, 1)))
             await site.stop("n2")
+            for number in range(30, 60):  # compaction may have put both copies on the other nodes
+                if "n2" in disks_with(site, key.encode()):
+                    break
+                await site.restart("n2")
+                await rows.put("d", f"p{number}", Batch([key], [0, 1], [number], [1], "add"))
+                await site.stop("n2")
             backup = await to_thread(shutil.copytree, site.data_dir("n2"), tmp_path / "backup")
             assert "n2" in disks_with(site, key.encode())
 
