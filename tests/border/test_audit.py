@@ -15,7 +15,7 @@ from farspan.cli.audit import app
 from farspan.client.audit import AuditClient, totals
 from farspan.errors import Forbidden, NotFound
 from tests.border.world import ECHO, collect, names, payload, publish, world
-from tests.support.site import PATIENCE_S, eventually
+from tests.support.site import eventually
 
 
 async def lines(site, **filters):
@@ -29,6 +29,7 @@ def ledger_of(site, node):
 
 def test_both_ends_record_each_payload_and_the_total_is_the_meter(tmp_path, monkeypatch):
     monkeypatch.setattr(ledger, "SEGMENT_BYTES", 600)
+    monkeypatch.setattr(ledger, "GATHER_S", 20)  # so that only the export itself flushes
 
     async def scenario():
         async with world(tmp_path) as w:
@@ -36,10 +37,6 @@ def test_both_ends_record_each_payload_and_the_total_is_the_meter(tmp_path, monk
             for name in which:
                 await asyncio.gather(publish(a, [name], 500, "b"), collect(b, [name], 500))
             await (await w.border("a")).call("b", ECHO, b"no job")
-            await w.quiet()
-            async with asyncio.timeout(PATIENCE_S):  # arrivals are written half a second late
-                while sum(line.kind == "residual" for line in await lines(w.cluster["b"])) < 12:
-                    await asyncio.sleep(0.05)
             await w.quiet()
             hashes = {(n.part, hashlib.sha256(payload(n, 500)).hexdigest()) for n in which}
             for site, way, peer, exchange in [("a", "out", "b", a), ("b", "in", "a", b)]:

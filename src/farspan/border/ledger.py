@@ -9,7 +9,7 @@ import msgspec
 
 from farspan.border.api import LEDGER_HEADER, Crossing
 from farspan.border.segments import APPEND, Piece
-from farspan.concurrency import Wakeup
+from farspan.concurrency import Wakeup, together
 from farspan.config import COPIES
 from farspan.errors import FarspanError
 from farspan.sitelog.host import Host
@@ -75,7 +75,7 @@ class Ledger:
     def __init__(self, host: Host) -> None:
         self._host = host
         self._segment = _Segment(host)
-        self._gathering: _Segment | None = None
+        self._gathering: set[_Segment] = set()  # those with lines that may be in memory only
 
     async def record(self, crossings: Iterable[Crossing]) -> None:
         """Add lines, and wait until two nodes have them."""
@@ -86,15 +86,15 @@ class Ledger:
         self._add([crossing])
 
     async def flush(self) -> None:
-        if len(self._segment.lines) > len(LEDGER_HEADER):
-            await self._segment.flush(hurry=False)
+        """Wait until two nodes have every line, also of a segment that has just filled up."""
+        await together(segment.flush(hurry=False) for segment in self._gathering)
 
     def _add(self, crossings: Iterable[Crossing]) -> _Segment:
         if len(self._segment.lines) > SEGMENT_BYTES:
             self._segment = _Segment(self._host)
         self._segment.lines += _encode_lines(crossings)
-        if self._gathering is not self._segment:
-            self._gathering = self._segment
+        if self._segment not in self._gathering:
+            self._gathering.add(self._segment)
             self._host.spawn(self._flush_soon(self._segment))
         return self._segment
 
@@ -104,5 +104,4 @@ class Ledger:
             await asyncio.sleep(GATHER_S)
             flushed_bytes = len(segment.lines)
             await segment.flush(hurry=False)
-        if self._gathering is segment:
-            self._gathering = None
+        self._gathering.remove(segment)
