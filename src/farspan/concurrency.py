@@ -22,6 +22,18 @@ async def together(work: Iterable[Awaitable[T]]) -> list[T]:
             task.cancel()
 
 
+async def together_within(
+    slots: asyncio.Semaphore, work: Callable[[U], Awaitable[T]], units: Iterable[U]
+) -> list[T]:
+    """`together`, with each unit's work in one of the slots."""
+
+    async def one(unit: U) -> T:
+        async with slots:
+            return await work(unit)
+
+    return await together(map(one, units))
+
+
 async def both(first: Awaitable[T], second: Awaitable[U]) -> tuple[T, U]:
     """`together`, for two results of different types."""
     work: list[Awaitable[Any]] = [first, second]

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Iterator
 
 import numpy as np
 
-from farspan.concurrency import both, together
+from farspan.concurrency import both, together, together_within
 from farspan.engine.scratch import Arrays
 from farspan.engine.shards import Shard, Shards
 from farspan.engine.steps import Steps
@@ -50,7 +50,7 @@ class Scores:
 
         def rows_of(shard: int) -> Array:
             blocks = (
-                self._held("local scores", number, shard)
+                self._space.need("local scores", number, shard)
                 if task.local
                 else self._basis(number, shard)
             )
@@ -114,7 +114,7 @@ class Scores:
         values = (await self._space.ritz(task.round))[0].values()[: self._space.layout.k]
 
         def of_shard(number: int) -> Array:
-            shard, z = shards[number], self._held("frame", task.round + 1, number)[0]
+            shard, z = shards[number], self._space.need("frame", task.round + 1, number)[0]
             squares = np.square(z[: shard.rows])
             squares[shard.hidden_rows] = np.square(z[shard.hidden_rows] + z[shard.rows :])
             gain = hidden_gain(squares[shard.hidden_rows], shard.hidden_squares, values)
@@ -123,26 +123,27 @@ class Scores:
         sums = await self._space.total(shards, lambda shard: self._space.compute(of_shard, shard))
         return sums, np.sum([shard.hidden_entries for shard in shards.values()], axis=0)
 
-    def _held(self, kind: str, round: int, shard: int) -> Arrays:
-        return self._space.need(kind, round, shard)
-
     def _basis(self, round: int, shard: int) -> Arrays:
         carried = (
-            self._held("frame", round, shard) if round and not self._space.layout.textbook else ()
+            self._space.need("frame", round, shard)
+            if round and not self._space.layout.textbook
+            else ()
         )
-        return [*carried, *self._held("scores", round, shard)]
+        return [*carried, *self._space.need("scores", round, shard)]
 
     async def _backward(self, task: Task) -> dict[int, Array]:
         """Each shard's Z for the product X'Z."""
         space, shards, number = self._space, await self._shards.laid_out(), task.round
         if not task.local:
             await self._frames(number + 1)
-            return {s: self._held("frame", number + 1, s)[0][: shards[s].rows] for s in shards}
+            return {
+                s: self._space.need("frame", number + 1, s)[0][: shards[s].rows] for s in shards
+            }
 
         held = {shard: space.get("white", number, shard) for shard in shards}
 
         async def whiten(shard: int) -> None:
-            (z,), weights = self._held("local scores", number, shard), shards[shard].weights
+            (z,), weights = self._space.need("local scores", number, shard), shards[shard].weights
             (mix,) = await space.note(Note.WHITENING, number)
             white = await space.compute(lambda: advance([z], mix)[0] * weights[:, None])
             held[shard] = await space.put("white", number, shard, [white])
@@ -183,12 +184,7 @@ class Scores:
     async def _each(self, shards: list[int], work: Callable[[int], Awaitable[None]]) -> None:
         rows = max(shard.rows for shard in (await self._shards.laid_out()).values())
         slots = asyncio.Semaphore(self._space.fitting(3 * rows * self._space.row_bytes))
-
-        async def one(shard: int) -> None:
-            async with slots:
-                await work(shard)
-
-        await together(map(one, shards))
+        await together_within(slots, work, shards)
 
     async def _multiply(self, kind: str, round: int, wanted: list[int]) -> None:
         """Put X times a step in scratch, for the wanted shards that lack it."""

@@ -6,7 +6,7 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 
-from farspan.concurrency import together
+from farspan.concurrency import together_within
 from farspan.engine.scratch import Arrays
 from farspan.engine.tasks import Task
 from farspan.engine.workspace import Workspace
@@ -174,11 +174,7 @@ class Shards:
         return await self._space.shared.run("idf", read) if wanted else None
 
     async def _each(self, work: Callable[[int], Awaitable[T]]) -> list[T]:
-        async def one(shard: int) -> T:
-            async with self._slots:
-                return await work(shard)
-
-        return await together(map(one, self._space.shards))
+        return await together_within(self._slots, work, self._space.shards)
 
     async def _raw(self, shard: int) -> Arrays:
         async def assemble() -> Arrays:

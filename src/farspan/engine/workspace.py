@@ -8,7 +8,7 @@ from typing import Any, NamedTuple, TypeVar, TypeVarTuple
 import numpy as np
 
 from farspan.border.messages import MessageName
-from farspan.concurrency import together
+from farspan.concurrency import together, together_within
 from farspan.engine.order import Order
 from farspan.engine.scratch import Arrays, Key, Scratch
 from farspan.engine.shared import Shared
@@ -110,12 +110,7 @@ class Workspace:
         self, strips: Iterable[int], work: Callable[[int], Awaitable[T]]
     ) -> list[T]:
         """Work on strips, as many at a time as fit."""
-
-        async def one(strip: int) -> T:
-            async with self.strip_slots:
-                return await work(strip)
-
-        return await together(map(one, strips))
+        return await together_within(self.strip_slots, work, strips)
 
     async def total(
         self,
