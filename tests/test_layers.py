@@ -14,7 +14,8 @@ ROOT = Path(farspan.__file__).parent
 # From the bottom up. A part may import those in lower layers, never one beside or above it.
 LAYERS = [
     {"errors"},
-    {"specs"},
+    {"specs", "arrays"},
+    {"weighting"},
     {"concurrency", "config", "failpoints", "heap", "steady"},
     {"disk"},
     {"kernels"},
@@ -31,7 +32,7 @@ LAYERS = [
     {"cli"},
 ]
 HEIGHT = {part: height for height, layer in enumerate(LAYERS) for part in layer}
-PURE = {"kernels", "codec", "solver"}  # arrays in, arrays out
+PURE = {"arrays", "weighting", "kernels", "codec", "solver"}  # arrays in, arrays out
 IMPURE = {"asyncio", "socket", "time", "farspan.disk", "farspan.config", "farspan.failpoints"}
 
 

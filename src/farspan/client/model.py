@@ -12,9 +12,9 @@ from farspan.client.items import Item, ItemNames
 from farspan.client.scoring import Best, Rows, Scored, as_matrix, renumber, threaded_product
 from farspan.client.versions import CACHE_BYTES, PinnedVersion
 from farspan.errors import BadInput
-from farspan.solver.weighting import weigh
 from farspan.versions.api import Opened
 from farspan.versions.block import Block, Floats
+from farspan.weighting import weigh
 
 Doubles = NDArray[np.float64]
 

@@ -6,8 +6,8 @@ import time
 
 import numpy as np
 
+from farspan.arrays import noise
 from farspan.sitelog.api import Hardware
-from farspan.solver.arrays import noise
 from farspan.steady import name_for_this_boot
 
 VERSION = 4  # raise it with any change to kernels, codec or solver that changes a job's bits

@@ -1,0 +1,92 @@
+"""Turns raw values into matrix entries, the same way for fitting and for scoring."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+import numpy as np
+
+from farspan.arrays import Array, log, row_of_each_entry
+from farspan.errors import BadInput
+from farspan.specs import Weighting
+
+_CHUNK_ENTRIES = 2**15  # whose temporaries stay in the cache
+
+
+def inverse_frequency(fill: Array, rows: int) -> Array:
+    """scikit-learn's smoothed IDF, float32, from the count of rows that have each item."""
+    return (log((1.0 + rows) / (1.0 + fill)) + 1).astype(np.float32)
+
+
+def _log1p(values: Array) -> Array:
+    exact = values.astype(np.float64)
+    return np.where(exact < 1e-6, exact - exact * exact / 2, log(1 + exact))
+
+
+_LOG1P_OF_COUNTS = _log1p(np.arange(4096))
+
+
+def weigh(
+    indptr: Array, indices: Array, values: Array, weighting: Weighting, idf: Array | None
+) -> Array:
+    """The weighted values of CSR rows without duplicates. `idf` is indexed by `indices`."""
+    if weighting.values == "raw" and weighting.row_norm == "none" and idf is None:
+        return values
+    weighted = np.empty(
+        len(values), _weigh(indptr[:1], indices[:0], values[:0], weighting, idf).dtype
+    )
+    for _, bounds, part in _chunks(indptr):
+        weighted[part] = _weigh(bounds, indices[part], values[part], weighting, idf)
+    return weighted
+
+
+def scale_rows(
+    indptr: Array, indices: Array, values: Array, weighting: Weighting, idf: Array | None
+) -> tuple[Array, Array]:
+    """Under a row norm: the weighted values over their IDF, and which rows the norm changed."""
+    scaled, changed = np.empty(len(values)), np.zeros(len(indptr) - 1, bool)
+    for rows, bounds, part in _chunks(indptr):
+        plain = _transformed(values[part], weighting)
+        divisors = _divisors(bounds, _with_idf(plain, indices[part], idf), weighting)
+        scaled[part], changed[rows] = plain / np.repeat(divisors, np.diff(bounds)), divisors != 1
+    return scaled, changed
+
+
+def _chunks(indptr: Array) -> Iterator[tuple[slice, Array, slice]]:
+    """Runs of rows, each with an indptr of its own and the place of its entries."""
+    firsts = np.unique(np.searchsorted(indptr, np.arange(0, indptr[-1], _CHUNK_ENTRIES)))
+    for first, stop in pairwise([*firsts, len(indptr) - 1]):
+        bounds = indptr[first : stop + 1]
+        yield slice(first, stop), bounds - bounds[0], slice(bounds[0], bounds[-1])
+
+
+def _weigh(
+    indptr: Array, indices: Array, values: Array, weighting: Weighting, idf: Array | None
+) -> Array:
+    values = _with_idf(_transformed(values, weighting), indices, idf)
+    if weighting.row_norm != "none":
+        values = values / np.repeat(_divisors(indptr, values, weighting), np.diff(indptr))
+    return values
+
+
+def _transformed(values: Array, weighting: Weighting) -> Array:
+    if weighting.values == "binary":
+        values = (values != 0).astype(np.float32)
+    elif weighting.values == "log1p":
+        if values.min(initial=0) < 0:
+            raise BadInput("the log1p weighting needs values of 0 or more, but one is negative")
+        counts = np.minimum(values, len(_LOG1P_OF_COUNTS) - 1).astype(np.intp)
+        values = _LOG1P_OF_COUNTS[counts] if np.array_equal(counts, values) else _log1p(values)
+    return values
+
+
+def _with_idf(values: Array, indices: Array, idf: Array | None) -> Array:
+    return values if idf is None else values * idf[indices].astype(np.float64)
+
+
+def _divisors(indptr: Array, values: Array, weighting: Weighting) -> Array:
+    """What the row norm divides each row by."""
+    squares = np.square(values, dtype=np.float64)
+    length = np.sqrt(np.bincount(row_of_each_entry(indptr), squares, len(indptr) - 1))
+    if weighting.row_norm == "clip":
+        length = np.maximum(length / weighting.max_norm, 1)
+    return np.where(length > 0, length, 1)
