@@ -17,7 +17,7 @@ LAYERS = [
     {"specs", "arrays"},
     {"weighting"},
     {"concurrency", "config", "failpoints", "heap", "steady"},
-    {"disk"},
+    {"disk", "supervisor"},
     {"kernels"},
     {"codec"},
     {"solver"},

@@ -97,10 +97,12 @@ class Wakeup:
 class Tasks:
     """Background tasks that end with their owner.
 
-    Unlike a task group, it has no block to stay in, and a failure is only logged.
+    Unlike a task group, it has no block to stay in. A failure is logged, and `on_failure` is
+    called, in which an owner that depends on its tasks closes itself.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, on_failure: Callable[[], None] = lambda: None) -> None:
+        self._on_failure = on_failure
         self._running: set[asyncio.Task[Any]] = set()
         self._cancelled = False
 
@@ -126,3 +128,4 @@ class Tasks:
         self._running.discard(task)
         if not task.cancelled() and (error := task.exception()):
             logger.error("background task %s failed", task.get_coro(), exc_info=error)
+            self._on_failure()

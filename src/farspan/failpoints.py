@@ -3,6 +3,7 @@
 Only a node whose configuration says ``failpoints = true`` accepts `Faults` from outside.
 """
 
+import asyncio
 import errno
 import os
 import signal
@@ -39,12 +40,13 @@ class FaultReport(Struct, frozen=True):
     fired: dict[str, int]
 
 
-_lock = threading.Lock()
+_lock = threading.RLock()  # collecting an abandoned `pass_when_armed` takes it at any point
 _counting = threading.Event()
 _traps: dict[str, tuple[Trap, int]] = {}  # with the hit count when it was armed
 _levels: dict[str, float] = {}
 _hits: Counter[str] = Counter()
 _fired: Counter[str] = Counter()
+_watchers: dict[asyncio.Event, asyncio.AbstractEventLoop] = {}
 
 
 def failpoint(name: str) -> None:
@@ -61,6 +63,21 @@ def failpoint(name: str) -> None:
             return
         _fired[name] += 1
     _spring(name, trap)
+
+
+async def pass_when_armed(name: str) -> None:
+    """Pass a fail point now and after each `arm`, for code that may be idle. Never returns."""
+    armed = asyncio.Event()
+    with _lock:
+        _watchers[armed] = asyncio.get_running_loop()
+    try:
+        while True:
+            failpoint(name)
+            await armed.wait()
+            armed.clear()
+    finally:
+        with _lock:
+            del _watchers[armed]
 
 
 def level(name: str) -> float:
@@ -87,6 +104,9 @@ def arm(faults: Faults) -> None:
                 _traps.pop(name, None)
             else:
                 _traps[name] = (trap, _hits[name])
+        for armed, loop in list(_watchers.items()):
+            if not loop.is_closed():
+                loop.call_soon_threadsafe(armed.set)
 
 
 def report() -> FaultReport:

@@ -210,7 +210,7 @@ def test_the_links_never_carry_more_than_the_cap_through_crashes_and_cuts(tmp_pa
                 await exchange.exhausted()
                 exhausted.add(site)
 
-        host.log.while_leader(drive)
+        host.log.while_leader("test", drive)
         return border
 
     async def scenario():

@@ -82,7 +82,7 @@ MISTAKES = {
     "lost-copies-stay-lost": Mistake(
         "heals",
         "rows/service.py",
-        "host.log.while_leader(Repairer(store, timing).run)",
+        'host.log.while_leader("rows.repair", Repairer(store, timing).run)',
         "pass",
     ),
 }

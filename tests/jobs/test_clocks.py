@@ -43,7 +43,7 @@ class Machines:
 
     def led_by(self, node):
         log = SimpleNamespace(
-            table=lambda *_: self._table, while_leader=lambda _: None, live=lambda: NODES
+            table=lambda *_: self._table, while_leader=lambda *_: None, live=lambda: NODES
         )
         rpc = SimpleNamespace(serve=lambda *_: None, call=self._call)
         return Clocks(SimpleNamespace(log=log, rpc=rpc, steady=lambda: self.steady(node)))

@@ -11,7 +11,7 @@ import pytest
 import scipy.sparse
 
 from farspan.client.site import Client
-from farspan.errors import NotFound, NotReady, Refused
+from farspan.errors import EXIT_RETRY, NotFound, NotReady, Refused
 from farspan.failpoints import Trap
 from farspan.jobs import budget
 from farspan.jobs.api import JobRequest
@@ -142,6 +142,34 @@ def test_a_leader_may_die_at_any_step(world, site, step):
     until(lambda: world.fed.state(site, leader).pid is None)
     assert world.digests(status) == world.twin
     assert [s.job for s in world.at[HOME].jobs.jobs()].count(status.job) == 1
+
+
+@pytest.mark.parametrize("site", [HOME, FAR])
+def test_every_loop_of_a_leader_may_fail_during_a_job(world, site):
+    fed, leader, last = world.fed, world.fed.leader(site), world.fed.leader(NEAR)
+    fed.arm(site, leader)
+    fed.arm(NEAR, last, {"jobs.before_hold": Trap("raise", times=None)})
+    status = world.submit()
+    until(lambda: fed.arm(NEAR, last).fired.get("jobs.before_hold"))
+    loops = {name for name in fed.arm(site, leader).hits if name.startswith("loop.")}
+    assert {"loop.sitelog.write", "loop.border.gateway", "loop.border.keep_messages"} <= loops
+    # A failed write ends its leadership, and the gateway's failure ends the loops inside it.
+    for name in sorted(loops, key=lambda n: ("sitelog.write" in n, "gateway" in n, n)):
+        fed.arm(site, leader, {name: Trap("raise")})
+        until(lambda: fed.arm(site, leader).fired.get(name))  # noqa: B023
+    health = fed.health(site, leader)
+    assert not health.ready and "failed with RuntimeError" in health.trouble
+    fed.arm(NEAR, last, {"jobs.before_hold": None})
+    assert world.digests(world.wait(status)) == world.twin
+    until(lambda: fed.health(site, leader).ready)
+
+
+def test_a_node_whose_log_writer_keeps_failing_stops(world):
+    leader = world.fed.leader(HOME)
+    world.fed.arm(HOME, leader, {"loop.sitelog.write": Trap("raise", times=None)})
+    until(lambda: world.fed.state(HOME, leader).pid is None)
+    assert world.fed.state(HOME, leader).exit_code == EXIT_RETRY
+    assert world.digests(world.wait(world.submit())) == world.twin
 
 
 @pytest.mark.parametrize("step", ["before_decide", "after_decide"])

@@ -31,7 +31,7 @@ class Claims:
             "claims", dict[int, tuple[str, int]], tuple[int, str], {}, _claim
         )
         self.on_duty = False
-        host.log.while_leader(self._duty)
+        host.log.while_leader("test", self._duty)
 
     async def _duty(self):
         self.on_duty = True

@@ -152,4 +152,6 @@ class Channel(Generic[Head]):
                         await asyncio.sleep(0)
                 self._work.clear()
         except (OSError, RuntimeError):  # uvloop raises the latter on a closed transport
+            pass
+        finally:
             self.close()

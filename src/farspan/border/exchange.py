@@ -139,8 +139,13 @@ class Exchange:
         return await self.meter.exhausted()
 
     async def damaged(self) -> None:
-        """Wait until an offered message has lost every copy. Put it and offer it again."""
+        """Wait until an offered message has lost every copy. Put it and offer it again.
+
+        Raises `Unavailable` once the exchange is closed, which ends all its offers.
+        """
+        self._check_open()
         await self._damaged.wait()
+        self._check_open()
         self._damaged.clear()
 
     def is_offered(self, name: MessageName, site: str) -> bool:
@@ -165,6 +170,7 @@ class Exchange:
         self._closed = True
         self._tasks.cancel()
         self._offers.clear()
+        self._damaged.set()
         for link in self._links.values():
             link.forget(self)
         for name in list(self._pending):

@@ -100,8 +100,10 @@ class Ledger:
 
     async def _flush_soon(self, segment: _Segment) -> None:
         flushed_bytes = 0
-        while flushed_bytes < len(segment.lines):
-            await asyncio.sleep(GATHER_S)
-            flushed_bytes = len(segment.lines)
-            await segment.flush(hurry=False)
-        self._gathering.remove(segment)
+        try:
+            while flushed_bytes < len(segment.lines):
+                await asyncio.sleep(GATHER_S)
+                flushed_bytes = len(segment.lines)
+                await segment.flush(hurry=False)
+        finally:
+            self._gathering.remove(segment)

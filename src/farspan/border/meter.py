@@ -195,4 +195,5 @@ class Meter:
             self._granted_bytes = granted
         except (Unavailable, OSError):
             await asyncio.sleep(RETRY_S)
-        self._changed.fire()
+        finally:
+            self._changed.fire()

@@ -50,8 +50,8 @@ class Segments:
         host.rpc.serve(APPEND, self._append)
         host.rpc.serve(READ, lambda piece: host.io(self._read, piece))
         host.rpc.serve(LENGTHS, lambda _: host.io(self._list))
-        host.spawn(self._sync_for_ever())
-        host.spawn(self._repair_for_ever())
+        host.keep_running("border.sync_ledger", self._sync_for_ever)
+        host.keep_running("border.repair_ledger", self._repair_for_ever)
 
     async def longest(self) -> dict[str, tuple[int, str]]:
         """Each segment's length, and a node with all of it. Fails if lines might be missing."""
@@ -135,12 +135,11 @@ class Segments:
 
     async def _sync_for_ever(self) -> None:
         while True:
-            await self._appended.wait()
+            if not self._unsynced:
+                await self._appended.wait()
             await asyncio.sleep(SYNC_S)
             self._appended.clear()
             await self._host.io(self._sync)
-            if self._unsynced:
-                self._appended.set()
 
     async def _repair_for_ever(self) -> None:
         log, node = self._host.log, self._host.config.node

@@ -50,7 +50,7 @@ class Border:
         self.serve(PROBE, _probe)
         add_audit_routes(host, Segments(host), self._ledger, self._tap)
         host.api.route("GET", PATH, "peer", self._admit)
-        host.log.while_leader(self._lead)
+        host.log.while_leader("border.gateway", self._lead)
 
     def serve(
         self,

@@ -76,7 +76,7 @@ class Session:
         self._certificate = found.certificate
         self._customs = customs
         self._changed = changed
-        self._tasks = Tasks()
+        self._tasks = Tasks(on_failure=self.close)
         self._next_ticket = 0
         self._calls: dict[int, _OpenCall] = {}
         self._wants: dict[int, tuple[Receiver, MessageName]] = {}

@@ -52,15 +52,18 @@ class Shelf:
     async def run(self) -> None:
         """Learn what the site's nodes hold, then make second copies until cancelled."""
         try:
-            async with asyncio.TaskGroup() as group:
-                await self._load_enough(group)
-                self._loaded.set()
-                for work in (self._write_for_ever, self._copy_for_ever, self._watch_nodes):
-                    group.create_task(work())
+            await self._host.supervisor.run("border.keep_messages", self._keep_for_ever)
         finally:
             self._loaded.set()
             self._problem = Unavailable(f"job {self._job}'s messages are no longer kept")
             self._written.set()
+
+    async def _keep_for_ever(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            await self._load_enough(group)  # also queues again what a failure dropped
+            self._loaded.set()
+            for work in (self._write_for_ever, self._copy_for_ever, self._watch_nodes):
+                group.create_task(work())
 
     async def has(self, name: MessageName) -> bool:
         await self._loaded.wait()
@@ -211,8 +214,10 @@ class Shelf:
             if len(holders) == 1 and holder not in (None, holders[0]):
                 continue
             del self._single[name]
+            if not holders and name in self._unwritten:
+                continue  # made again, and queued again once it is written
             if len(holders) < COPIES and (message := await self.read(name)) is not None:
-                holder = holders[0]
+                holder = holders[0] if holders else holder
                 batch.append((name, message))
                 if (size_bytes := size_bytes + len(message.payload)) > COPY_BATCH_BYTES:
                     break

@@ -31,7 +31,7 @@ class Tap:
         self._folder = host.config.data_dir / "tap"
         self._kept_bytes = 0
         host.rpc.serve(READ, lambda sha256: host.io(self._read, sha256))
-        host.spawn(self._clear_when_off())
+        host.keep_running("border.clear_tap", self._clear_when_off)
 
     async def turn(self, on: bool) -> None:
         await self._table.propose(SetTap(on))

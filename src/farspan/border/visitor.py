@@ -61,7 +61,7 @@ class Visitor:
         self._exchanges = exchanges
         self._meter_of = meter_of
         self._handlers = handlers
-        self._tasks = Tasks()
+        self._tasks = Tasks(on_failure=self.close)
         self._wants: dict[str, dict[MessageName, int]] = {}  # job -> not yet offered -> ticket
         self._ready: dict[str, deque[tuple[MessageName, int]]] = {}
         self._calls: dict[int, int] = {}  # ticket -> bytes

@@ -73,7 +73,7 @@ class Clocks:
         self._host = host
         self._table = host.log.table("clocks", Readings, Readings, Readings(), _replace)
         host.rpc.serve(READ, self._tell)
-        host.log.while_leader(self._keep_recorded)
+        host.log.while_leader("jobs.record_clocks", self._keep_recorded)
 
     async def moment(self, own: Instant) -> Moment:
         """What every known clock read, at most, when this node's showed `own`."""

@@ -30,7 +30,7 @@ class Declarations:
         self._office = office
         site.border.serve(DATASET, self._adopt_dataset)
         site.border.serve(MODEL, self._adopt_model)
-        site.host.log.while_leader(self._spread)
+        site.host.log.while_leader("jobs.declare", self._spread)
 
     def status(self, name: str) -> ModelStatus:
         """Which sites still lack the model, or the part of its dataset that this site declared."""

@@ -28,7 +28,7 @@ class Office:
         self.chairs: dict[str, Chair] = {}
         site.border.serve(DIRECT, self._follow, last_word=True)
         site.border.serve(REPORT, self._hear)
-        site.host.log.while_leader(self._run)
+        site.host.log.while_leader("jobs.run", self._run)
 
     def attend(self) -> None:
         """Start work on any job that has just opened. Raises unless this node leads."""

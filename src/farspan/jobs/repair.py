@@ -44,7 +44,7 @@ def serve(site: Site) -> None:
 
     site.border.serve(MANIFEST, manifest)
     site.border.serve(BLOCK, block)
-    site.host.log.while_leader(lambda: _keep_repaired(site))
+    site.host.log.while_leader("jobs.repair_versions", lambda: _keep_repaired(site))
 
 
 async def obtain(site: Site, charter: Charter, number: int) -> None:

@@ -59,7 +59,7 @@ class JobService:
         self._declarations = Declarations(site, office)
         repair.serve(site)
         versions.track_jobs(self._parents)
-        host.spawn(self._keep_swept())
+        host.keep_running("jobs.sweep", self._keep_swept)
 
         host.rpc.serve(SUBMIT, admission.submit)
         host.rpc.serve(CANCEL, admission.cancel)

@@ -52,7 +52,7 @@ class Credentials:
         host.api.route("GET", "/v1/whoami", ANY_CLIENT, self._whoami)
         host.api.route("GET", "/v1/revocations", "admin", self._list)
         host.api.route("POST", "/v1/revocations", "admin", self._revoke)
-        host.spawn(self._follow_files())
+        host.keep_running("node.reload_keys", self._follow_files)
 
     def _is_revoked(self, who: Caller) -> bool:
         return f"{who.site}/{who.serial}" in self._table.state

@@ -17,7 +17,7 @@ import uvloop
 
 from farspan import failpoints
 from farspan.config import NodeConfig, load_node
-from farspan.errors import FarspanError
+from farspan.errors import FarspanError, Unavailable
 from farspan.node import folder, logs, warm
 from farspan.node.launch import become_node
 from farspan.node.node import Node
@@ -68,6 +68,8 @@ async def _run(config: NodeConfig, faults_file: Path) -> bool:
         async with asyncio.timeout(STOP_TIMEOUT_S):
             await node.host.log.hand_over()
             await node.stop()
+    if cause := node.host.supervisor.gave_up:
+        raise Unavailable(cause)
     return node.process.restart
 
 

@@ -54,7 +54,7 @@ class Metrics:
         self._lag = self._histogram("loop_lag", "How late the event loop woke a sleeper")
         host.api.observe = self._observe
         host.api.route("GET", "/metrics", ANY_CLIENT, self._scrape)
-        host.spawn(self._measure_lag())
+        host.keep_running("node.measure_lag", self._measure_lag)
 
     def _histogram(self, name: str, meaning: str, *labels: str) -> Histogram:
         name = f"farspan_{name}_seconds"

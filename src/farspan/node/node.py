@@ -33,7 +33,7 @@ class Node:
             speed,
             arithmetic.hardware(speed),
         )
-        host.spawn(Speedometer(host).run())
+        host.keep_running("node.measure_speed", Speedometer(host).run)
         self.process = Process(host)
         self.rows = RowService(host)
         self.versions = VersionService(host)
@@ -47,7 +47,7 @@ class Node:
 
     async def start(self, listener: socket.socket | None = None) -> None:
         await self.host.start()
-        await self.server.start(listener)
+        await self.server.start(listener, self.host.supervisor)
 
     async def stop(self) -> None:
         await self.server.close()

@@ -27,6 +27,7 @@ class Process:
         self._started_us = host.now_us()
         self.stopping = asyncio.Event()
         self.restart = False
+        host.supervisor.on_give_up = self.stopping.set
         host.api.route("GET", "/v1/health", ANY_CLIENT, self._health)
         host.api.route("POST", "/v1/restart", "admin", self._restart)
         if host.config.failpoints:
@@ -36,7 +37,7 @@ class Process:
     async def health(self) -> Health:
         host, log = self._host, self._host.log
         disk = await host.io(shutil.disk_usage, host.config.data_dir)
-        trouble = log.trouble()
+        trouble = log.trouble() or host.supervisor.trouble()
         return Health(
             site=host.config.site,
             node=host.config.node,

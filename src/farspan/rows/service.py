@@ -53,9 +53,9 @@ class RowService:
         self._shards = Shards(store)
         batches = host.config.memory_bytes // (BATCHES_IN_MEMORY_BUDGET * MAX_BATCH_BYTES)
         self._room = asyncio.Semaphore(max(2, min(batches, 2 * host.config.threads + 2)))
-        host.log.while_leader(Compactor(store, self._shards, timing).run)
-        host.log.while_leader(Repairer(store, timing).run)
-        host.spawn(Sweeper(store, timing).run())
+        host.log.while_leader("rows.compact", Compactor(store, self._shards, timing).run)
+        host.log.while_leader("rows.repair", Repairer(store, timing).run)
+        host.keep_running("rows.sweep", Sweeper(store, timing).run)
         add_routes(self)
 
     def dataset(self, name: str) -> Dataset:

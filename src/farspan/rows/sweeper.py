@@ -8,6 +8,7 @@ import re
 import time
 from contextlib import suppress
 
+from farspan.concurrency import race
 from farspan.disk import sync_path
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
@@ -35,7 +36,7 @@ class Sweeper:
 
     async def run(self) -> None:
         await self._host.log.until(lambda: self._host.log.caught_up)
-        await asyncio.gather(self._keep_sweeping(), self._keep_scrubbing())
+        await race(self._keep_sweeping(), self._keep_scrubbing())
 
     async def _keep_sweeping(self) -> None:
         store, swept_at, swept_s = self._store, -1, -math.inf

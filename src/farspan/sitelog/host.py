@@ -14,6 +14,7 @@ from farspan.errors import Unavailable
 from farspan.failpoints import now_us
 from farspan.sitelog.api import Hardware, NodeInfo
 from farspan.sitelog.log import SiteLog
+from farspan.supervisor import Loop, Supervisor
 from farspan.transport.api import Answer, Method, Request
 from farspan.transport.http import Api
 from farspan.transport.rpc import Rpc
@@ -64,7 +65,8 @@ class Host:
             speed=speed,
             hardware=hardware,
         )
-        self.log = SiteLog(config, rpc, info, self.now_us)
+        self.supervisor = Supervisor()
+        self.log = SiteLog(config, rpc, info, self.now_us, self.supervisor)
         self._compute = ThreadPoolExecutor(config.threads, "compute")
         self._io = ThreadPoolExecutor(IO_THREADS, "io")
         self._tasks = Tasks()
@@ -94,8 +96,12 @@ class Host:
         return await asyncio.get_running_loop().run_in_executor(self._io, fn, *args)
 
     def spawn(self, work: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
-        """Run in the background until it ends or the node stops. A failure is logged."""
+        """Run one piece of work in the background. A failure is only logged."""
         return self._tasks.start(work)
+
+    def keep_running(self, name: str, loop: Loop) -> None:
+        """Run a permanent loop under the supervisor, until the node stops."""
+        self._tasks.start(self.supervisor.run(name, loop))
 
     async def call_while_up(
         self,

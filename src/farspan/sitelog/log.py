@@ -2,9 +2,8 @@
 
 import asyncio
 import contextlib
-import logging
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from typing import Any
 
 from msgspec.structs import replace
@@ -19,14 +18,10 @@ from farspan.sitelog.messages import AddNode, DrainNode, RemoveNode
 from farspan.sitelog.replica import Replica
 from farspan.sitelog.requests import Requests
 from farspan.sitelog.table import PROPOSE_TIMEOUT_S, Command, Entry, State, Table
+from farspan.supervisor import Loop, Supervisor
 from farspan.transport.rpc import Rpc
 
-DUTY_RESTART_S = 0.5
 HAND_OVER_TIMEOUT_S = 2.0
-
-Duty = Callable[[], Awaitable[object]]
-
-logger = logging.getLogger(__name__)
 
 
 def _register(nodes: dict[str, NodeInfo], command: tuple[str, NodeInfo], entry: Entry) -> None:
@@ -38,15 +33,21 @@ class SiteLog:
     """One node's copy of the site's replicated state."""
 
     def __init__(
-        self, config: NodeConfig, rpc: Rpc, info: NodeInfo, now_us: Callable[[], int]
+        self,
+        config: NodeConfig,
+        rpc: Rpc,
+        info: NodeInfo,
+        now_us: Callable[[], int],
+        supervisor: Supervisor,
     ) -> None:
         self._node = config.node
         self._address = config.address
         self.info = info
-        self._replica = Replica(config, rpc, info.incarnation, now_us)
+        self._supervisor = supervisor
+        self._replica = Replica(config, rpc, info.incarnation, now_us, supervisor)
         self._requests = Requests(self._replica, rpc, now_us)
         self._nodes = self.table("nodes", dict[str, NodeInfo], tuple[str, NodeInfo], {}, _register)
-        self._duties: list[Duty] = []
+        self._duties: list[tuple[str, Loop]] = []
         self._tasks: list[asyncio.Task[None]] = []
 
     def table(
@@ -66,18 +67,19 @@ class SiteLog:
         self._replica.machine.add(table)
         return table
 
-    def while_leader(self, duty: Duty) -> None:
+    def while_leader(self, name: str, duty: Loop) -> None:
         """Run `duty` whenever this node leads, with all earlier entries applied.
 
-        It is cancelled when the leadership ends, and started again if it raises.
+        It is cancelled when the leadership ends, and the supervisor restarts it if it raises.
         """
-        self._duties.append(duty)
+        self._duties.append((name, duty))
         if self._tasks:
-            self._tasks.append(asyncio.create_task(self._perform(duty)))
+            self._tasks.append(asyncio.create_task(self._perform(name, duty)))
 
     async def start(self) -> None:
         await self._replica.start()
-        work = [self._join(), *map(self._perform, self._duties)]
+        work = [self._supervisor.run("sitelog.join", self._join, essential=True)]
+        work += [self._perform(name, duty) for name, duty in self._duties]
         self._tasks = [asyncio.create_task(each) for each in work]
 
     async def stop(self) -> None:
@@ -224,26 +226,14 @@ class SiteLog:
         core = self._replica.core
         return core.term if self.caught_up and core.established and not core.unfit else None
 
-    async def _perform(self, duty: Duty) -> None:
+    async def _perform(self, name: str, duty: Loop) -> None:
         while True:
             await self.until(self._term_in_office)
             term = self._term_in_office()
-            task = asyncio.create_task(_keep_running(duty))
+            task = asyncio.create_task(self._supervisor.run(name, duty))
             try:
                 while self._term_in_office() == term:
                     await self.changed()
             finally:
                 task.cancel()
                 await asyncio.gather(task, return_exceptions=True)
-
-
-async def _keep_running(duty: Duty) -> None:
-    while True:
-        try:
-            await duty()
-            return
-        except Unavailable as error:
-            logger.warning("leader duty %s starts again: %s", duty, error)
-        except Exception:
-            logger.exception("leader duty %s failed and starts again", duty)
-        await asyncio.sleep(DUTY_RESTART_S)

@@ -18,6 +18,7 @@ from farspan.sitelog.messages import AnyMessage
 from farspan.sitelog.post import Post
 from farspan.sitelog.store import Store
 from farspan.sitelog.table import Outcome, Unreadable
+from farspan.supervisor import Supervisor
 from farspan.transport.rpc import Rpc
 
 TICK_S = 0.125
@@ -30,10 +31,16 @@ logger = logging.getLogger(__name__)
 
 class Replica:
     def __init__(
-        self, config: NodeConfig, rpc: Rpc, incarnation: int, now_us: Callable[[], int]
+        self,
+        config: NodeConfig,
+        rpc: Rpc,
+        incarnation: int,
+        now_us: Callable[[], int],
+        supervisor: Supervisor,
     ) -> None:
         self._config = config
         self._rpc = rpc
+        self._supervisor = supervisor
         self._empty = origin(first_roster(config.nodes))
         self.core = Core(config.node, incarnation, Journal(self._empty), Random(), now_us)
         self.machine = Machine()
@@ -61,7 +68,11 @@ class Replica:
         journal = Journal(await loop.run_in_executor(self._disk, self._store.load, self._empty))
         self.core = Core(self.core.node, self.core.incarnation, journal, Random(), self._now_us)
         self._stepped_s = time.monotonic()
-        self._tasks = [asyncio.create_task(self._tick()), asyncio.create_task(self._write())]
+        run = self._supervisor.run
+        self._tasks = [
+            asyncio.create_task(run("sitelog.tick", self._tick, essential=True)),
+            asyncio.create_task(run("sitelog.write", self._write, essential=True)),
+        ]
         self._step()
 
     async def stop(self) -> None:
@@ -144,7 +155,7 @@ class Replica:
     async def _tick(self) -> None:
         while True:
             await asyncio.sleep(TICK_S if self.core.leader else ELECTION_TICK_S)
-            self.step_soon()
+            self._step()  # here, so that the supervisor sees a step that keeps failing
 
     async def _write(self) -> None:
         journal, loop = self.core.journal, asyncio.get_running_loop()
@@ -162,6 +173,9 @@ class Replica:
                     logger.error("%s", error)
                 self.disk_error = str(error)
                 await asyncio.sleep(WRITE_RETRY_S)
+            except BaseException:
+                journal.write_failed(write)
+                raise
             else:
                 journal.write_done(write)
                 self.disk_error = None

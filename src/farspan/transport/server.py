@@ -5,6 +5,7 @@ import logging
 import socket
 
 from farspan.config import NodeConfig
+from farspan.supervisor import Supervisor
 from farspan.transport import sockets
 from farspan.transport.http import Api
 from farspan.transport.identity import Identity
@@ -27,13 +28,17 @@ class Server:
         self._runner = self.api.runner()
         self._tasks: set[asyncio.Task[None]] = set()
 
-    async def start(self, listener: socket.socket | None = None) -> None:
+    async def start(
+        self, listener: socket.socket | None = None, supervisor: Supervisor | None = None
+    ) -> None:
         """Serve at the configured address, or on a bound socket, which `close` then closes."""
         self._listener = listener or sockets.listen(self.config.listen)
         self._listener.listen(sockets.BACKLOG)
         self._listener.setblocking(False)
         await self._runner.setup()
-        self._tasks.add(asyncio.create_task(self._accept_all()))
+        supervisor = supervisor or Supervisor()
+        accepting = supervisor.run("transport.accept", self._accept_all, essential=True)
+        self._tasks.add(asyncio.create_task(accepting))
 
     async def close(self) -> None:
         """Drop every connection and cancel every handler."""

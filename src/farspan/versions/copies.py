@@ -57,7 +57,7 @@ class Copies:
         self._node = host.config.node
         self._misses: Counter[str] = Counter()
         self._popular: asyncio.Queue[_Pull] = asyncio.Queue(_CONCURRENT_COPIES)
-        host.spawn(self._copy_popular())
+        host.keep_running("versions.copy_popular", self._copy_popular)
         host.rpc.serve(_PUT, self._serve_put)
         host.rpc.serve(_PULL, self._serve_pull)
         host.rpc.serve(_GET, self._serve_get)

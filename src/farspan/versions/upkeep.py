@@ -43,10 +43,10 @@ class Upkeep:
         self._copies = copies
         self._renewed_s: dict[str, float] = {}  # by job, on this node's monotonic clock
         self.unfinished_jobs: UnfinishedJobs = dict
-        host.log.while_leader(self._repair)
-        host.log.while_leader(self._retire)
-        host.spawn(self._tidy())
-        host.spawn(self._scrub())
+        host.log.while_leader("versions.repair", self._repair)
+        host.log.while_leader("versions.retire", self._retire)
+        host.keep_running("versions.tidy", self._tidy)
+        host.keep_running("versions.scrub", self._scrub)
 
     def needs_renewal(self, held: Held) -> bool:
         """Whether a read must be logged. Reads of the versions that are kept anyway never are."""
