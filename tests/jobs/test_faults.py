@@ -158,8 +158,8 @@ def test_every_loop_of_a_leader_may_fail_during_a_job(world, site):
         fed.arm(site, leader, {name: Trap("raise")})
         until(lambda: fed.arm(site, leader).fired.get(name))  # noqa: B023
     health = fed.health(site, leader)
-    assert not health.ready and "failed with RuntimeError" in health.trouble
     fed.arm(NEAR, last, {"jobs.before_hold": None})
+    assert not health.ready and "sitelog.write failed with RuntimeError" in health.trouble
     assert world.digests(world.wait(status)) == world.twin
     until(lambda: fed.health(site, leader).ready)
 

@@ -37,7 +37,7 @@ class Process:
     async def health(self) -> Health:
         host, log = self._host, self._host.log
         disk = await host.io(shutil.disk_usage, host.config.data_dir)
-        trouble = log.trouble() or host.supervisor.trouble()
+        trouble = "; ".join(filter(None, [log.trouble(), host.supervisor.trouble()])) or None
         return Health(
             site=host.config.site,
             node=host.config.node,
