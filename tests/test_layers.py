@@ -13,7 +13,7 @@ ROOT = Path(farspan.__file__).parent
 
 # From the bottom up. A part may import those in lower layers, never one beside or above it.
 LAYERS = [
-    {"errors"},
+    {"errors", "cgroups"},
     {"specs", "arrays"},
     {"weighting"},
     {"concurrency", "config", "failpoints", "heap", "steady"},

@@ -1,15 +1,18 @@
 """The federation's configuration file, one node's view of it, and a client's profile."""
 
+import codecs
 import datetime
+import math
 import os
 from pathlib import Path
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, Any, Literal, TypeVar, get_args, get_origin
 
 import msgspec
 from msgspec import Meta, Struct
 
+from farspan import cgroups
 from farspan.errors import BadInput
-from farspan.specs import MAX_SITES, OPEN_POLICY, Name, Policy, Spec
+from farspan.specs import MAX_SITES, OPEN_POLICY, Name, Policy, Spec, plain_words
 
 FORMAT_VERSION = 1
 COPIES = 2  # the nodes that hold each file of rows, block, message and line of the ledger
@@ -17,7 +20,9 @@ MIN_NODES = 3
 MAX_NODES = 64
 MIB = 2**20
 
-Address = Annotated[str, Meta(pattern=r"\A(\[[0-9A-Fa-f:.]+\]|[A-Za-z0-9_.-]+):[0-9]{1,5}\Z")]
+_ADDRESS_PATTERN = r"\A(\[[0-9A-Fa-f:.]+\]|[A-Za-z0-9_.-]+):[0-9]{1,5}\Z"
+
+Address = Annotated[str, Meta(pattern=_ADDRESS_PATTERN)]
 """``host:port``, with an IPv6 host in brackets."""
 Positive = Annotated[int, Meta(ge=1)]
 T = TypeVar("T")
@@ -28,7 +33,7 @@ class Limits(Spec, frozen=True, kw_only=True):
 
     max_request_bytes: Positive = 256 * MIB
     max_json_bytes: Positive = 64 * MIB
-    max_buffered_bytes: Positive = 1024 * MIB  # request bodies in memory at one time
+    max_buffered_bytes: Positive = 1024 * MIB  # for open requests, if the budget allows it
     max_connections: Positive = 4096
     max_queued_jobs: Positive = 64
 
@@ -42,6 +47,10 @@ class NodeEntry(Spec, frozen=True, kw_only=True):
     threads: Positive | None = None
     memory_bytes: Positive | None = None
 
+    def __post_init__(self) -> None:
+        for address in filter(None, (self.address, self.listen)):
+            split_address(address)
+
 
 class SiteEntry(Spec, frozen=True, kw_only=True):
     """One site. Other sites read only its addresses and its certificate."""
@@ -49,8 +58,8 @@ class SiteEntry(Spec, frozen=True, kw_only=True):
     nodes: Annotated[dict[Name, NodeEntry], Meta(min_length=MIN_NODES, max_length=MAX_NODES)]
     policy: Policy | Literal["open"] = Policy()
     limits: Limits = Limits()
-    threads: Positive | None = None  # default: every core
-    memory_bytes: Positive | None = None  # default: half of the machine's memory
+    threads: Positive | None = None  # default: every core that the process may use
+    memory_bytes: Positive | None = None  # default: half of the memory that it may use
     keep_versions: Positive = 3  # of each model
     version_lease_s: Annotated[float, Meta(ge=0)] = 3600.0  # an older one is kept after a read
     # Another site's nodes at the addresses that reach them from here: site -> node -> address.
@@ -160,15 +169,38 @@ def read_file(path: Path, kind: type[T]) -> T:
     """Read a configuration or a profile: TOML, or JSON if its name ends in ``.json``."""
     decode = msgspec.json.decode if path.suffix == ".json" else msgspec.toml.decode
     try:
-        fields = decode(path.read_bytes())
-        version = msgspec.convert(fields, _Versioned).version
+        raw = path.read_bytes()
+        wide = raw.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+        fields = decode(raw.decode("utf-16" if wide else "utf-8-sig"))
+        version = _convert(fields, _Versioned).version
         if version != FORMAT_VERSION:
-            raise BadInput(f"{path} has version {version}; this release reads {FORMAT_VERSION}")
-        return msgspec.convert(fields, kind)
+            raise BadInput(f"it has version {version}; this release reads {FORMAT_VERSION}")
+        value: T = _convert(fields, kind)
+        return value
     except OSError as error:
         raise BadInput(f"cannot read {path}: {error.strerror}") from error
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (BadInput, msgspec.DecodeError, UnicodeDecodeError) as error:
         raise BadInput(f"{path}: {error}") from error
+
+
+def _convert(value: Any, kind: Any, where: str = "") -> Any:
+    """Like ``msgspec.convert``, whose errors leave out keys such as the names of sites."""
+    try:
+        return msgspec.convert(value, kind)
+    except (msgspec.ValidationError, BadInput) as error:
+        cause = plain_words(error)
+    if repr(_ADDRESS_PATTERN) in cause:
+        cause = "an address is host:port, with an IPv6 host in brackets"
+    kind = get_args(kind)[0] if get_origin(kind) is Annotated else kind
+    for key, inner in value.items() if isinstance(value, dict) else ():
+        inside = f"{where}.{key}".removeprefix(".")
+        if get_origin(kind) is dict:
+            _convert(key, get_args(kind)[0], inside)
+            _convert(inner, get_args(kind)[1], inside)
+        elif key in getattr(kind, "__struct_fields__", ()):
+            types = {field.name: field.type for field in msgspec.structs.fields(kind)}
+            _convert(inner, types[key], inside)
+    raise BadInput(f"{where}: {cause}" if where else cause)
 
 
 def load_node(path: Path, site: str, node: str) -> NodeConfig:
@@ -184,18 +216,15 @@ def split_address(address: str) -> tuple[str, int]:
 
 
 def usable_cores() -> int:
-    if hasattr(os, "sched_getaffinity"):
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1
+    """The cores that this process may run on, or its CPU quota, rounded up, if that is less."""
+    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
+    return math.ceil(min(cores or 1, cgroups.core_limit()))
 
 
 def machine_memory_bytes() -> int:
-    """The machine's memory, or its container's limit if that is less."""
+    """The machine's memory, or this process's limit if that is less."""
     total = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    try:
-        return min(total, int(Path("/sys/fs/cgroup/memory.max").read_text()))
-    except (OSError, ValueError):
-        return total
+    return int(min(total, cgroups.memory_limit_bytes()))
 
 
 def _choose(what: str, name: str, entries: dict[str, T]) -> T:

@@ -12,9 +12,10 @@ from farspan.client.connection import Connection
 from farspan.errors import BadInput, Forbidden, Unavailable
 from farspan.transport.api import ANY_CLIENT
 from farspan.transport.frames import Frame, Kind, encode_frame
+from farspan.transport.http import caller, json_response
 from farspan.transport.identity import Identity
 from farspan.transport.rpc import Method
-from farspan.transport.sockets import RPC_GREETING, dial
+from farspan.transport.sockets import RPC_GREETING, connect, dial
 from farspan.transport.wire import to_parts
 from tests.support.keys import Layout
 from tests.transport.servers import running
@@ -175,3 +176,48 @@ def test_set_up_never_replaces_an_authority(layout):
         authority.set_up()
     with pytest.raises(BadInput, match="cannot load"):
         Identity(replace(layout.config("a", "n0"), key_file=layout.folder / "missing"))
+
+
+@pytest.mark.parametrize("mistake", ["half a file", "another node's", "expired"])
+def test_the_old_keys_also_open_new_links(layout, mistake):
+    config = layout.config("a", "n0")
+
+    async def main():
+        async with running(layout, serve_ping) as ours, running(layout, serve_ping, "b"):
+            identity = ours[0].identity
+            if mistake == "half a file":
+                config.key_file.write_text("-----BEGIN")
+                config.ca_files["a"].unlink()
+            elif mistake == "another node's":
+                shutil.copy(layout.config("c", "n0").key_file, config.key_file)
+            else:
+                layout.authority("a").issue_node("n0", days=1e-9)
+            with pytest.raises(BadInput, match=r"n0\.pem|a\.pem"):
+                identity.reload()
+            assert await ours[0].rpc.call("n1", PING, 1) == 1
+            sock = await connect(layout.address("b", "n0"))
+            tls = {"ssl": identity.client_context("b"), "server_hostname": ""}
+            reader, writer = await asyncio.open_connection(sock=sock, **tls)
+            writer.write(b"GET / HTTP/1.1\r\nHost: b\r\n\r\n")
+            assert (await reader.readline()).startswith(b"HTTP/1.1 404")
+            writer.transport.abort()
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("name", ["ada.json", "ada.toml"])
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_profiles_work_in_each_format_and_encoding(layout, name, encoding):
+    profile = layout.authority("a").issue_profile(layout.folder / name, "ada", ["reader"])
+    profile.write_text(profile.read_text(), encoding)
+    assert layout.authority("a").holder(profile).name == "ada"
+
+    async def whoami(request):
+        return json_response(caller(request).name)
+
+    async def main():
+        async with running(layout, lambda server: server.api.route("GET", "/", "reader", whoami)):
+            with Connection(profile) as connection:
+                assert await asyncio.to_thread(connection.call, "GET", "/") == "ada"
+
+    asyncio.run(main())

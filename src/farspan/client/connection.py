@@ -5,6 +5,7 @@ import os
 import random
 import socket
 import ssl
+import tempfile
 import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
@@ -254,7 +255,12 @@ def _context(path: Path, profile: Profile) -> ssl.SSLContext:
     context.check_hostname = False
     try:
         context.load_verify_locations(cadata=profile.authority)
-        context.load_cert_chain(path)
+        if profile.credentials.encode() in path.read_bytes():
+            context.load_cert_chain(path)
+        else:  # JSON has escaped the lines, and OpenSSL reads a key only from a file
+            with tempfile.TemporaryDirectory() as private:
+                Path(private, "key.pem").write_text(profile.credentials)
+                context.load_cert_chain(Path(private, "key.pem"))
     except (ssl.SSLError, ValueError) as error:
         raise BadInput(f"the credentials in {path} are damaged: {error}") from error
     return context

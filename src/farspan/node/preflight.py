@@ -18,7 +18,7 @@ from farspan.disk import write_durably
 from farspan.errors import FarspanError, Unavailable
 from farspan.node.folder import check_label
 from farspan.node.status_problems import CERTIFICATE_NOTICE_DAYS, DAY_S, LOW_DISK_BYTES
-from farspan.transport.identity import Identity
+from farspan.transport.identity import ROTATE_ADVICE, Identity
 from farspan.transport.sockets import CONNECT_TIMEOUT_S, listen
 
 SLOW_SYNC_S = 0.1
@@ -52,6 +52,7 @@ def preflight(config: NodeConfig) -> list[Check]:
         for node, address in nodes.items()
         if (site, node) != (config.site, config.node)
     }
+    checks.insert(1, _run("authorities", partial(_authorities, identity)))
     with ThreadPoolExecutor(PROBE_THREADS) as threads:
         return checks + list(threads.map(_run, probes, probes.values()))
 
@@ -66,13 +67,25 @@ def _run(subject: str, check: Callable[[], Finding]) -> Check:
 def _keys(config: NodeConfig) -> Finding:
     days = (Identity(config).me.expires_s - time.time()) / DAY_S
     renew = f"`farspan credentials renew CONFIG {config.site} {config.node}` makes a new one"
-    if days < 0:
-        return "failed", f"the certificate has expired; {renew}"
     if config.key_file.stat().st_mode & 0o077:
         return "warning", f"other users can read {config.key_file}; set its mode to 600"
     if days < CERTIFICATE_NOTICE_DAYS:
-        return "warning", f"the certificate expires in {days:.0f} days; {renew}"
+        return "warning", f"the certificate or its authority expires in {days:.0f} days; {renew}"
     return "ok", f"valid for {days:.0f} days; trusts {', '.join(config.sites)}"
+
+
+def _authorities(identity: Identity) -> Finding:
+    expires, site = min(
+        (max(authority.not_valid_after_utc for authority in trusted), site)
+        for site, trusted in identity.authorities.items()
+    )
+    days = (expires.timestamp() - time.time()) / DAY_S
+    if days >= CERTIFICATE_NOTICE_DAYS:
+        return "ok", f"all are valid until {expires:%Y-%m-%d}"
+    tense = "expired" if days < 0 else "expires"
+    return "failed" if days < 0 else "warning", (
+        f"the authority of site {site} {tense} on {expires:%Y-%m-%d}; {ROTATE_ADVICE}"
+    )
 
 
 def _disk(config: NodeConfig) -> Finding:

@@ -6,17 +6,18 @@ import json
 from collections.abc import Sequence
 from pathlib import Path
 
+import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import pkcs12
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from farspan.config import FORMAT_VERSION, FederationConfig, read_file, split_address
+from farspan.config import FORMAT_VERSION, FederationConfig, Profile, read_file, split_address
 from farspan.disk import write_durably
 from farspan.errors import BadInput
 from farspan.transport.api import ANY_CLIENT, CERTIFICATE_DAYS, Caller
-from farspan.transport.identity import describe
+from farspan.transport.identity import ROTATE_ADVICE, describe
 
 AUTHORITY_DAYS = 3650
 CLOCK_SLACK = datetime.timedelta(days=1)
@@ -85,18 +86,15 @@ class Authority:
         if not roles or not set(roles) <= set(ANY_CLIENT):
             raise BadInput(f"roles are {list(roles)}; choose among {', '.join(ANY_CLIENT)}")
         credentials = self.issue(name, roles, days)
-        expires = x509.load_pem_x509_certificate(credentials).not_valid_after_utc
-        # OpenSSL skips the text around PEM blocks, so this file is its own key file. It takes the
-        # first certificate as the client's.
-        text = (
-            f"version = {FORMAT_VERSION}\n"
-            f"site = {json.dumps(self.site)}\n"
-            f"addresses = {json.dumps([entry.address for entry in self.nodes.values()])}\n"
-            f"expires = {expires.isoformat()}\n"
-            f"credentials = '''\n{credentials.decode()}'''\n"
-            f"authority = '''\n{self.ca_file.read_text()}'''\n"
+        profile = Profile(
+            site=self.site,
+            addresses=[entry.address for entry in self.nodes.values()],
+            expires=x509.load_pem_x509_certificate(credentials).not_valid_after_utc,
+            credentials=credentials.decode(),
+            authority=self.ca_file.read_text(),
         )
-        write_durably(path, text.encode())
+        encode = msgspec.json.encode if path.suffix == ".json" else _as_toml
+        write_durably(path, encode(profile))
         return path
 
     def issue(self, name: str, roles: Sequence[str], days: float, host: str | None = None) -> bytes:
@@ -106,6 +104,8 @@ class Authority:
         if not 0 < days <= AUTHORITY_DAYS:
             raise BadInput(f"days is {days:g}; it must be above 0 and at most {AUTHORITY_DAYS}")
         ca_key, ca = _load_key(self.key_file)
+        if ca.not_valid_after_utc < datetime.datetime.now(datetime.UTC):
+            raise BadInput(f"the authority in {self.key_file} has expired; {ROTATE_ADVICE}")
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         extensions: list[tuple[x509.ExtensionType, bool]] = [
             (x509.BasicConstraints(ca=False, path_length=None), True)
@@ -131,10 +131,31 @@ class Authority:
         return describe(_load_certificate(path), self.site)
 
 
+def _as_toml(profile: Profile) -> bytes:
+    """OpenSSL skips the text around PEM blocks, so this is also a key file for other programs.
+
+    They take the first certificate as the client's.
+    """
+    return (
+        f"version = {FORMAT_VERSION}\n"
+        f"site = {json.dumps(profile.site)}\n"
+        f"addresses = {json.dumps(profile.addresses)}\n"
+        f"expires = {profile.expires and profile.expires.isoformat()}\n"
+        f"credentials = '''\n{profile.credentials}'''\n"
+        f"authority = '''\n{profile.authority}'''\n"
+    ).encode()
+
+
+def _read_pem(path: Path) -> bytes:
+    if path.suffix in (".json", ".toml"):
+        return read_file(path, Profile).credentials.encode()
+    return path.read_bytes()
+
+
 def _load_certificate(path: Path) -> x509.Certificate:
     """The first certificate in a node's key file, a profile or an authority's file."""
     try:
-        return x509.load_pem_x509_certificate(path.read_bytes())
+        return x509.load_pem_x509_certificate(_read_pem(path))
     except (OSError, ValueError) as error:
         raise BadInput(f"cannot load a certificate from {path}: {error}") from error
 
@@ -154,7 +175,7 @@ def browser_bundle(profile: Path, password: str) -> bytes:
 
 def _load_key(path: Path) -> tuple[ec.EllipticCurvePrivateKey, x509.Certificate]:
     try:
-        key = serialization.load_pem_private_key(path.read_bytes(), None)
+        key = serialization.load_pem_private_key(_read_pem(path), None)
     except (OSError, ValueError) as error:
         raise BadInput(f"cannot load a key from {path}: {error}") from error
     if not isinstance(key, ec.EllipticCurvePrivateKey):

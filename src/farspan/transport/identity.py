@@ -12,6 +12,7 @@ from functools import lru_cache
 
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.serialization import Encoding
 from cryptography.x509.oid import NameOID
 
 from farspan.config import NodeConfig
@@ -19,6 +20,9 @@ from farspan.errors import BadInput, Forbidden
 from farspan.transport.api import ANY_CLIENT, Caller
 
 REMEMBERED_CERTIFICATES = 4096
+ROTATE_ADVICE = "its site must run `farspan credentials rotate-authority`, then renew"
+
+Authorities = dict[str, list[x509.Certificate]]  # by site
 
 
 class Identity:
@@ -44,19 +48,20 @@ class Identity:
                 return False
             path = config.key_file
             own = x509.load_pem_x509_certificate(files[0])
-            server = self._context(ssl.PROTOCOL_TLS_SERVER, config.sites)
+            server = self._context(ssl.PROTOCOL_TLS_SERVER, authorities)
+            clients = {
+                site: self._context(ssl.PROTOCOL_TLS_CLIENT, {site: trusted})
+                for site, trusted in authorities.items()
+            }
+            if path.read_bytes() != files[0]:  # OpenSSL reads the key only from its file
+                raise ValueError("it changed while it was being read")
         except (OSError, ValueError) as error:
             raise BadInput(f"cannot load {path}: {error}") from error
-        me = _identify(own, config.site, authorities)
-        if me is None or (me.site, me.name) != (config.site, config.node) or "node" not in me.roles:
-            raise BadInput(
-                f"{path} is not a certificate of node {config.node} "
-                f"signed by {config.ca_files[config.site]}"
-            )
+        self.me = self._check_own(own, authorities)
         server.num_tickets = 0
-        self.me = me
         self.server_context = server
-        self._client_contexts: dict[str, ssl.SSLContext] = {}
+        self.authorities = authorities
+        self._client_contexts = clients
         self._identify = lru_cache(REMEMBERED_CERTIFICATES)(
             lambda der: _identify(x509.load_der_x509_certificate(der), config.site, authorities)
         )
@@ -65,10 +70,7 @@ class Identity:
 
     def client_context(self, site: str) -> ssl.SSLContext:
         """For calling a site: it accepts that site's nodes, at any address, and nobody else."""
-        contexts = self._client_contexts
-        if site not in contexts:
-            contexts[site] = self._context(ssl.PROTOCOL_TLS_CLIENT, [site])
-        return contexts[site]
+        return self._client_contexts[site]
 
     def caller(self, certificate_der: bytes | None) -> Caller:
         """Who holds a certificate that passed the TLS handshake. Cheap enough for each request."""
@@ -76,19 +78,34 @@ class Identity:
         if caller is None:
             raise Forbidden("the certificate is not signed by exactly one site's authority")
         if caller.expires_s < time.time():
-            raise Forbidden(f"the certificate of {caller.name} has expired")
+            raise Forbidden(f"the certificate of {caller.name}, or its authority, has expired")
         if self.is_revoked(caller):
             raise Forbidden(f"the certificate of {caller.name} ({caller.serial}) is revoked")
         return caller
 
-    def _context(self, protocol: int, sites: list[str]) -> ssl.SSLContext:
+    def _check_own(self, own: x509.Certificate, authorities: Authorities) -> Caller:
+        config, path = self._config, self._config.key_file
+        ca_file = config.ca_files[config.site]
+        me = _identify(own, config.site, authorities)
+        if me is None or (me.site, me.name) != (config.site, config.node) or "node" not in me.roles:
+            raise BadInput(f"{path} is not a certificate of node {config.node} signed by {ca_file}")
+        if own.not_valid_before_utc.timestamp() > time.time():
+            raise BadInput(f"{path} is valid only from {own.not_valid_before_utc}; check the clock")
+        if me.expires_s < time.time():
+            if me.expires_s < own.not_valid_after_utc.timestamp():
+                raise BadInput(f"the authority that signed {path} has expired; {ROTATE_ADVICE}")
+            raise BadInput(f"{path} has expired; `farspan credentials renew` makes a new one")
+        return me
+
+    def _context(self, protocol: int, authorities: Authorities) -> ssl.SSLContext:
         context = ssl.SSLContext(protocol)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.check_hostname = False
         context.verify_mode = ssl.CERT_REQUIRED
         context.load_cert_chain(self._config.key_file)
-        for site in sites:
-            context.load_verify_locations(self._config.ca_files[site])
+        for trusted in authorities.values():
+            der = b"".join(authority.public_bytes(Encoding.DER) for authority in trusted)
+            context.load_verify_locations(cadata=der)
         return context
 
 
@@ -105,24 +122,24 @@ def describe(certificate: x509.Certificate, site: str) -> Caller:
     )
 
 
-def _identify(
-    certificate: x509.Certificate, home: str, authorities: dict[str, list[x509.Certificate]]
-) -> Caller | None:
-    sites = [
-        site
+def _identify(certificate: x509.Certificate, home: str, authorities: Authorities) -> Caller | None:
+    """Its holder, until the certificate or the authority that signed it expires."""
+    signed_until_s = {
+        site: max(signer.not_valid_after_utc.timestamp() for signer in signers)
         for site, trusted in authorities.items()
-        if any(_signed_by(certificate, authority) for authority in trusted)
-    ]
-    if len(sites) != 1:
+        if (signers := [authority for authority in trusted if _signed_by(certificate, authority)])
+    }
+    if len(signed_until_s) != 1:
         return None
-    claim = describe(certificate, sites[0])
+    site, until_s = signed_until_s.popitem()
+    claim = describe(certificate, site)
     if claim.site != home:
         roles = frozenset(["peer"] if "node" in claim.roles else [])
     elif "admin" in claim.roles:
         roles = frozenset(ANY_CLIENT)
     else:
         roles = claim.roles & {*ANY_CLIENT, "node"}
-    return Caller(claim.site, claim.name, roles, claim.serial, claim.expires_s)
+    return Caller(claim.site, claim.name, roles, claim.serial, min(claim.expires_s, until_s))
 
 
 def _signed_by(certificate: x509.Certificate, authority: x509.Certificate) -> bool:

@@ -15,6 +15,7 @@ GREETING_BYTES = 8
 CONNECT_TIMEOUT_S = 5.0
 DEAD_PEER_S = 20
 BACKLOG = 1024
+TCP_NOTSENT_LOWAT = 25  # Linux has it, even where Python was built without it
 
 
 def listen(address: str) -> socket.socket:

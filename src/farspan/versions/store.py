@@ -20,10 +20,11 @@ from farspan.versions.block import HEADER_BYTES, digest_of, intact
 
 _SPARE_DISK_SHARE = 0.2
 _SUFFIX = ".block"
+_RWF_NOWAIT = 8  # Linux has it, even where Python was built without it
 
 # `os.preadv` gives up the interpreter lock at each call, and getting it back from a job's threads
 # can take a millisecond. A read that never waits for the disk can keep it.
-_preadv2 = getattr(ctypes.PyDLL(None), "preadv2", None) if hasattr(os, "RWF_NOWAIT") else None
+_preadv2 = getattr(ctypes.PyDLL(None), "preadv2", None)
 if _preadv2:
     _preadv2.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_int, ctypes.c_long, ctypes.c_int]
 
@@ -120,7 +121,7 @@ class BlockStore:
             offset = HEADER_BYTES + position * size
             if not (_preadv2 and descriptor):
                 return None
-            if _preadv2(descriptor.fd, vector, 1, offset, os.RWF_NOWAIT) != size:
+            if _preadv2(descriptor.fd, vector, 1, offset, _RWF_NOWAIT) != size:
                 return None
             vector[0] += size
         good = intact(records, np.array(wanted.positions)).all()
