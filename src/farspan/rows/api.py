@@ -134,13 +134,6 @@ class JsonRow(Spec, frozen=True, kw_only=True):
     values: list[float] = field(default_factory=list)
 
 
-class JsonBatch(Spec, frozen=True, kw_only=True):
-    """A small batch, for clients that do not write the binary form."""
-
-    op: Op = "replace"
-    rows: list[JsonRow]
-
-
 class QuarantineRequest(Spec, frozen=True, kw_only=True):
     """Leaves a row out of later cuts, or with `lift`, lets it back in."""
 

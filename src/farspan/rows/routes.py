@@ -4,24 +4,24 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING, Annotated
 
-import numpy as np
 from aiohttp import web
 from msgspec import Meta
 
-from farspan.errors import BadInput, NotFound
+from farspan.errors import NotFound
+from farspan.rows import json_batch
 from farspan.rows.api import (
     ERASE_WITHIN_S,
     MAX_ERASE_WITHIN_S,
+    MAX_ITEM_BYTES,
     BatchId,
     Found,
     Items,
-    JsonBatch,
     Lookup,
     QuarantineRequest,
     Width,
 )
 from farspan.rows.batch import MAX_BATCH_BYTES, Batch
-from farspan.rows.texts import offsets_of
+from farspan.rows.texts import MAX_TEXT_BYTES
 from farspan.specs import Spec
 from farspan.transport.api import ANY_CLIENT, Role
 from farspan.transport.http import (
@@ -32,10 +32,15 @@ from farspan.transport.http import (
     query,
     read_body,
     read_json,
+    reserve,
 )
 
 if TYPE_CHECKING:
     from farspan.rows.service import RowService
+
+MAX_NAMES_JSON_BYTES = 8 * MAX_ITEM_BYTES  # an escape takes six bytes for one
+# The memory that a request takes, as a multiple of the size of its batch or names.
+BINARY_FOOTPRINT, JSON_FOOTPRINT, NAMES_FOOTPRINT = 5, 12, 6
 
 Endpoint = Callable[[web.Request, str], Awaitable[object]]
 
@@ -84,15 +89,18 @@ def add_routes(rows: "RowService") -> None:
 
     @route("PUT", "/items", "loader")
     async def add_items(request: web.Request, dataset: str) -> object:
-        return await catalogues.add_items(dataset, await read_json(request, Items))
+        items = await read_json(request, Items, MAX_NAMES_JSON_BYTES)
+        return await catalogues.add_items(dataset, items)
 
     @route("GET", "/items", ANY_CLIENT)
     async def list_items(request: web.Request, dataset: str) -> object:
+        await reserve(request, NAMES_FOOTPRINT * MAX_ITEM_BYTES)
         return await catalogues.page(dataset, query(request, _PageQuery).first)
 
     @route("POST", "/lookup", ANY_CLIENT)
     async def look_up(request: web.Request, dataset: str) -> object:
-        lookup = await read_json(request, Lookup)
+        lookup = await read_json(request, Lookup, MAX_NAMES_JSON_BYTES)
+        await reserve(request, 2 * MAX_TEXT_BYTES * len(lookup.columns))
 
         async def find() -> Found:
             columns = await catalogues.columns_of(dataset, lookup.names)
@@ -109,9 +117,11 @@ def add_routes(rows: "RowService") -> None:
     async def put_batch(request: web.Request, dataset: str) -> object:
         batch_id, options = _batch_id(request), query(request, _PutQuery)
         if request.content_type == "application/json":
-            batch = await host.io(_from_json, await read_json(request, JsonBatch))
+            limit = min(MAX_BATCH_BYTES, host.config.limits.max_json_bytes)
+            decode, footprint = json_batch.decode, JSON_FOOTPRINT
         else:
-            batch = await host.io(Batch.decode, await read_body(request, MAX_BATCH_BYTES))
+            limit, decode, footprint = MAX_BATCH_BYTES, Batch.decode, BINARY_FOOTPRINT
+        batch = await host.io(decode, await read_body(request, limit, footprint))
         return await rows.put(dataset, batch_id, batch, options.erase_within_s)
 
     @route("GET", "/batches/{batch}", "loader")
@@ -142,18 +152,3 @@ def add_routes(rows: "RowService") -> None:
 
 def _batch_id(request: web.Request) -> str:
     return str(path_value(request, "batch", BatchId))
-
-
-def _from_json(batch: JsonBatch) -> Batch:
-    for number, row in enumerate(batch.rows):
-        if len(row.columns) != len(row.values):
-            raise BadInput(
-                f"row {number} has {len(row.columns)} columns and {len(row.values)} values"
-            )
-    return Batch(
-        [str(row.key) for row in batch.rows],
-        offsets_of(np.array([len(row.columns) for row in batch.rows], np.int64)),
-        [column for row in batch.rows for column in row.columns],
-        [value for row in batch.rows for value in row.values],
-        batch.op,
-    )

@@ -2,8 +2,9 @@
 
 import asyncio
 import logging
+import re
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any, NamedTuple, TypeVar, overload
 
 import msgspec
@@ -14,6 +15,7 @@ from farspan.errors import BadInput, FarspanError, Forbidden, NotFound, TooLarge
 from farspan.specs import Name, plain_words
 from farspan.transport.api import ANY_CLIENT, Caller, Failure, Role
 from farspan.transport.identity import Identity
+from farspan.transport.memory import Pool, Reservation
 
 __all__ = [
     "ANY_CLIENT",
@@ -26,11 +28,19 @@ __all__ = [
     "query",
     "read_body",
     "read_json",
+    "reserve",
+    "send",
 ]
 
 IDLE_CONNECTION_S = 3600.0
 STALLED_BODY_S = 60.0
-JOIN_ON_LOOP_BYTES = 2**19
+STALLED_READER_S = 10.0
+PIECE_BYTES = 2**19  # copied or encrypted in one turn of the event loop
+SMALL_JSON_BYTES = 2**18
+MAX_JSON_VALUES = 2**19
+JSON_FOOTPRINT = 6  # bytes for each of the text: two copies, and strings of wide characters
+JSON_VALUE_BYTES = 80
+POOL_SHARE = 8  # of the node's memory budget
 CLIENT_LEFT = 499  # nginx's status, for metrics only
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -39,6 +49,8 @@ T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
 _CALLER = web.RequestKey("caller", Caller)
+_RESERVATION = web.RequestKey("reservation", Reservation)
+_JSON_STRING = re.compile(rb'"(?:[^"\\]++|\\.)*+"?')
 _LIMITS = web.AppKey("limits", Limits)
 
 
@@ -60,7 +72,8 @@ class Api:
         self.observe: Callable[[Route, int, float], None] = lambda route, status, seconds: None
         self._identity = identity
         self._limits = config.limits
-        self._buffered_bytes = 0
+        capacity_bytes = min(config.limits.max_buffered_bytes, config.memory_bytes // POOL_SHARE)
+        self._read_pool, self._write_pool = Pool(capacity_bytes), Pool(capacity_bytes)
         self._app = web.Application(middlewares=[_errors_as_json])
         self._app[_LIMITS] = config.limits
 
@@ -70,6 +83,7 @@ class Api:
         The handler is cancelled if its client goes away.
         """
         route = Route(verb, path, frozenset([role] if isinstance(role, str) else role))
+        pool = self._read_pool if "reader" in route.roles else self._write_pool
 
         async def guarded(request: web.Request) -> web.StreamResponse:
             started_s = time.monotonic()
@@ -77,7 +91,7 @@ class Api:
             try:
                 self._authorise(request, route)
                 self.admit(route)
-                response = await self._within_limits(request, handler)
+                response = await self._within_limits(request, handler, pool)
                 status = response.status
                 return response
             except (FarspanError, web.HTTPException) as error:
@@ -101,7 +115,7 @@ class Api:
             tcp_keepalive=False,
             keepalive_timeout=IDLE_CONNECTION_S,
             shutdown_timeout=0.1,
-            read_bufsize=2**20,
+            read_bufsize=2**18,
         )
 
     def _authorise(self, request: web.Request, route: Route) -> None:
@@ -117,42 +131,45 @@ class Api:
         if origin is not None and origin != f"https://{request.host}":
             raise Forbidden(f"a page from {origin} may not call this node")
 
-    async def _within_limits(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        size = request.content_length
-        if size is None:
-            size = self._limits.max_request_bytes if request.body_exists else 0
-        _check_size(size, self._limits.max_request_bytes)
-        if size and self._buffered_bytes > self._limits.max_buffered_bytes:
-            raise Unavailable(
-                f"this node is busy with {self._buffered_bytes} bytes of requests; "
-                f"the limit is {self._limits.max_buffered_bytes}"
-            )
-        self._buffered_bytes += size
+    async def _within_limits(
+        self, request: web.Request, handler: Handler, pool: Pool
+    ) -> web.StreamResponse:
+        _check_size(request.content_length or 0, self._limits.max_request_bytes)
+        reservation = request[_RESERVATION] = Reservation(pool)
         try:
-            return await handler(request)
+            response = await handler(request)
+            body = response.body if isinstance(response, web.Response) else None
+            if isinstance(body, bytes) and len(body) > PIECE_BYTES:
+                await reservation.add(max(0, len(body) - reservation.size_bytes))
+                return await send(request, body, response.headers, response.status)
+            return response
         finally:
-            self._buffered_bytes -= size
+            reservation.release()
 
 
 @web.middleware
 async def _errors_as_json(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         return await handler(request)
+    except web.HTTPException as error:
+        if not isinstance(error, web.HTTPNotFound | web.HTTPMethodNotAllowed):
+            raise
+        return _failed(request, NotFound(f"there is no endpoint {request.method} {request.path}"))
     except FarspanError as error:
-        failure = error
-    except (web.HTTPNotFound, web.HTTPMethodNotAllowed):
-        failure = NotFound(f"there is no endpoint {request.method} {request.path}")
-    except web.HTTPException:
-        raise
+        return _failed(request, error)  # kept in a variable, its traceback would pin the body
     except OSError as error:
-        failure = Unavailable(repr(error))
+        return _failed(request, Unavailable(repr(error)))
     except Exception as error:
         resource = request.match_info.route.resource  # the path itself may hold a row's key
         logger.exception("%s %s failed", request.method, resource and resource.canonical)
-        failure = FarspanError(f"internal error ({type(error).__name__}); see the node's log")
+        cause = f"internal error ({type(error).__name__}); see the node's log"
+        return _failed(request, FarspanError(cause))
+
+
+def _failed(request: web.Request, error: FarspanError) -> web.Response:
     if request.writer.output_size and request.transport is not None:
         request.transport.abort()  # part of an answer is out, and must not look whole
-    return json_response(Failure.of(failure), failure.status)
+    return json_response(Failure.of(error), error.status)
 
 
 def caller(request: web.Request) -> Caller:
@@ -164,29 +181,67 @@ def json_response(value: object, status: int = 200) -> web.Response:
     return web.Response(body=body, status=status, content_type="application/json")
 
 
-async def read_body(request: web.Request, max_bytes: int | None = None) -> bytes:
-    """The whole body, of at most ``max_bytes`` or else the site's request limit."""
-    limit = max_bytes or request.app[_LIMITS].max_request_bytes
-    _check_size(request.content_length or 0, limit)
-    chunks = []
-    size = 0
-    while not request.content.at_eof():
-        async with asyncio.timeout(STALLED_BODY_S):
-            chunks.append(await request.content.readany())
-        size += len(chunks[-1])
+async def reserve(request: web.Request, size_bytes: int) -> None:
+    """Wait until the request may use this much more memory, which it holds until it is answered."""
+    await request[_RESERVATION].add(size_bytes)
+
+
+async def send(
+    request: web.Request, body: bytes | memoryview, headers: Mapping[str, str], status: int = 200
+) -> web.StreamResponse:
+    """Answer piece by piece, so that other requests get turns and the body is never copied."""
+    response, view = web.StreamResponse(status=status, headers=headers), memoryview(body)
+    response.content_length = len(view)
+    await response.prepare(request)
+    for start in range(0, len(view), PIECE_BYTES):
+        async with asyncio.timeout(STALLED_READER_S):
+            await response.write(view[start : start + PIECE_BYTES])
+        await asyncio.sleep(0)
+    return response
+
+
+async def read_body(
+    request: web.Request, max_bytes: int | None = None, footprint: int = 2
+) -> bytes:
+    """The whole body, within ``max_bytes`` and the site's request limit.
+
+    ``footprint`` is the memory that reading and handling it take, as a multiple of its size.
+    """
+    limit = request.app[_LIMITS].max_request_bytes
+    limit = min(limit, max_bytes or limit)
+    stated = request.content_length
+    _check_size(stated or 0, limit)
+    await reserve(request, footprint * (stated or 0))
+    content, chunks, size = request.content, [], 0
+    while not content.at_eof():
+        if not (chunk := content.read_nowait()):
+            async with asyncio.timeout(STALLED_BODY_S):
+                chunk = await content.readany()
+        chunks.append(chunk)
+        size += len(chunk)
         _check_size(size, limit)
-    if size > JOIN_ON_LOOP_BYTES:
+        if stated is None:
+            await reserve(request, footprint * len(chunk))
+    if size > PIECE_BYTES:
         return await asyncio.to_thread(b"".join, chunks)
     return b"".join(chunks)
 
 
 @overload
-async def read_json(request: web.Request, kind: type[T]) -> T: ...
+async def read_json(request: web.Request, kind: type[T], max_bytes: int = ...) -> T: ...
 @overload
-async def read_json(request: web.Request, kind: Any) -> Any: ...
-async def read_json(request: web.Request, kind: Any) -> Any:
+async def read_json(request: web.Request, kind: Any, max_bytes: int = ...) -> Any: ...
+async def read_json(request: web.Request, kind: Any, max_bytes: int = SMALL_JSON_BYTES) -> Any:
     """The body as a checked value. No body counts as ``{}``."""
-    body = await read_body(request, request.app[_LIMITS].max_json_bytes)
+    limit = min(max_bytes, request.app[_LIMITS].max_json_bytes)
+    body = await read_body(request, limit, JSON_FOOTPRINT)
+    # msgspec builds a whole list before it checks its length, and holds the interpreter lock.
+    values = body.count(b",")
+    if values > MAX_JSON_VALUES:
+        values = _JSON_STRING.sub(b"", body, MAX_JSON_VALUES).count(b",")
+    if values > MAX_JSON_VALUES:
+        raise TooLarge(f"the request has over {MAX_JSON_VALUES} values; split it")
+    await reserve(request, JSON_VALUE_BYTES * values)
     try:
         return msgspec.json.decode(body or b"{}", type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

@@ -11,7 +11,15 @@ from aiohttp import web
 from farspan.errors import BadInput, FarspanError, NotReady
 from farspan.sitelog.host import Host
 from farspan.sitelog.table import Table
-from farspan.transport.http import json_response, path_name, path_value, query, read_json
+from farspan.transport.http import (
+    json_response,
+    path_name,
+    path_value,
+    query,
+    read_json,
+    reserve,
+    send,
+)
 from farspan.versions.api import BINARY, Lookup, Opened, Rollback, VersionSummary, Wish
 from farspan.versions.block import Block, record_words, split
 from farspan.versions.copies import Copies
@@ -19,9 +27,9 @@ from farspan.versions.state import Command, Held, RollBack, Versions
 from farspan.versions.upkeep import Upkeep
 
 BLOCKS_IN_MEMORY = 16  # further bulk reads wait their turn
-STALLED_READER_S = 10.0  # then a reader that takes no more bytes loses its turn
 _SYNC_TIMEOUT_S = 4.0  # outlasts an election, yet lets the client of a cut-off node move on
-_WRITE_BYTES = 2**19  # encrypted in one turn of the event loop, so lookups get theirs in between
+_RECORDS_FOOTPRINT = 3  # as a multiple of the records' size
+_JSON_FOOTPRINT = 14
 
 
 class Reads:
@@ -132,15 +140,10 @@ class Reads:
         held.check_block(index)
         self._note_read(held)
         async with self._block_slots:
-            payload = (await self._copies.block(held, index)).data
-            response = web.StreamResponse(headers={"ETag": f'"{held.manifest.digests[index]}"'})
-            response.content_type, response.content_length = BINARY, len(payload)
-            await response.prepare(request)
-            for start in range(0, len(payload), _WRITE_BYTES):
-                async with asyncio.timeout(STALLED_READER_S):
-                    await response.write(payload[start : start + _WRITE_BYTES])
-                await asyncio.sleep(0)
-        return response
+            await reserve(request, held.manifest.solution.strip_width * _record_bytes(held))
+            payload = await self._copies.block(held, index)
+            headers = {"ETag": f'"{held.manifest.digests[index]}"', "Content-Type": BINARY}
+            return await send(request, payload.data, headers)
 
     async def _items(self, request: web.Request) -> web.Response:
         items = (await read_json(request, Lookup)).items
@@ -149,11 +152,13 @@ class Reads:
         if (highest := max(items, default=0)) >= solution.columns:
             raise BadInput(f"item {highest} is past the version's {solution.columns} columns")
         self._note_read(held)
+        binary, size = BINARY in request.headers.get("Accept", ""), _record_bytes(held)
+        footprint = _RECORDS_FOOTPRINT if binary else _JSON_FOOTPRINT
+        await reserve(request, footprint * size * len(items))
         records = await self._copies.records(held, items)
-        if BINARY in request.headers.get("Accept", ""):
+        if binary:
             return web.Response(body=records, content_type=BINARY)
-        words = record_words(solution.k, held.manifest.model.weighting.idf)
-        block = split(np.frombuffer(records, "<u4").reshape(-1, words), solution.k)
+        block = split(np.frombuffer(records, "<u4").reshape(-1, size // 4), solution.k)
         body = await self._host.io(_as_json, block)
         return web.Response(body=body, content_type="application/json")
 
@@ -161,6 +166,10 @@ class Reads:
         model, rollback = path_name(request, "model"), await read_json(request, Rollback)
         await self._table.propose(RollBack(model, rollback.to, rollback.current))
         return json_response(self.summaries(model))
+
+
+def _record_bytes(held: Held) -> int:
+    return 4 * record_words(held.manifest.solution.k, held.manifest.model.weighting.idf)
 
 
 def _as_json(block: Block) -> bytes:
