@@ -11,7 +11,8 @@ from farspan.client.connection import Connection, url
 from farspan.config import Limits, split_address
 from farspan.errors import BadInput, FarspanError, Forbidden, NotFound, TooLarge, Unavailable
 from farspan.specs import Spec
-from farspan.transport.http import json_response, path_name, query, read_body, read_json
+from farspan.transport import memory
+from farspan.transport.http import json_response, path_name, query, read_body, read_json, reserve
 from tests.support.keys import Layout
 from tests.support.site import eventually
 from tests.transport.servers import running
@@ -63,6 +64,7 @@ class Routes:
         self.release.set()
 
     async def hold(self, request):
+        await reserve(request, request.content_length)
         self.held += 1
         await self.release.wait()
         return json_response(None)
@@ -123,21 +125,24 @@ def test_requests_past_a_limit_are_refused(run):
     run(test)
 
 
-def test_a_node_full_of_requests_sheds_bodies_but_not_reads(run):
+def test_a_node_full_of_requests_sheds_bodies_but_not_reads(run, monkeypatch):
+    monkeypatch.setattr(memory, "MAX_WAIT_S", 0.05)
+
     def test(connection, routes, wait):
         node = {"address": connection.addresses[0]}
         with ThreadPoolExecutor() as threads:
-            held = threads.submit(connection.request, "POST", url("hold"), body=bytes(101), **node)
+            held = threads.submit(connection.request, "POST", url("hold"), body=bytes(201), **node)
             wait(eventually(lambda: routes.held))
             try:
-                with pytest.raises(Unavailable, match="busy with 101 bytes"):
-                    connection.request("POST", url("body"), body=b"x", **node)
+                with pytest.raises(Unavailable, match="busy: other requests fill the 100 bytes"):
+                    connection.request("POST", url("body"), body=bytes(101), **node)
                 connection.request("GET", url("things", "x"), **node)
-                assert connection.request("POST", url("body"), body=b"x").address != node["address"]
+                reply = connection.request("POST", url("body"), body=bytes(101))
+                assert reply.address != node["address"]
             finally:
                 wait(routes.let_go())
             held.result()
-        connection.request("POST", url("body"), body=b"x", **node)
+        connection.request("POST", url("body"), body=bytes(101), **node)
 
     run(test)
 

@@ -270,7 +270,7 @@ def test_a_node_copies_the_blocks_that_its_lookups_keep_needing(run, monkeypatch
 
 def test_a_stalled_reader_loses_its_turn_and_gets_no_whole_answer(run, monkeypatch):
     monkeypatch.setattr(reads, "BLOCKS_IN_MEMORY", 1)
-    monkeypatch.setattr(reads, "STALLED_READER_S", 0.5)
+    monkeypatch.setattr("farspan.transport.http.STALLED_READER_S", 0.5)
 
     def read_past_a_stalled_reader(connection):
         tls = ssl.create_default_context(cadata=read_file(connection.profile, Profile).authority)

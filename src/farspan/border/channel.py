@@ -10,6 +10,7 @@ from typing import Any, Generic, cast
 
 from farspan.border.frames import BULK, HEADER, MORE, Assembler, Frame, Head, Packet, split
 from farspan.errors import Unavailable
+from farspan.transport.sockets import TCP_NOTSENT_LOWAT
 
 READ_BUFFER_BYTES = 2**20
 UNSENT_BYTES = 256 * 2**10  # in each layer below the lanes, where an urgent frame cannot overtake
@@ -64,10 +65,9 @@ class Channel(Generic[Head]):
         self._work = asyncio.Event()
         self._room = asyncio.Event()
         writer.transport.set_write_buffer_limits(high=UNSENT_BYTES)
-        if hasattr(socket, "TCP_NOTSENT_LOWAT"):
-            with contextlib.suppress(OSError, AttributeError):  # it may be closed already
-                sock = writer.get_extra_info("socket")
-                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+        with contextlib.suppress(OSError, AttributeError):  # it may be closed already
+            sock = writer.get_extra_info("socket")
+            sock.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES)
         self._writing = asyncio.create_task(self._write_all())
 
     def send(

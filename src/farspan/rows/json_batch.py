@@ -8,11 +8,10 @@ from msgspec import Raw, Struct
 
 from farspan.errors import BadInput, TooLarge
 from farspan.rows.api import JsonRow
-from farspan.rows.batch import MAX_BATCH_BYTES, MAX_BATCH_ROWS, Batch, Op
+from farspan.rows.batch import MAX_BATCH_ROWS, Batch, Op
 from farspan.specs import Spec
 
 MAX_ROW_BYTES = 4 * 2**20
-MAX_ENTRIES = MAX_BATCH_BYTES // 8  # what the binary form can hold
 
 
 class _AnyObject(Struct, gc=False):
@@ -53,8 +52,6 @@ def decode(body: bytes) -> Batch:
             columns.fromlist(row.columns)
             values.fromlist(row.values)
             indptr.append(len(columns))
-            if len(columns) > MAX_ENTRIES:
-                raise TooLarge(f"the batch has over {MAX_ENTRIES} entries; split it")
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise BadInput(f"bad {where}: {error}") from error
+        raise BadInput(f"bad {where}: {error!s:.500}") from error
     return Batch(keys, np.asarray(indptr), np.asarray(columns), np.asarray(values), op)

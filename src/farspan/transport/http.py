@@ -245,7 +245,7 @@ async def read_json(request: web.Request, kind: Any, max_bytes: int = SMALL_JSON
     try:
         return msgspec.json.decode(body or b"{}", type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise BadInput(f"bad request body: {error}") from error
+        raise BadInput(f"bad request body: {error!s:.500}") from error
 
 
 def query(request: web.Request, kind: type[T]) -> T:
