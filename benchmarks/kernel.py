@@ -1,9 +1,9 @@
-"""Times both sparse products beside scipy, and checks their answers.
+"""Times the layout and both sparse products, and checks their answers.
 
-    python benchmarks/kernel.py [--cores 4] [CASE ...]
+    python benchmarks/kernel.py [--cores 4] [--values counts] [--dense int16] [CASE ...]
 
 With several cores, each runs every case at once, so that they share the memory's bandwidth.
-The figures are for one core.
+The figures are millions of entries a second for one core, as the worst and the best of three.
 """
 
 import argparse
@@ -16,101 +16,117 @@ import numpy as np
 import scipy.sparse as sp
 
 from farspan.heap import keep_freed_memory
-from farspan.kernels import sparse
+from farspan.kernels import products
 
-CASES = {  # shards, rows of each, columns, entries a row, Zipf or equal popularity, strip width, m
-    "fill-1%": (1, 32768, 65536, 655, False, 16384, 254),
-    "fill-1%-m84": (1, 32768, 65536, 655, False, 16384, 84),
-    "fill-1%-m24": (1, 32768, 65536, 655, False, 16384, 24),
-    "fill-1%-narrow": (1, 8192, 49152, 492, False, 1024, 254),
-    "fill-1%-1600": (4, 1600, 98304, 983, False, 8192, 254),
-    "fill-1%-800": (4, 800, 98304, 983, False, 8192, 254),
-    "zipf-1M": (4, 32768, 1 << 20, 100, True, 8192, 254),
-    "zipf-1M-m24": (4, 32768, 1 << 20, 100, True, 16384, 24),
-    "zipf-8M": (4, 32768, 1 << 23, 100, True, 8192, 254),
-    "equal-8M": (4, 32768, 1 << 23, 100, False, 8192, 254),
-    "zipf-40k-m84": (1, 4096, 40960, 34, True, 1024, 84),
+CASES = {  # shards, rows of each, columns, entries a row, Zipf or equal popularity, m
+    "fill-1%": (1, 32768, 65536, 655, False, 254),
+    "fill-1%-m84": (1, 32768, 65536, 655, False, 84),
+    "fill-1%-m29": (1, 32768, 65536, 655, False, 29),
+    "fill-1%-2400": (16, 2400, 1 << 18, 2621, False, 254),
+    "fill-1%-2400-m66": (16, 2400, 1 << 18, 2621, False, 66),
+    "fill-1%-2400-zipf": (16, 2400, 1 << 18, 4500, True, 254),
+    "true-size": (1, 2400, 1 << 23, 83886, False, 254),
+    "zipf-100k-m84": (8, 32768, 100_000, 100, True, 84),
+    "equal-100k-m84": (8, 32768, 100_000, 100, False, 84),
+    "zipf-1M": (4, 32768, 1 << 20, 100, True, 254),
+    "zipf-1M-m29": (4, 32768, 1 << 20, 100, True, 29),
+    "zipf-8M": (8, 65536, 1 << 23, 100, True, 254),
+    "equal-8M": (8, 65536, 1 << 23, 100, False, 254),
 }
-BLOCK_COLUMNS = 98304  # of W in memory at once; every block reuses the same array
+STRIP_WIDTH = 16384
 
 
-def matrix(rows: int, columns: int, length: int, zipf: bool) -> sp.csr_array:
-    rng = np.random.default_rng(0)
-    draws = rng.random(rows * length)
+def matrix(seed: int, rows: int, columns: int, length: int, zipf: bool, kind: str) -> sp.csr_array:
+    rng = np.random.default_rng([1, seed])
+    names = np.random.default_rng(0).permutation(columns).astype(np.int32)
+    draws = rng.random((rows, length), np.float32)
     ranks = 10 * (columns / 10 + 1) ** draws - 10 if zipf else draws * columns
-    indices = rng.permutation(columns).astype(np.int32)[ranks.astype(np.int64) % columns]
-    values = rng.random(len(indices), np.float32)
-    x = sp.csr_array((values, indices, np.arange(rows + 1) * length), (rows, columns))
-    x.sum_duplicates()
-    return x
+    indices = np.sort(names[ranks.astype(np.int32) % columns], axis=1)
+    new = np.diff(indices, axis=1, prepend=np.int32(-1)) > 0
+    indices, indptr = indices[new], np.r_[0, new.sum(axis=1).cumsum()].astype(np.int32)
+    values = np.broadcast_to(np.float32(1), len(indices))
+    if kind != "binary":
+        values = rng.standard_exponential(len(indices), np.float32)
+    return sp.csr_array(
+        (np.ceil(values) if kind == "counts" else values, indices, indptr), (rows, columns)
+    )
 
 
-def best_seconds(*works: Callable[[], object], start_line: Barrier | None = None) -> list[float]:
-    """The least of three alternating timings of each function, in CPU seconds."""
+def random_narrow(rows: int, m: int, dtype: str) -> products.Narrow:
+    """Rows of unlike sizes. A long one repeats, which saves time but no memory traffic."""
+    rng = np.random.default_rng(rows)
+    a = rng.standard_normal((min(rows, 65536), m)) * rng.lognormal(0, 0.5, (min(rows, 65536), 1))
+    values, scale = products.narrow(a, dtype)
+    return products.Narrow(values[np.arange(rows) % 65536], np.resize(scale, rows))
+
+
+def timings(works: list[Callable[[], object]], start_line: Barrier) -> np.ndarray:
+    """Three alternating timings of each function, in seconds."""
     seconds = np.empty((3, len(works)))
     for repeat, index in np.ndindex(seconds.shape):
-        if start_line:
-            start_line.wait(timeout=600)
-        start = time.thread_time()
+        start_line.wait(timeout=600)
+        start = time.perf_counter()
         works[index]()
-        seconds[repeat, index] = time.thread_time() - start
-    return seconds.min(axis=0).tolist()
+        seconds[repeat, index] = time.perf_counter() - start
+    return seconds
 
 
-def run(name: str, start_line: Barrier) -> np.ndarray:
-    """GFLOP/s of the scores, the loadings and scipy."""
-    count, rows, columns, length, zipf, width, m = CASES[name]
-    x, rng = matrix(count * rows, columns, length, zipf), np.random.default_rng(1)
-    block = min(columns, BLOCK_COLUMNS)
-    w, z = (rng.standard_normal((n, m), np.float32) for n in (block, count * rows))
-    scores, out = np.zeros_like(z), np.zeros((block, m), np.int32)
-    item_scale, score_scale = np.ones(width, np.float32), np.full(m, 1024, np.float32)
-    blocks = [x[:, start : start + block] for start in range(0, columns, block)]
-    transposed = [sp.csr_array(part.T) for part in blocks]
-    shards = [x[first : first + rows] for first in range(0, count * rows, rows)]
-    tiles = [sparse.lay_out(s.indptr, s.indices, s.data, columns, width) for s in shards]
-    pairs = list(zip(tiles, np.split(z, count), strict=True))
+def run(name: str, options: argparse.Namespace, start_line: Barrier) -> tuple[np.ndarray, float]:
+    """The rates of the layout, the scores and the loadings, and the bytes of an entry."""
+    count, rows, columns, length, zipf, m = CASES[name]
+    xs = [matrix(seed, rows, columns, length, zipf, options.values) for seed in range(count)]
+    w = random_narrow(columns, m, options.dense)
+    zs = [random_narrow(rows, m, options.dense) for _ in xs]
+    grid = np.full(columns, 1 / 256, np.float32)
 
-    def add_scores() -> None:
-        for start in range(0, columns, block):
-            for shard, own in zip(tiles, np.split(scores, count), strict=True):
-                sparse.add_scores(shard, start // width, w[: columns - start], own)
+    def lay_out() -> list[products.Tiles]:
+        return [products.lay_out(x.indptr, x.indices, x.data, columns, STRIP_WIDTH) for x in xs]
 
-    def sum_loadings(keep: bool = False) -> None:
-        for start in range(0, columns, width):
-            items, sums = sparse.sum_loadings(pairs, start // width, item_scale, score_scale)
-            if keep:
-                out[start % block + items] += sums
+    pairs = list(zip(lay_out(), zs, strict=True))
 
-    def with_scipy() -> None:
-        for part, part_transposed in zip(blocks, transposed, strict=True):
-            part @ w[: part.shape[1]]
-            part_transposed @ z
+    def scores() -> None:
+        for tiles, _ in pairs:
+            products.scores(tiles, w)
 
-    add_scores()
-    sum_loadings(keep=True)
-    folded = sp.csr_array((x.data, x.indices % block, x.indptr), (x.shape[0], block)).astype(float)
-    np.testing.assert_allclose(scores, folded @ w, atol=0.01)
-    np.testing.assert_allclose(out / 1024, folded.T @ z, atol=0.05)
+    def loadings() -> None:
+        for low in range(0, columns, STRIP_WIDTH):
+            products.loadings(pairs, low // STRIP_WIDTH, grid[low : low + STRIP_WIDTH])
 
-    seconds = best_seconds(add_scores, sum_loadings, with_scipy, start_line=start_line)
-    return 2e-9 * x.nnz * m * np.array([1, 1, 2]) / seconds
+    some = xs[0][:3].astype(float)
+    used = np.unique(some.indices)
+    expected = some[:, used] @ products.widen(products.Narrow(w.values[used], w.scale[used]))
+    np.testing.assert_allclose(
+        products.scores(pairs[0][0], w)[:3], expected, atol=1e-4 * expected.std()
+    )
+    total = np.zeros((STRIP_WIDTH, m), np.int32 if options.dense.startswith("int") else np.int64)
+    products.add_loadings(total, products.loadings(pairs, 0, grid[:STRIP_WIDTH]))
+    parts = (
+        x[:, :STRIP_WIDTH].T.astype(float) @ products.widen(z) for x, z in zip(xs, zs, strict=True)
+    )
+    np.testing.assert_allclose(total, 256 * sum(parts), atol=count + 1)
+
+    entries = sum(x.nnz for x in xs)
+    size_bytes = sum(array.nbytes for tiles, _ in pairs for array in tiles)
+    return entries / 1e6 / timings([lay_out, scores, loadings], start_line), size_bytes / entries
 
 
 if __name__ == "__main__":
     keep_freed_memory()  # as a node does
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cores", type=int, default=1)
+    parser.add_argument("--values", choices=["binary", "counts", "real"], default="binary")
+    parser.add_argument("--dense", choices=["int8", "int16", "float32", "float64"], default="int8")
     parser.add_argument(
         "cases", nargs="*", metavar="CASE", help=", ".join(CASES).replace("%", "%%")
     )
     options = parser.parse_args()
     with multiprocessing.Manager() as manager, multiprocessing.Pool(options.cores) as pool:
         for case in options.cases or CASES:
-            tasks = [(case, manager.Barrier(options.cores))] * options.cores
-            forward, back, scipy = np.mean(pool.starmap(run, tasks, 1), axis=0)
-            print(
-                f"{case:15} GFLOP/s: scores {forward:4.1f}  loadings {back:4.1f}"
-                f"  scipy {scipy:4.1f}  ratio {2 / (1 / forward + 1 / back) / scipy:4.1f}x",
-                flush=True,
-            )
+            tasks = [(case, options, manager.Barrier(options.cores))] * options.cores
+            results, sizes = zip(*pool.starmap(run, tasks, 1), strict=True)
+            rates = np.mean(results, axis=0)
+            rates = np.c_[rates, 2 / (1 / rates[:, 1] + 1 / rates[:, 2])]
+            names = "layout", "scores", "loadings", "both"
+            spans = zip(names, rates.min(axis=0), rates.max(axis=0), strict=True)
+            text = "  ".join(f"{name} {low:4.0f} to {high:4.0f}" for name, low, high in spans)
+            print(f"{case:18} {text}  {sizes[0]:.2f} bytes an entry", flush=True)

@@ -71,3 +71,8 @@ def check_output(name: str, array: Array, shape: tuple[int, int], dtype: np.dtyp
     """Kernels check no bounds, so what they write to must be just as they expect."""
     if array.shape != shape or array.dtype != dtype or not array.flags.c_contiguous:
         raise ValueError(f"{name} is {array.dtype} {array.shape}, not contiguous {dtype} {shape}")
+
+
+def address(array: Array) -> int:
+    """Where an array starts. It must outlive the kernel that gets the number."""
+    return array.ctypes.data

@@ -6,74 +6,82 @@ Calls are single-threaded and release the GIL.
 """
 
 from collections.abc import Sequence
-from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import DTypeLike
 
-from farspan.kernels.jit import Array
+from farspan.kernels import compact, thin
+from farspan.kernels.jit import Array, frozen
+from farspan.kernels.narrow import Narrow, checked, narrow, real_type, widen
+
+__all__ = ["Narrow", "Tiles", "add_loadings", "lay_out", "loadings", "narrow", "scores", "widen"]
+
+MAX_ROWS, MAX_STRIP_WIDTH = 1 << thin.ROW_BITS, 1 << thin.ITEM_BITS
 
 Tiles = Sequence[Array]
 """A shard's entries, arranged for the products. The arrays may become read-only memory maps."""
 
 
-class Narrow(NamedTuple):
-    """The matrix values * scale[:, None]."""
-
-    values: Array  # (n, m) int8, int16, float32 or float64
-    scale: Array  # (n,) float32
-
-
-def narrow(a: Array, dtype: DTypeLike) -> Narrow:
-    """Round one strip of directions, or one shard's scores, whose columns are of like size."""
-    if np.dtype(dtype).kind == "f":
-        return Narrow(np.ascontiguousarray(a, dtype), np.ones(len(a), np.float32))
-    scale = (abs(a).max(axis=1, initial=0) / np.iinfo(np.dtype(dtype).name).max).astype(np.float32)
-    scale[scale < 2.0**-100] = 0
-    inverse = np.divide(1, scale, out=np.zeros_like(scale), where=scale > 0)
-    return Narrow(np.rint(a * inverse[:, None]).astype(dtype), scale)
-
-
-def widen(a: Narrow) -> Array:
-    """The float32 matrix that `a` stands for, or the float64 one if its values are."""
-    wide: Array = a.values * a.scale[:, None]
-    return wide
-
-
 def lay_out(indptr: Array, indices: Array, values: Array, columns: int, strip_width: int) -> Tiles:
-    """Arrange a CSR shard, whose indices ascend within each row. Values are float32 or float64."""
-    return np.array([len(indptr) - 1, columns, strip_width]), indptr, indices, values
+    """Arrange a CSR shard, whose indices ascend within each row. Values are float32 or float64.
+
+    The result may share the arguments' memory. `values` may be one number, broadcast.
+    """
+    rows = len(indptr) - 1
+    if not 0 <= rows <= MAX_ROWS:
+        raise ValueError(f"a shard has {rows} rows, outside 0 to {MAX_ROWS}")
+    if not 0 < strip_width <= MAX_STRIP_WIDTH or strip_width & (strip_width - 1):
+        raise ValueError(f"strip_width {strip_width} is no power of two up to {MAX_STRIP_WIDTH}")
+    if values.dtype not in (np.float32, np.float64) or len(values) != len(indices):
+        raise ValueError(f"{len(indices)} indices came with {len(values)} {values.dtype} values")
+    if indptr[0] or indptr[-1] != len(indices) or (indptr[1:] < indptr[:-1]).any():
+        raise ValueError(f"indptr does not rise from 0 to the {len(indices)} entries")
+    if _all_equal(values):
+        values = values[:1].copy()
+    shape = np.array([rows, columns, strip_width], np.int64)
+    return thin.lay_out(shape, frozen(indptr, np.int64), frozen(indices, np.int32), frozen(values))
 
 
 def scores(tiles: Tiles, w: Narrow) -> Array:
     """X @ w (rows, m), for all columns at once, typed as `widen(w)` and as exact as that type."""
-    from scipy.sparse import csr_array
-
-    (rows, columns, _), indptr, indices, values = tiles
-    wide = widen(w)
-    z: Array = csr_array((values.astype(wide.dtype), indices, indptr), (rows, columns)) @ wide
+    rows, columns, _ = tiles[0].tolist()
+    w = checked(w, columns)
+    z = np.empty((rows, w.values.shape[1]), real_type(w.values))
+    if z.size:
+        thin.scores(thin.Thin(*tiles), w, z)
     return z
 
 
 def loadings(shards: Sequence[tuple[Tiles, Narrow]], strip: int, grid: Array) -> list[Array]:
     """The sum of X[:, strip].T @ z over the pairs (X, z), with item i's row in units of grid[i].
 
-    Each shard's part is rounded to integers by itself, as a whole or entry by entry, so the sum is
+    Each shard's part is rounded to integers by itself, as a whole, so the sum is
     the same however the shards are grouped. It wraps: the caller picks a grid on which the total
     fits int32, or int64 if z is float. The result is compact, for `add_loadings`: it leaves out
     items without entries, and holds each row in the narrowest integers that fit it.
     """
-    from scipy.sparse import csr_array
-
-    floats = shards[0][1].values.dtype.kind == "f"
-    total = np.zeros((len(grid), shards[0][1].values.shape[1]), np.int64 if floats else np.int32)
-    for ((rows, columns, width), indptr, indices, values), z in shards:
-        x = csr_array((values, indices, indptr), (rows, columns))
-        part = x[:, strip * width : strip * width + len(grid)].T @ widen(z)
-        total += np.rint(part / grid[:, None]).astype(total.dtype)
-    return [total]
+    like = shards[0][1].values
+    pairs = []
+    for tiles, z in shards:
+        rows, columns, width = tiles[0].tolist()
+        if strip < 0 or not 0 < len(grid) == min(width, columns - strip * width):
+            raise ValueError(f"strip {strip} of {columns} columns does not have {len(grid)} items")
+        if z.values.dtype != like.dtype or z.values.shape[1:] != like.shape[1:]:
+            raise ValueError(f"scores {z.values.dtype} {z.values.shape} differ from the first's")
+        pairs.append((thin.Thin(*tiles), checked(z, rows)))
+    if not like.shape[1]:
+        return compact.finished(np.zeros(len(grid), np.uint8), compact.room(0, 0, np.int32), 0)
+    grid = grid.astype(real_type(like))
+    inverse = np.divide(1, grid, out=np.zeros_like(grid), where=grid > 0)
+    return thin.loadings(pairs, strip, inverse, np.int64 if like.dtype.kind == "f" else np.int32)
 
 
 def add_loadings(total: Array, part: Sequence[Array]) -> None:
     """Add a result of `loadings` to total (items, m), which is int32, or int64 if z was float."""
-    total += part[0]
+    compact.add(total, part)
+
+
+def _all_equal(values: Array) -> bool:
+    """Most shards that fail do so in their first few values."""
+    return not values.strides[0] or all(
+        part.min(initial=np.inf) >= part.max(initial=-np.inf) for part in (values[:64], values)
+    )

@@ -12,7 +12,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from farspan.kernels import crowded, layout, thin
+from farspan.kernels import layout
+from farspan.kernels import old_crowded as crowded
+from farspan.kernels import old_thin as thin
 from farspan.kernels.jit import LINE_BYTES, Array, aligned, check_output, frozen
 
 MAX_ROWS = 1 << layout.ROW_BITS

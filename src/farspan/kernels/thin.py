@@ -1,195 +1,286 @@
-"""The inner loops of the two products on thin strips, which are limited by main memory.
+"""The products of a thin shard, whose entries each fetch a dense row that is in no near cache.
 
-They go entry by entry over whole dense rows, fetched well ahead. The last two vectors of a row
-are read first and written last, and end where the row does. They may overlap each other or the
-vector before, which is harmless, since a lane that is computed twice gets the same value.
+Scores read the shard as CSR. Loadings read it by strip, as ascending keys that hold an entry's item
+above its row. If all values are equal, each order keeps just one.
 """
 
-from typing import Any
+from collections.abc import Sequence
+from functools import cache
+from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 
-from farspan.kernels.jit import LINE_BYTES, Array, element, inlined, kernel, pasted
-from farspan.kernels.lanes import nearest_integer
-from farspan.kernels.layout import COLUMN_BITS, COLUMN_MASK, ROW_BITS, ROW_MASK
-from farspan.kernels.vectors import item_bytes, load, multiply_add, prefetch_to_l2, store, zeros
+from farspan.kernels import compact
+from farspan.kernels.jit import (
+    LINE_BYTES,
+    Array,
+    Compiled,
+    address,
+    element,
+    frozen,
+    inlined,
+    kernel,
+)
+from farspan.kernels.narrow import Narrow, real_type
+from farspan.kernels.vectors import (
+    array_at,
+    blank,
+    converted,
+    item_bytes,
+    load_span,
+    multiply_add,
+    prefetch_to_l2,
+    store_span,
+)
 
-AHEAD_BYTES = 8192  # of dense rows that are asked for before they are needed
-SCORE_BLOCK_BYTES = 256 << 10  # of scores that stay in the L2 cache across strips
-
-
-@inlined
-def prefetch_row(array: Array, at: int, m: int) -> None:
-    """Ask for m elements."""
-    j = 0
-    while j < m:
-        prefetch_to_l2(array, at + j)
-        j += LINE_BYTES // item_bytes(array)
-    prefetch_to_l2(array, at + m - 1)
-
-
-@inlined
-def rounded(sums: Any, item_scale: float, score_scale: Any) -> Any:
-    """A vector of sums in fixed point."""
-    return nearest_integer(sums * item_scale * score_scale)
-
-
-@inlined
-def _entries_ahead(dense: Array) -> int:
-    return min(24, 2 + AHEAD_BYTES // (dense.shape[1] * item_bytes(dense)))
-
-
-@pasted
-def _ends(dense: Array, size: int) -> tuple[int, int, int]:
-    """The lanes of a vector, and where the last two start."""
-    lanes = max(1, size // item_bytes(dense))
-    return lanes, max(0, dense.shape[1] - 2 * lanes), dense.shape[1] - lanes
+ITEM_BITS, ROW_BITS = 14, 18
+HALVES = (1, 2, 4, 8, 16, 32, 48, 64, 128)  # a loop is compiled for spans of up to twice each
+_ROW_MASK = (1 << ROW_BITS) - 1
+_AHEAD = 32  # entries whose dense rows are on their way
+_MERGED_ENTRIES = 1 << 15  # at a time, so that they stay in the L2 cache
 
 
-@pasted
-def _add_row(
-    target: Array, to: int, pair: Any, value: float, source: Array, at: int, ahead: int, size: int
-) -> Any:
-    """Add `value` times a row to `target` and the last `pair`, and fetch the row at `ahead`."""
-    (lanes, low, high), j = _ends(source, size), 0
-    while j < low:
-        prefetch_to_l2(source, ahead + j)
-        total = multiply_add(value, load(source, at + j, size), load(target, to + j, size))
-        store(target, to + j, total)
-        j += lanes
-    prefetch_to_l2(source, ahead + j)
-    prefetch_to_l2(source, ahead + min(j, high - 1) + lanes)
-    prefetch_to_l2(source, ahead + high + lanes - 1)
-    return (
-        multiply_add(value, load(source, at + low, size), pair[0]),
-        multiply_add(value, load(source, at + high, size), pair[1]),
-    )
+class Thin(NamedTuple):
+    shape: Array  # rows, columns, strip width
+    indptr: Array
+    indices: Array
+    values: Array
+    starts: Array  # (strips + 1,) of each strip's keys
+    keys: Array
+    key_values: Array
 
 
-@pasted
-def _scores(
-    entries: Any, starts: Array, cursors: Array, strip_width: int, w: Array, z: Array, size: int
-) -> None:
-    (keys, values), m, ahead, (_, low, high) = (
-        entries,
-        w.shape[1],
-        _entries_ahead(w),
-        _ends(w, size),
-    )
-    block = max(1, SCORE_BLOCK_BYTES // (m * item_bytes(w)))
-    for first in range(0, len(z), block):
-        for strip in range(len(starts) - 1):
-            entry, stop, base = cursors[strip], starts[strip + 1], strip * strip_width
-            while entry < stop and element(keys, entry) >> COLUMN_BITS < first + block:
-                key, later = element(keys, entry), element(keys, min(entry + ahead, stop - 1))
-                prefetch_row(z, (later >> COLUMN_BITS) * m, m)
-                to, at = (key >> COLUMN_BITS) * m, (base + (key & COLUMN_MASK)) * m
-                pair = load(z, to + low, size), load(z, to + high, size)
-                coming = (base + (later & COLUMN_MASK)) * m
-                pair = _add_row(z, to, pair, element(values, entry), w, at, coming, size)
-                store(z, to + low, pair[0])
-                store(z, to + high, pair[1])
-                entry += 1
-            cursors[strip] = entry
+def lay_out(shape: Array, indptr: Array, indices: Array, values: Array) -> Thin:
+    _, columns, width = shape.tolist()
+    bits = width.bit_length() - 1
+    starts = np.zeros(-(-columns // width) + 1, np.int64)
+    malformed = _count_strips(indptr, indices, columns, bits, starts[1:])
+    if malformed >= 0:
+        raise ValueError(f"row {malformed} does not hold ascending indices below {columns}")
+    most = int(starts.max())
+    np.cumsum(starts, out=starts)
+    keys, key_values = np.empty(len(indices), np.uint32), values.copy()
+    _sort_by_strip(indptr, indices, values, bits, starts.copy(), keys, key_values)
+    scratch = np.empty(width, np.uint32), np.empty(most, np.uint32), np.empty(most, values.dtype)
+    _sort_by_item(starts, keys, key_values, *scratch)
+    return Thin(shape, indptr, indices, values, starts, keys, key_values)
 
 
-@kernel
-def add_scores(
-    keys: Array, values: Array, starts: Array, cursors: Array, strip_width: int, w: Array, z: Array
-) -> None:
-    """z += X @ w over the strips that `starts` bounds. `cursors` starts as a copy of it."""
-    if w.shape[1] * item_bytes(w) >= 64:
-        _scores((keys, values), starts, cursors, strip_width, w, z, 64)
-    elif w.shape[1] * item_bytes(w) >= 32:
-        _scores((keys, values), starts, cursors, strip_width, w, z, 32)
-    else:
-        _scores((keys, values), starts, cursors, strip_width, w, z, 4)
+def scores(shard: Thin, w: Narrow, z: Array) -> None:
+    """z = X @ w."""
+    csr = frozen(shard.indptr), frozen(shard.indices), frozen(shard.values)
+    half, spans = spans_of(z.shape[1])
+    _scores(half)(*csr, *w, spans, z)
 
 
-@kernel
-def count_items(keys: Array, counts: Array) -> None:
-    """Count one strip's entries by item."""
-    for key in keys:
-        counts[np.uint64(key >> ROW_BITS)] += 1
+def loadings(
+    shards: Sequence[tuple[Thin, Narrow]], strip: int, inverse: Array, fixed: type[np.integer]
+) -> list[Array]:
+    """The compact sum of rint(X[:, strip].T @ z * inverse[:, None]) over the pairs (X, z).
 
-
-@kernel
-def merge(
-    keys: Array,
-    values: Array,
-    offset: int,
-    m: int,
-    places: Array,
-    sources: Array,
-    merged_values: Array,
-) -> None:
-    """Put a shard's entries at their items' `places`, which move on.
-
-    An entry's source is twice where its row of scores starts, plus 1 if it opens a sum, as the
-    shard's first entry for its item does.
+    The shards' entries are merged by item, so that each row of the result is written once.
     """
-    previous = -1
-    for entry, key in enumerate(keys):
-        item = key >> ROW_BITS
-        place = np.uint64(element(places, item))
-        places[np.uint64(item)] += 1
-        sources[place] = 2 * (offset + (key & ROW_MASK) * m) + (item != previous)
-        merged_values[place], previous = element(values, entry), item
+    like, m = shards[0][1].values, shards[0][1].values.shape[1]
+    table = np.array([_places(shard, z, strip) for shard, z in shards], np.int64)
+    ends = np.zeros(len(inverse) + 1, np.int64)
+    _count_items(table, ends[1:])
+    payload, most = compact.room(int(np.count_nonzero(ends)), m, fixed), int(ends.max())
+    np.cumsum(ends, out=ends)
+    room = min(int(ends[-1]), _MERGED_ENTRIES + most) + _AHEAD
+    merged = np.empty(room, np.int64), np.empty(room, real_type(like))
+    sizes, sums, end = np.zeros(len(inverse), np.uint8), np.empty(m, fixed), 0
+    half, spans = spans_of(m)
+    cuts = np.searchsorted(ends, np.arange(0, ends[-1], _MERGED_ENTRIES), "right") - 1
+    for low, high in pairwise([*dict.fromkeys(cuts.tolist()), len(inverse)]):
+        places = ends[low:high] - ends[low]
+        _merge(table, low, m * like.itemsize, places, *merged)
+        own = inverse[low:high], sizes[low:high]
+        end = _loadings(half)(places, *merged, like, spans, *own, sums, payload, end)
+    return compact.finished(sizes, payload, end)
 
 
-@pasted
-def _loadings(
-    merged: Any, items: Array, z: Array, scales: Any, out: Array, adds: bool, sums: Array, size: int
-) -> None:
-    (sources, values, stops), (item_scale, score_scale) = merged, scales
-    m, ahead, entry, (lanes, low, high) = z.shape[1], _entries_ahead(z), 0, _ends(z, size)
-    last_scales = load(score_scale, low, size), load(score_scale, high, size)
-    for place, item in enumerate(items):
-        to, scale = place * m, element(item_scale, item)
-        prefetch_row(out, to + 4 * m, m)
-        if adds:
-            totals = load(out, to + low, size), load(out, to + high, size)
-        else:
-            totals, j = (zeros(out, size), zeros(out, size)), 0
-            while j < low:
-                store(out, to + j, zeros(out, size))
-                j += lanes
-        while entry < element(stops, item):
-            pair = zeros(z, size), zeros(z, size)
-            while True:
-                at, value = element(sources, entry) >> 1, element(values, entry)
-                later = element(sources, min(entry + ahead, len(values))) >> 1
-                pair = _add_row(sums, 0, pair, value, z, at, later, size)
-                entry += 1
-                if element(sources, entry) & 1:
-                    break
-            j = 0
-            while j < low:
-                part = rounded(load(sums, j, size), scale, load(score_scale, j, size))
-                store(out, to + j, load(out, to + j, size) + part)
-                store(sums, j, zeros(sums, size))
-                j += lanes
-            totals = (
-                totals[0] + rounded(pair[0], scale, last_scales[0]),
-                totals[1] + rounded(pair[1], scale, last_scales[1]),
-            )
-        store(out, to + low, totals[0])
-        store(out, to + high, totals[1])
+@cache
+def spans_of(m: int) -> tuple[int, Array]:
+    """How a dense row is cut to fit the registers: half a span's lanes, and the spans' bounds."""
+    count = -(-m // (2 * HALVES[-1]))
+    half = next(half for half in HALVES if 2 * half * count >= m)
+    return half, frozen(np.arange(count + 1) * m // count)
+
+
+def _places(shard: Thin, z: Narrow, strip: int) -> tuple[int, ...]:
+    """A line of the table through which one call reads all shards."""
+    start, stop = shard.starts[strip : strip + 2].tolist()
+    values = shard.key_values
+    sizes = values.itemsize, len(values) > 1
+    return start, stop, *map(address, (shard.keys, values, *z)), *sizes
+
+
+_START, _STOP, _KEYS, _VALUES, _DENSE, _SCALE, _VALUE_BYTES, _VALUE_STEP = range(8)
+_UINT32, _FLOAT32, _FLOAT64 = (np.zeros(1, dtype) for dtype in (np.uint32, np.float32, np.float64))
 
 
 @kernel
-def sum_loadings(
-    merged: Any, items: Array, z: Array, scales: Any, out: Array, adds: bool, sums: Array
-) -> None:
-    """Fill, or add to, a row of `out` for each of `items`. `sums` is scratch for one row.
+def _count_strips(indptr: Array, indices: Array, columns: int, bits: int, counts: Array) -> int:
+    """Returns the first malformed row, or -1."""
+    for row in range(len(indptr) - 1):
+        previous = 0
+        for entry in range(np.uint64(indptr[row]), np.uint64(indptr[row + 1])):
+            column = indices[entry]
+            if not previous <= column < columns:
+                return row
+            counts[np.uint32(column >> bits)] += 1
+            previous = column + 1
+    return -1
 
-    `merged` is the two arrays of `merge`, then where each item's entries end. Sources count
-    from the start of `z`, even in other arrays.
+
+@kernel
+def _sort_by_strip(
+    indptr: Array, indices: Array, values: Array, bits: int, places: Array, keys: Array, out: Array
+) -> None:
+    """There are more streams than the CPU can follow, so each asks for its next cache line."""
+    for row in range(len(indptr) - 1):
+        for entry in range(np.uint64(indptr[row]), np.uint64(indptr[row + 1])):
+            column = indices[entry]
+            strip = np.uint32(column >> bits)
+            place = places[strip]
+            places[strip] = place + 1
+            keys[np.uint64(place)] = (column & (1 << bits) - 1) << ROW_BITS | row
+            prefetch_to_l2(keys, place + LINE_BYTES // 4)
+            if len(values) > 1:
+                out[np.uint64(place)] = values[entry]
+                prefetch_to_l2(out, place + LINE_BYTES // 4)
+
+
+@kernel
+def _sort_by_item(
+    starts: Array, keys: Array, values: Array, places: Array, old_keys: Array, old_values: Array
+) -> None:
+    for strip in range(len(starts) - 1):
+        start, count = starts[strip], starts[strip + 1] - starts[strip]
+        places.fill(0)
+        for entry in range(count):
+            old_keys[entry] = key = element(keys, start + entry)
+            places[np.uint32(key >> ROW_BITS)] += 1
+            if len(values) > 1:
+                old_values[entry] = element(values, start + entry)
+        total = 0
+        for item in range(len(places)):
+            places[item], total = total, total + places[item]
+        for entry in range(count):
+            key = old_keys[entry]
+            place = np.uint64(start + places[np.uint32(key >> ROW_BITS)])
+            places[np.uint32(key >> ROW_BITS)] += 1
+            keys[place] = key
+            if len(values) > 1:
+                values[place] = old_values[entry]
+
+
+@inlined
+def _fetch(dense: Array, offset: int, count: int, half: int) -> None:
+    """Ask for a span. The number of requests is a constant, whatever lines it straddles."""
+    for at in range(0, 2 * half, LINE_BYTES // item_bytes(dense)):
+        prefetch_to_l2(dense, offset + min(at, count - 1))
+    prefetch_to_l2(dense, offset + count - 1)
+
+
+@cache
+def _scores(half: int) -> Compiled:
+    lanes = 2 * half
+
+    @kernel
+    def run(
+        indptr: Array, indices: Array, values: Array, w: Array, scale: Array, spans: Array, z: Array
+    ) -> None:
+        m, step, last = z.shape[1], len(values) > 1, len(indices) - 1
+        for row in range(len(z)):
+            for span in range(len(spans) - 1):
+                low, count, total = spans[span], spans[span + 1] - spans[span], blank(z, lanes)
+                for entry in range(indptr[row], indptr[row + 1]):
+                    later = element(indices, min(entry + _AHEAD, last))
+                    _fetch(w, later * m + low, count, half)
+                    prefetch_to_l2(scale, later)
+                    column = element(indices, entry)
+                    factor = np.float64(element(values, entry * step)) * element(scale, column)
+                    dense = converted(load_span(w, column * m + low, count, half), z)
+                    total = multiply_add(factor, dense, total)
+                store_span(z, row * m + low, count, total)
+
+    return run
+
+
+@kernel
+def _count_items(table: Array, counts: Array) -> None:
+    for shard in range(len(table)):
+        keys = array_at(table[shard, _KEYS], _UINT32)
+        for entry in range(table[shard, _START], table[shard, _STOP]):
+            counts[np.uint32(element(keys, entry) >> ROW_BITS)] += 1
+
+
+@kernel
+def _merge(
+    table: Array, low: int, row_bytes: int, places: Array, sources: Array, factors: Array
+) -> None:
+    """Move the entries of the items from `low` on to their `places`, which become their ends.
+
+    A source is twice the address of a row of z, plus 1 if its shard has no more of that item.
     """
-    sums.fill(0)
-    if z.shape[1] * item_bytes(z) >= 64:
-        _loadings(merged, items, z, scales, out, adds, sums, 64)
-    elif z.shape[1] * item_bytes(z) >= 32:
-        _loadings(merged, items, z, scales, out, adds, sums, 32)
-    else:
-        _loadings(merged, items, z, scales, out, adds, sums, 4)
+    for line in table:
+        entry, stop, step = line[_START], line[_STOP], line[_VALUE_STEP]
+        keys, scale = array_at(line[_KEYS], _UINT32), array_at(line[_SCALE], _FLOAT32)
+        singles, doubles = array_at(line[_VALUES], _FLOAT32), array_at(line[_VALUES], _FLOAT64)
+        dense, double = line[_DENSE], line[_VALUE_BYTES] == 8
+        while entry < stop:
+            key = element(keys, entry)
+            item, row = (key >> ROW_BITS) - low, key & _ROW_MASK
+            if item >= len(places):
+                break
+            value = element(doubles, entry * step) if double else element(singles, entry * step)
+            entry += 1
+            last = entry == stop or (element(keys, entry) ^ key) > _ROW_MASK
+            place = np.uint64(element(places, item))
+            places[np.uint64(item)] += 1
+            sources[place] = 2 * (dense + row * row_bytes) + last
+            factors[place] = value * element(scale, row)
+        line[_START] = entry
+
+
+@cache
+def _loadings(half: int) -> Compiled:
+    lanes = 2 * half
+
+    @kernel
+    def run(
+        ends: Array,
+        sources: Array,
+        factors: Array,
+        like: Array,
+        spans: Array,
+        inverse: Array,
+        sizes: Array,
+        sums: Array,
+        payload: Array,
+        end: int,
+    ) -> int:
+        stop = 0
+        for item in range(len(ends)):
+            start, stop = stop, ends[item]
+            if start == stop:
+                continue
+            for span in range(len(spans) - 1):
+                low, count = spans[span], spans[span + 1] - spans[span]
+                total, part = blank(sums, lanes), blank(factors, lanes)
+                for entry in range(start, stop):
+                    _fetch(array_at(element(sources, entry + _AHEAD) >> 1, like), low, count, half)
+                    source = element(sources, entry)
+                    dense = load_span(array_at(source >> 1, like), low, count, half)
+                    part = multiply_add(element(factors, entry), converted(dense, factors), part)
+                    if source & 1:
+                        total = total + converted(part * inverse[item], sums)
+                        part = blank(factors, lanes)
+                store_span(sums, low, count, total)
+            sizes[item] = size = compact.append(sums, 0, len(sums), payload, end)
+            end += size * len(sums)
+        return end
+
+    return run

@@ -5,6 +5,7 @@ width of the machine's registers. Arrays are contiguous, offsets count elements 
 and nothing is bounds-checked.
 """
 
+from collections.abc import Iterable
 from typing import Any
 
 from llvmlite import ir
@@ -73,17 +74,25 @@ def item_bytes(_: Any, array: Any) -> Any:
     return types.intp(array), lambda context, *_: context.get_constant(types.intp, size_bytes)
 
 
-@operation
-def load(_: Any, array: Any, offset: Any, size_bytes: Any) -> Any:
-    """The vector of `size_bytes` (a constant) at `offset`. It has at least one lane."""
-    vector = _vector_of(array, size_bytes)
-
+def _load(array: Any, vector: Vector, size: Any) -> Any:
     def build(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
         address = address_of(context, builder, array, *arguments[:2])
         pointer = builder.bitcast(address, context.get_value_type(vector).as_pointer())
         return builder.load(pointer, align=1)
 
-    return vector(array, types.intp, size_bytes), build
+    return vector(array, types.intp, size), build
+
+
+@operation
+def load(_: Any, array: Any, offset: Any, size_bytes: Any) -> Any:
+    """The vector of `size_bytes` (a constant) at `offset`. It has at least one lane."""
+    return _load(array, _vector_of(array, size_bytes), size_bytes)
+
+
+@operation
+def load_lanes(_: Any, array: Any, offset: Any, lanes: Any) -> Any:
+    """Like `load`, with the size in lanes."""
+    return _load(array, Vector(array.dtype, lanes.literal_value), lanes)
 
 
 @operation
@@ -104,11 +113,7 @@ def store(_: Any, array: Any, offset: Any, vector: Any) -> Any:
     return types.void(array, types.intp, vector), build
 
 
-@operation
-def load_first(_: Any, array: Any, offset: Any, size_bytes: Any, count: Any) -> Any:
-    """Like `load`, but lanes from `count` on are zero, and their memory is not touched."""
-    vector = _vector_of(array, size_bytes)
-
+def _load_first(array: Any, vector: Vector, size: Any) -> Any:
     def build(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
         address = address_of(context, builder, array, *arguments[:2])
         mask = _first_lanes(builder, arguments[3], vector.lanes)
@@ -116,7 +121,19 @@ def load_first(_: Any, array: Any, offset: Any, size_bytes: Any, count: Any) -> 
         name = f"llvm.masked.load.{suffix(vector)}.p0"
         return call_llvm(builder, name, zeros.type, address, _I32(1), mask, zeros)
 
-    return vector(array, types.intp, size_bytes, types.intp), build
+    return vector(array, types.intp, size, types.intp), build
+
+
+@operation
+def load_first(_: Any, array: Any, offset: Any, size_bytes: Any, count: Any) -> Any:
+    """Like `load`, but lanes from `count` on are zero, and their memory is not touched."""
+    return _load_first(array, _vector_of(array, size_bytes), size_bytes)
+
+
+@operation
+def load_first_lanes(_: Any, array: Any, offset: Any, lanes: Any, count: Any) -> Any:
+    """Like `load_first`, with the size in lanes."""
+    return _load_first(array, Vector(array.dtype, lanes.literal_value), lanes)
 
 
 @operation
@@ -162,3 +179,101 @@ def _prefetch(locality: int) -> Compiled:
 # Ask for the cache line at an offset, which may lie outside the array. The L2 cache can wait for
 # more lines at once, so it suits random rows from main memory.
 prefetch, prefetch_to_l2 = _prefetch(3), _prefetch(2)
+
+
+@operation
+def array_at(_: Any, address: Any, like: Any) -> Any:
+    """The array that starts at `address`, with the type and the shape of `like`."""
+
+    def build(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        array = context.make_array(like)(context, builder, arguments[1])
+        array.data = builder.inttoptr(arguments[0], array.data.type)
+        return array._getvalue()
+
+    return like(types.int64, like), build
+
+
+def shuffled(builder: Any, first: Any, second: Any, order: Iterable[int]) -> Any:
+    lanes = [int(lane) for lane in order]
+    return builder.shuffle_vector(first, second, ir.VectorType(_I32, len(lanes))(lanes))
+
+
+@operation
+def blank(_: Any, like: Any, lanes: Any) -> Any:
+    """`lanes` (a constant) zeros of the type of the array `like`."""
+    vector = Vector(like.dtype, lanes.literal_value)
+    return vector(like, lanes), lambda context, *_: context.get_constant_null(vector)
+
+
+@operation
+def load_span(_: Any, array: Any, offset: Any, count: Any, half: Any) -> Any:
+    """The first and the last `half` (a constant) of the `count` elements at `offset`.
+
+    The two overlap unless `count` is twice `half`, so one compiled loop serves many lengths of
+    row, with no mask and no access beyond the row.
+    """
+    vector = Vector(array.dtype, 2 * half.literal_value)
+
+    def build(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        halves = [
+            builder.load(p, align=1) for p in _halves(context, builder, array, vector, arguments)
+        ]
+        return shuffled(builder, halves[0], halves[1], range(vector.lanes))
+
+    return vector(array, types.intp, types.intp, half), build
+
+
+@operation
+def store_span(_: Any, array: Any, offset: Any, count: Any, vector: Any) -> Any:
+    """The reverse of `load_span`."""
+    half = vector.lanes // 2
+
+    def build(context: Any, builder: Any, _: Any, arguments: Any) -> None:
+        pointers, value = _halves(context, builder, array, vector, arguments), arguments[3]
+        for low, pointer in zip((0, half), pointers, strict=True):
+            builder.store(shuffled(builder, value, value, range(low, low + half)), pointer, align=1)
+
+    return types.void(array, types.intp, types.intp, vector), build
+
+
+def _halves(context: Any, builder: Any, array: Any, vector: Vector, arguments: Any) -> list[Any]:
+    half, count = vector.lanes // 2, arguments[2]
+    first = address_of(context, builder, array, *arguments[:2])
+    last = builder.gep(first, [builder.sub(count, count.type(half))])
+    pointer = context.get_value_type(Vector(array.dtype, half)).as_pointer()
+    return [builder.bitcast(address, pointer) for address in (first, last)]
+
+
+@operation
+def converted(_: Any, vector: Any, like: Any) -> Any:
+    """A vector in the type of the array `like`. Integers wrap. Floats round, and must fit."""
+    source, result = vector.dtype, Vector(like.dtype, vector.lanes)
+
+    def build(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        value, kind = arguments[0], context.get_value_type(result)
+        wider = like.dtype.bitwidth > source.bitwidth
+        if isinstance(like.dtype, types.Float):
+            if isinstance(source, types.Integer):
+                return builder.sitofp(value, kind)
+            return (builder.fpext if wider else builder.fptrunc)(value, kind)
+        if isinstance(source, types.Float):
+            whole = Vector(max(like.dtype, types.int32), vector.lanes)
+            name = f"llvm.lrint.{suffix(whole)}.{suffix(vector)}"
+            return builder.trunc(
+                call_llvm(builder, name, context.get_value_type(whole), value), kind
+            )
+        extend = builder.sext if source.signed else builder.zext
+        return (extend if wider else builder.trunc)(value, kind)
+
+    return result(vector, like), build
+
+
+@operation
+def lane_or(_: Any, vector: Any) -> Any:
+    """The bits that are set in any lane."""
+
+    def build(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        name = f"llvm.vector.reduce.or.{suffix(vector)}"
+        return call_llvm(builder, name, context.get_value_type(vector.dtype), arguments[0])
+
+    return vector.dtype(vector), build

@@ -2,13 +2,25 @@
 
 import numpy as np
 
-from farspan.kernels import dense, rows, sketch, sparse, tally
+from farspan.kernels import dense, products, rows, sketch, sparse, tally
 
 _SIDE = 64
 
 
+def compile_products() -> None:
+    """Run the int8 products at the usual widths. Others compile when a job first needs them."""
+    indptr, indices = np.arange(3), np.arange(2)
+    tiles = products.lay_out(indptr, indices, np.ones(2, np.float32), _SIDE, _SIDE)
+    for m in (16, 32, 64, 96, 128, 256):
+        w = products.narrow(np.ones((_SIDE, m), np.float32), np.int8)
+        z = products.narrow(products.scores(tiles, w), np.int8)
+        part = products.loadings([(tiles, z)], 0, np.ones(_SIDE))
+        products.add_loadings(products.widen(w).astype(np.int32), part)
+
+
 def compile_all() -> None:
     """Run both products on a crowded and a thin strip, in both precisions."""
+    compile_products()
     row = np.arange(_SIDE, dtype=np.int32)
     indices = np.r_[np.tile(row, _SIDE), _SIDE]
     indptr = np.r_[np.arange(_SIDE) * _SIDE, len(indices)]

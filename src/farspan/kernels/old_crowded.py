@@ -8,7 +8,7 @@ from typing import Any
 
 from farspan.kernels.jit import LINE_BYTES, Array, element, inlined, kernel, pasted
 from farspan.kernels.layout import COLUMN_BITS, COLUMN_MASK, ROW_BITS, ROW_MASK, SLAB
-from farspan.kernels.thin import prefetch_row, rounded
+from farspan.kernels.old_thin import prefetch_row, rounded
 from farspan.kernels.vectors import (
     item_bytes,
     load,

@@ -1,0 +1,119 @@
+import numpy as np
+import pytest
+import scipy.sparse as sp
+
+from farspan.kernels.products import Narrow, add_loadings, lay_out, loadings, narrow, scores, widen
+
+KINDS = ["binary", "counts", "real", "double"]
+
+
+def shard(rng, rows, fills, kind):
+    """A matrix whose columns have these shares filled."""
+    x = sp.csr_array(rng.random((rows, len(fills)), np.float32) < fills).astype(np.float32)
+    if kind == "counts":
+        x.data = rng.choice(np.float32([1, 1, 2, 3, -5, 100]), x.nnz)
+    elif kind != "binary":
+        x.data = rng.standard_normal(x.nnz, np.float64 if kind == "double" else np.float32)
+    return x
+
+
+def tiled(x, width):
+    return lay_out(x.indptr, x.indices, x.data, x.shape[1], width)
+
+
+def dense(rng, rows, m, dtype, spread=0.5):
+    return narrow(rng.standard_normal((rows, m)) * rng.lognormal(0, spread, (rows, 1)), dtype)
+
+
+def summed(pairs, grid, width, groups=None):
+    """All strips' loadings, with the shards in these groups."""
+    like = pairs[0][1].values
+    total = np.zeros((len(grid), like.shape[1]), np.int64 if like.dtype.kind == "f" else np.int32)
+    for strip, low in enumerate(range(0, len(grid), width)):
+        for group in groups or [pairs]:
+            add_loadings(total[low : low + width], loadings(group, strip, grid[low : low + width]))
+    return total
+
+
+def check_products(rng, xs, width, m, dtype, spread=0.5, place=lambda array: array):
+    columns, eps = xs[0].shape[1], np.finfo(np.float64 if dtype == np.float64 else np.float32).eps
+    w = Narrow(*map(place, dense(rng, columns, m, dtype, spread)))
+    pairs, expected, bound = [], 0, 0
+    for x in xs:
+        tiles, x = [place(array) for array in tiled(x, width)], x.astype(float)
+        z = scores(tiles, w)
+        assert z.dtype == widen(w).dtype
+        assert (abs(z - x @ widen(w)) <= 16 * eps * (abs(x) @ abs(widen(w)))).all()
+        z = Narrow(*map(place, dense(rng, x.shape[0], m, dtype, spread)))
+        pairs.append((tiles, z))
+        expected, bound = expected + x.T @ widen(z), bound + abs(x.T) @ abs(widen(z))
+    top = 60 if np.dtype(dtype).kind == "f" else 30
+    grid = np.float32((bound.max(axis=1, initial=0) + 1) * 2.0 ** -rng.integers(0, top, columns))
+    total = summed(pairs, grid, width)
+    error = abs(total * grid[:, None].astype(float) - expected)
+    assert (error <= len(xs) / 2 * grid[:, None] + 16 * eps * bound).all()
+    assert (total == summed(pairs, grid, width, [[pair] for pair in pairs[::-1]])).all()
+
+
+@pytest.mark.parametrize("m", [0, 1, 3, 7, 12, 29, 48, 66, 128, 129, 254, 256, 257, 1300])
+def test_every_width_of_the_dense_side(m):
+    rng = np.random.default_rng(m)
+    xs = [shard(rng, 300, np.full(700, fill), kind) for fill in (0.002, 0.1) for kind in KINDS]
+    check_products(rng, xs, 512, m, np.int8)
+
+
+@pytest.mark.parametrize("dtype", [np.int8, np.int16, np.float32, np.float64])
+@pytest.mark.parametrize("kind", KINDS)
+def test_every_type(kind, dtype):
+    rng = np.random.default_rng(0)
+    zipf = np.minimum(1, 3 / rng.permutation(np.arange(1, 5001)))
+    xs = [shard(rng, rows, fills, kind) for rows in (0, 1, 4500) for fills in (zipf / 9, zipf * 9)]
+    check_products(rng, [*xs, shard(rng, 9, 0 * zipf, kind)], 4096, 29, dtype, spread=2)
+
+
+@pytest.mark.parametrize(("dtype", "error"), [(np.int8, 0.015), (np.int16, 0.015 / 256)])
+@pytest.mark.parametrize("m", [1, 12, 16, 254])
+def test_each_row_is_rounded_by_its_own_size(m, dtype, error):
+    rng = np.random.default_rng(0)
+    a = rng.standard_normal((500, m)) * 10 ** rng.uniform(-20, 20, (500, 1))
+    a[7] = 0
+    lost = np.linalg.norm(widen(narrow(a, dtype)) - a, axis=1)
+    assert (lost <= error * np.linalg.norm(a, axis=1)).all()
+
+
+def test_a_row_that_is_not_finite_stays_so():
+    rounded = narrow(np.array([[1, np.nan], [np.inf, 1], [1, 2]]), np.int8)
+    assert np.isfinite(widen(rounded)).all(axis=1).tolist() == [False, False, True]
+
+
+def test_loadings_take_the_narrowest_integers():
+    values = np.float32([0, -128, 127, 128, -129, 32767, 32768, -(2**31), 2**31])
+    x = sp.csr_array((values, np.arange(9), [0, 9]), (1, 16))
+    part = loadings([(tiled(x, 16), narrow(np.ones((1, 20)), np.float32))], 0, np.ones(16))
+    assert part[0].tolist() == [0, 1, 1, 2, 2, 2, 4, 4, 8] + [0] * 7
+    total = np.ones((16, 20), np.int64)
+    add_loadings(total, part)
+    assert (total == x.toarray().T.astype(np.int64) + 1).all()
+
+
+@pytest.mark.parametrize("columns", [8, 8000])
+@pytest.mark.parametrize("indices", [[0, 1, 3, 2], [0, 1, 2, 2], [0, 1, -1, 2], [0, 1, 2, 8000]])
+def test_malformed_rows_are_refused(indices, columns):
+    with pytest.raises(ValueError, match="row 1 does not hold ascending indices"):
+        lay_out(np.array([0, 2, 4]), np.array(indices), np.ones(4), columns, 8)
+
+
+def test_arguments_that_do_not_fit_are_refused():
+    rng = np.random.default_rng(0)
+    tiles, z = tiled(shard(rng, 5, np.ones(20), "real"), 16), dense(rng, 5, 3, np.int8)
+    part = loadings([(tiles, z)], 1, np.ones(4))
+    for call, cause in [
+        (lambda: lay_out(np.array([0, 3, 2]), np.arange(2), np.ones(2), 8, 8), "indptr"),
+        (lambda: scores(tiles, z), "not 20 rows"),
+        (lambda: loadings([(tiles, z)], 1, np.ones(16)), "does not have 16 items"),
+        (lambda: loadings([(tiles, dense(rng, 4, 3, np.int8))], 1, np.ones(4)), "not 5 rows"),
+        (lambda: add_loadings(np.zeros((4, 4), np.int32), part), "rows of 4 values"),
+        (lambda: add_loadings(np.zeros((5, 3), np.int32), part), "total is"),
+    ]:
+        with pytest.raises(ValueError, match=cause):
+            call()
