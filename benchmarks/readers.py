@@ -1,6 +1,7 @@
 """Many readers with uneven demand at one site, while versions commit and a node dies.
 
     python benchmarks/readers.py [--readers 300] [--rate 300] [--columns 200000] [--k 200]
+                                 [--fault kill|pause]
 
 Each reader is a thread with its own connection and `Model`. Its lookups come due at random times,
 and latency counts from then, so a stall also shows in the lookups that queue behind it. Every
@@ -8,8 +9,10 @@ answer is checked afterwards against the other site's copy of the same version.
 """
 
 import argparse
+import json
 import math
 import multiprocessing
+import os
 import sys
 import tempfile
 import time
@@ -27,6 +30,8 @@ from farspan.jobs.api import JobRequest
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
 from farspan.specs import ModelSpec, SolverSettings
+from farspan.versions.api import BINARY
+from farspan.versions.block import parse
 
 MODEL = "taste"
 ITEMS = 100
@@ -94,6 +99,24 @@ def pull_blocks(profile, address, version, blocks):
         return size / (time.monotonic() - start_s)
 
 
+def look_up_flat_out(profile, address, version, columns):
+    """Lookups a second that one connection gets from one node, and the answers' checksums."""
+    bodies = [json.dumps({"items": basket}).encode() for basket in baskets(columns).tolist()]
+    path, answers = url("models", MODEL, "versions", version, "items"), []
+    options = {"headers": {"Accept": BINARY}, "address": address}
+    with Connection(profile) as connection:
+        start_s = time.monotonic()
+        while time.monotonic() - start_s < BULK_S:
+            body = bodies[len(answers) % BASKETS]
+            answers.append(zlib.crc32(connection.request("POST", path, body=body, **options).body))
+        return len(answers) / (time.monotonic() - start_s), answers
+
+
+def cpu_s(pid):
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 def load(federation, columns, k):
     rng, rows, length = np.random.default_rng(1), 4 * k + 1000, 1000
     clients = [Client(federation.connect(site)) for site in federation.sites]
@@ -134,11 +157,32 @@ def bulk(federation, client, pool):
     print(f"one node serves 4 connections {sum(pull.result() for pull in pulls) / 1e6:.0f} MB/s")
 
 
+def saturate(federation, other, pool, options):
+    """The first pass lets the node copy the blocks that it lacks."""
+    site, model = federation.sites[0], other.model(MODEL)
+    source = (federation.profile(site, "reader"), federation.address(site, "n0"), model.version)
+    pid = federation.state(site, "n0").pid
+    for _ in range(2):
+        before_s = cpu_s(pid)
+        work = [pool.submit(look_up_flat_out, *source, options.columns) for _ in range(4)]
+        rates, answers = zip(*(future.result() for future in work), strict=True)
+    cost_ms = 1e3 * (cpu_s(pid) - before_s) / sum(map(len, answers))
+    print(f"one node serves {sum(rates):.0f} lookups a second, at {cost_ms:.2f} ms of CPU each")
+    path = url("models", MODEL, "versions", model.version, "blocks")
+    blocks = range(len(model.manifest.digests))
+    records = np.vstack(
+        [parse(other.connection.request("GET", f"{path}/{b}").body)[1] for b in blocks]
+    )
+    expected = [zlib.crc32(records[basket]) for basket in baskets(options.columns)]
+    assert all(crc == expected[i % BASKETS] for each in answers for i, crc in enumerate(each))
+
+
 def measure(federation, pool, options):
     site, seeds = federation.sites[0], iter(range(10**6))
     home, other = load(federation, options.columns, options.k)
     commit(home, next(seeds))
     bulk(federation, home, pool)
+    saturate(federation, other, pool, options)
 
     demand = 1 / np.sqrt(np.arange(1, options.readers + 1))
     rates = list(enumerate(options.rate * demand / demand.sum()))
@@ -152,7 +196,7 @@ def measure(federation, pool, options):
     time.sleep(edges_s[1] - time.monotonic())
     crossed = sum(federation.link_bytes().values()) - before
     with ThreadPoolExecutor(1) as killer:
-        killed = killer.submit(kill_leader_at, federation, site, edges_s[2] + 1)
+        killed = killer.submit(end_leader_at, federation, site, edges_s[2] + 1, options.fault)
         while time.monotonic() < edges_s[3]:
             commit(home, next(seeds))
         killed.result()
@@ -174,9 +218,10 @@ def measure(federation, pool, options):
     return not (wrong or backwards or crossed)
 
 
-def kill_leader_at(federation, site, time_s):
+def end_leader_at(federation, site, time_s, fault):
+    """A paused node is like a machine that lost power: it does not close its connections."""
     time.sleep(time_s - time.monotonic())
-    federation.kill(site, federation.leader(site))
+    getattr(federation, fault)(site, federation.leader(site))
 
 
 def main():
@@ -189,6 +234,7 @@ def main():
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--threads", type=int, default=2, help="of each node, for jobs")
     parser.add_argument("--processes", type=int, default=6, help="that the readers share")
+    parser.add_argument("--fault", choices=["kill", "pause"], default="kill")
     options = parser.parse_args()
     settings = {"policy": "open", "threads": options.threads, "keep_versions": 1000}
     with (

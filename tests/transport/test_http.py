@@ -117,7 +117,7 @@ def test_requests_past_a_limit_are_refused(run):
         with pytest.raises(TooLarge, match="the limit is 1000"):
             connection.request("POST", url("json"), body=b" " * 1001)
         host, port = split_address(connection.addresses[0])
-        link = http.client.HTTPSConnection(host, port, context=connection._context)
+        link = http.client.HTTPSConnection(host, port, context=connection._links.context)
         link.request("POST", url("body"), iter([bytes(2**19)] * 3))  # of no stated length
         assert link.getresponse().status == 413
         link.close()

@@ -1,41 +1,34 @@
 """A client's connection to one site. Any of the site's nodes can answer any request."""
 
-import http.client
 import os
-import random
-import socket
+import queue
+import secrets
 import ssl
-import tempfile
 import threading
 import time
-from collections.abc import Iterator, Mapping, Sequence
-from contextlib import closing, contextmanager, nullcontext, suppress
+from collections.abc import Mapping
 from pathlib import Path
-from typing import Any, NamedTuple, Self, TypeVar, overload
+from typing import Any, Self, TypeVar, overload
 from urllib.parse import quote, urlencode
 
 import msgspec
 
-from farspan.config import Profile, read_file, split_address
+from farspan.client.links import Exchange, Links, Reply, Request
+from farspan.config import Profile, read_file
 from farspan.errors import BadInput, FarspanError, Forbidden, Unavailable
-from farspan.transport.api import Failure
+
+__all__ = ["PROFILE_VARIABLE", "Connection", "Reply", "url"]
 
 PROFILE_VARIABLE = "FARSPAN_PROFILE"
-CONNECT_TIMEOUT_S = 3.0
 FIRST_PAUSE_S = 0.02
 LONGEST_PAUSE_S = 0.5
-MAX_IDLE_PER_NODE = 32
 AVOID_BUSY_S = 1.0  # for how long a node that failed is tried last
 AVOID_SILENT_S = 30.0
-PULSE_S = 1.5  # a write that takes longer checks that its node lives, and waits this long to hear
+HEDGE_AFTER_S = 0.025  # and then some usual latencies, so that overload does not add requests
+HEDGE_LATENCIES = 3
+LATENCY_WEIGHT = 1 / 8  # of the newest, in the average
 
 T = TypeVar("T")
-
-
-class Reply(NamedTuple):
-    body: bytes
-    headers: http.client.HTTPMessage
-    address: str  # of the node that answered
 
 
 def url(*segments: object) -> str:
@@ -63,12 +56,10 @@ class Connection:
         self.addresses = settings.addresses
         self.retry_s = retry_s
         self.timeout_s = timeout_s
-        self._context = _context(self.profile, settings)
-        self._lock = threading.Lock()
-        self._idle: dict[str, list[http.client.HTTPSConnection]] = {}
-        self._pid = os.getpid()
+        self._links = Links(self.profile, settings)
         self._avoid_until_s: dict[str, float] = {}
-        self._first = random.SystemRandom().randrange(len(self.addresses))
+        self._salt = secrets.token_hex(8)
+        self._latency_s = 0.0  # of hedged requests
 
     def request(
         self,
@@ -83,12 +74,14 @@ class Connection:
         retry_s: float | None = None,
         spread: int = 0,
         address: str | None = None,
+        hedge: bool = False,
     ) -> Reply:
         """Send a request, and return its successful answer or raise its error.
 
         ``body`` is a contiguous buffer or a list of them. Query values of None are left out.
         ``spread`` picks which node is tried first, to share a series of requests among them, and
-        ``address`` allows one node only.
+        ``address`` allows one node only. ``hedge`` is for reads that take milliseconds: if a node
+        is late, the next is asked too, and the first answer counts.
         """
         headers = dict(headers or {})
         if json is not None:
@@ -101,17 +94,17 @@ class Connection:
             path += "?" + urlencode(fields, doseq=True)
         deadline = time.monotonic() + (self.retry_s if retry_s is None else retry_s)
         pause_s = FIRST_PAUSE_S
-        watched = verb == "PUT" and not address
+        request = Request(verb, path, buffers, headers, timeout_s or self.timeout_s)
+        watched = not address
         while True:
             errors: dict[str, Unavailable] = {}
-            for target in [address] if address else self._in_order(spread):
-                try:
-                    return self._attempt(target, verb, path, buffers, headers, timeout_s, watched)
-                except Unavailable as error:
-                    errors[target] = error
-                    silent = isinstance(error.__cause__, TimeoutError)
-                    avoid_s = AVOID_SILENT_S if silent else AVOID_BUSY_S
-                    self._avoid_until_s[target] = time.monotonic() + avoid_s
+            targets = [address] if address else self._in_order(spread)
+            if hedge:
+                reply = self._ask_hedged(targets, request, errors)
+            else:
+                reply = self._ask_in_turn(targets, request, errors, watched)
+            if reply is not None:
+                return reply
             causes = "; ".join(f"{target}: {error}" for target, error in errors.items())
             if all(isinstance(e.__cause__, ssl.SSLCertVerificationError) for e in errors.values()):
                 raise Forbidden(f"{self.profile} does not trust site {self.site} ({causes})")
@@ -137,11 +130,7 @@ class Connection:
             raise FarspanError(f"cannot read {reply.address}'s answer to {path}: {error}") from None
 
     def close(self) -> None:
-        with self._lock:
-            idle, self._idle = self._idle, {}
-        for links in idle.values():
-            for link in links:
-                link.close()
+        self._links.close()
 
     def __enter__(self) -> Self:
         return self
@@ -150,139 +139,84 @@ class Connection:
         self.close()
 
     def _in_order(self, spread: int) -> list[str]:
-        first, now_s = (self._first + spread) % len(self.addresses), time.monotonic()
+        """Each client has its own order, so a dead node's clients spread over all the others."""
+        addresses = sorted(self.addresses, key=lambda address: hash(address + self._salt))
+        first, now_s = spread % len(addresses), time.monotonic()
         return sorted(
-            self.addresses[first:] + self.addresses[:first],
+            addresses[first:] + addresses[:first],
             key=lambda address: max(now_s, self._avoid_until_s.get(address, now_s)),
         )
 
-    def _attempt(
-        self,
-        address: str,
-        verb: str,
-        path: str,
-        buffers: Sequence[memoryview],
-        headers: Mapping[str, str],
-        timeout_s: float | None,
-        watched: bool,
-    ) -> Reply:
-        link = self._borrow(address)
-        just_shook_hands = False
-        try:
-            if link.sock is None:
-                link.connect()
-                just_shook_hands = True
-            link.sock.settimeout(timeout_s or self.timeout_s)
-            with self._while_alive(address, link.sock) if watched else nullcontext():
-                link.request(verb, path, buffers or None, headers)
-                response = link.getresponse()
-                body = response.read()
-        except BaseException as error:
-            link.close()
-            if just_shook_hands and isinstance(error, ssl.SSLError | ConnectionError):
-                raise Unavailable(f"it hung up, and may not trust {self.profile}") from error
-            if isinstance(error, OSError | http.client.HTTPException):
-                raise Unavailable(str(error) or type(error).__name__) from error
-            raise
-        self._give_back(address, link)
-        if response.status >= 400:
-            raise _error(response.status, body)
-        return Reply(body, response.headers, address)
+    def _ask_in_turn(
+        self, targets: list[str], request: Request, errors: dict[str, Unavailable], watched: bool
+    ) -> Reply | None:
+        for target in targets:
+            try:
+                return Exchange(self._links, target, request).finish(watched)
+            except Unavailable as error:
+                errors[target] = self._avoid(target, error)
+        return None
 
-    @contextmanager
-    def _while_alive(self, address: str, sock: socket.socket) -> Iterator[None]:
-        """Break off a request to a machine that died without closing its connections."""
-        done, dead = threading.Event(), threading.Event()
+    def _ask_hedged(
+        self, targets: list[str], request: Request, errors: dict[str, Unavailable]
+    ) -> Reply | None:
+        """A late exchange ends on a thread of its own, and its node is tried last until then."""
+        outcomes: queue.SimpleQueue[tuple[str, Reply | Exception]] = queue.SimpleQueue()
+        patience_s, running = HEDGE_AFTER_S + HEDGE_LATENCIES * self._latency_s, 0
 
-        def watch() -> None:
-            while not done.wait(PULSE_S):
-                if self._is_silent(address) and not done.is_set():
-                    dead.set()
-                    with suppress(OSError):
-                        socket.socket.shutdown(sock, socket.SHUT_RDWR)  # beneath TLS
-                    return
+        def finish(exchange: Exchange) -> None:
+            outcome: Reply | Exception
+            try:
+                outcome = exchange.finish()
+                self._avoid_until_s.pop(exchange.address, None)
+                self._note_latency(exchange)
+            except Unavailable as error:
+                outcome = self._avoid(exchange.address, error)
+            except Exception as error:
+                self._avoid_until_s.pop(exchange.address, None)
+                outcome = error
+            outcomes.put((exchange.address, outcome))
 
-        threading.Thread(target=watch, name="farspan pulse", daemon=True).start()
-        try:
-            yield
-        except (OSError, http.client.HTTPException) as error:
-            if dead.is_set():
-                raise TimeoutError("it has stopped answering") from error
-            raise
-        finally:
-            done.set()
+        while targets or running:
+            wait_s = None
+            if targets:
+                exchange = Exchange(self._links, targets.pop(0), request)
+                inline = exchange.connected and not running
+                if inline and exchange.answers_within(patience_s):
+                    finish(exchange)
+                else:
+                    self._avoid_until_s[exchange.address] = time.monotonic() + AVOID_SILENT_S
+                    threading.Thread(target=finish, args=[exchange], daemon=True).start()
+                running += 1
+                if targets:
+                    wait_s = 0 if inline else patience_s * running
+            try:
+                target, outcome = outcomes.get(timeout=wait_s)
+            except queue.Empty:
+                continue
+            if isinstance(outcome, Reply):
+                return outcome
+            if not isinstance(outcome, Unavailable):
+                raise outcome
+            errors[target] = outcome
+            running -= 1
+        return None
 
-    def _is_silent(self, address: str) -> bool:
-        try:
-            with closing(self._new_link(address, PULSE_S)) as link:
-                link.request("GET", url("whoami"))
-                link.getresponse()
-        except (OSError, http.client.HTTPException) as error:
-            return isinstance(error, TimeoutError)
-        return False
+    def _note_latency(self, exchange: Exchange) -> None:
+        """One stall must not make the client patient with the next."""
+        most_s = 2 * (HEDGE_AFTER_S + HEDGE_LATENCIES * self._latency_s)
+        latency_s = min(time.monotonic() - exchange.started_s, most_s)
+        self._latency_s += LATENCY_WEIGHT * (latency_s - self._latency_s)
 
-    def _borrow(self, address: str) -> http.client.HTTPSConnection:
-        if self._pid != os.getpid():  # a forked child must not share its parent's TLS streams
-            self._pid, self._lock, self._idle = os.getpid(), threading.Lock(), {}
-        with self._lock:
-            idle = self._idle.get(address, [])
-            while idle:
-                link = idle.pop()
-                if _still_open(link):
-                    return link
-                link.close()
-        return self._new_link(address, CONNECT_TIMEOUT_S)
-
-    def _new_link(self, address: str, timeout_s: float) -> http.client.HTTPSConnection:
-        host, port = split_address(address)
-        return http.client.HTTPSConnection(host, port, timeout=timeout_s, context=self._context)
-
-    def _give_back(self, address: str, link: http.client.HTTPSConnection) -> None:
-        with self._lock:
-            idle = self._idle.setdefault(address, [])
-            if link.sock is not None and len(idle) < MAX_IDLE_PER_NODE:
-                idle.append(link)
-                return
-        link.close()
-
-
-def _context(path: Path, profile: Profile) -> ssl.SSLContext:
-    """Only the site's nodes hold server certificates, so their host names need no check."""
-    if profile.expires and profile.expires.timestamp() < time.time():
-        raise Forbidden(f"{path} expired on {profile.expires:%Y-%m-%d}; ask for a new profile")
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.check_hostname = False
-    try:
-        context.load_verify_locations(cadata=profile.authority)
-        if profile.credentials.encode() in path.read_bytes():
-            context.load_cert_chain(path)
-        else:  # JSON has escaped the lines, and OpenSSL reads a key only from a file
-            with tempfile.TemporaryDirectory() as private:
-                Path(private, "key.pem").write_text(profile.credentials)
-                context.load_cert_chain(Path(private, "key.pem"))
-    except (ssl.SSLError, ValueError) as error:
-        raise BadInput(f"the credentials in {path} are damaged: {error}") from error
-    return context
+    def _avoid(self, target: str, error: Unavailable) -> Unavailable:
+        silent = isinstance(error.__cause__, TimeoutError)
+        self._avoid_until_s[target] = time.monotonic() + (
+            AVOID_SILENT_S if silent else AVOID_BUSY_S
+        )
+        return error
 
 
 def _buffers(body: Any) -> list[memoryview]:
     parts = [] if body is None else body if isinstance(body, list | tuple) else [body]
     views = (memoryview(part) for part in parts)
     return [view.cast("B") for view in views if view.nbytes]
-
-
-def _still_open(link: http.client.HTTPSConnection) -> bool:
-    link.sock.setblocking(False)
-    try:
-        link.sock.recv(1)
-    except OSError as error:
-        return isinstance(error, ssl.SSLWantReadError)
-    return False
-
-
-def _error(status: int, body: bytes) -> FarspanError:
-    try:
-        return msgspec.json.decode(body, type=Failure).rebuild()
-    except msgspec.DecodeError:
-        return FarspanError(f"HTTP status {status}: {body[:200].decode(errors='replace')}")

@@ -15,6 +15,7 @@ from farspan.sitelog.api import Member, NodeInfo
 from farspan.sitelog.core import FORCE_EXPIRY_S
 from farspan.sitelog.diagnosis import diagnose
 from farspan.sitelog.messages import AddNode, DrainNode, RemoveNode
+from farspan.sitelog.quorum import QuorumReads
 from farspan.sitelog.replica import Replica
 from farspan.sitelog.requests import Requests
 from farspan.sitelog.table import PROPOSE_TIMEOUT_S, Command, Entry, State, Table
@@ -46,6 +47,7 @@ class SiteLog:
         self._supervisor = supervisor
         self._replica = Replica(config, rpc, info.incarnation, now_us, supervisor)
         self._requests = Requests(self._replica, rpc, now_us)
+        self._quorum = QuorumReads(self._replica, rpc)
         self._nodes = self.table("nodes", dict[str, NodeInfo], tuple[str, NodeInfo], {}, _register)
         self._duties: list[tuple[str, Loop]] = []
         self._tasks: list[asyncio.Task[None]] = []
@@ -119,6 +121,11 @@ class SiteLog:
     async def sync(self, timeout_s: float = PROPOSE_TIMEOUT_S) -> None:
         """Wait until this node has applied everything that was committed before the call."""
         await self._requests.sync(timeout_s)
+
+    async def sync_table(self, name: str, timeout_s: float = PROPOSE_TIMEOUT_S) -> None:
+        """`sync` for one table. It needs most keepers, and a leader only while that changes."""
+        if not (self.caught_up and await self._quorum.is_current(name)):
+            await self.sync(timeout_s)
 
     async def changed(self, timeout_s: float | None = None) -> None:
         """Wait for the next applied entry or change of leader or liveness, or for the timeout."""

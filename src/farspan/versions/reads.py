@@ -73,7 +73,7 @@ class Reads:
 
     async def _list(self, request: web.Request) -> web.Response:
         model = path_name(request, "model")
-        await self._host.log.sync(_SYNC_TIMEOUT_S)
+        await self._host.log.sync_table(self._table.name, _SYNC_TIMEOUT_S)
         return json_response(self.summaries(model))
 
     async def _open(self, request: web.Request) -> web.Response:
@@ -113,13 +113,13 @@ class Reads:
         return held
 
     async def _catch_up(self, model: str, number: int | None) -> None:
-        """A published version never changes, so one that this node knows needs no leader.
+        """A published version never changes, so one that this node knows needs no other node.
 
-        "Latest" always does: a node that lags, or has an old disk, would take it back.
+        "Latest" needs the keepers: a node that lags, or has an old disk, would take it back.
         """
         known = None if number is None else self._table.state.find(model, number)
         if not (known and known.published):
-            await self._host.log.sync(_SYNC_TIMEOUT_S)
+            await self._host.log.sync_table(self._table.name, _SYNC_TIMEOUT_S)
 
     async def _pinned(self, request: web.Request) -> Held:
         model, number = path_name(request, "model"), path_value(request, "version", int)
