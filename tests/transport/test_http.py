@@ -28,11 +28,11 @@ class Options(Spec, frozen=True):
 class Routes:
     def __init__(self):
         self.unavailable = 0
-        self.held = 0
+        self.held = self.holds_left = 0
         self.release = asyncio.Event()
 
     def __call__(self, server):
-        for name in ("body", "json", "flaky", "bug", "torn", "hold"):
+        for name in ("body", "json", "flaky", "bug", "torn", "hold", "late"):
             server.api.route("POST", f"/v1/{name}", "reader", getattr(self, name))
         server.api.route("GET", "/v1/things/{thing}", "reader", self.thing)
 
@@ -62,6 +62,10 @@ class Routes:
 
     async def let_go(self):
         self.release.set()
+
+    async def late(self, request):
+        self.holds_left -= 1
+        return await self.hold(request) if self.holds_left >= 0 else json_response(None)
 
     async def hold(self, request):
         await reserve(request, request.content_length)
@@ -235,5 +239,23 @@ def test_another_origins_page_is_refused(run):
         connection.request(**ask, headers={"Origin": f"https://{address}"})
         with pytest.raises(Forbidden, match="may not call"):
             connection.request(**ask, headers={"Origin": "https://elsewhere.invalid"})
+
+    run(test)
+
+
+def test_a_hedged_read_does_not_wait_for_a_late_node(run):
+    def test(connection, routes, wait):
+        connection.request("POST", url("late"), hedge=True)  # opens a connection
+        for _ in range(2):
+            routes.holds_left, before = 1, routes.held
+            connection.request("POST", url("late"), hedge=True, timeout_s=600)
+            assert routes.held == before + 1 and not routes.release.is_set()
+        wait(routes.let_go())
+        with pytest.raises(BadInput):
+            connection.request("POST", url("json"), body=b"{", hedge=True)
+        for server in routes.servers:
+            wait(server.close())
+        with pytest.raises(Unavailable, match="site a is unavailable"):
+            connection.request("POST", url("late"), hedge=True)
 
     run(test)

@@ -107,6 +107,19 @@ def test_a_crash_around_each_durable_step_shows_no_partial_version(federation, s
         assert federation.state(HERE, leader).pid is None
 
 
+def test_a_frozen_leader_does_not_hold_up_its_own_readers(federation):
+    leader = federation.leader(HERE)
+    connection = Connection(federation.profile(HERE, "reader"), retry_s=0, timeout_s=600)
+    everyone, connection.addresses = connection.addresses, [federation.address(HERE, leader)]
+    client = Client(connection)
+    client.model("m").close()
+    federation.pause(HERE, leader)
+    connection._in_order = lambda spread: sorted(
+        everyone, key=lambda a: a not in connection.addresses
+    )
+    assert client.model("m").version == client.versions.history("m")[-1].version == 1
+
+
 def test_a_full_disk_sends_blocks_to_the_other_nodes(federation):
     federation.arm(HERE, "n1", {"versions.before_write": Trap("enospc", times=None)})
     with readers(federation):

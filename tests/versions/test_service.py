@@ -307,3 +307,52 @@ def test_http_lookups(run):
                 await to_thread(call, "GET", f"{path}blocks/{block}")
 
     run(scenario)
+
+
+def test_latest_needs_no_leader_but_most_keepers(run, monkeypatch):
+    async def scenario(cluster, site, client):
+        await publish(site.services.values(), 1)
+        await asyncio.gather(*(host.log.sync() for host in site.hosts.values()))
+        monkeypatch.setattr("farspan.sitelog.core.Core._stand", lambda core: None)  # no election
+        monkeypatch.setattr(reads, "_SYNC_TIMEOUT_S", 0.2)
+        await site.stop(await site.leader())
+        assert (await to_thread(client.open, "m")).manifest.version == 1
+        other = next(iter(site.hosts))
+        await site.stop(other)
+        await site.start(other)  # its disk might be old
+        with pytest.raises(Unavailable):
+            await to_thread(VersionsClient(site.connect(retry_s=0)).open, "m")
+
+    run(scenario)
+
+
+def test_a_node_that_missed_a_version_never_calls_the_old_one_latest(run, monkeypatch):
+    async def scenario(cluster, site, client):
+        await publish(site.services.values(), 1)
+        leader = await site.leader()
+        behind = next(node for node in site.nodes if node != leader)
+        await site.hosts[behind].log.sync()
+        monkeypatch.setattr(reads, "_SYNC_TIMEOUT_S", 0.2)
+        monkeypatch.setattr(site.hosts[behind].log._replica.core, "receive", lambda message: None)
+        await publish([site.services[leader]], 2)
+        with site.connect(retry_s=0) as connection:
+            connection.addresses = [site.hosts[behind].config.address]
+            with pytest.raises(Unavailable):
+                await to_thread(VersionsClient(connection).open, "m")
+        assert site.services[behind].latest("m") == 1
+
+    run(scenario)
+
+
+def test_a_lookup_does_not_wait_for_a_frozen_neighbour(run, monkeypatch):
+    monkeypatch.setattr(copies, "_SILENT_NODE_TIMEOUT_S", 600)
+
+    async def scenario(cluster, site, client):
+        await publish(site.services.values(), 1)
+        frozen = site.hosts["n1"].rpc
+        method = frozen.method("versions.records")
+        frozen._handlers[method.name] = (method, lambda wanted: asyncio.Event().wait())
+        await to_thread(assert_reads, site, 1, ["n0"])
+        assert frozen.calls[method.name]
+
+    run(scenario)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
@@ -24,6 +25,7 @@ _MAX_COUNTED_BLOCKS = 100_000
 _BLOCK_TIMEOUT_S = 60.0
 _SILENT_NODE_TIMEOUT_S = 1.0
 _DISK_SEEK_S = 0.01
+_HEDGE_AFTER_S = 0.025  # for each 100 records; then their next holders are asked too
 _INLINE_RECORDS = 500  # about a millisecond of the event loop
 _CONCURRENT_COPIES = 4
 
@@ -137,7 +139,7 @@ class Copies:
         return await self._gather(held, blocks, wanted)
 
     async def _gather(self, held: Held, blocks: list[int], wanted: Wanted) -> bytes:
-        """Ask few nodes, and for each record that one fails to give, its block's next holder."""
+        """Ask few nodes. If one fails or is late, ask the next holder of each record's block."""
         result = np.empty((len(blocks), wanted.words), "<u4")
         pending = set(range(len(blocks)))
 
@@ -145,10 +147,15 @@ class Copies:
             files, positions = [wanted.files[i] for i in rows], [wanted.positions[i] for i in rows]
             timeout_s = _SILENT_NODE_TIMEOUT_S + _DISK_SEEK_S * max(0, len(rows) - 100)
             part = Wanted(wanted.words, files, positions)
-            answer = await self._host.rpc.call(node, _RECORDS, part, timeout_s)
-            result[rows] = np.frombuffer(answer.records, "<u4").reshape(-1, wanted.words)
-            pending.difference_update(rows)
-            pending.update(rows[i] for i in answer.failed)
+            try:
+                answer = await self._host.rpc.call(node, _RECORDS, part, timeout_s)
+            except Unavailable as error:
+                errors.append(f"{node}: {error}.")
+                return
+            good = np.delete(np.arange(len(rows)), answer.failed)
+            filled = np.array(rows)[good]
+            result[filled] = np.frombuffer(answer.records, "<u4").reshape(-1, wanted.words)[good]
+            pending.difference_update(filled.tolist())
 
         names = dict(zip(blocks, wanted.files, strict=True))
         holders = {
@@ -157,17 +164,29 @@ class Copies:
         order = self._by_preference(set().union(*holders.values()))
         untried = {b: sorted(nodes, key=order.index, reverse=True) for b, nodes in holders.items()}
         errors: list[str] = []
-        while pending:  # each pass uses up one holder of every block that it reads
-            source = {}
-            for block in {blocks[row] for row in pending}:
-                if not untried[block]:
-                    raise _unreadable(held, block, errors)
-                source[block] = untried[block].pop()
-            plan = defaultdict(list)
-            for row in pending:
-                plan[source[blocks[row]]].append(row)
-            failed = await _failures({node: ask(node, rows) for node, rows in plan.items()})
-            errors += failed.values()
+        asking: set[asyncio.Task[None]] = set()
+        patience_s, hedge_at_s = _HEDGE_AFTER_S * max(1, len(blocks) / 100), 0.0
+        try:
+            while pending:
+                if not asking or time.monotonic() >= hedge_at_s:
+                    needed = {blocks[row] for row in pending}
+                    source = {block: untried[block].pop() for block in needed if untried[block]}
+                    if not asking and (unreadable := needed - source.keys()):
+                        raise _unreadable(held, min(unreadable), errors)
+                    plan = defaultdict(list)
+                    for row in pending:
+                        if blocks[row] in source:
+                            plan[source[blocks[row]]].append(row)
+                    asking |= {asyncio.create_task(ask(*pair)) for pair in plan.items()}
+                    hedge_at_s = time.monotonic() + patience_s
+                done, asking = await asyncio.wait(
+                    asking, timeout=hedge_at_s - time.monotonic(), return_when="FIRST_COMPLETED"
+                )
+                for task in done:
+                    task.result()
+        finally:
+            for task in asking:
+                task.cancel()
         return result.tobytes()
 
     def _with_own(self, name: str, holders: list[str]) -> set[str]:
