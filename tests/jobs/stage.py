@@ -15,6 +15,7 @@ from farspan import failpoints
 from farspan.border.messages import MessageName
 from farspan.border.service import Border
 from farspan.client.jobs import JobsClient
+from farspan.client.operator import OperatorClient
 from farspan.client.rows import RowsClient
 from farspan.engine.order import Progress
 from farspan.jobs.api import JobRequest
@@ -124,6 +125,7 @@ class Stage:
         self.cluster, self.script = cluster, script
         links = {site: cluster[site].connect() for site in SITES}
         self.jobs = {site: Blocking(JobsClient(link)) for site, link in links.items()}
+        self.operator = {site: Blocking(OperatorClient(link)) for site, link in links.items()}
         self.rows = {site: Blocking(RowsClient(link)) for site, link in links.items()}
 
     async def put(self, site, key):

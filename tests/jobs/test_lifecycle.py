@@ -13,7 +13,7 @@ from farspan.border.meter import Purpose
 from farspan.config import Limits
 from farspan.errors import BadInput, Conflict, FarspanError, NotFound, NotReady, Refused
 from farspan.jobs import admission, chair, part, repair, state
-from farspan.jobs.api import JobRequest
+from farspan.jobs.api import JobRequest, Resume
 from farspan.specs import ModelSpec, SolverSettings
 from tests.jobs.stage import COLUMNS, SITES, staged
 from tests.support.site import eventually
@@ -378,14 +378,14 @@ async def test_new_columns_reach_a_late_site_only_after_it_has_joined_a_narrower
 
 
 @on_stage()
-async def test_a_site_that_lacks_the_parent_version_copies_it_first(stage):
+async def test_a_site_that_lacks_the_parent_version_copies_it_first(stage, monkeypatch):
+    monkeypatch.setattr(repair, "copy_version", lambda *_: asyncio.Event().wait())
     await stage.submit()
     await stage.wait(at="c")
     await stage.cluster["c"].restart(*stage.cluster["c"].nodes, wipe=True)
+    await eventually(stage.services("c").jobs.sites.losses)
+    await stage.operator["c"].resume(Resume(rows="lost"))
     await stage.submit("k", warm=True)
-    while "declaration of dataset d" not in (await stage.jobs["a"].why("k")).stages["c"]:
-        await asyncio.sleep(0.1)
-    await stage.jobs["a"].create_model(ModelSpec(name="m", dataset="d", k=2))
     await stage.wait("k", at="c")
     assert stage.manifest("c", 1).digests == stage.manifest("a", 1).digests
     assert (await stage.jobs["a"].plan(JobRequest(model="m", warm=True))).based_on_version == 2

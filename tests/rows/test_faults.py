@@ -15,7 +15,6 @@ from farspan.errors import Refused, Unavailable
 from farspan.failpoints import Faults, Trap
 from farspan.rows import compaction, pages, segment, shards
 from farspan.rows.batch import Batch
-from farspan.rows.fingerprint import fingerprint
 from tests.rows.support import COLUMNS, expected_rows, quick_service, random_batch, snapshot
 from tests.support.site import Cluster, eventually
 from tests.support.syncs import recording_syncs
@@ -215,7 +214,7 @@ def test_many_nights_stay_right_and_small_while_compaction_fails(tmp_path, eager
                 cut = await rows.cut("d", None, f"job{night}")
                 expected = expected_rows(history)
                 assert await snapshot(rows, cut, 4) == expected
-                await rows.clear_for_summary(cut, fingerprint(await rows.shard(cut, 0, 1)))
+                await rows.keep_cut(f"job{night}")
                 await rows.release(f"job{night}")
                 await eventually(lambda rows=rows: compacted(rows.store.state.ledger("d")))
                 largest = max(largest, rows.holdings("d").segments)
@@ -242,7 +241,7 @@ def test_an_erased_key_leaves_every_disk_even_an_offline_or_restored_one(
             for number in range(30):
                 await rows.put("d", f"p{number}", Batch([key], [0, 1], [number], [1], "add"))
             running = await rows.cut("d", None, "running")
-            await rows.clear_for_summary(running, fingerprint(await rows.shard(running, 0, 1)))
+            await rows.keep_cut("running")
             await site.stop("n2")
             for number in range(30, 60):  # compaction may have put both copies on the other nodes
                 if "n2" in disks_with(site, key.encode()):

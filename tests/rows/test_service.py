@@ -163,6 +163,7 @@ def test_a_snapshot_near_any_summarised_one_is_refused(tmp_path):
                 await rows.put(dataset, job, batch)
                 cut = await rows.cut(dataset, None, job)
                 await rows.clear_for_summary(cut, fingerprint(await rows.shard(cut, 0, 1)))
+                await rows.keep_cut(job)
                 return cut
 
             await rows.catalogues.set_width("d", 3)

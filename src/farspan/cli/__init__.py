@@ -20,6 +20,7 @@ MODULES = [
     "rows",
     "audit",
     "deploy",
+    "sites",
     "credentials",
     "versions",
     "jobs",

@@ -1,7 +1,7 @@
 """`farspan model` and `farspan job`."""
 
 from collections.abc import Callable
-from datetime import UTC, datetime
+from datetime import datetime
 from pathlib import Path
 from typing import Annotated
 
@@ -13,7 +13,7 @@ from farspan.cli.options import SolverOptions, WeightingOptions, checked, groupe
 from farspan.cli.units import describe_bytes, parse_seconds
 from farspan.client.jobs import JobsClient
 from farspan.errors import BadInput
-from farspan.jobs.api import JobRequest, JobStatus, ModelStatus, Prediction, Why
+from farspan.jobs.api import JobRequest, JobStatus, ModelStatus, Prediction, Why, iso_time
 from farspan.specs import ModelSpec, Weighting
 
 app = typer.Typer()
@@ -128,7 +128,14 @@ def list_jobs(
     """List unfinished jobs, then finished ones, newest first."""
     jobs = _client(profile).jobs(model, limit)
     rows: list[list[object]] = [
-        [s.job, s.request.model, s.version, _time(s.submitted_us), s.submitter, describe_state(s)]
+        [
+            s.job,
+            s.request.model,
+            s.version,
+            iso_time(s.submitted_us),
+            s.submitter,
+            describe_state(s),
+        ]
         for s in jobs
     ]
     show(jobs, as_json, table(["job", "model", "version", "submitted", "by", "state"], rows))
@@ -180,10 +187,6 @@ def _microseconds(text: str) -> int:
     if moment is None or moment.tzinfo is None:
         raise BadInput(f"cutoff {text!r} is not a time with a zone, such as 2027-01-05T02:00Z")
     return round(moment.timestamp() * 1e6)
-
-
-def _time(time_us: int) -> str:
-    return datetime.fromtimestamp(time_us / 1e6, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
 
 
 def _models(models: list[ModelStatus]) -> str:
@@ -244,7 +247,7 @@ def _explanation(why: Why) -> str:
     ]
     if not status.ended:
         left = "" if why.seconds_left is None else f"about {why.seconds_left:.0f} s left; "
-        lines.append(f"{left}deadline {_time(status.deadline_us)}, in {why.deadline_in_s:.0f} s")
+        lines.append(f"{left}deadline {iso_time(status.deadline_us)}, in {why.deadline_in_s:.0f} s")
         lines += ["", table(["site", "doing"], [list(stage) for stage in why.stages.items()])]
     for finding in why.findings:
         lines += ["", f"{finding.cause}", f"  {finding.advice}"]

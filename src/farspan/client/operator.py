@@ -5,7 +5,9 @@ from collections.abc import Callable, Iterator
 
 from farspan.client.connection import Connection, url
 from farspan.errors import NotFound, Unavailable
+from farspan.jobs.api import Resume
 from farspan.node.api import AddNode, Drain, Health, MemberStatus, Restart, Revocation, Revoke
+from farspan.versions.api import Loss
 
 POLL_S = 0.2
 RECOVER_TIMEOUT_S = 60.0
@@ -76,6 +78,14 @@ class OperatorClient:
             _wait_out(obstacle, timeout_s)
             self.restart(member.node, timeout_s)
             yield member.node
+
+    def losses(self) -> list[Loss]:
+        """Each time that a site was found wiped or restored. Needs the submitter role."""
+        return self._connection.call("GET", url("losses"), list[Loss])
+
+    def resume(self, word: Resume) -> list[Loss]:
+        """Settle this site's losses, so that it takes part in jobs again. Returns them."""
+        return self._connection.call("POST", url("resume"), list[Loss], json=word)
 
     def revoke(self, certificate: Revoke) -> Revocation:
         return self._connection.call("POST", url("revocations"), Revocation, json=certificate)

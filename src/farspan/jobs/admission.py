@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from farspan.concurrency import race
 from farspan.engine.estimate import estimate
-from farspan.errors import BadInput, Conflict, NotFound, Unavailable
+from farspan.errors import BadInput, Conflict, NotFound, Refused, Unavailable
 from farspan.failpoints import failpoint
 from farspan.jobs import budget
 from farspan.jobs.api import JobRequest, Model, Plan, Prediction
@@ -38,6 +38,8 @@ class Admission:
         """Return once the job is in this site's log."""
         site = self._site
         self._office.attend()
+        if (refusal := site.state.refusal()) and not site.state.find(submission.job):
+            raise Refused(refusal.reason)
         home = site.state.model(submission.request.model).home
         if home == site.name:
             await self._accept(submission)
@@ -132,10 +134,17 @@ class Admission:
     def _parent(self, request: JobRequest) -> int | None:
         versions = self._site.versions
         if isinstance(request.parent, str):
-            return versions.latest(request.model) if request.parent == "latest" else None
+            return self._latest(request.model) if request.parent == "latest" else None
         if not versions.published(request.model, request.parent):
             raise NotFound(f"model {request.model} has no version {request.parent} to start from")
         return request.parent
+
+    def _latest(self, model: str) -> int | None:
+        """After a loss, the other sites may have a later version than this one."""
+        versions, wanted = self._site.versions, self._site.state.wanted.get(model)
+        if wanted and wanted.number > versions.highest(model):
+            return wanted.number
+        return versions.latest(model)
 
     async def cancel(self, request: tuple[str, str]) -> None:
         """Cancel a job on someone's behalf, unless it has ended; without the home, if it can."""

@@ -1,11 +1,13 @@
 """The requests and answers of the model and job endpoints."""
 
+from datetime import UTC, datetime
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
 from farspan.engine.order import Progress
 from farspan.specs import ModelSpec, Name, SolverSettings, Spec
+from farspan.versions.api import Loss
 
 DAY_S = 86_400.0
 MAX_WAIT_S = 30.0  # the longest that one request may wait for a job to end
@@ -109,6 +111,32 @@ class Finding(Struct, frozen=True):
     subject: str  # a site, "site/node" or "site->site"
     cause: str
     advice: str
+
+
+class Resume(Spec, frozen=True, kw_only=True):
+    """An admin's word on what the site lost: it is all loaded again, or it stays lost."""
+
+    rows: Literal["reloaded", "lost"]
+    note: Annotated[str, Meta(max_length=200)] = ""
+
+
+def iso_time(time_us: int) -> str:
+    return datetime.fromtimestamp(time_us / 1e6, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+
+
+def loss_finding(loss: Loss) -> Finding:
+    """A loss that is not settled, in words."""
+    after = f" after {iso_time(loss.since_us)}" if loss.since_us else ""
+    return Finding(
+        "site",
+        loss.site,
+        f"site {loss.site} was wiped or restored from a backup, and is behind what site "
+        f"{loss.witness} remembers of it. It may lack the rows that it acknowledged{after}"
+        + (", and rows erased since then may be back" if after else ""),
+        f"At site {loss.site}, send those loads and erasures again in their order, and run "
+        "`farspan site resume --reloaded`. To go on without them, run "
+        "`farspan site resume --accept-loss` there.",
+    )
 
 
 class Why(Struct, frozen=True, kw_only=True):

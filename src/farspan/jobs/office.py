@@ -6,11 +6,23 @@ from collections.abc import Awaitable, Callable
 
 from farspan.errors import Forbidden, Unavailable
 from farspan.failpoints import failpoint
+from farspan.jobs import budget
 from farspan.jobs.chair import Chair
+from farspan.jobs.history_sync import HistorySync
 from farspan.jobs.part import Part
-from farspan.jobs.protocol import DELAY_US, DIRECT, REPORT, Answer, Directive, Report, Stage, Timing
+from farspan.jobs.protocol import (
+    DELAY_US,
+    DIRECT,
+    RECALL,
+    REPORT,
+    Answer,
+    Directive,
+    Report,
+    Stage,
+    Timing,
+)
 from farspan.jobs.site import RETRY_S, Site
-from farspan.jobs.state import Close, Follow
+from farspan.jobs.state import Close, Follow, Reopen
 from farspan.steady import Instant
 
 PROMPT_US = 1_000_000  # until this age, the job's submitter still waits for its answer
@@ -23,12 +35,14 @@ class Office:
 
     def __init__(self, site: Site) -> None:
         self._site = site
+        self._history = HistorySync(site)
         self._tasks: asyncio.TaskGroup | None = None
         self.parts: dict[str, Part] = {}
         self.chairs: dict[str, Chair] = {}
         site.border.serve(DIRECT, self._follow, last_word=True)
         site.border.serve(REPORT, self._hear)
         site.host.log.while_leader("jobs.run", self._run)
+        site.border.serve(RECALL, self._recall)
 
     def attend(self) -> None:
         """Start work on any job that has just opened. Raises unless this node leads."""
@@ -37,7 +51,7 @@ class Office:
             raise Unavailable(f"node {site.host.config.node} does not lead site {site.name}")
         for name, job in site.state.open.items():
             if name not in self.parts:
-                part = self.parts[name] = Part(site, name)
+                part = self.parts[name] = Part(site, self._history, name)
                 if job.charter.home == site.name:
                     self.chairs[name] = Chair(site, name, part)
                 self._tasks.create_task(self._see_through(name))
@@ -98,10 +112,21 @@ class Office:
         moment = {} if prompt else await site.clocks.moment(submitted)
         return site.rows.cutoff_at(dataset, moment, wall_us)
 
-    async def _hear(self, peer: str, report: Report) -> None:
+    async def _hear(self, peer: str, report: Report) -> bool:
         self.attend()
-        if chair := self.chairs.get(report.job):
-            chair.hear(peer, report)
+        chair, job = self.chairs.get(report.job), self._site.state.find(report.job)
+        if not (chair and job and report.submitted_us in (0, job.charter.submitted_us)):
+            return False
+        chair.hear(peer, report)
+        return True
+
+    async def _recall(self, peer: str, directive: Directive) -> Directive:
+        site, charter = self._site, directive.charter
+        if charter.home != site.name:
+            raise Forbidden(f"site {site.name} is not the home of job {charter.job}")
+        allowances = budget.first_allowances(charter.cap_bytes, site.host.config.sites)
+        await site.propose(Reopen(directive, allowances))
+        return site.state.job(charter.job).directive(peer)
 
 
 def _placed(timing: Timing, heard: Instant, now_us: int) -> Instant | None:

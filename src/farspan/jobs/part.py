@@ -4,6 +4,7 @@ It runs on the site's leader. A new leader runs it again from the top, which eve
 """
 
 import asyncio
+import contextlib
 import hashlib
 import logging
 import time
@@ -15,17 +16,18 @@ from msgspec.structs import replace
 from farspan.border.exchange import Exchange
 from farspan.concurrency import race
 from farspan.engine.order import Order, Progress
-from farspan.errors import FarspanError, NotReady, Refused, Unavailable
+from farspan.errors import FarspanError, NotFound, NotReady, Refused, Unavailable
 from farspan.failpoints import failpoint
 from farspan.jobs import repair
 from farspan.jobs.api import Finding, Plan
+from farspan.jobs.history_sync import HistorySync
 from farspan.jobs.planning import worth_measuring
-from farspan.jobs.protocol import REPORT, Capacity, Outcome, Report, Stage
+from farspan.jobs.protocol import RECALL, REPORT, Capacity, Outcome, Report, Stage
 from farspan.jobs.ruling import deadline_outcome
 from farspan.jobs.site import RETRY_S, Site
-from farspan.jobs.state import Job, Promise, Withdraw
+from farspan.jobs.state import Follow, Job, Promise, Withdraw
 from farspan.specs import Cut
-from farspan.versions.api import Manifest
+from farspan.versions.api import Loss, Manifest
 
 MAX_SURPRISES = 3  # unexpected errors on one leader before the job fails
 DEADLINE_GRACE_S = 2.0  # lets the home's own refusal, which knows more, arrive first
@@ -37,11 +39,14 @@ logger = logging.getLogger(__name__)
 class Part:
     """Works for one job until the site can forget it."""
 
-    def __init__(self, site: Site, name: str) -> None:
+    def __init__(self, site: Site, history: HistorySync, name: str) -> None:
         self._site = site
+        self._history = history
+        self._remembered = False  # every other site has a mark from after the cut
         self._name = name
         self.stage = Stage.JOINED
         self._cut: Cut | None = None
+        self._losses: tuple[Loss, ...] = ()
         self._capacity: Capacity | None = None
         self._digest: str | None = None
         self._objection: Outcome | None = None
@@ -67,8 +72,10 @@ class Part:
     def report(self) -> Report:
         return Report(
             job=self._name,
+            submitted_us=self._job.charter.submitted_us,
             stage=self.stage,
             cut=self._cut,
+            losses=self._losses,
             capacity=self._capacity,
             digest=self._digest,
             outcome=self._job.outcome or self._objection,
@@ -92,8 +99,12 @@ class Part:
         site = self._site
         if self._job.outcome is None:
             await race(self._keep_working(), site.until(lambda: self._job.outcome))
+        committed = self._job.committed
         await self._end()
-        await site.until(lambda: self._job.account)
+        await site.until(lambda: self._job.account or self._job.committed != committed)
+        if self._job.committed != committed:  # its home had lost the decision, and has it back
+            await self._end()
+            await site.until(lambda: self._job.account)
         if account := self._job.account:
             await self._amend(
                 seconds=account.seconds, wan_bytes=account.wan_bytes, link_bytes=account.link_bytes
@@ -102,22 +113,34 @@ class Part:
     async def _keep_reporting(self) -> None:
         """Tell the home of each change at once. It also asks now and then, in case one is lost."""
         site = self._site
-        told: object = (Stage.JOINED, None, 0)
+        home = self._job.charter.home
+
+        def epoch() -> int:
+            return site.state.history.heard_from(home).mark.epoch  # rises if it loses the job
 
         def news() -> object:
-            return self.stage, self._objection, self.needs_bytes
+            return self.stage, self._objection, self.needs_bytes, epoch()
 
+        told: object = (Stage.JOINED, None, 0, epoch())
         while True:
             await site.until(lambda: not self._at_home and news() != told)  # noqa: B023
             telling = news()
             try:
-                await site.call(self._job.charter.home, REPORT, self.report(), self._name)
+                if await site.call(home, REPORT, self.report(), self._name) is False:
+                    await self._recall()
                 told = telling
-            except Unavailable:
+            except (Unavailable, NotReady):
                 await asyncio.sleep(RETRY_S)
             except FarspanError as error:
                 logger.warning("job %s: the home did not take a report: %s", self._name, error)
                 told = telling
+
+    async def _recall(self) -> None:
+        """The home has closed the job, or lost it. Either way, it knows how the job ends."""
+        site, job = self._site, self._job
+        if job.account is None:
+            ended = await site.call(job.charter.home, RECALL, job.directive(site.name), self._name)
+            await site.propose(Follow(site.name, ended, 0, site.host.now_us()))
 
     async def _keep_working(self) -> None:
         """Work until cancelled, or until the site cannot go on and has said so."""
@@ -177,6 +200,7 @@ class Part:
         allowance = self._job.allowances[site.name]
         exchange = self.exchange = site.border.exchange(self._name, charter.submitter, allowance)
         cut = self._cut = await self._make_cut()
+        self._check_reloaded(cut)
         if self._job.plan is None:
             await self._measure_links()
         self._capacity = site.capacity(cut)
@@ -187,7 +211,25 @@ class Part:
             exchange.damaged(),  # a site waits for that message, and starting over makes it again
             self._watch_bytes(exchange),
             self._watch_cut(cut),
+            self._tell_history(),
         )
+
+    def _check_reloaded(self, cut: Cut) -> None:
+        site = self._site
+        earliest_us = site.state.history.earliest_cutoffs_us.get(cut.dataset, 0)
+        if cut.cutoff_us < earliest_us and not self._job.promised:
+            raise Refused(
+                f"the cut of site {site.name} is from before its admin settled a loss, so it lacks "
+                "what was loaded or erased again; submit a new job that takes its present rows"
+            )
+
+    async def _tell_history(self) -> None:
+        """It takes a round trip, so it runs beside the computing."""
+        if not self._remembered:
+            await self._history.tell_all(self._name)
+            self._remembered = True
+            self._site.news.fire()
+        await asyncio.Event().wait()
 
     async def _make_cut(self) -> Cut:
         site, charter = self._site, self._job.charter
@@ -261,6 +303,8 @@ class Part:
         """Hold the version, then go on serving the sites that still need this one's messages."""
         site, charter, plan = self._site, self._job.charter, self._job.plan
         assert plan is not None
+        self.doing = "comparing its history with the other sites"
+        await site.until(self._history.checked)
         if charter.parent is not None:
             self.doing = f"copying version {charter.parent}"
             await repair.obtain(site, charter, charter.parent)
@@ -281,6 +325,8 @@ class Part:
             kept_previous_cut=sorted(charter.request.keep_previous_cut),
             timeline={site.name: self.progress.timeline if self.progress else []},
         )
+        await site.until(lambda: self._remembered)
+        self._losses = site.state.history.losses
         failpoint("jobs.before_hold")
         await site.versions.hold(manifest, blocks)
         await site.propose(Promise(self._name))
@@ -335,11 +381,13 @@ class Part:
             await repair.obtain(site, charter, charter.version)
             aged = (site.name, *charter.request.keep_previous_cut)
             cutoff_us = min(outcome.cuts[each].cutoff_us for each in aged)
-            await self._amend(cuts=outcome.cuts, cutoff_us=cutoff_us)
+            await self._amend(cuts=outcome.cuts, cutoff_us=cutoff_us, losses=list(outcome.losses))
+            await site.rows.keep_cut(self._name)
             failpoint("jobs.before_publish")
             await site.versions.publish(charter.model.spec.name, charter.version)
             failpoint("jobs.after_publish")
-            self._capacity = site.capacity(charter.model.spec.dataset)  # links are measured now
+            with contextlib.suppress(NotFound):  # a wiped site may still lack the dataset
+                self._capacity = site.capacity(charter.model.spec.dataset)  # with measured links
         else:
             await site.versions.discard(self._name)
             self._objection = outcome
@@ -348,5 +396,6 @@ class Part:
 
     async def _amend(self, **fields: object) -> None:
         versions, charter = self._site.versions, self._job.charter
-        if manifest := versions.manifest(charter.model.spec.name, charter.version):
+        manifest = versions.manifest(charter.model.spec.name, charter.version)
+        if manifest and manifest.job == self._name:
             await versions.amend(replace(manifest, **fields))

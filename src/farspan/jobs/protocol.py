@@ -11,10 +11,12 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, field
 
 from farspan.jobs.api import Account, Ending, Finding, JobRequest, Model, Plan
+from farspan.rows.api import Dataset
 from farspan.sitelog.api import Hardware
 from farspan.specs import Cut, Name
 from farspan.steady import Instant
 from farspan.transport.api import Method
+from farspan.versions.api import Loss
 
 Count = Annotated[int, Meta(ge=0, lt=2**62)]
 Positive = Annotated[float, Meta(gt=0, le=1e15)]
@@ -53,6 +55,7 @@ class Outcome(Struct, frozen=True):
     ending: Ending
     reason: str | None = None
     cuts: dict[Name, Cut] = field(default_factory=dict)  # of a commit: each site's
+    losses: tuple[Loss, ...] = ()  # of a commit: every site's
 
     @property
     def committed(self) -> bool:
@@ -111,8 +114,10 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """All that a site has done for a job."""
 
     job: Name
+    submitted_us: Count = 0  # as in the charter: a home that lost its past may use an id again
     stage: Stage = Stage.JOINED
     cut: Cut | None = None
+    losses: tuple[Loss, ...] = ()
     capacity: Capacity | None = None
     digest: str | None = None  # of the version that it holds
     outcome: Outcome | None = None  # the one in its log, or the one that it asks for
@@ -141,6 +146,22 @@ class Survey(Struct, frozen=True):
     dataset: Name
 
 
+class VersionName(Struct, frozen=True, order=True, array_like=True):
+    """A committed version, and the job that made it."""
+
+    number: Count
+    job: Name
+
+
+class Inventory(Struct, frozen=True, kw_only=True):
+    """All that one site knows and every site should."""
+
+    datasets: list[Dataset]
+    models: list[Model]
+    numbers: dict[Name, Count]  # by model: the highest that any job has had
+    latest: dict[Name, VersionName]
+
+
 class Inspection(Struct, frozen=True, kw_only=True):
     """One site's own account of what it does for a job, and what troubles it."""
 
@@ -158,7 +179,10 @@ class Inspection(Struct, frozen=True, kw_only=True):
 DIRECT: Method[tuple[Directive, Timing], Answer] = Method(
     "jobs.direct", tuple[Directive, Timing], Answer
 )
-REPORT: Method[Report, None] = Method("jobs.report", Report, None)
+REPORT: Method[Report, bool | None] = Method("jobs.report", Report, bool | None)
+"""The answer is False if the home does not have the job open."""
+RECALL: Method[Directive, Directive] = Method("jobs.recall", Directive, Directive)
+"""Shows the home a job that it does not have open, and gets the directive that ends it."""
 SUBMIT: Method[Submission, None] = Method("jobs.submit", Submission, None)
 CANCEL: Method[tuple[str, str], None] = Method("jobs.cancel", tuple[Name, str], None)
 SURVEY: Method[Survey, Capacity] = Method("jobs.survey", Survey, Capacity)

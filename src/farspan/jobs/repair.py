@@ -55,9 +55,19 @@ async def obtain(site: Site, charter: Charter, number: int) -> None:
         return
     manifest = await _from_any(site, MANIFEST, (model, number), MANIFEST_TIMEOUT_S)
     await site.propose(Shelter(charter.job, manifest.job))
+    await _copy_whole(site, manifest)
+
+
+async def copy_version(site: Site, model: str, number: int) -> None:
+    """Outside any job: copy a version that the jobs table wants, and so keeps the blocks of."""
+    await _copy_whole(site, await _from_any(site, MANIFEST, (model, number), MANIFEST_TIMEOUT_S))
+
+
+async def _copy_whole(site: Site, manifest: Manifest) -> None:
     blocks = [await _copy(site, manifest, index) for index in range(len(manifest.digests))]
     await site.versions.hold(manifest, blocks)
-    await site.versions.publish(model, number)
+    await site.versions.amend(manifest)  # a restored site may hold it, without the job's account
+    await site.versions.publish(manifest.model.name, manifest.version)
 
 
 async def _publish_copied_parent(site: Site, job: Job) -> None:

@@ -9,7 +9,7 @@ from farspan.jobs import budget
 from farspan.jobs.api import Account
 from farspan.jobs.planning import make_plan
 from farspan.jobs.protocol import Capacity, Outcome, Report, Stage
-from farspan.jobs.state import Command, Decide, Fix, Grant, Job, Tally
+from farspan.jobs.state import Command, Decide, Fix, Grant, Job, Reinstate, Tally
 from farspan.specs import Cut
 
 # A link to or from the home still carries the last reports and the account itself after its count.
@@ -57,6 +57,9 @@ def next_ruling(
     `awaited` are the sites to name if the deadline has passed.
     """
     name = job.charter.job
+    for report in reports.values():
+        if report.outcome and report.outcome.committed and not job.committed:
+            return Reinstate(name, report.outcome)
     if job.outcome is not None:
         if job.account or behind(job, reports, Stage.ENDED):
             return None
@@ -83,7 +86,8 @@ def _verdict(reports: dict[str, Report]) -> Outcome:
     for site, report in sorted(reports.items()):
         groups.setdefault(report.digest, []).append(site)
     if len(groups) == 1:
-        return Outcome("committed", cuts=_cuts(reports))
+        losses = tuple(loss for _, report in sorted(reports.items()) for loss in report.losses)
+        return Outcome("committed", cuts=_cuts(reports), losses=losses)
     sides = " against ".join(", ".join(sites) for sites in groups.values())
     return Outcome(
         "failed",

@@ -14,10 +14,12 @@ from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.jobs import repair
 from farspan.jobs.admission import Admission
 from farspan.jobs.api import MAX_WAIT_S, Finding, JobRequest, JobStatus, Model, Prediction, Why
+from farspan.jobs.catch_up import CatchingUp
 from farspan.jobs.declarations import Declarations
 from farspan.jobs.office import Office
 from farspan.jobs.protocol import CANCEL, SUBMIT, Submission
 from farspan.jobs.site import Engine, Site
+from farspan.jobs.site_routes import SiteRoutes, who
 from farspan.jobs.state import Declare
 from farspan.jobs.status import status_of
 from farspan.jobs.why import Inspector, explain
@@ -25,7 +27,7 @@ from farspan.rows.service import RowService
 from farspan.sitelog.host import Host
 from farspan.specs import ModelSpec, Spec
 from farspan.transport.api import Answer, Method, Request
-from farspan.transport.http import ANY_CLIENT, caller, json_response, path_name, query, read_json
+from farspan.transport.http import ANY_CLIENT, json_response, path_name, query, read_json
 from farspan.versions.service import VersionService
 
 LEADER_TIMEOUT_S = 12.0
@@ -57,6 +59,8 @@ class JobService:
         office = Office(site)
         admission, inspector = Admission(site, office), Inspector(site, office)
         self._declarations = Declarations(site, office)
+        self.sites = SiteRoutes(site)
+        CatchingUp(site)
         repair.serve(site)
         versions.track_jobs(self._parents)
         host.keep_running("jobs.sweep", self._keep_swept)
@@ -163,7 +167,7 @@ class JobService:
 
     async def _submit(self, request: web.Request) -> web.Response:
         name, asked = path_name(request, "job"), await read_json(request, JobRequest)
-        await self._ask_leader(SUBMIT, Submission(name, asked, _who(request)))
+        await self._ask_leader(SUBMIT, Submission(name, asked, who(request)))
         await self._catch_up(self._site.state.find(name))
         return json_response(await self._status(name))
 
@@ -175,7 +179,7 @@ class JobService:
 
     async def _cancel(self, request: web.Request) -> web.Response:
         name = path_name(request, "job")
-        await self._ask_leader(CANCEL, (name, _who(request)))
+        await self._ask_leader(CANCEL, (name, who(request)))
         await self._host.log.sync()
         outcome = self._site.state.job(name).outcome
         if outcome and outcome.committed:
@@ -200,7 +204,9 @@ class JobService:
         jobs = self._site.state.open.values()
         charters = [job.charter for job in jobs if not job.outcome or job.outcome.committed]
         parents = {c.job: (c.model.spec.name, c.parent) if c.parent else None for c in charters}
-        return {job.sheltered: None for job in jobs if job.sheltered} | parents
+        copied = [job.sheltered for job in jobs if job.sheltered]
+        copied += [version.job for version in self._site.state.wanted.values()]
+        return dict.fromkeys(copied) | parents
 
     def _undecided(self) -> set[str]:
         return {job.charter.job for job in self._site.state.undecided()}
@@ -220,7 +226,3 @@ class JobService:
                     while seen <= (now := self._undecided()):
                         seen = now
                         await log.changed()
-
-
-def _who(request: web.Request) -> str:
-    return f"{caller(request).name}@{caller(request).site}"

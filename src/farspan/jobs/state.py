@@ -1,12 +1,25 @@
 """The site log's table of models and jobs. Every command can be repeated."""
 
-from msgspec import Struct, field
+import contextlib
 
-from farspan.errors import Conflict, NotFound, NotReady, TooLarge
-from farspan.jobs.api import Account, Model, Plan
-from farspan.jobs.protocol import Capacity, Charter, Directive, Outcome, Submission
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+from farspan.errors import Conflict, NotFound, NotReady, Refused, TooLarge
+from farspan.jobs.api import Account, Model, Plan, loss_finding
+from farspan.jobs.history import History, Remembered, Told
+from farspan.jobs.protocol import (
+    Capacity,
+    Charter,
+    Directive,
+    Inventory,
+    Outcome,
+    Submission,
+    VersionName,
+)
 from farspan.sitelog.table import Entry
 from farspan.steady import Instant
+from farspan.versions.api import Loss, Settlement
 
 MAX_MODELS = 1000
 MAX_RUNNING = 4  # of one home's jobs; later ones have their cuts, and wait for a plan
@@ -31,6 +44,10 @@ class Job(Struct, kw_only=True):
     @property
     def deadline_us(self) -> int:
         return self.charter.deadline_us - self.charter.submitted_us + self.submitted_us
+
+    @property
+    def committed(self) -> bool:
+        return bool(self.outcome and self.outcome.committed)
 
     def directive(self, site: str) -> Directive:
         return Directive(
@@ -59,6 +76,9 @@ class Jobs(Struct):
     reported_us: int = 0  # when the last of those came
     open: dict[str, Job] = field(default_factory=dict)
     closed: dict[str, Job] = field(default_factory=dict)  # oldest first
+    history: History = field(default_factory=History)
+    unasked: list[str] = field(default_factory=list)  # sites that may know more than this one
+    wanted: dict[str, VersionName] = field(default_factory=dict)  # by model, to copy from them
 
     def model(self, name: str) -> Model:
         if name not in self.models:
@@ -80,6 +100,26 @@ class Jobs(Struct):
             for job in self.open.values()
             if job.outcome is None and home in (None, job.charter.home)
         ]
+
+    def highest_number(self, model: str) -> int:
+        """The highest that this site has seen a job of the model have."""
+        charters = [job.charter for job in (self.open | self.closed).values()]
+        seen = [charter.version for charter in charters if charter.model.spec.name == model]
+        return max([self.numbers.get(model, 0), *seen])
+
+    def refusal(self) -> Outcome | None:
+        """The ending of every job, while this site has a loss that is not settled."""
+        if loss := self.history.open_loss():
+            finding = loss_finding(loss)
+            return Outcome("refused", f"{finding.cause}. {finding.advice}")
+        return None
+
+    def check_caught_up(self) -> None:
+        if self.unasked:
+            raise NotReady(
+                f"this site has yet to learn the datasets, models and version numbers that site "
+                f"{', '.join(self.unasked)} knows; `farspan status` shows its links"
+            )
 
     def may_start(self, home: str) -> bool:
         """Whether a home may give one more job a plan."""
@@ -148,6 +188,57 @@ class Follow(Struct, tag=True):
     cutoff_us: int | None = None  # counts if the job is new; at most the entry's own time
 
 
+class Reopen(Struct, tag=True):
+    """At the home: take back a job that another site has open, in order to end it everywhere."""
+
+    directive: Directive
+    allowances: dict[str, int]
+
+
+class OfferMark(Struct, tag=True):
+    """Mark this place in the log for another site, unless a mark is still on offer to it."""
+
+    peer: str
+
+
+class HearMark(Struct, tag=True):
+    """Take in how far another site has got."""
+
+    peer: str
+    told: Told
+    losses: tuple[Loss, ...]
+
+
+class CheckMark(Struct, tag=True):
+    """Compare this site's past with what another remembers. A loss refuses the open jobs."""
+
+    site: str
+    peer: str
+    remembered: Remembered
+    peers: list[str]
+
+
+class Settle(Struct, tag=True):
+    """Record the admin's word on this site's losses, so that it takes part in jobs again."""
+
+    settlement: Settlement
+    last_changes_us: dict[str, int]  # by dataset
+
+
+class CatchUp(Struct, tag=True):
+    """Take in another site's models and version numbers. Its datasets are here already."""
+
+    peer: str
+    inventory: Inventory
+
+
+class Fetched(Struct, tag=True):
+    """This site has the version that it wanted, or a later one."""
+
+    model: str
+    version: VersionName
+
+
 class _OnJob(Struct, tag=True):
     job: str
 
@@ -178,6 +269,12 @@ class Promise(_OnJob):
 
 class Decide(_OnJob):
     """At the home: end the job, once."""
+
+    outcome: Outcome
+
+
+class Reinstate(_OnJob):
+    """At the home: take back the decision to commit, which it lost and another site has."""
 
     outcome: Outcome
 
@@ -213,6 +310,14 @@ Command = (
     | Withdraw
     | Tally
     | Close
+    | Reopen
+    | Reinstate
+    | OfferMark
+    | HearMark
+    | CheckMark
+    | Settle
+    | CatchUp
+    | Fetched
 )
 
 
@@ -237,6 +342,26 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             _accept(state, command, entry)
         case Follow():
             _follow(state, command, entry)
+        case Reopen():
+            _reopen(state, command, entry)
+        case OfferMark(peer):
+            state.history.offer(peer, entry.time_us)
+        case HearMark(peer, told, losses):
+            state.history.hear(peer, told, losses)
+        case CheckMark(site, peer, remembered, peers):
+            if state.history.check(site, peer, remembered, entry.time_us):
+                state.unasked = peers
+            for job in state.undecided():
+                job.outcome = None if job.promised else state.refusal()
+        case Settle(settlement, last_changes_us):
+            state.check_caught_up()
+            state.history.settle(replace(settlement, time_us=entry.time_us), last_changes_us)
+        case CatchUp(peer, inventory):
+            _catch_up(state, inventory)
+            state.unasked = [other for other in state.unasked if other != peer]
+        case Fetched(model, version):
+            if state.wanted.get(model) == version:
+                del state.wanted[model]
         case Close(name):
             if job := state.open.pop(name, None):
                 state.closed[name] = job
@@ -264,10 +389,27 @@ def _declare(state: Jobs, model: Model) -> None:
         )
 
 
+def _catch_up(state: Jobs, inventory: Inventory) -> None:
+    for model in inventory.models:
+        name = model.spec.name
+        _count(state, name, inventory.numbers.get(name, 0))
+        with contextlib.suppress(Conflict, TooLarge):  # the home's next declaration reports this
+            _declare(state, model)
+            if latest := inventory.latest.get(name):
+                state.wanted[name] = max(latest, state.wanted.get(name, latest))
+
+
+def _count(state: Jobs, model: str, number: int) -> None:
+    state.numbers[model] = max(number, state.numbers.get(model, 0))
+
+
 def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
     submission = command.submission
     if state.submitted(submission):
         return
+    if refusal := state.refusal():
+        raise Refused(refusal.reason)
+    state.check_caught_up()
     model = state.model(submission.request.model)
     if len(state.undecided(model.home)) >= command.queue_limit:
         raise NotReady(
@@ -308,12 +450,15 @@ def _follow(state: Jobs, command: Follow, entry: Entry) -> None:
     directive, charter = command.directive, command.directive.charter
     job = state.find(charter.job)
     if job is None:
+        _check_number_is_free(state, charter)
         _declare(state, charter.model)
+        _count(state, charter.model.spec.name, charter.version)
         job = state.open[charter.job] = Job(
             charter=charter,
             submitted_us=command.now_us - command.age_us,
             cutoff_us=min(command.cutoff_us or entry.time_us, entry.time_us),
             allowances={},
+            outcome=state.refusal(),
         )
     elif job.charter != charter:
         raise Conflict(
@@ -322,8 +467,38 @@ def _follow(state: Jobs, command: Follow, entry: Entry) -> None:
     allowance = job.allowances.get(command.site, 0)
     job.allowances[command.site] = max(allowance, directive.allowance_bytes)
     job.plan = job.plan or directive.plan
-    job.outcome = directive.outcome or job.outcome
+    if not job.committed:
+        job.outcome = directive.outcome or job.outcome
     job.account = job.account or directive.account
+
+
+def _check_number_is_free(state: Jobs, charter: Charter) -> None:
+    model = charter.model.spec.name
+    for job in (state.open | state.closed).values():
+        other = job.charter
+        if job.committed and (other.model.spec.name, other.version) == (model, charter.version):
+            raise Conflict(
+                f"version {other.version} of model {model} came from job {other.job}, which site "
+                f"{charter.home} has forgotten; run `farspan status` there"
+            )
+
+
+def _reopen(state: Jobs, command: Reopen, entry: Entry) -> None:
+    directive, charter = command.directive, command.directive.charter
+    if (job := state.find(charter.job)) and job.charter == charter:
+        return
+    if charter.job in state.open:
+        raise NotReady(f"another job with the id {charter.job} has yet to end")
+    _count(state, charter.model.spec.name, charter.version)
+    state.closed.pop(charter.job, None)
+    forgotten = f"the job's home, site {charter.home}, lost its record of it; submit a new job"
+    state.open[charter.job] = Job(
+        charter=charter,
+        submitted_us=charter.submitted_us,
+        cutoff_us=entry.time_us,
+        allowances=command.allowances,
+        outcome=directive.outcome or Outcome("refused", forgotten),
+    )
 
 
 def _advance(job: Job, command: Command) -> None:
@@ -337,5 +512,7 @@ def _advance(job: Job, command: Command) -> None:
             job.promised = True
         case Decide(_, outcome):
             job.outcome = job.outcome or outcome
+        case Reinstate(_, outcome):
+            job.outcome = outcome
         case Withdraw(_, outcome) if not job.promised:
             job.outcome = job.outcome or outcome

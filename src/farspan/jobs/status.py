@@ -41,7 +41,8 @@ def status_of(
 def _account(site: Site, job: Job) -> Account | None:
     """Shown only once the manifest has it too, so that a reader who waited finds it there."""
     manifest = site.versions.manifest(job.charter.model.spec.name, job.charter.version)
-    return None if manifest and manifest.seconds is None else job.account
+    pending = manifest and manifest.job == job.charter.job and manifest.seconds is None
+    return None if pending else job.account
 
 
 def _state(site: Site, job: Job, part: Part | None, chair: Chair | None) -> JobState:

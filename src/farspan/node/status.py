@@ -83,6 +83,8 @@ class Status:
                 for model in self._jobs.models()
             },
             jobs=jobs,
+            losses=self._jobs.sites.losses(),
+            catching_up_with=self._jobs.sites.catching_up_with(),
         )
         status.problems.extend(find_problems(status))
         return status

@@ -7,7 +7,7 @@ from msgspec import Struct
 from farspan.border.api import LinkState
 from farspan.jobs.api import JobStatus
 from farspan.node.api import Health
-from farspan.versions.api import VersionSummary
+from farspan.versions.api import Loss, VersionSummary
 
 NodeState = Literal["up", "draining", "not ready", "down"]
 
@@ -52,4 +52,6 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     datasets: list[DatasetStatus]
     models: dict[str, VersionSummary | None]  # the latest version here; None: not ready
     jobs: list[JobStatus]  # unfinished ones first
+    losses: list[Loss] = []  # of every site
+    catching_up_with: list[str] = []  # sites
     problems: list[Problem] = []  # gravest first

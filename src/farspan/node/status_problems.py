@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from farspan.jobs.api import loss_finding
 from farspan.node.status_api import NodeStatus, Problem, SiteStatus
 
 LOW_DISK_BYTES = 2**30
@@ -25,6 +26,12 @@ def _of_site(status: SiteStatus) -> Iterator[Problem]:
         advice = max((health.trouble or "" for health in healths), key=len, default="")
         cause = f"site {status.site} has no leader, so it saves no rows and runs no jobs"
         yield Problem("critical", status.site, cause, f"{advice[:1].upper()}{advice[1:]}.")
+    behind = {loss.site: loss for loss in reversed(status.losses) if loss.settlement is None}
+    for finding in map(loss_finding, behind.values()):
+        yield Problem("critical", finding.subject, finding.cause, finding.advice)
+    if peers := ", ".join(status.catching_up_with):
+        cause = f"site {status.site} has yet to copy the datasets and models that {peers} knows"
+        yield Problem("warning", status.site, cause, "Wait before you load rows or submit here.")
     if len(releases := sorted({health.release for health in healths})) > 1:
         cause = f"its nodes run releases {', '.join(releases)}"
         yield Problem("warning", status.site, cause, "Finish the rolling restart.")

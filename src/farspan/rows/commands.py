@@ -155,9 +155,8 @@ class Pin(Change):
     def _previous(self, ledger: Ledger) -> Cut:
         if ledger.previous is None:
             raise Refused(
-                f"there is no previous cut of dataset {self.dataset} to keep: none was "
-                "summarised, or an erasure has removed it; submit the job without keeping it, "
-                "once this site has enough changed rows to pass min_changed_rows"
+                f"there is no previous cut of dataset {self.dataset} to keep: no job on it has "
+                "committed, or an erasure has removed that cut; submit the job without keeping it"
             )
         return ledger.previous
 
@@ -166,6 +165,18 @@ class Pin(Change):
         cutoff_us = now_us if self.cutoff_us is None else self.cutoff_us
         included = (r.index for r in reversed(ledger.receipts.values()) if r.time_us <= cutoff_us)
         return Cut(self.dataset, next(included, 0), cutoff_us, ledger.dataset.columns)
+
+
+class Keep(Change):
+    """The job has committed, so its cut is the previous one, unless a later cut is."""
+
+    job: str
+
+    def apply(self, state: State, entry: Entry) -> None:
+        if (cut := state.pins.get(self.job)) and (ledger := state.ledgers.get(cut.dataset)):
+            previous_us = ledger.previous.cutoff_us if ledger.previous else 0
+            if cut.cutoff_us >= max(previous_us, ledger.erased_us):
+                ledger.previous = cut
 
 
 class Release(Change):
@@ -184,7 +195,7 @@ class Summarise(Change):
     min_changed_rows: int
     item_sets: bytes = b""  # a form that is left empty is not checked
     scaled: bytes = b""
-    last: bool = True  # of the checks that this cut must pass before its moments leave
+    last: bool = True  # as 0.1.0 logged it; now only `Keep` sets the previous cut
 
     def apply(self, state: State, entry: Entry) -> None:
         state.check_readable(self.cut.dataset, self.cut.cutoff_us)
@@ -360,6 +371,7 @@ Command = (
     | Record
     | SetSeal
     | Pin
+    | Keep
     | Release
     | Summarise
     | NoteBlocking

@@ -128,8 +128,18 @@ class RowService:
         return ledger.cutoff_at(moment, wall_us) if ledger else wall_us
 
     async def keep_previous_cut(self, dataset: str, job: str) -> Cut:
-        """Like `cut`, with the cut that was last cleared for a summary."""
+        """Like `cut`, with the latest cut of a job that committed."""
         return await self._pin(commands.Pin(job, dataset, None, keep_previous=True))
+
+    async def keep_cut(self, job: str) -> None:
+        """Make the cut of a job that has committed the previous one. Call it before `release`."""
+        await self.store.table.propose(commands.Keep(job))
+
+    def last_change_us(self, dataset: str) -> int:
+        """The earliest cutoff that takes in every receipt and quarantine so far."""
+        ledger = self._ledger(dataset)
+        newest = next((receipt.time_us for receipt in reversed(ledger.receipts.values())), 0)
+        return max([newest, *(each.until_us or each.from_us for each in ledger.quarantines)])
 
     def check_cut(self, cut: Cut) -> None:
         """Raise Refused if an erasure that has fallen due has made the cut unreadable."""
@@ -164,15 +174,12 @@ class RowService:
         scaled: NDArray[np.integer[Any]] | None = None,
         last: bool = True,
     ) -> None:
-        """Apply the changed-rows guard to a snapshot's fingerprints, and record that they passed.
-
-        The cut becomes the dataset's previous one only with its `last` check.
-        """
+        """Apply the changed-rows guard to a snapshot's fingerprints, and record them."""
         config = self.host.config
         encode, fewest = fingerprint.encode, config.policy.min_changed_rows
         await self.store.table.propose(
             commands.Summarise(
-                config.site, cut, encode(raw), fewest, encode(item_sets), encode(scaled), last
+                config.site, cut, encode(raw), fewest, encode(item_sets), encode(scaled), False
             )
         )
 

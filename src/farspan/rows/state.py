@@ -80,7 +80,7 @@ class Ledger(Struct):
     seals: dict[str, int] = {}
     purges: dict[str, Purge] = {}  # by batch id
     quarantines: list[Quarantine] = []
-    previous: Cut | None = None  # the cut that was last summarised
+    previous: Cut | None = None  # the latest cut of a job that committed
     clock_us: int = 0  # every later change is stamped after this
     horizon_us: int = 0  # versions up to here may be folded, except across fences
     erased_us: int = 0  # no cut before this erasure is readable

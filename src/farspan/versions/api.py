@@ -22,6 +22,28 @@ class StagedBlock(Struct, frozen=True):
     mean_products: list[float]  # this block's share of `Opened.mean_products`
 
 
+class Settlement(Struct, frozen=True):
+    """What a site's admin says of a loss. Nobody else can check it."""
+
+    rows: Literal["reloaded", "lost"]
+    by: str
+    note: str = ""
+    time_us: int = 0
+
+
+class Loss(Struct, frozen=True, kw_only=True):
+    """A site was wiped, or went back to a backup. The times are on its own clock.
+
+    Batches and erasures that it acknowledged after `since_us` and before the loss may be gone.
+    """
+
+    site: str
+    since_us: int  # 0: from its beginning
+    found_us: int
+    witness: str  # the site that remembered more
+    settlement: Settlement | None = None  # until then, the site takes part in no job
+
+
 class Manifest(Struct, frozen=True, kw_only=True):
     """Everything about a version but its blocks.
 
@@ -42,6 +64,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     coordinator: str = ""
     cuts: dict[str, Cut] = field(default_factory=dict)  # by site
     kept_previous_cut: list[str] = field(default_factory=list)  # sites whose newer rows are out
+    losses: list[Loss] = field(default_factory=list)  # of every site, ever
     seconds: float | None = None  # from submission until readable everywhere
     wan_bytes: int | None = None
     link_bytes: dict[str, dict[str, int]] = field(default_factory=dict)  # sender, then receiver

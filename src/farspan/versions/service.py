@@ -87,6 +87,11 @@ class VersionService:
         history = self._table.state.models.get(model)
         return history.latest if history else None
 
+    def highest(self, model: str) -> int:
+        """The highest version ever published here, or 0."""
+        history = self._table.state.models.get(model)
+        return max(0, history.highest) if history else 0
+
     def manifest(self, model: str, number: int) -> Manifest | None:
         """The manifest of a version that is held, published or not."""
         held = self._table.state.find(model, number)

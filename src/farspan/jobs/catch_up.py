@@ -1,0 +1,102 @@
+"""Fetches what the other sites know and this one has lost: datasets, models and versions."""
+
+import asyncio
+import logging
+
+from farspan.concurrency import together
+from farspan.errors import Conflict, FarspanError, Forbidden
+from farspan.failpoints import failpoint
+from farspan.jobs import repair
+from farspan.jobs.declarations import PIECE_TIMEOUT_S
+from farspan.jobs.protocol import Inventory, VersionName
+from farspan.jobs.site import RETRY_S, Site
+from farspan.jobs.state import CatchUp, Fetched
+from farspan.rows.api import Dataset
+from farspan.specs import Name
+from farspan.transport.api import Method
+
+LONGEST_PAUSE_S = 30.0
+
+INVENTORY: Method[None, Inventory] = Method("jobs.inventory", None, Inventory)
+PIECE: Method[tuple[str, int], bytes] = Method("jobs.dataset_piece", tuple[Name, int], bytes)
+
+logger = logging.getLogger(__name__)
+
+
+class CatchingUp:
+    """Runs on the leader, and is idle unless the jobs table says that something is missing."""
+
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        site.border.serve(INVENTORY, self._inventory)
+        site.border.serve(PIECE, lambda _peer, request: site.rows.export(*request))
+        site.host.log.while_leader("jobs.catch_up", self._run)
+
+    async def _run(self) -> None:
+        await together([*map(self._keep_asking, self._site.peers), self._keep_fetching()])
+
+    async def _keep_asking(self, peer: str) -> None:
+        site, pause_s = self._site, RETRY_S
+        while True:
+            await site.host.log.until(lambda: peer in site.state.unasked)
+            try:
+                await self._ask(peer)
+                pause_s = RETRY_S
+            except FarspanError as error:
+                logger.warning("cannot catch up with site %s yet: %s", peer, error)
+                await asyncio.sleep(pause_s := min(2 * pause_s, LONGEST_PAUSE_S))
+
+    async def _ask(self, peer: str) -> None:
+        site = self._site
+        inventory = await site.border.call(peer, INVENTORY, None)
+        for dataset in inventory.datasets:
+            try:
+                await self._copy_dataset(peer, dataset)
+            except (Conflict, Forbidden) as error:  # its owner's next declaration reports this
+                logger.warning("site %s has another dataset %s: %s", peer, dataset.name, error)
+        failpoint("jobs.before_catch_up")
+        await site.propose(CatchUp(peer, inventory))
+        failpoint("jobs.after_catch_up")
+
+    async def _copy_dataset(self, peer: str, dataset: Dataset) -> None:
+        site = self._site
+        columns = next((d.columns for d in site.rows.datasets() if d.name == dataset.name), 0)
+        while columns < dataset.columns:
+            request = (dataset.name, columns)
+            piece = await site.border.call(peer, PIECE, request, timeout_s=PIECE_TIMEOUT_S)
+            before, columns = columns, (await site.rows.adopt(dataset.owner, piece)).columns
+            if columns == before:
+                raise Conflict(f"its columns from {before} on do not fit this site's")
+
+    async def _keep_fetching(self) -> None:
+        site, pause_s = self._site, RETRY_S
+        while True:
+            await site.host.log.until(lambda: site.state.wanted)
+            for model, version in list(site.state.wanted.items()):
+                try:
+                    await self._fetch(model, version)
+                    pause_s = RETRY_S
+                except FarspanError as error:
+                    logger.warning("cannot fetch the latest version of %s yet: %s", model, error)
+                    await asyncio.sleep(pause_s := min(2 * pause_s, LONGEST_PAUSE_S))
+
+    async def _fetch(self, model: str, version: VersionName) -> None:
+        site = self._site
+        if site.versions.highest(model) < version.number:
+            await repair.copy_version(site, model, version.number)
+        await site.propose(Fetched(model, version))
+
+    async def _inventory(self, _peer: str, _request: None) -> Inventory:
+        site = self._site
+        await site.host.log.sync()
+        models, versions = site.state.models, site.versions
+        return Inventory(
+            datasets=site.rows.datasets(),
+            models=list(models.values()),
+            numbers={m: max(site.state.highest_number(m), versions.highest(m)) for m in models},
+            latest={
+                model: VersionName(manifest.version, manifest.job)
+                for model in models
+                if (manifest := versions.manifest(model, versions.latest(model) or 0))
+            },
+        )

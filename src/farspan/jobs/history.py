@@ -1,0 +1,101 @@
+"""How far each site's history has got, as the other sites remember it. No I/O and no clock.
+
+A site logs a mark, then offers it to another site, which remembers it. Only one mark is on offer
+to each site at a time. So a site that is shown any other mark above the last confirmed one has
+lost the part of its log that had it, however much it has logged since.
+"""
+
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+from farspan.versions.api import Loss, Settlement
+
+
+class Mark(Struct, frozen=True, order=True, array_like=True):
+    """A place in a site's log. The time is an entry's, so no two branches of a log share one."""
+
+    epoch: int = 0  # rises with each loss
+    time_us: int = 0
+
+
+class Told(Struct, frozen=True, array_like=True):
+    """The marks of this site that another site may remember."""
+
+    confirmed: Mark = Mark()
+    offered: Mark = Mark()
+
+    def explains(self, remembered: Mark) -> bool:
+        """Whether a mark is in this site's past, or in a part of it that is known to be lost."""
+        return (
+            remembered.epoch < self.offered.epoch
+            or remembered <= self.confirmed
+            or remembered == self.offered
+        )
+
+
+class Remembered(Struct, frozen=True, array_like=True):
+    """What one site keeps of another's history."""
+
+    mark: Mark = Mark()
+    losses: tuple[Loss, ...] = ()
+
+
+class History(Struct):
+    """Part of the jobs table, so that finding a loss and refusing the open jobs are one step."""
+
+    epoch: int = 0
+    losses: tuple[Loss, ...] = ()
+    told: dict[str, Told] = field(default_factory=dict)  # by other site
+    heard: dict[str, Remembered] = field(default_factory=dict)
+    earliest_cutoffs_us: dict[str, int] = field(default_factory=dict)  # by dataset, after a reload
+
+    def told_to(self, peer: str) -> Told:
+        return self.told.get(peer, Told())
+
+    def heard_from(self, peer: str) -> Remembered:
+        return self.heard.get(peer, Remembered())
+
+    def open_loss(self) -> Loss | None:
+        """This site's earliest loss that its admin has not settled."""
+        unsettled = [loss for loss in self.losses if loss.settlement is None]
+        return min(unsettled, key=lambda loss: loss.since_us, default=None)
+
+    def offer(self, peer: str, time_us: int) -> None:
+        told = self.told_to(peer)
+        if told.offered == told.confirmed:
+            self.told[peer] = Told(told.confirmed, Mark(self.epoch, time_us))
+
+    def hear(self, peer: str, told: Told, losses: tuple[Loss, ...]) -> None:
+        """Remember a site's new mark, unless the site cannot account for the old one."""
+        old = self.heard_from(peer)
+        if told.explains(old.mark):
+            self.heard[peer] = Remembered(told.offered, _union(old.losses, losses))
+
+    def check(self, site: str, peer: str, remembered: Remembered, time_us: int) -> Loss | None:
+        """Take in what `peer` remembers of this site, and return the loss if it shows a new one."""
+        told = self.told_to(peer)
+        self.losses = _union(self.losses, remembered.losses)
+        if remembered.mark == told.offered:
+            self.told[peer] = Told(told.offered, told.offered)
+        if told.explains(remembered.mark):
+            return None
+        loss = Loss(site=site, witness=peer, since_us=told.confirmed.time_us, found_us=time_us)
+        self.losses += (loss,)
+        self.epoch = remembered.mark.epoch + 1
+        mark = Mark(self.epoch, time_us)
+        self.told = {other: Told(each.confirmed, mark) for other, each in self.told.items()}
+        return loss
+
+    def settle(self, settlement: Settlement, last_changes_us: dict[str, int]) -> None:
+        if self.open_loss():
+            self.earliest_cutoffs_us = last_changes_us
+            self.losses = tuple(
+                replace(loss, settlement=loss.settlement or settlement) for loss in self.losses
+            )
+
+
+def _union(ours: tuple[Loss, ...], theirs: tuple[Loss, ...]) -> tuple[Loss, ...]:
+    """A site may also lose the record of a loss, or of its settlement."""
+    settled_last = sorted(ours + theirs, key=lambda loss: loss.settlement is not None)
+    by_time = {loss.found_us: loss for loss in settled_last}
+    return tuple(by_time[found_us] for found_us in sorted(by_time))

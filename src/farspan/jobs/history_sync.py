@@ -1,0 +1,109 @@
+"""Tells the other sites how far this site's history has got, and learns if it has lost any."""
+
+import asyncio
+import contextlib
+import logging
+import time
+
+from farspan.concurrency import together, wait_at_most
+from farspan.errors import FarspanError, Unavailable
+from farspan.failpoints import failpoint
+from farspan.jobs.history import Remembered, Told
+from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, Site
+from farspan.jobs.state import CheckMark, HearMark, OfferMark
+from farspan.transport.api import Method
+from farspan.versions.api import Loss
+
+TELL_EVERY_S = 1.0  # while rows keep arriving
+BURST_S = 5.0  # the first few changes after a quiet time are told at once
+LONGEST_PAUSE_S = 300.0  # between tries of a site that is away
+
+Request = tuple[Told, tuple[Loss, ...]]
+HISTORY: Method[Request, Remembered] = Method("jobs.history", Request, Remembered)
+
+logger = logging.getLogger(__name__)
+
+
+class HistorySync:
+    """Runs on the leader. It sends nothing while nothing changes."""
+
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._checked: set[str] = set()
+        site.border.serve(HISTORY, self._hear)
+        site.host.log.while_leader("jobs.tell_history", self._run)
+
+    def checked(self) -> bool:
+        """Whether every site has compared this site's past with its memory, under this leader."""
+        return self._checked.issuperset(self._site.peers)
+
+    async def tell_all(self, job: str) -> None:
+        """At a job's expense: return once every site remembers this site's log as it is now."""
+
+        async def persist(peer: str) -> None:
+            while True:
+                with contextlib.suppress(Unavailable):
+                    return await self._tell(peer, job)
+                await asyncio.sleep(RETRY_S)
+
+        await together(map(persist, self._site.peers))
+
+    async def _run(self) -> None:
+        try:
+            await together(map(self._keep_told, self._site.peers))
+        finally:
+            self._checked.clear()
+
+    async def _keep_told(self, peer: str) -> None:
+        log, pause_s, due_s = self._site.host.log, TELL_EVERY_S, 0.0
+        while True:
+            progress, signs = self._progress(peer), self._signs_of_life(peer)
+            try:
+                await self._tell(peer, None)
+            except FarspanError as error:
+                logger.info("site %s has not heard how far this site has got: %s", peer, error)
+                await asyncio.sleep(TELL_EVERY_S)
+                await wait_at_most(log.until(lambda: self._signs_of_life(peer) != signs), pause_s)  # noqa: B023
+                pause_s = min(4 * pause_s, LONGEST_PAUSE_S)
+            else:
+                due_s = max(due_s, time.monotonic() - BURST_S) + TELL_EVERY_S
+                await log.until(lambda: self._progress(peer) != progress)  # noqa: B023
+                await asyncio.sleep(due_s - time.monotonic())
+                pause_s = TELL_EVERY_S
+
+    def _progress(self, peer: str) -> object:
+        """Changes with all that this site must not forget, and when `peer` has forgotten it."""
+        site, history = self._site, self._site.state.history
+        datasets = [(d, site.rows.last_change_us(d.name)) for d in site.rows.datasets()]
+        return (
+            datasets,
+            list(site.state.models),
+            history.losses,
+            history.heard_from(peer).mark.epoch,
+        )
+
+    def _signs_of_life(self, peer: str) -> object:
+        """Changes when a site that was away is worth another try."""
+        state = self._site.state
+        return state.history.heard_from(peer), dict(state.numbers)
+
+    async def _tell(self, peer: str, job: str | None) -> None:
+        site = self._site
+        since_us = site.host.log.applied_time_us
+        while (told := site.state.history.told_to(peer)).confirmed.time_us <= since_us:
+            if told.offered == told.confirmed:
+                await site.propose(OfferMark(peer))
+                continue
+            request = (told, site.state.history.losses)
+            failpoint("jobs.before_tell_history")
+            answer = await site.border.call(
+                peer, HISTORY, request, job=job, timeout_s=CALL_TIMEOUT_S
+            )
+            failpoint("jobs.after_tell_history")
+            await site.propose(CheckMark(site.name, peer, answer, site.peers))
+        self._checked.add(peer)
+        site.news.fire()
+
+    async def _hear(self, peer: str, request: Request) -> Remembered:
+        await self._site.propose(HearMark(peer, *request))
+        return self._site.state.history.heard_from(peer)
