@@ -2,10 +2,12 @@
 
 import asyncio
 import json
+import pickle
 import threading
 from contextlib import ExitStack
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -13,10 +15,15 @@ import scipy.sparse
 from msgspec.structs import replace
 from sklearn.decomposition import PCA
 from sklearn.feature_extraction.text import TfidfTransformer
+from sklearn.frozen import FrozenEstimator
+from sklearn.linear_model import Ridge
+from sklearn.model_selection import cross_val_score
+from sklearn.pipeline import make_pipeline
 
-from farspan import Client
+from farspan import Client, Model
 from farspan.cli import main
 from farspan.client.export import export
+from farspan.client.items import ItemNames, LocalCatalogue
 from farspan.errors import BadInput, NotFound, Unavailable
 from farspan.report.html import render
 from farspan.rows.service import RowService
@@ -136,24 +143,14 @@ def test_a_table_is_scored_by_the_names_of_its_columns(client):
     close(model.transform(few), model.transform([{"NA": 2}, {"007": 5}]))
 
 
-class Frame(np.ndarray):
-    """Like a pandas frame, whose labels need not be text."""
-
-    @classmethod
-    def of(cls, values, labels):
-        frame = np.asarray(values).view(cls)
-        frame.columns = labels
-        return frame
-
-
 def test_integer_labels_are_never_passed_over(client):
-    model, backwards = client.model("m"), Frame.of(X[:, ::-1], range(COLUMNS)[::-1])
-    close(model.transform(Frame.of(X, range(COLUMNS))), PLAIN.transform(X))
+    model, backwards = client.model("m"), pd.DataFrame(X).iloc[:, ::-1]
+    close(model.transform(pd.DataFrame(X)), PLAIN.transform(X))
     with pytest.raises(BadInput, match=r"rename\(columns=str\)"):
         model.transform(backwards)
-    model.names.has_catalogue = False
+    model.names = ItemNames(LocalCatalogue(None), COLUMNS)
     close(model.transform(backwards), PLAIN.transform(X))
-    close(model.transform(Frame.of([[2, 5]], [70, 3])), model.transform([{70: 2, 3: 5}]))
+    close(model.transform(pd.DataFrame({70: [2], 3: [5]})), model.transform([{70: 2, 3: 5}]))
 
 
 def test_rows_of_another_form_are_told_the_forms_that_work(client):
@@ -256,6 +253,61 @@ def test_an_export_leaves_nothing_of_another_version_in_the_other_format(client,
     assert not (tmp_path / "components.npy").exists() and not (tmp_path / "mean.npy").exists()
     export(client.model("m", 1), tmp_path)
     assert not (tmp_path / "items.parquet").exists()
+
+
+def same_model(copy, model):
+    assert copy.manifest == model.manifest and copy.feature_names_in_ == NAMES
+    rows = [{"NA": 2, "item 70": 1}, {"007": 1}]
+    np.testing.assert_allclose(copy.transform(rows), model.transform(rows), rtol=1e-12)
+    close(copy.reconstruction_error(X), model.reconstruction_error(X))
+    assert [s.item for s in copy.recommend(rows)[0]] == [s.item for s in model.recommend(rows)[0]]
+
+
+def test_a_pickle_has_its_version_and_no_keys(client, monkeypatch):
+    model = client.model("m", 1, ignore_unknown=True)
+    pickled = pickle.dumps(model)
+    for secret in (b"PRIVATE KEY", b"CERTIFICATE", bytes(client.connection.profile), b"127.0."):
+        assert secret not in pickled
+    with monkeypatch.context() as patch:
+        patch.delattr(type(client.connection), "request")
+        copy = pickle.loads(pickled)
+        copy.recommend([{"NA": 1, "newer item": 1}])
+    same_model(copy, model)
+
+
+@pytest.mark.parametrize("format", ["npy", "parquet"])
+@pytest.mark.parametrize("version", [1, 2])
+def test_a_saved_model_opens_with_no_site(client, tmp_path, format, version):
+    model = client.model("m", version)
+    model.save(tmp_path, format)
+    same_model(Model.load(tmp_path), model)
+    Model.load(tmp_path).save(tmp_path)
+    same_model(Model.load(tmp_path), model)
+
+
+@pytest.mark.parametrize(
+    "name", ["components.npy", "mean.npy", "idf.npy", "items.json", "manifest.json"]
+)
+def test_a_damaged_folder_is_refused(client, tmp_path, name):
+    client.model("m", 1).save(tmp_path)
+    path = tmp_path / name
+    whole = path.read_bytes()
+    changed = whole[:-3] + bytes([whole[-3] ^ 1]) + whole[-2:]
+    for content in (whole[:-9], b"", *([changed] if name != "manifest.json" else []), None):
+        path.unlink() if content is None else path.write_bytes(content)
+        with pytest.raises(BadInput, match=str(tmp_path)):
+            Model.load(tmp_path)
+
+
+@pytest.mark.parametrize("wrap", [lambda model: model, FrozenEstimator])
+def test_the_model_is_a_step_of_a_pipeline(client, wrap):
+    y, rows = X[:, :5].sum(axis=1), scipy.sparse.csr_array(X)
+    ours = make_pipeline(wrap(client.model("m")), Ridge())
+    theirs = make_pipeline(FrozenEstimator(PLAIN), Ridge())
+    close(cross_val_score(ours, rows, y, error_score="raise"), cross_val_score(theirs, X, y))
+    close(pickle.loads(pickle.dumps(ours.fit(rows, y))).predict(X), theirs.fit(X, y).predict(X))
+    assert list(ours[:-1].get_feature_names_out()) == list(PLAIN.get_feature_names_out())
+    close(make_pipeline(wrap(client.model("m"))).transform(X), PLAIN.transform(X))
 
 
 def test_the_report_keeps_item_names_as_text(client):

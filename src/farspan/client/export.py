@@ -4,18 +4,20 @@ import tempfile
 from collections.abc import Mapping
 from contextlib import ExitStack
 from pathlib import Path
-from typing import BinaryIO, Literal
+from typing import TYPE_CHECKING, BinaryIO, Literal
 
 import msgspec
 import numpy as np
 
-from farspan.client.model import Model
+from farspan.client.saved import MANIFEST, NAMES_DIGEST, names_digest
 from farspan.disk import sync_path, writing_to
 from farspan.errors import BadInput
 
+if TYPE_CHECKING:
+    from farspan.client.model import Model
+
 Format = Literal["npy", "parquet"]
 
-_MANIFEST = "manifest.json"
 # What an earlier export may have written, and this one may not overwrite.
 _OPTIONAL_FILES = (
     "components.npy", "mean.npy", "idf.npy", "rotation.npy", "items.json", "items.parquet",
@@ -23,7 +25,7 @@ _OPTIONAL_FILES = (
 
 
 def export(
-    model: Model,
+    model: "Model",
     folder: str | Path,
     format: Format = "npy",
     extra: Mapping[str, object] | None = None,
@@ -37,11 +39,14 @@ def export(
         make_output_folder(folder)
         with tempfile.TemporaryDirectory(prefix=".export-", dir=folder) as name:
             draft = Path(name)
-            writers[format](model, draft)
+            names = model.feature_names_in_
+            writers[format](model, names, draft)
             np.save(draft / "explained_variance.npy", model.explained_variance_)
             if model.rotation_ is not None:
                 np.save(draft / "rotation.npy", model.rotation_)
-            (draft / _MANIFEST).write_bytes(_manifest(model, extra or {}))
+            (draft / MANIFEST).write_bytes(
+                _manifest(model, {NAMES_DIGEST: names_digest(names), **(extra or {})})
+            )
             _move_in(draft, folder)
 
 
@@ -58,16 +63,16 @@ def _move_in(draft: Path, folder: Path) -> None:
     paths = list(draft.iterdir())
     for path in paths:
         sync_path(path)
-    for stale in (_MANIFEST, *_OPTIONAL_FILES):
+    for stale in (MANIFEST, *_OPTIONAL_FILES):
         (folder / stale).unlink(missing_ok=True)
     sync_path(folder)
-    for step in ([path for path in paths if path.name != _MANIFEST], [draft / _MANIFEST]):
+    for step in ([path for path in paths if path.name != MANIFEST], [draft / MANIFEST]):
         for path in step:
             path.replace(folder / path.name)
         sync_path(folder)
 
 
-def _manifest(model: Model, extra: Mapping[str, object]) -> bytes:
+def _manifest(model: "Model", extra: Mapping[str, object]) -> bytes:
     """The manifest with its solution's fields at the top level."""
     fields = msgspec.to_builtins(model.manifest)
     solution = fields.pop("solution")
@@ -75,7 +80,7 @@ def _manifest(model: Model, extra: Mapping[str, object]) -> bytes:
     return msgspec.json.format(msgspec.json.encode({**solution, **fields, **extra})) + b"\n"
 
 
-def _write_npy(model: Model, folder: Path) -> None:
+def _write_npy(model: "Model", names: list[str] | None, folder: Path) -> None:
     k, columns = model.n_components_, model.n_features_in_
     with ExitStack() as stack:
 
@@ -95,15 +100,15 @@ def _write_npy(model: Model, folder: Path) -> None:
             mean.write(block.mean.tobytes())
             if idf and block.idf is not None:
                 idf.write(block.idf.tobytes())
-    if (names := model.feature_names_in_) is not None:
+    if names is not None:
         (folder / "items.json").write_bytes(msgspec.json.encode(names))
 
 
-def _write_parquet(model: Model, folder: Path) -> None:
+def _write_parquet(model: "Model", names: list[str] | None, folder: Path) -> None:
     import pyarrow as pa
     import pyarrow.parquet as pq
 
-    names, writer = model.feature_names_in_, None
+    writer = None
     with ExitStack() as stack:
         for start, block in model.blocks():
             stop = start + len(block.mean)

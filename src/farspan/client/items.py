@@ -1,7 +1,8 @@
 """Translates between item names and a version's column indices."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import cached_property
+from typing import Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,60 +17,110 @@ Item = str | int
 """A name in the dataset's catalogue, or a column index. The name "7" is not the index 7."""
 
 
-class ItemNames:
-    """The first `width` items of a dataset. A catalogue only grows, so these never change."""
+class Catalogue(Protocol):
+    """A dataset's item names. It only grows, so an answer never changes."""
 
-    def __init__(self, connection: Connection, dataset: str, width: int) -> None:
-        self.width = width
+    @property
+    def exists(self) -> bool: ...
+    def all(self) -> list[str]: ...
+    def names_of(self, columns: Sequence[int]) -> list[str]: ...
+    def columns_of(self, names: Sequence[str]) -> list[int | None]: ...
+
+
+class SiteCatalogue:
+    """Asks the site for the names that it needs."""
+
+    def __init__(self, connection: Connection, dataset: str) -> None:
         self._rows = RowsClient(connection)
         self._dataset = dataset
         self._known: dict[str, int] = {}
 
-    def all(self) -> list[str] | None:
-        """Every name, or None if the dataset's columns are plain integers."""
-        return self._rows.catalogue(self._dataset)[: self.width] if self.has_catalogue else None
+    @cached_property
+    def exists(self) -> bool:
+        return self._rows.dataset(self._dataset).catalogue_digest is not None
 
-    def of(self, columns: list[int]) -> list[Item]:
-        """The names of columns, or the indices themselves if there is no catalogue."""
-        if not self.has_catalogue:
-            return list(columns)
+    def all(self) -> list[str]:
+        return self._rows.catalogue(self._dataset)
+
+    def names_of(self, columns: Sequence[int]) -> list[str]:
         distinct = list(set(columns))
         names = dict(zip(distinct, self._rows.names_of(self._dataset, distinct), strict=True))
         return [names[column] for column in columns]
 
-    def columns(self, items: Iterable[Item], allow_unknown: bool = False) -> NDArray[np.int64]:
-        """The column of each item. An unknown one is an error, or if allowed, gets `width`."""
-        if isinstance(items, str):
-            raise BadInput(f"items must be a list; put the single item {items!r} in one")
-        given = items.tolist() if isinstance(items, np.ndarray) else list(items)
-        found = self._find({item for item in given if isinstance(item, str)})
-        numbers = [found[item] if isinstance(item, str) else item for item in given]
-        columns = np.array(numbers or np.empty(0, np.int64))
-        if columns.dtype.kind not in "iu" or columns.ndim != 1:
-            raise BadInput("each item must be a name or a whole number")
-        unknown = (columns < 0) | (columns >= self.width)
-        if unknown.any() and not allow_unknown:
-            item = given[unknown.argmax()]
-            raise NotFound(f"item {item!r} is not among the version's {self.width} items")
-        return np.where(unknown, self.width, columns).astype(np.int64)
-
-    @cached_property
-    def has_catalogue(self) -> bool:
-        """Whether the items have names."""
-        return self._rows.dataset(self._dataset).catalogue_digest is not None
-
-    def _find(self, names: set[str]) -> dict[str, int]:
-        if not names:
-            return {}
-        if not self.has_catalogue:
-            raise BadInput(
-                f"dataset {self._dataset} has no item names, so {min(names)!r} must be an integer"
-            )
-        found = {name: self._known.get(name, -1) for name in names}
-        if new := [name for name, column in found.items() if column < 0]:
+    def columns_of(self, names: Sequence[str]) -> list[int | None]:
+        found = {name: self._known.get(name) for name in names}
+        if new := [name for name, column in found.items() if column is None]:
             columns = self._rows.columns_of(self._dataset, new)
             learnt = {n: c for n, c in zip(new, columns, strict=True) if c is not None}
             found |= learnt
             if len(self._known) + len(learnt) <= _MAX_KNOWN_NAMES:
                 self._known.update(learnt)
-        return found
+        return [found[name] for name in names]
+
+
+class LocalCatalogue:
+    """Has every name in memory, or None for a dataset of numbered columns."""
+
+    def __init__(self, names: list[str] | None) -> None:
+        self.exists = names is not None
+        self._names = names or []
+
+    def all(self) -> list[str]:
+        return self._names
+
+    def names_of(self, columns: Sequence[int]) -> list[str]:
+        return [self._names[column] for column in columns]
+
+    def columns_of(self, names: Sequence[str]) -> list[int | None]:
+        return list(map(self._columns.get, names))
+
+    @cached_property
+    def _columns(self) -> dict[str, int]:
+        return {name: column for column, name in enumerate(self._names)}
+
+
+class ItemNames:
+    """The first `width` items of a dataset."""
+
+    def __init__(self, catalogue: Catalogue, width: int) -> None:
+        self.width = width
+        self._catalogue = catalogue
+
+    @property
+    def has_catalogue(self) -> bool:
+        """Whether the items have names."""
+        return self._catalogue.exists
+
+    def all(self) -> list[str] | None:
+        """Every name, or None if the dataset's columns are plain integers."""
+        return self._catalogue.all()[: self.width] if self.has_catalogue else None
+
+    def of(self, columns: list[int]) -> Sequence[Item]:
+        """The names of columns, or the indices themselves if there is no catalogue."""
+        return self._catalogue.names_of(columns) if self.has_catalogue else columns
+
+    def columns(self, items: Iterable[Item], allow_unknown: bool = False) -> NDArray[np.int64]:
+        """The column of each item. If unknown ones are allowed, each gets one from `width` on."""
+        if isinstance(items, str):
+            raise BadInput(f"items must be a list; put the single item {items!r} in one")
+        given = items.tolist() if isinstance(items, np.ndarray) else list(items)
+        found = self._find(list({item for item in given if isinstance(item, str)}))
+        numbers = [found[item] if isinstance(item, str) else item for item in given]
+        columns = np.array(numbers or np.empty(0, np.int64))
+        if columns.dtype.kind not in "iu" or columns.ndim != 1:
+            raise BadInput("each item must be a name or a whole number")
+        unknown = np.flatnonzero((columns < 0) | (columns >= self.width))
+        if len(unknown) and not allow_unknown:
+            item = given[unknown[0]]
+            raise NotFound(f"item {item!r} is not among the version's {self.width} items")
+        columns, places = columns.astype(np.int64), dict[Item, int]()
+        columns[unknown] = [places.setdefault(given[i], self.width + len(places)) for i in unknown]
+        return columns
+
+    def _find(self, names: list[str]) -> dict[str, int]:
+        if not names:
+            return {}
+        if not self.has_catalogue:
+            raise BadInput(f"the dataset has no item names, so {min(names)!r} must be an integer")
+        columns = self._catalogue.columns_of(names)
+        return {n: -1 if c is None else c for n, c in zip(names, columns, strict=True)}

@@ -2,17 +2,24 @@
 
 from collections.abc import Iterable
 from functools import cached_property
+from pathlib import Path
 from typing import Any, Self
 
+import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from farspan.client.connection import Connection
-from farspan.client.items import Item, ItemNames
-from farspan.client.scoring import Best, Rows, Scored, as_matrix, renumber, threaded_product
-from farspan.client.versions import CACHE_BYTES, PinnedVersion
+from farspan.client.estimator import FittedTransformer
+from farspan.client.export import Format, export
+from farspan.client.index import Index
+from farspan.client.items import Catalogue, Item, ItemNames, LocalCatalogue
+from farspan.client.local import LocalVersion
+from farspan.client.matrices import Rows, as_matrix
+from farspan.client.saved import read_folder
+from farspan.client.scoring import Best, Scored, renumber, threaded_product
+from farspan.client.versions import PinnedVersion
 from farspan.errors import BadInput
-from farspan.versions.api import Opened
+from farspan.versions.api import Manifest
 from farspan.versions.block import Block, Floats
 from farspan.weighting import weigh
 
@@ -20,10 +27,13 @@ Doubles = NDArray[np.float64]
 
 _ZERO_VARIANCE = 1e-10  # as a share of the first component's
 _SCORES_AT_ONCE = 2**22
-_SEPARATION = 1e-30  # keeps an item without loadings from dividing by zero
+_NO_LOADINGS = 1e-10  # below this length, an item's loadings are rounding errors
+_ROUNDING = 1e-5  # relative, of float32 sums
+_NO_PAIRS = 0.5  # the mean correlation that is assumed for a row of fewer than two items
+_PICKLE_FORMAT = 1
 
 
-class Model:
+class Model(FittedTransformer):
     """Loads what each call needs, always from the same version. Safe to share between threads.
 
     With `ignore_unknown`, scoring drops items that are newer than the version or not in the
@@ -32,12 +42,11 @@ class Model:
 
     def __init__(
         self,
-        connection: Connection,
-        opened: Opened,
-        cache_bytes: float = CACHE_BYTES,
+        source: PinnedVersion | LocalVersion,
+        catalogue: Catalogue,
         ignore_unknown: bool = False,
     ) -> None:
-        self.manifest = manifest = opened.manifest
+        self.manifest = manifest = source.manifest
         solution = manifest.solution
         self.name, self.version = manifest.model.name, manifest.version
         self.ignore_unknown = ignore_unknown
@@ -57,11 +66,51 @@ class Model:
         """(k, the parent's k): `scores @ rotation_` is on the parent's axes."""
         if solution.rotation is not None:
             self.rotation_ = np.frombuffer(solution.rotation, "<f4").reshape(solution.k, -1)
-        self.names = ItemNames(connection, manifest.model.dataset, solution.columns)
-        self._pinned = PinnedVersion(connection, opened, cache_bytes)
-        self.blocks = self._pinned.blocks
-        self._mean_scores = np.array(opened.mean_products[:-1])
-        self._mean_square = opened.mean_products[-1]
+        self.names = ItemNames(catalogue, solution.columns)
+        self._source = source
+        self.blocks = self._source.blocks
+        self._mean_scores = np.array(source.mean_products[:-1])
+        self._mean_square = source.mean_products[-1]
+
+    @classmethod
+    def load(cls, folder: str | Path, ignore_unknown: bool = False) -> Self:
+        """Open what `save`, `farspan version export` or `farspan fit` wrote. It needs no site."""
+        version, names = read_folder(Path(folder))
+        return cls(version, LocalCatalogue(names), ignore_unknown)
+
+    def save(self, folder: str | Path, format: Format = "npy") -> None:
+        """Write the version into a folder, a block at a time."""
+        export(self, folder, format)
+
+    def download(self) -> Self:
+        """The same model, whole in memory with its item names. It needs no site."""
+        if isinstance(self._source, LocalVersion):
+            return self
+        catalogue = LocalCatalogue(self.names.all())
+        return type(self)(LocalVersion.of(self._source), catalogue, self.ignore_unknown)
+
+    def __getstate__(self) -> dict[str, Any]:
+        """The whole version as plain data, with nothing of the connection."""
+        source = self._source
+        local = source if isinstance(source, LocalVersion) else LocalVersion.of(source)
+        return {
+            "format": _PICKLE_FORMAT,
+            "manifest": msgspec.json.encode(self.manifest),
+            "arrays": tuple(local.whole),  # an index that shares them pickles them once
+            "mean_products": local.mean_products,
+            "names": self.names.all(),
+            "ignore_unknown": self.ignore_unknown,
+        }
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        if state["format"] != _PICKLE_FORMAT:
+            raise BadInput(
+                f"the pickled model has format {state['format']}, "
+                f"but this release reads only {_PICKLE_FORMAT}"
+            )
+        manifest = msgspec.json.decode(state["manifest"], type=Manifest)
+        version = LocalVersion(manifest, Block(*state["arrays"]), state["mean_products"])
+        Model.__init__(self, version, LocalCatalogue(state["names"]), state["ignore_unknown"])
 
     def __repr__(self) -> str:
         shape = f"{self.n_components_} components of {self.n_features_in_} items"
@@ -69,7 +118,7 @@ class Model:
 
     def close(self) -> None:
         """Let the site retire this version in due course."""
-        self._pinned.release()
+        self._source.release()
 
     def __enter__(self) -> Self:
         return self
@@ -110,7 +159,13 @@ class Model:
 
     def lookup(self, items: Iterable[Item]) -> Block:
         """The loadings (n, k), means and IDFs of items, given by name or column index."""
-        return self._pinned.items(self.names.columns(items))
+        return self._source.items(self.names.columns(items))
+
+    def matrix(self, rows: Rows) -> Any:
+        """Rows of any form as a CSR array (rows, D) of their raw values."""
+        matrix = as_matrix(rows, self.names, self.ignore_unknown)
+        width = self.n_features_in_
+        return matrix[:, :width] if matrix.shape[1] > width else matrix
 
     def transform(self, rows: Rows) -> Doubles:
         """The scores (rows, k), after the model's weighting and centring."""
@@ -137,9 +192,35 @@ class Model:
         result: Doubles = np.square(self.transform(rows)[:, real]) @ (1 / variance[real])
         return result
 
+    def fraud_score(self, rows: Rows) -> Doubles:
+        """How badly each row's items go together: about 1 for random items, and less for real ones.
+
+        It is 1, less the mean correlation between pairs of the row's known items, plus the share
+        of its items that are unknown. A negative value turns its item's correlations round.
+        Busy users make all items correlate, so a row's product with the mean is held fixed.
+        """
+        matrix = as_matrix(rows, self.names, allow_unknown=True)
+        x, block = self._narrowed(matrix[:, : self.n_features_in_].sign())
+        directions = self._directions(block.components, apart_from=self._mean_scores)
+        own = abs(x) @ np.einsum("ij,ij->i", directions, directions, dtype=np.float64)
+        products = np.square(threaded_product(x, directions)).sum(axis=1) - own
+        known, given = np.diff(x.indptr).astype(np.float64), np.diff(matrix.indptr)
+        correlation = np.where(known > 1, products / np.maximum(known * (known - 1), 1), _NO_PAIRS)
+        score: Doubles = 1 - correlation + (given - known) / np.maximum(given, 1)
+        return score
+
     def recommend(self, rows: Rows, n: int = 10, exclude_seen: bool = True) -> list[list[Scored]]:
         """For each row, the `n` items with the highest reconstructed value, best first."""
-        matrix = as_matrix(rows, self.names, self.ignore_unknown)
+        return self.best_items(self.matrix(rows), n, exclude_seen).ranked(self.names)
+
+    def index(self, sample: Rows, n: int = 10, recall: float = 0.95) -> Index:
+        """A faster `recommend`, tuned to give rows like `sample` that share of their top `n`."""
+        local = self.download()
+        assert isinstance(local._source, LocalVersion)
+        return Index(local, local._source, sample, n, recall)
+
+    def best_items(self, matrix: Any, n: int, exclude_seen: bool = True) -> Best:
+        """The exact scan behind `recommend`, of rows that `matrix` has checked."""
         scores = self.transform(matrix).astype(np.float32)
         best, by_column = Best(len(scores), n), matrix.tocsc()
         for start, block in self.blocks():
@@ -154,22 +235,14 @@ class Model:
                     here = (seen_rows >= first) & (seen_rows < first + step)
                     values[seen_rows[here] - first, seen_columns[here]] = -np.inf
                 best.offer(chunk, start, values)
-        return best.ranked(self.names)
+        return best
 
     def similar_items(self, item: Item, n: int = 10) -> list[Scored]:
         """The `n` other items that correlate most with `item`, within the model's subspace."""
-        variance = self.explained_variance_
-        weight = (variance / (variance[0] or 1)).astype(np.float32)
-
-        def spread(loadings: Floats) -> Floats:
-            result: Floats = np.sqrt(np.square(loadings) @ weight) + np.float32(_SEPARATION)
-            return result
-
         (column,) = self.names.columns([item])
-        own, best = self.lookup([column]).components, Best(1, n)
-        target = own * weight / spread(own)
+        target, best = self._directions(self.lookup([column]).components), Best(1, n)
         for start, block in self.blocks():
-            values = target @ block.components.T / spread(block.components)
+            values = target @ self._directions(block.components).T
             if start <= column < start + len(block.mean):
                 values[0, column - start] = -np.inf
             best.offer(slice(None), start, values)
@@ -185,15 +258,35 @@ class Model:
         signed = loadings[inverse, np.arange(self.n_components_)[:, None]]
         return best.ranked(self.names, signed)
 
-    def _weighted(self, rows: Rows) -> tuple[Any, Block]:
-        """The weighted rows, narrowed to the items that they have, and those items' parameters."""
-        matrix = as_matrix(rows, self.names, self.ignore_unknown)
+    def _directions(self, loadings: Floats, apart_from: Doubles | None = None) -> Floats:
+        """Unit vectors (n, k), whose products are the items' correlations within the subspace.
+
+        With the loadings `apart_from` of another variable, they are partial correlations.
+        """
+        variance = self.explained_variance_.clip(min=0)
+        spread = np.sqrt(variance / (variance[0] or 1))
+        scaled: Floats = loadings * spread.astype(np.float32)
+        floor = np.float32(_NO_LOADINGS)
+        if apart_from is not None and (length := np.linalg.norm(apart_from * spread)):
+            axis = (apart_from * spread / length).astype(np.float32)
+            along = scaled @ axis
+            scaled -= np.outer(along, axis)
+            floor = floor + _ROUNDING * np.abs(along)
+        lengths = np.sqrt(np.einsum("ij,ij->i", scaled, scaled))
+        scaled /= np.where(lengths > floor, lengths, np.inf)[:, None]
+        return scaled
+
+    def _narrowed(self, matrix: Any) -> tuple[Any, Block]:
+        """The rows with only the items that they have, and those items' parameters."""
         used, indices = renumber(matrix.indices, self.n_features_in_)
-        block = self._pinned.items(used)
-        weighting = self.manifest.model.weighting
-        values = weigh(matrix.indptr, indices, matrix.data, weighting, block.idf)
-        arrays = (values.astype(np.float64, copy=False), indices, matrix.indptr)
-        return type(matrix)(arrays, (matrix.shape[0], len(used))), block
+        x = type(matrix)((matrix.data, indices, matrix.indptr), (matrix.shape[0], len(used)))
+        return x, self._source.items(used)
+
+    def _weighted(self, rows: Rows) -> tuple[Any, Block]:
+        x, block = self._narrowed(self.matrix(rows))
+        values = weigh(x.indptr, x.indices, x.data, self.manifest.model.weighting, block.idf)
+        x.data = values.astype(np.float64, copy=False)
+        return x, block
 
     def _scores(self, x: Any, block: Block) -> Doubles:
         scores = threaded_product(x, block.components)

@@ -5,10 +5,11 @@ from typing import TYPE_CHECKING, Any, Self
 
 from farspan.client.audit import AuditClient
 from farspan.client.connection import Connection
+from farspan.client.items import SiteCatalogue
 from farspan.client.jobs import JobsClient
 from farspan.client.model import Model
 from farspan.client.rows import RowsClient
-from farspan.client.versions import CACHE_BYTES, VersionsClient
+from farspan.client.versions import CACHE_BYTES, PinnedVersion, VersionsClient
 
 if TYPE_CHECKING:
     from farspan.client.loading import Loaded
@@ -47,7 +48,8 @@ class Client:
         and whose snapshot is at most `max_age_s` old.
         """
         opened = self.versions.open(name, version, after=after, max_age_s=max_age_s, wait_s=wait_s)
-        return Model(self.connection, opened, cache_bytes, ignore_unknown)
+        catalogue = SiteCatalogue(self.connection, opened.manifest.model.dataset)
+        return Model(PinnedVersion(self.connection, opened, cache_bytes), catalogue, ignore_unknown)
 
     def close(self) -> None:
         """Close idle sockets."""

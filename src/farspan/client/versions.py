@@ -81,6 +81,7 @@ class PinnedVersion:
         self, connection: Connection, opened: Opened, cache_bytes: float = CACHE_BYTES
     ) -> None:
         self.manifest = manifest = opened.manifest
+        self.mean_products = opened.mean_products
         self._connection = connection
         self._path = url("models", manifest.model.name, "versions", manifest.version)
         self._words = record_words(manifest.solution.k, manifest.model.weighting.idf)

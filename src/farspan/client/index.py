@@ -1,0 +1,207 @@
+"""Recommends without scanning every item.
+
+An item's value is the product of a row's scores with its loadings, plus its mean. The items with
+the longest such vectors, the head, are scanned. Faiss proposes candidates among the others, whose
+values are then computed exactly. So the index can miss an item, but never shows a wrong value.
+"""
+
+import math
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from farspan.client.local import LocalVersion
+from farspan.client.matrices import Rows
+from farspan.client.scoring import Best, Scored
+from farspan.config import usable_cores
+from farspan.errors import BadInput
+from farspan.versions.block import Block, Floats
+from farspan.weighting import weigh
+
+if TYPE_CHECKING:
+    from farspan.client.model import Model
+
+HEAD_ITEMS = 2048
+FEWEST_SAMPLE_ROWS = 100
+_MOST_SAMPLE_ROWS = 1000
+_STANDARD_ERRORS = 3  # by which the sample's recall must clear the target
+_FEWEST_TAIL_ITEMS = 8192  # enough to train on
+_TRAINING_ITEMS_PER_LIST = 40
+_ITEMS_AT_ONCE = 2**16
+_VALUES_AT_ONCE = 2**20
+_ROUNDING = 1e-5
+
+
+class Index:
+    """Made by `Model.index`. It pickles, and is safe to share between threads."""
+
+    def __init__(
+        self, model: "Model", version: LocalVersion, sample: Rows, n: int, recall: float
+    ) -> None:
+        if not 0 < recall <= 1:
+            raise BadInput(f"recall is {recall}, but must be above 0 and at most 1")
+        matrix = model.matrix(sample)
+        if (count := matrix.shape[0]) < FEWEST_SAMPLE_ROWS:
+            raise BadInput(f"the sample has {count} rows, but needs {FEWEST_SAMPLE_ROWS} or more")
+        matrix = matrix[np.random.default_rng(0).permutation(count)[:_MOST_SAMPLE_ROWS]]
+        self.model, self.n = model, n
+        self._whole = whole = version.whole
+        self._mean_scores = np.array(version.mean_products[:-1], np.float32)
+        variance = model.explained_variance_
+        self._spread = np.sqrt(variance.clip(min=1e-10 * (variance[0] or 1))).astype(np.float32)
+        lengths = np.einsum("ij,ij,j->i", whole.components, whole.components, self._spread**2)
+        order = np.argsort(-(lengths + whole.mean**2), kind="stable")
+        head = HEAD_ITEMS if len(order) >= HEAD_ITEMS + _FEWEST_TAIL_ITEMS else len(order)
+        self._head = np.sort(order[:head])
+        self._head_loadings = whole.components[self._head]
+        self._tail: _Tail | None = None
+        self.probes: int | None = 0
+        """How many of Faiss's lists a row searches, or None if only an exact scan will do."""
+        self.recall = 1.0
+        """The share of the exact top `n` that the sample got."""
+        exact = model.best_items(matrix, n)
+        if self._reaches(recall, matrix, exact):
+            return
+        if head < len(order):
+            self._tail = _Tail(self._whole, order[head:], self._spread)
+            for probes in self._tail.efforts():
+                self.probes = probes
+                if self._reaches(recall, matrix, exact):
+                    return
+        self._tail, self.probes, self.recall = None, None, 1.0
+
+    def recommend(self, rows: Rows) -> list[list[Scored]]:
+        """Like `Model.recommend(rows, n)`: for each row, unseen items and their values."""
+        parts = self._parts(self.model.matrix(rows))
+        return [picks for best in parts for picks in best.ranked(self.model.names)]
+
+    def _reaches(self, recall: float, matrix: Any, exact: Best) -> bool:
+        found = np.vstack([best.values for best in self._parts(matrix)])
+        wanted = np.isfinite(exact.values)
+        worst = np.where(wanted, exact.values, np.inf).min(axis=1, keepdims=True)
+        # A tie with the last of the exact items is as good as that item.
+        hits = (found >= np.where(worst > 0, 1 - _ROUNDING, 1 + _ROUNDING) * worst).sum(axis=1)
+        shares = np.where(wanted.any(axis=1), hits / wanted.sum(axis=1).clip(min=1), 1)
+        self.recall = float(shares.mean())
+        return bool(self.recall - _STANDARD_ERRORS * shares.std() / len(shares) ** 0.5 >= recall)
+
+    def _parts(self, matrix: Any) -> Iterator[Best]:
+        """The best items of one run of rows after another."""
+        if self.probes is None:
+            yield self.model.best_items(matrix, self.n)
+            return
+        runs = list(_runs(np.diff(matrix.indptr) + len(self._head)))
+        with ThreadPoolExecutor(usable_cores()) as pool:
+            yield from pool.map(lambda run: self._search(matrix[run]), runs)
+
+    def _search(self, matrix: Any) -> Best:
+        whole, weighted = self._whole, matrix.astype(np.float32)
+        weighting = self.model.manifest.model.weighting
+        weighted.data[:] = weigh(matrix.indptr, matrix.indices, matrix.data, weighting, whole.idf)
+        scores = weighted @ whole.components - self._mean_scores
+        values = scores @ self._head_loadings.T
+        values += whole.mean[self._head]
+        values[matrix[:, self._head].tocoo().coords] = -np.inf
+        columns, values = _highest(np.broadcast_to(self._head, values.shape), values, self.n)
+        if self._tail and self.probes:
+            count = self.n * (2 + self.probes.bit_length() // 2) + 40
+            more = self._tail.unseen(matrix, scores, self.probes, count)
+            both = np.hstack([values, _values(whole, scores, more)])
+            columns, values = _highest(np.hstack([columns, more]), both, self.n)
+        best = Best(len(scores), self.n)
+        best.columns[:, : values.shape[1]], best.values[:, : values.shape[1]] = columns, values
+        short = np.flatnonzero(np.isinf(best.values[:, -1]))  # as if a row has the whole head
+        if len(short) and len(self._head) < matrix.shape[1]:
+            exact = self.model.best_items(matrix[short], self.n)
+            best.columns[short], best.values[short] = exact.columns, exact.values
+        return best
+
+
+class _Tail:
+    """Inverted lists of 4-bit product codes, of vectors for which a typical query is white."""
+
+    def __init__(self, whole: Block, columns: NDArray[Any], spread: Floats) -> None:
+        faiss, rng = _faiss(), np.random.default_rng(0)
+        k, width = len(spread), len(spread) + 2 - len(spread) % 2
+        # A component may rest on few items. A rotation spreads it over all of a vector's codes.
+        rotation = np.linalg.qr(rng.standard_normal((width, width)))[0].astype(np.float32)
+        self._to_query, self._mean_axis = rotation[:k] / spread[:, None], rotation[k]
+        to_vector, usual_mean = rotation[:k] * spread[:, None], whole.mean[columns].mean()
+
+        def vectors(some: NDArray[Any]) -> Floats:
+            result: Floats = whole.components[some] @ to_vector
+            result += np.outer(whole.mean[some] - usual_mean, self._mean_axis)
+            return result
+
+        lists = 2 * math.isqrt(len(columns))
+        training = vectors(rng.permutation(columns)[: _TRAINING_ITEMS_PER_LIST * lists])
+        scale = np.float32(1 / (training.std() or 1))
+        # Items join the nearest centroid, which keeps residuals small. Queries go by product.
+        centroids = faiss.IndexFlat(width, faiss.METRIC_L2)
+        self._index = faiss.IndexIVFPQFastScan(
+            centroids, width, lists, width // 2, 4, faiss.METRIC_INNER_PRODUCT
+        )
+        self._index.by_residual, self._index.cp.spherical = True, False
+        self._index.train(training * scale)
+        for start in range(0, len(columns), _ITEMS_AT_ONCE):
+            some = columns[start : start + _ITEMS_AT_ONCE]
+            self._index.add_with_ids(vectors(some) * scale, some)
+        centroids.metric_type = faiss.METRIC_INNER_PRODUCT
+
+    def efforts(self) -> list[int]:
+        """The numbers of lists to try, in steps of about 1.4."""
+        lists = self._index.nlist
+        return [*(p for step in range(4, 40) if (p := round(2 ** (step / 2))) < lists), lists]
+
+    def unseen(self, matrix: Any, scores: Floats, probes: int, count: int) -> NDArray[np.int64]:
+        """For each row, about the `count` best columns that it lacks, filled up with -1."""
+        _faiss().omp_set_num_threads(1)  # of this thread, which is one of a pool
+        parameters = _faiss().SearchParametersIVF(nprobe=probes)
+        queries = scores @ self._to_query + self._mean_axis
+        wanted = count + int(np.diff(matrix.indptr).max())
+        found = self._index.search(queries, wanted, params=parameters)[1]
+        rows = np.repeat(np.arange(len(found)), wanted)
+        seen = matrix[rows, found.ravel().clip(min=0)].reshape(found.shape) != 0
+        found[seen] = -1
+        first = np.argsort(seen, axis=1, kind="stable")[:, :count]
+        result: NDArray[np.int64] = np.take_along_axis(found, first, axis=1)
+        return result
+
+
+def _values(whole: Block, scores: Floats, columns: NDArray[np.int64]) -> Floats:
+    """Each row's exact values for its own columns, and minus infinity for a column of -1."""
+    faiss, values = _faiss(), np.empty(columns.shape, np.float32)
+    arrays = [np.ascontiguousarray(a) for a in (scores, whole.components, columns.clip(min=0))]
+    pointers = map(faiss.swig_ptr, (values, *arrays))
+    faiss.fvec_inner_products_by_idx(*pointers, scores.shape[1], *columns.shape)
+    return np.where(columns < 0, -np.inf, values + whole.mean[columns])
+
+
+def _highest(columns: NDArray[Any], values: Floats, n: int) -> tuple[NDArray[Any], Floats]:
+    """Each row's `n` highest values, best first, after their columns."""
+    rows = np.arange(len(values))[:, None]
+    top = np.argpartition(values, -min(n, values.shape[1]), axis=1)[:, -n:]
+    top = top[rows, np.argsort(-values[rows, top], axis=1)]
+    return columns[rows, top], values[rows, top]
+
+
+def _runs(sizes: NDArray[Any]) -> Iterator[slice]:
+    """Runs of rows that fit in memory, even if each is as large as their largest."""
+    start = 0
+    while start < len(sizes):
+        largest = np.maximum.accumulate(sizes[start : start + _VALUES_AT_ONCE // sizes[start] + 1])
+        needs = largest * np.arange(1, len(largest) + 1)
+        stop = start + max(1, int(np.searchsorted(needs, _VALUES_AT_ONCE)))
+        yield slice(start, stop)
+        start = stop
+
+
+def _faiss() -> Any:
+    try:
+        import faiss
+    except ModuleNotFoundError:
+        raise ImportError("this index needs Faiss: pip install faiss-cpu") from None
+    return faiss

@@ -1,0 +1,92 @@
+"""Reads a table with a user, an item and perhaps a value on each line, with numpy alone."""
+
+from typing import Any
+from uuid import UUID
+
+import numpy as np
+from numpy.typing import NDArray
+
+from farspan.errors import BadInput
+from farspan.inputs.options import ReadOptions
+from farspan.inputs.roles import choose_columns, role_of
+
+
+class LongTable:
+    """A pandas, polars or Arrow table, read as `ingest` reads it, with a row for each user.
+
+    A column is given by name, or by position from 1. `value_column="none"` counts lines.
+    """
+
+    def __init__(
+        self,
+        table: Any,
+        *,
+        user_column: str | None = None,
+        item_column: str | None = None,
+        value_column: str | None = None,
+    ) -> None:
+        options = ReadOptions(
+            user_column=user_column, item_column=item_column, value_column=value_column
+        )
+        table = _with_named_index(table)
+        if (labels := column_labels(table)) is None:
+            raise BadInput(f"a long table must be a data frame or Arrow table, not {type(table)}")
+        chosen = [labels[i] for i in choose_columns("the table", [*map(str, labels)], options)]
+        if twice := [label for label in chosen if labels.count(label) > 1]:
+            raise BadInput(f"the table has several columns named {twice[0]!r}")
+        users, items, *values = (column_values(table[label]) for label in chosen)
+        self.users, self.rows = _distinct(users, "user")
+        """The user of each row of a result, in order of first appearance; and each line's row."""
+        self.items, self.item_positions = _distinct(items, "item")
+        """The distinct items, and each line's position among them."""
+        self.values = values[0] if values else np.ones(len(users))
+
+
+def column_labels(table: Any) -> list[Any] | None:
+    """The labels of a table's columns, or None if it is not a table."""
+    labels = getattr(table, "column_names", None)
+    labels = getattr(table, "columns", None) if labels is None else labels
+    return None if labels is None else list(labels)
+
+
+def column_values(column: Any) -> NDArray[Any]:
+    """A missing value becomes None or NaN."""
+    if getattr(column, "null_count", 0) and hasattr(column, "to_pylist"):
+        return np.array(column.to_pylist(), object)  # Arrow would fill in a dictionary's gaps
+    return np.asarray(column)
+
+
+def usual_roles(table: Any) -> dict[str, str]:
+    """The labels, of columns or of a pandas index, that usually mean the user or the item."""
+    labels = [*_index_names(table), *(column_labels(table) or [])]
+    roles = {label: role_of(label) for label in labels if isinstance(label, str)}
+    return {label: role for label, role in roles.items() if role and role != "value"}
+
+
+def _index_names(table: Any) -> list[Any]:
+    return [name for name in getattr(getattr(table, "index", None), "names", ()) if name]
+
+
+def _with_named_index(table: Any) -> Any:
+    """pandas' `groupby` leaves the user and the item in the index."""
+    names = [name for name in _index_names(table) if name not in getattr(table, "columns", ())]
+    return table.reset_index(names) if names else table
+
+
+def _distinct(ids: NDArray[Any], role: str) -> tuple[list[Any], NDArray[np.int64]]:
+    """The ids in order of first appearance, and each line's position among them."""
+    if ids.dtype.kind == "f":  # as pandas makes of integers that once had a gap
+        exact = (np.abs(ids) < 2.0 ** (np.finfo(ids.dtype).nmant + 1)) & (ids == np.rint(ids))
+        if not exact.all():
+            line = exact.argmin()
+            raise BadInput(f"the table, row {line + 1}: the {role} {ids[line]} is not an exact id")
+        ids = ids.astype(np.int64)
+    places: dict[Any, int] = {}
+    positions = np.array([places.setdefault(one, len(places)) for one in ids.tolist()], np.int64)
+    for one, place in places.items():
+        if isinstance(one, bool) or not isinstance(one, str | int | np.integer | UUID) or one == "":
+            line = (positions == place).argmax()
+            raise BadInput(
+                f"the table, row {line + 1}: the {role} is {one!r}, not text or a whole number"
+            )
+    return list(places), positions

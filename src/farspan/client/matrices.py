@@ -1,0 +1,183 @@
+"""Turns each form of rows that a model scores into one sparse matrix. Labels always count."""
+
+import re
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from farspan.client.items import Item, ItemNames
+from farspan.client.long_table import LongTable, column_labels, column_values, usual_roles
+from farspan.errors import BadInput
+
+Rows = Any
+"""Raw values: a sparse matrix or 2-D array (rows, D), one `{item: value}` for each row, a table
+with a column for each item, or a long table of users, items and values."""
+
+_COLUMN_NUMBER = re.compile(r"[0-9]{1,18}")
+
+
+def as_matrix(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
+    """A checked float64 CSR copy, with duplicates summed and no stored zeros.
+
+    It has D columns, and then, if they are allowed, one for each unknown item.
+    """
+    import scipy.sparse
+
+    try:
+        matrix = scipy.sparse.csr_array(_read(rows, names, allow_unknown))
+        matrix.check_format(full_check=True)
+    except (TypeError, ValueError) as error:
+        raise BadInput(
+            f"cannot score these rows: {error}. Give a matrix, a table with a column for each "
+            "item, a table of users and items, or a list with one {item: value} for each row"
+        ) from None
+    width = matrix.shape[1]
+    if width < names.width or (width > names.width and not allow_unknown):
+        raise BadInput(f"the rows have {width} columns, but the version has {names.width}")
+    matrix.sum_duplicates()
+    matrix.eliminate_zeros()
+    if len(bad := np.flatnonzero(~np.isfinite(matrix.data))):
+        row = np.searchsorted(matrix.indptr, bad[0], side="right") - 1
+        raise BadInput(f"row {row} has the value {matrix.data[bad[0]]}; it must be finite")
+    return matrix
+
+
+def _read(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
+    import scipy.sparse
+
+    def entries(count: int, row: Any, columns: NDArray[np.int64], values: Any) -> Any:
+        shape = (count, max(names.width, int(columns.max(initial=0)) + 1))
+        return scipy.sparse.coo_array((_numbers(values), (row, columns)), shape)
+
+    if isinstance(rows, Mapping):
+        raise BadInput("rows must be a list of {item: value}; put a single row in a list")
+    if scipy.sparse.issparse(rows):
+        _check_numbers(rows.dtype)
+        return _two_dimensional(rows).astype(np.float64)
+    if hasattr(rows, "dims") and hasattr(rows, "to_pandas"):  # xarray
+        rows = rows.to_pandas()
+    if _is_long(rows, names):
+        rows = LongTable(rows)
+    if isinstance(rows, LongTable):
+        items = _numbered(rows.items) if not names.has_catalogue else [*map(str, rows.items)]
+        columns = names.columns(items, allow_unknown)[rows.item_positions]
+        return entries(len(rows.users), rows.rows, columns, rows.values)
+    if (labels := column_labels(rows)) is not None:
+        columns = _label_columns(labels, names, allow_unknown)
+        given = scipy.sparse.coo_array(_table_values(rows))
+        return entries(given.shape[0], given.row, columns[given.col], given.data)
+    if isinstance(rows, Sequence) and (labelled := _labelled_rows(rows)) is not None:
+        labels = [label for row in labelled for label, _ in row]
+        if all(isinstance(row, Mapping) for row in rows):
+            columns = names.columns(labels, allow_unknown)
+        else:
+            distinct = list(dict.fromkeys(labels))
+            found = dict(zip(distinct, _label_columns(distinct, names, allow_unknown), strict=True))
+            columns = np.array([found[label] for label in labels], np.int64)
+        row = np.repeat(np.arange(len(rows)), [len(row) for row in labelled])
+        return entries(len(rows), row, columns, [value for row in labelled for _, value in row])
+    return _two_dimensional(_numbers(rows))
+
+
+def _is_long(rows: Rows, names: ItemNames) -> bool:
+    """Whether a table has a label that usually means the user or the item, and is not an item."""
+    roles, labels = usual_roles(rows), column_labels(rows) or []
+
+    def any_item(labels: Iterable[Any]) -> bool:
+        texts = [str(label) for label in labels]
+        if not names.has_catalogue:
+            return any(map(_COLUMN_NUMBER.fullmatch, texts))
+        return bool((names.columns(texts, allow_unknown=True) < names.width).any())
+
+    in_columns = [label for label in labels if label in roles]
+    if len(set(roles.values())) < 2:  # a pivot has its users in the index, or beside its items
+        return bool(in_columns) and not any_item(labels)
+    # In a bag of words, "user" and "item" are items, and their columns hold numbers.
+    return not (
+        len({roles[label] for label in in_columns}) == 2
+        and all(any_item([label]) for label in in_columns)
+        and all(column_values(rows[label]).dtype.kind in "biuf" for label in in_columns)
+    )
+
+
+def _labelled_rows(rows: Sequence[Any]) -> list[list[tuple[Any, Any]]] | None:
+    """Each row's labels and values, if the rows are mappings, series or named tuples."""
+
+    def pairs(row: Any) -> list[tuple[Any, Any]] | None:
+        if hasattr(row, "items"):
+            return list(row.items())
+        fields = getattr(row, "_fields", None) or getattr(row, "__fields__", None)  # or Spark's
+        return None if fields is None else list(zip(fields, row, strict=True))
+
+    labelled = [found for found in map(pairs, rows) if found is not None]
+    if 0 < len(labelled) < len(rows):
+        raise ValueError("some have labels and some have none")
+    return labelled if len(labelled) == len(rows) else None
+
+
+def _label_columns(labels: list[Any], names: ItemNames, allow_unknown: bool) -> NDArray[np.int64]:
+    """The column that each of a table's labels stands for."""
+    if not all(isinstance(x, str | int | np.integer) and not isinstance(x, bool) for x in labels):
+        raise BadInput("each column's label must be an item's name or a whole number")
+    positions = np.arange(len(labels))
+    if labels and labels == positions.tolist():  # as in a frame that was made from an array
+        named = names.columns(map(str, labels), True) if names.has_catalogue else positions
+        if ((named >= names.width) | (named == positions)).all():
+            if len(labels) < names.width:
+                raise BadInput(
+                    f"the rows have the columns 0 to {len(labels) - 1}, but the version has "
+                    f"{names.width}; if these are ids, use `frame.rename(columns=str)`"
+                )
+            return positions
+    if names.has_catalogue and not all(isinstance(label, str) for label in labels):
+        raise BadInput(
+            "the dataset's items have names, but not all of these columns' labels are text; "
+            "if they are ids, convert them, as with `frame.rename(columns=str)`"
+        )
+    columns = names.columns(labels if names.has_catalogue else _numbered(labels), allow_unknown)
+    if len(labels) > 1 and (columns >= names.width).all():
+        raise BadInput(
+            f"none of the columns {labels!r:.200} is an item of this version; if each line has a "
+            "user and an item, pass `farspan.LongTable(table, user_column=..., item_column=...)`"
+        )
+    return columns
+
+
+def _numbered(labels: list[Any]) -> list[Item]:
+    """Without a catalogue, a label must be a column's number, which may be written as text."""
+    for label in labels:
+        if isinstance(label, str) and not _COLUMN_NUMBER.fullmatch(label):
+            raise BadInput(
+                f"the dataset has no item names, so {label!r} matches no column; use column "
+                "numbers, or to match columns by position, pass an array"
+            )
+    return [int(label) if isinstance(label, str) else label for label in labels]
+
+
+def _table_values(table: Any) -> NDArray[np.float64]:
+    if not hasattr(table, "column_names"):
+        return _numbers(table)
+    columns = [_numbers(column_values(column)) for column in table.columns]
+    return np.stack(columns, axis=1) if columns else np.zeros((len(table), 0))
+
+
+def _numbers(values: Any) -> NDArray[np.float64]:
+    parts = values if isinstance(values, Sequence) else [values]
+    if any(isinstance(part, np.ma.MaskedArray) and np.ma.is_masked(part) for part in parts):
+        raise BadInput("some values are masked; say what they stand for, as with `.filled(0)`")
+    array = np.asarray(values)
+    _check_numbers(array.dtype)
+    return array.astype(np.float64)
+
+
+def _check_numbers(dtype: np.dtype[Any]) -> None:
+    if dtype.kind not in "biufO":
+        raise TypeError(f"their values are {dtype}, not real numbers")
+
+
+def _two_dimensional(rows: Any) -> Any:
+    if rows.ndim != 2:
+        raise ValueError(f"they have shape {rows.shape}, but need two dimensions")
+    return rows

@@ -1,0 +1,67 @@
+"""Opens the folder that `export` or `farspan fit` wrote, and checks it against its manifest."""
+
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from farspan.client.local import LocalVersion
+from farspan.errors import BadInput
+from farspan.versions.api import Manifest
+from farspan.versions.block import Block, digest_of, encode, mean_products
+
+MANIFEST = "manifest.json"
+NAMES_DIGEST = "items_digest"  # in the manifest: null if the items have no names
+
+
+def read_folder(folder: Path) -> tuple[LocalVersion, list[str] | None]:
+    """The version, and its items' names."""
+    try:
+        fields = msgspec.json.decode((folder / MANIFEST).read_bytes(), type=dict[str, Any])
+        rotation = None
+        if (path := folder / "rotation.npy").exists():
+            rotation = np.load(path).astype("<f4").tobytes()
+        solution = {**fields, "rotation": rotation}
+        manifest = msgspec.convert({**fields, "solution": solution}, Manifest)
+        read = _read_parquet if (folder / "items.parquet").exists() else _read_npy
+        whole, names = read(folder, manifest)
+    except (OSError, EOFError, ValueError, KeyError, msgspec.DecodeError) as error:
+        raise BadInput(f"cannot open the model in {folder}: {error}") from error
+    columns, k = manifest.solution.columns, manifest.solution.k
+    if whole.components.shape != (columns, k) or any(
+        part is not None and part.shape != (columns,) for part in whole[1:]
+    ):
+        raise BadInput(f"the arrays in {folder} are not of {columns} items and {k} components")
+    digest = names_digest(names)
+    if fields.get(NAMES_DIGEST, digest) != digest or (names is not None and len(names) != columns):
+        raise BadInput(f"the item names in {folder} are missing, or do not match its manifest")
+    version = LocalVersion(manifest, whole, [])
+    blocks = [block for _, block in version.blocks()]
+    if [digest_of(encode(i, block)) for i, block in enumerate(blocks)] != manifest.digests:
+        raise BadInput(f"the arrays in {folder} were changed: they do not match its manifest")
+    version.mean_products = np.sum([mean_products(block) for block in blocks], axis=0).tolist()
+    return version, names
+
+
+def names_digest(names: list[str] | None) -> str | None:
+    """What a folder's manifest says of its items' names."""
+    return None if names is None else digest_of(msgspec.json.encode(names))
+
+
+def _read_npy(folder: Path, manifest: Manifest) -> tuple[Block, list[str] | None]:
+    components = np.load(folder / "components.npy", mmap_mode="r")
+    idf = np.load(folder / "idf.npy") if manifest.model.weighting.idf else None
+    whole = Block(np.array(components.T, order="C"), np.load(folder / "mean.npy"), idf)
+    path = folder / "items.json"
+    return whole, msgspec.json.decode(path.read_bytes(), type=list[str]) if path.exists() else None
+
+
+def _read_parquet(folder: Path, manifest: Manifest) -> tuple[Block, list[str] | None]:
+    import pyarrow.parquet as pq
+
+    table = pq.read_table(folder / "items.parquet")
+    loadings = np.concatenate([chunk.flatten().to_numpy() for chunk in table["loadings"].chunks])
+    idf = table["idf"].to_numpy() if manifest.model.weighting.idf else None
+    whole = Block(loadings.reshape(len(table), -1), table["mean"].to_numpy(), idf)
+    return whole, table["item"].to_pylist() if "item" in table.column_names else None

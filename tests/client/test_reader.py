@@ -1,0 +1,57 @@
+"""The reader's distribution needs no more than it declares, and the lock file fits both."""
+
+import pickle
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+import numpy as np
+from packaging.requirements import Requirement
+from packaging.utils import canonicalize_name
+
+from tests.client.support import model_of
+
+ROOT = Path(__file__).parents[2]
+FULL, READER = (
+    tomllib.loads((folder / "pyproject.toml").read_text())["project"]
+    for folder in (ROOT, ROOT / "reader")
+)
+
+ONLY_THE_READER_S = """
+import pickle, sys
+import msgspec, numpy, scipy.sparse
+
+class Refuse:
+    def find_spec(self, name, path=None, target=None):
+        top = name.partition(".")[0]
+        portable = set(sys.stdlib_module_names) - {"fcntl", "resource", "termios", "pwd", "grp"}
+        if top not in {"farspan", "msgspec", "numpy", "scipy", *portable}:
+            raise ModuleNotFoundError(name)
+
+sys.meta_path.insert(0, Refuse())
+from farspan import Client, LongTable, Model
+
+model = pickle.load(sys.stdin.buffer)
+rows = [{"a": 1, "b": 2}]
+model.transform(rows), model.fraud_score(rows), model.save(sys.argv[1])
+print(model.recommend(rows)[0][0].item)
+"""
+
+
+def test_a_reader_imports_only_numpy_scipy_and_msgspec(tmp_path):
+    assert {Requirement(r).name for r in READER["dependencies"]} == {"msgspec", "numpy", "scipy"}
+    model = pickle.dumps(model_of(np.eye(3, 2), np.zeros(3), np.ones(2), ["a", "b", "c"]))
+    command = [sys.executable, "-c", ONLY_THE_READER_S, tmp_path]
+    assert subprocess.check_output(command, input=model) == b"c\n"
+
+
+def test_the_lock_file_fits_both_distributions():
+    assert FULL["version"] == READER["version"]
+    text = (ROOT / "requirements.lock").read_text()
+    assert "://" not in text
+    pins = [Requirement(line) for line in text.splitlines() if not line.startswith("#")]
+    locked = {pin.name: str(pin.specifier).removeprefix("==") for pin in pins}
+    for wanted in map(Requirement, FULL["dependencies"] + READER["dependencies"]):
+        version = locked.get(canonicalize_name(wanted.name))
+        assert version and version in wanted.specifier, f"{wanted}: run `make lock`"
