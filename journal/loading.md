@@ -43,3 +43,25 @@ Of 164 variants of five small files, as spreadsheets and people save them, three
 without a word: ids exported as `7.0`, a headerless file whose value column was empty, and a file of
 zero bytes. All three are now refused. `1.234` between semicolons is refused too, unless another
 value in its block shows which mark is the decimal one.
+
+## Guessing which reading is meant
+
+An outside check of 0.1.0 found 31 small files that loaded wrongly without a word. Nearly all had one
+cause: the reader scored each reading, took the best, and dropped the evidence against it. One ragged
+line made the space outscore the comma. A column that no pattern excluded became the value.
+
+| option | result |
+| --- | --- |
+| More patterns, one for each case | Not built. `candidate` had been passed over because it ends in "date": each pattern brings its own misreads. |
+| Demand every option always | Right, but `user,item,rating` needs none, and people would paste options without reading them. |
+| **Keep a reading only if nothing is left unexplained; else name the option** | Chosen. Names are lists of known words, so an unknown one costs an option and never a wrong load. |
+
+What it costs: a space-separated file, and a value column with an unusual name, now need an option.
+
+- Composing Unicode accents in ids would have made two spellings one. But an erasure names a key by its
+  bytes, and would then miss the row. So such ids are refused instead.
+- Ids that differ only in case get a warning, not a refusal: short base-62 codes do so all the time.
+- `deltalake`'s `to_pyarrow_dataset` refuses deletion vectors and column mapping, so its `scan` is used.
+  That promises no order, and a rerun recognises its batches by their content. With one partition the order
+  repeats, which a test checks from a second process.
+- pyarrow's listing of a local folder silently leaves out a link that leads nowhere.

@@ -2,9 +2,11 @@
 
 import gzip
 import re
+import uuid
 from decimal import Decimal
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.feather
 import pyarrow.parquet as pq
@@ -17,7 +19,7 @@ from farspan.errors import BadInput
 from farspan.inputs import arrays, tables
 from farspan.inputs.columns import Columns, agree_on_columns
 from farspan.inputs.options import ReadOptions
-from farspan.inputs.sources import open_sources
+from farspan.inputs.sources import open_sources, readings
 from farspan.inputs.staging import Staged
 from tests.inputs.support import dense_rows, read, write
 
@@ -26,6 +28,7 @@ DENSE[np.abs(DENSE) < 0.7] = 0
 DENSE[[2, 7, 8]] = 0  # an empty row in the middle, and two at the end
 MATRIX = sp.csr_matrix(DENSE)
 BANNER = "%%MatrixMarket matrix coordinate real general\n"
+SYMMETRIC = BANNER.replace("general", "symmetric")
 
 
 def as_table():
@@ -43,6 +46,7 @@ WRITERS = {
     "csc.npz": lambda path: sp.save_npz(path, sp.csc_array(MATRIX), compressed=False),
     "coo.npz": lambda path: sp.save_npz(path, sp.coo_array(MATRIX)),
     "dense.npy": lambda path: np.save(path, np.asfortranarray(DENSE)),
+    "rows.npy": lambda path: np.save(path, DENSE.astype(">f8")),
     "sparse.mtx": lambda path: scipy.io.mmwrite(path, MATRIX, comment="two\nlines"),
     "array.mtx": lambda path: scipy.io.mmwrite(path, DENSE),
     "zero.svm": lambda path: dump_svmlight_file(MATRIX, np.zeros(9), str(path), comment="c"),
@@ -111,7 +115,7 @@ def test_matrix_market_mirrors_its_triangle(tmp_path, dense, symmetry, sign):
 
 
 def test_matrix_market_pattern(tmp_path):
-    text = "%%MatrixMarket matrix coordinate pattern symmetric\n\n3 3 2\n2 1\n 1\t1 \n\n"
+    text = "%MatrixMarket matrix coordinate pattern symmetric\n\n3 3 2\n2 1\n 1\t1 \n\n"
     assert read(write(tmp_path, "m.mtx", text)) == {"0": {0: 1, 1: 1}, "1": {0: 1}, "2": {}}
 
 
@@ -128,7 +132,13 @@ def test_matrix_market_pattern(tmp_path):
         ("m.svm", "1 1:2\n1 2:1 3\n", "line 2: expected index:value, not '3'"),
         ("m.svm", "1 1:2\n1 x:1\n", "line 2: the index 'x' is not a whole number"),
         ("m.svm", "1 1:2\n1 4294967297:1\n", "line 2: column 4294967297 is out of range"),
+        ("m.svm", "plays\n1 1:2\n", "line 1: this word is neither a row nor"),
+        ("m.svm", "0:1\n\n1:2\n", "line 2: this blank line may be an empty row"),
+        ("m.svm", "2 5 1\n0 1:2\n", "promises 2 rows, but the file has 1"),
+        ("m.mtx", SYMMETRIC + "2 2 2\n2 1 1\n1 2 1\n", "line 4: a symmetric matrix stores one"),
+        ("m.npy", b"\x93NUMPY\x01\x00\x08\x00{'a':(\x08\n", "cannot be read as npy"),
         ("m.csv", "", "is empty"),
+        ("m.csv.gz", gzip.compress(b"", mtime=0), "is empty"),
         ("m.dat", "1 1:2\n", "give --format"),
     ],
 )
@@ -242,7 +252,11 @@ def test_a_whole_decimal_is_the_same_id_as_its_integer():
 
 def test_what_has_two_readings_is_refused():
     with pytest.raises(BadInput, match="several columns named 'user'"):
-        read(pa.table([["u"], ["a"], [1]], names=["user", "item", "user"]), user_column="1")
+        read(
+            pa.table([["u"], ["a"], [1]], names=["user", "item", "user"]),
+            user_column="1",
+            value_column="3",
+        )
     with pytest.raises(BadInput, match="masked entries"):
         read(np.ma.masked_equal([[1, -999]], -999))
 
@@ -255,3 +269,64 @@ def test_a_parquet_file_is_not_held_in_memory(tmp_path, monkeypatch):
     before = pa.total_allocated_bytes()
     held = max(pa.total_allocated_bytes() for _ in open_sources(path, ReadOptions())[0].read())
     assert held - before < path.stat().st_size / 4
+
+
+def test_svmlight_rows_without_labels_or_entries_count(tmp_path):
+    labels = sp.csr_matrix(np.eye(9, 2))
+    dump_svmlight_file(MATRIX, labels, str(tmp_path / "a.svm"), multilabel=True)
+    assert read(tmp_path / "a.svm", columns=6) == dense_rows(DENSE)
+
+
+def test_svmlight_may_start_with_its_size(tmp_path):
+    path = write(tmp_path, "a.svm", "2 5 4\n0,1 1:1 3:2\n2 1:4\n")
+    assert read(path) == {"0": {1: 1, 3: 2}, "1": {1: 4}}
+    assert open_sources(path, ReadOptions())[0].columns == 5
+
+
+def test_uuids_and_categories_are_text():
+    user = uuid.UUID(int=7)
+    items = pa.DictionaryArray.from_arrays(
+        pa.array([1], pa.uint32()), pa.array("ab", "string_view")
+    )
+    table = pa.table({"user": pa.array([user.bytes], pa.uuid()), "item": items})
+    assert read(table) == {str(user): {"b": 1}}
+
+
+@pytest.mark.parametrize("saved", ["memory", "parquet", "feather"])
+def test_a_frame_s_index_stands_first(tmp_path, saved):
+    def load(frame):
+        if saved == "memory":
+            return read(frame)
+        getattr(frame, f"to_{saved}")(tmp_path / f"a.{saved}")
+        return read(tmp_path / f"a.{saved}")
+
+    frame = pd.DataFrame({"who": [1, 1, 2], "what": [10, 20, 10], "count": [5, 3, 4]})
+    expected = {"1": {"10": 5, "20": 3}, "2": {"10": 4}}
+    assert load(frame.groupby(["who", "what"]).sum()) == expected
+    assert load(frame.set_index("who")) == expected
+    assert load(frame.iloc[[2, 0, 1]]) == expected
+    ranged = frame[["what", "count"]].set_axis(pd.RangeIndex(4, 10, 2, name="who"))
+    assert load(ranged) == {"4": {"10": 5}, "6": {"20": 3}, "8": {"10": 4}}
+    with pytest.raises(BadInput, match="--value-column"):
+        load(frame.rename(columns={"count": "total"}).groupby(["who", "what"]).sum())
+
+
+def test_a_series_is_the_value_of_its_index():
+    frame = pd.DataFrame({"who": [1, 1], "what": [10, 10]})
+    assert read(frame.groupby(["who", "what"]).size()) == {"1": {"10": 2}}
+
+
+def test_what_is_not_one_entry_a_line_gets_advice():
+    with pytest.raises(BadInput, match=r"sparse\.to_coo"):
+        read(pd.DataFrame.sparse.from_spmatrix(MATRIX))
+    with pytest.raises(BadInput, match=r"'features' holds lists or vectors.*explode"):
+        read(pa.table({"user": ["u"], "features": [{"indices": [0], "values": [1.0]}]}))
+
+
+def test_the_reading_is_put_in_words(tmp_path):
+    for name in ("a.csv", "b.csv"):
+        write(tmp_path, name, "Plays\nsong;user;date\na;u;2027-01-05\n")
+    assert readings(open_sources(tmp_path, ReadOptions())) == [
+        f"{tmp_path}/a.csv and 1 more: user from column 'user', item from column 'song', each line "
+        "counts 1; split at semicolon, with a header, from line 2 on"
+    ]

@@ -10,7 +10,7 @@ import msgspec
 import typer
 from typer import Argument, Option
 
-from farspan.cli.common import JsonOption, show
+from farspan.cli.common import JsonOption, note, show
 from farspan.cli.options import (
     ReadingOptions,
     SolverOptions,
@@ -39,7 +39,7 @@ app = typer.Typer()
 @grouped
 def fit_files(
     *,
-    files: Annotated[list[Path], Argument(help="One file or folder for each site.")],
+    files: Annotated[list[str], Argument(help="One file, folder or URL for each site.")],
     k: Annotated[int, Option("-k", help="The number of components.")],
     out: Annotated[Path, Option(metavar="DIR", help="Where to write the result.")],
     settings: SolverOptions,
@@ -61,7 +61,8 @@ def fit_files(
     as_json: JsonOption = False,
 ) -> None:
     """Start one site for each file, load it, run one job, write the result, and stop."""
-    from farspan.inputs.sources import open_sources
+    from farspan.inputs.files import shown
+    from farspan.inputs.sources import open_sources, readings
     from farspan.sim.fit import read_inputs
 
     if len(files) > len(SITE_NAMES):
@@ -83,12 +84,14 @@ def fit_files(
     with Steps(quiet=as_json) as steps:
         steps.show("reading", 0.0)
         sources = [open_sources(file, reading) for file in files]
+        for line in readings([source for site in sources for source in site]):
+            note(line)
         inputs = read_inputs(sources, k, columns, reading.index_base)
         steps.show("reading", 1.0, inputs.columns.describe())
         try:
             manifest = fit_and_export(inputs, model, request, shape, folder, out, steps)
         except Refused as error:
-            raise Refused(_for_one_owner(str(error), sites, files)) from None
+            raise Refused(_for_one_owner(str(error), sites, [*map(shown, files)])) from None
     show(manifest, as_json, f"{summary(manifest)}\nThe result is in {out}.")
 
 
@@ -149,7 +152,7 @@ def _check_writable(out: Path) -> None:
         raise BadInput(f"cannot write the result to the folder {out}: {error.strerror}") from None
 
 
-def _for_one_owner(refusal: str, sites: Sequence[str], files: Sequence[Path]) -> str:
+def _for_one_owner(refusal: str, sites: Sequence[str], files: Sequence[str]) -> str:
     """Sites word a refusal for each other. Whoever runs `fit` has their files and their policy."""
     named = [
         f"{site} holds {file}" for site, file in zip(sites, files, strict=True) if site in refusal

@@ -1,6 +1,5 @@
 """`farspan ingest`: load files into a dataset at your site."""
 
-from pathlib import Path
 from typing import Annotated, Literal
 
 import typer
@@ -18,7 +17,7 @@ app = typer.Typer()
 def ingest_files(
     *,
     dataset: Annotated[str, Argument()],
-    files: Annotated[list[Path], Argument(help="Files or folders, which form one load.")],
+    files: Annotated[list[str], Argument(help="Files, folders or URLs, which form one load.")],
     op: Annotated[
         Literal["replace", "add", "erase"], Option(help="What to do to each row in the files.")
     ] = "replace",

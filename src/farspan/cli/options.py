@@ -10,7 +10,7 @@ import msgspec
 from typer import Option
 
 from farspan.errors import BadInput
-from farspan.inputs.options import Format, ReadOptions
+from farspan.inputs.options import Format, Quoting, ReadOptions
 from farspan.specs import SolverSettings, Weighting, plain_words
 
 T = TypeVar("T")
@@ -114,9 +114,18 @@ def _reading(
     header: Annotated[
         bool | None, Option("--header/--no-header", help="Whether a CSV file names its columns.")
     ] = None,
-    delimiter: Annotated[str | None, Option(help="Between the fields of a CSV file.")] = None,
+    skip_lines: Annotated[int, Option(min=0, help="Lines to pass over in a CSV file.")] = 0,
+    delimiter: Annotated[
+        str | None, Option(help=r"Between a CSV file's fields, such as space, '::' or '\001'.")
+    ] = None,
+    quoting: Annotated[
+        Quoting, Option(help="How a CSV file writes a quote inside quotes.")
+    ] = "double",
     decimal: Annotated[Literal[".", ","] | None, Option(help="A CSV file's decimal mark.")] = None,
     encoding: Annotated[str, Option(help="Of text files.")] = "utf-8-sig",
+    verbatim_ids: Annotated[
+        bool, Option("--verbatim-ids", help=r"Accept CSV ids that look damaged, like 7.0 or \N.")
+    ] = False,
 ) -> ReadOptions:
     return checked(ReadOptions, **locals())
 

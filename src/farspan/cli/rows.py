@@ -39,7 +39,7 @@ def create(
     as_json: JsonOption = False,
 ) -> None:
     """Declare a dataset to all sites. This site becomes its owner."""
-    dataset = _client(profile).create_dataset(name, columns, _lines(items) if items else None)
+    dataset = _client(profile).create_dataset(name, columns, _items(items) if items else None)
     if wait:
         JobsClient(connect(profile)).wait_dataset_declared(name)
     show(dataset, as_json, _describe(dataset))
@@ -58,7 +58,7 @@ def extend(
     client = _client(profile)
     client.dataset(name)
     if items and columns is None:
-        dataset = client.add_items(name, _lines(items))
+        dataset = client.add_items(name, _items(items))
     elif columns is not None and not items:
         dataset = client.widen(name, columns)
     else:
@@ -188,6 +188,12 @@ def _lines(path: Path) -> list[str]:
         return [line for line in text.split("\n") if line]
     except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise BadInput(f"cannot read {path}: {error}") from error
+
+
+def _items(path: Path) -> list[str]:
+    """Lines are trimmed as CSV fields are, or no file could name their items."""
+    names = _lines(path)
+    return names if path.suffix.lower() == ".json" else [n.strip() for n in names if n.strip()]
 
 
 def _keys(path: Path) -> list[str]:

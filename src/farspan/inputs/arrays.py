@@ -3,10 +3,11 @@
 No scipy routine sees a file's indices: those routines trust them, and a bad one corrupts memory.
 """
 
+import math
 import zipfile
 from collections.abc import Callable, Iterator
 from functools import partial
-from pathlib import Path
+from tokenize import TokenError
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -14,7 +15,15 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from farspan.errors import BadInput
-from farspan.inputs.entries import CHUNK_ENTRIES, Entries, Source, check_position, empty_rows
+from farspan.inputs.entries import (
+    CHUNK_ENTRIES,
+    Entries,
+    Source,
+    check_position,
+    empty_rows,
+    matrix_source,
+)
+from farspan.inputs.files import File
 from farspan.inputs.options import ReadOptions
 from farspan.rows.texts import check_offsets
 
@@ -30,7 +39,8 @@ def open_matrix(matrix: Any, name: str = "the matrix") -> Source:
     if np.ma.is_masked(matrix):  # `asarray` would uncover what is under the mask
         raise BadInput(f"{name} has masked entries; give them a value, as with .filled(0)")
     if not hasattr(matrix, "tocoo"):
-        return _open_dense(np.asarray(matrix), name)
+        array = np.asarray(matrix)
+        return _open_dense(name, array.shape, lambda start, stop: array[start:stop])
     if matrix.format not in LAYOUTS:
         matrix = matrix.tocoo()
 
@@ -40,31 +50,43 @@ def open_matrix(matrix: Any, name: str = "the matrix") -> Source:
 
     shape = _check_shape(matrix.shape, name)
     read = partial(_read_sparse, name, matrix.format, shape, len(matrix.data), pieces)
-    return Source(name, "matrix", read, shape[1])
+    return matrix_source(name, shape[1], read)
 
 
-def open_npy(path: Path, options: ReadOptions) -> Source:
-    return _open_dense(np.lib.format.open_memmap(path, mode="r"), str(path))
+def open_npy(file: File, options: ReadOptions) -> Source:
+    with file.open() as raw:
+        shape, by_column, dtype = _read_npy_header(raw)
+        start_bytes, size_bytes = raw.tell(), raw.size()
+    line_bytes = _check_shape(shape, file.name)[not by_column] * dtype.itemsize
+    if size_bytes != start_bytes + math.prod(shape) * dtype.itemsize:
+        raise BadInput(f"{file} has {size_bytes} bytes, which is not one {shape} array of {dtype}")
+
+    def lines(start: int, stop: int) -> Array:
+        with file.open() as raw:
+            data = raw.read_at((stop - start) * line_bytes, start_bytes + start * line_bytes)
+        return np.frombuffer(data, dtype).reshape(stop - start, shape[not by_column])
+
+    return _open_dense(file.name, shape, lines, by_column)
 
 
-def open_npz(path: Path, options: ReadOptions) -> Source:
-    with zipfile.ZipFile(path) as archive:
+def open_npz(file: File, options: ReadOptions) -> Source:
+    with file.open() as raw, zipfile.ZipFile(raw) as archive:
         members = {name.removesuffix(".npy") for name in archive.namelist()}
         if not {"format", "shape", "data"} <= members:
             raise BadInput(
-                f"{path} holds {sorted(members)}, not a matrix from scipy.sparse.save_npz"
+                f"{file} holds {sorted(members)}, not a matrix from scipy.sparse.save_npz"
             )
         layout = np.load(archive.open("format.npy")).astype(str).item()
-        shape = _check_shape(np.load(archive.open("shape.npy")), str(path))
-        entries, _ = _read_npy_header(archive.open("data.npy"))
+        shape = _check_shape(np.load(archive.open("shape.npy")), file.name)
+        entries = math.prod(_read_npy_header(archive.open("data.npy"))[0])
     needed = {"row", "col"} if layout == "coo" else {"indices", "indptr"}
     if layout not in LAYOUTS or not needed <= members:
         raise BadInput(
-            f"{path} is a {layout} matrix with the arrays {sorted(members)}; "
+            f"{file} is a {layout} matrix with the arrays {sorted(members)}; "
             "save it as CSR, CSC or COO: save_npz(path, matrix.tocsr())"
         )
-    read = partial(_read_sparse, str(path), layout, shape, entries, partial(_npz_pieces, path))
-    return Source(str(path), "matrix", read, shape[1])
+    read = partial(_read_sparse, file.name, layout, shape, entries, partial(_npz_pieces, file))
+    return matrix_source(file.name, shape[1], read)
 
 
 def _check_shape(shape: Any, name: str) -> tuple[int, int]:
@@ -73,19 +95,22 @@ def _check_shape(shape: Any, name: str) -> tuple[int, int]:
     return int(shape[0]), int(shape[1])
 
 
-def _read_npy_header(file: Any) -> tuple[int, np.dtype[Any]]:
+def _read_npy_header(file: Any) -> tuple[tuple[int, ...], bool, np.dtype[Any]]:
+    """The shape, whether the array is stored column by column, and the type."""
     npy = np.lib.format
     read = (
         npy.read_array_header_1_0 if npy.read_magic(file) == (1, 0) else npy.read_array_header_2_0
     )
-    shape, _, dtype = read(file)
-    return int(np.prod(shape)), dtype
+    try:
+        return read(file)
+    except (TokenError, SyntaxError, TypeError) as error:  # numpy parses the header as Python
+        raise ValueError(f"its header is damaged: {error}") from None
 
 
-def _npz_pieces(path: Path, member: str) -> Iterator[Array]:
-    with zipfile.ZipFile(path) as archive, archive.open(f"{member}.npy") as file:
-        _, dtype = _read_npy_header(file)
-        while data := file.read(CHUNK_ENTRIES * dtype.itemsize):
+def _npz_pieces(file: File, member: str) -> Iterator[Array]:
+    with file.open() as raw, zipfile.ZipFile(raw) as archive, archive.open(f"{member}.npy") as npy:
+        *_, dtype = _read_npy_header(npy)
+        while data := npy.read(CHUNK_ENTRIES * dtype.itemsize):
             yield np.frombuffer(data, dtype)
 
 
@@ -120,19 +145,24 @@ def _expand(indptr: Array) -> Iterator[Array]:
         yield np.repeat(np.arange(first, last + 1), lengths)
 
 
-def _open_dense(array: Array, name: str) -> Source:
-    shape = _check_shape(array.shape, name)
+def _open_dense(
+    name: str, stated: tuple[int, ...], lines: Callable[[int, int], Array], by_column: bool = False
+) -> Source:
+    """`lines` gives a run of the rows, or with `by_column`, of the columns."""
+    shape = _check_shape(stated, name)
+    count, length = shape[by_column], shape[not by_column]
 
     def read() -> Iterator[Entries]:
-        step = max(1, CHUNK_ENTRIES // max(1, shape[1]))
-        for start in range(0, shape[0], step):
-            part = array[start : start + step]
-            rows, columns = np.nonzero(part)
-            done = (start + len(part)) / shape[0]
-            yield _entries(name, shape, start + rows, columns, part[rows, columns], done)
+        step = max(1, CHUNK_ENTRIES // max(1, length))
+        for start in range(0, count, step):
+            part = lines(start, min(start + step, count))
+            major, minor = np.nonzero(part)
+            rows, columns = (minor, start + major) if by_column else (start + major, minor)
+            done = (start + len(part)) / count
+            yield _entries(name, shape, rows, columns, part[major, minor], done)
         yield from empty_rows(shape[0], name)
 
-    return Source(name, "matrix", read, shape[1])
+    return matrix_source(name, shape[1], read)
 
 
 def _entries(

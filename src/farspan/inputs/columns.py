@@ -9,6 +9,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from farspan.errors import BadInput
+from farspan.inputs.choice import check_same_roles
 from farspan.inputs.entries import Entries, Source, check_position, convert, reject
 from farspan.inputs.ids import as_texts, check_ids, distinct, hash_texts
 from farspan.specs import MAX_COLUMNS
@@ -77,6 +78,7 @@ def agree_on_columns(sources: Sequence[Source], count: int | None, base: int | N
 
     Tables alone give a catalogue of the items in them. Otherwise items are column numbers.
     """
+    check_same_roles(sources)
     if count is None and base is None and all(source.kind == "table" for source in sources):
         items = _catalogue(sources)
         return Columns(len(items), items)

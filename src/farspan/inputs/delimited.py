@@ -1,11 +1,10 @@
 """CSV and TSV files. Every field is read as text, so `007` and `NA` stay what they are."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import partial, reduce
 from itertools import islice
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -13,62 +12,75 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from farspan.errors import BadInput
-from farspan.inputs.dialect import Dialect, Numbers, records, sniff
+from farspan.inputs.choice import Choice, choose
+from farspan.inputs.decimals import Numbers
+from farspan.inputs.dialect import Dialect, sniff
 from farspan.inputs.entries import Entries, Source, Where
+from farspan.inputs.files import File
 from farspan.inputs.lines import Block, read_blocks
 from farspan.inputs.options import ReadOptions
-from farspan.inputs.quotes import well_quoted
-from farspan.inputs.roles import asked_columns, choose_columns
+from farspan.inputs.roles import ROLES
+from farspan.inputs.spelling import Spelling
 from farspan.inputs.tables import table_entries
 from farspan.inputs.threads import map_ahead
 
 HEAD_CHARACTERS = 2**17
+TITLE_LINES = 10
 PADDING = " \t\xa0\ufeff"
+UNIX_TIME = r"1\d{9}(\d{3})?"
 
 
-def open_delimited(path: Path, options: ReadOptions) -> Source:
-    head = next(read_blocks(path, options.encoding, HEAD_CHARACTERS), None)
-    dialect = sniff(head, options) if head else None
-    if dialect is None:
-        return Source(str(path), "table", lambda: iter(()))
-    positions = choose_columns(str(path), dialect.names, options)
-    _check_not_floats(path, dialect, positions, options)
+def open_delimited(file: File, options: ReadOptions) -> Source:
+    heads = read_blocks(file, options.encoding, HEAD_CHARACTERS, options.skip_lines)
+    head = next((block for block in heads if block.text.strip(PADDING + '\n"')), None)
+    if head is None:
+        return Source(file.name, "table", lambda: iter(()))
+    dialect = sniff(head, options)
+    choice = _choose(file, dialect, options)
+    spellings = [] if options.verbatim_ids else [Spelling(role) for role in ROLES[:2]]
 
     def read() -> Iterator[Entries]:
-        numbers = Numbers(dialect.delimiter, options.decimal)
-        blocks = (b.below(dialect.skipped_lines) for b in read_blocks(path, options.encoding))
-        bodies = (block for block in blocks if block.text and not block.text.isspace())
-        for columns, where, done in map_ahead(partial(_parse, dialect, positions), bodies):
+        numbers = Numbers(dialect.syntax.delimiter, options.decimal)
+        blocks = read_blocks(file, options.encoding, skip_lines=dialect.skipped_lines)
+        bodies = (block for block in blocks if not block.text.isspace())
+        for columns, where, done in map_ahead(partial(_parse, dialect, choice, spellings), bodies):
             columns[2:] = [numbers.parse(texts, where) for texts in columns[2:]]
             yield table_entries(columns, where, done)
 
-    return Source(str(path), "table", read)
+    reading = f"{choice.describe()}; {dialect.describe()}"
+    return Source(file.name, "table", read, reading=reading, roles=choice.names)
 
 
-def _check_not_floats(
-    path: Path, dialect: Dialect, positions: list[int], options: ReadOptions
-) -> None:
-    """Ids are text, so `7.0` from a careless export would not match `7` from another night."""
-    for (role, asked), at in zip(asked_columns(options).items(), positions[:2], strict=False):
-        ids = [fields[at] for fields in dialect.sample]
-        if ids and asked is None and all(re.fullmatch(r"\d+\.0", text) for text in ids):
-            raise BadInput(
-                f"{path}: its {role}s are written like {ids[0]!r}, which is not the same {role} as "
-                f"{ids[0][:-2]!r}; export whole numbers, or keep them with --{role}-column {at + 1}"
-            )
+def _choose(file: File, dialect: Dialect, options: ReadOptions) -> Choice:
+    names, sample = dialect.names, dialect.sample
+    unnamed = [at for at, name in enumerate(names) if (not name if dialect.has_header else at > 2)]
+    blank = [at for at in unnamed if not any(fields[at] for fields in sample)]
+    choice = choose(file.name, names, options, file.partitions, dialect.has_header, idle=blank)
+    by_order = not dialect.has_header and options.value_column is None
+    third = [fields[2] for fields in sample] if by_order and choice.positions[2:] == [2] else []
+    if third and all(re.fullmatch(UNIX_TIME, text) for text in third):
+        raise BadInput(
+            f"{file} has no header, and its third column holds what may be times, such as "
+            f"{third[0]}; pass --value-column none to count lines, or --value-column 3"
+        )
+    return choice
 
 
 def _parse(
-    dialect: Dialect, positions: list[int], block: Block
+    dialect: Dialect, choice: Choice, spellings: list[Spelling], block: Block
 ) -> tuple[list[pa.Array], Where, float]:
-    block = well_quoted(block, dialect.delimiter)
+    syntax, positions = dialect.syntax, choice.stored
+    block = syntax.well_quoted(syntax.standard(block), positions)
     try:
         columns = _split(block, dialect, positions)
     except pa.ArrowInvalid:
-        block = replace(block, text=_empty_blank_lines(block.text, dialect.delimiter))
+        block = replace(block, text=_empty_blank_lines(block.text, syntax.separator))
         _check_widths(block, dialect)
         columns = _split(block, dialect, positions)
     noise = _all_equal(columns, [""] * len(columns))
+    if noise.true_count:  # a line with anything else in it lacks its user
+        whole = _split(block, dialect, range(len(dialect.names)))
+        noise = _all_equal(whole, [""] * len(whole))
     if dialect.has_header:  # files that were joined end to end repeat it
         noise = pc.or_(noise, _all_equal(columns, [dialect.names[i] for i in positions]))
     kept = np.flatnonzero(~noise.to_numpy(zero_copy_only=False))
@@ -76,19 +88,26 @@ def _parse(
         columns = [column.take(kept) for column in columns]
 
     def where(entry: int) -> str:
-        found = islice(records(block, dialect.delimiter), int(kept[entry]), None)
+        found = islice(syntax.records(block), int(kept[entry]), None)
         return block.place(next(found)[0])
 
+    columns = choice.columns(columns, len(kept))
+    for spelling, ids in zip(spellings, columns, strict=False):
+        spelling.check(ids, where)
     return columns, where, block.done
 
 
-def _split(block: Block, dialect: Dialect, positions: list[int]) -> list[pa.Array]:
+def _split(block: Block, dialect: Dialect, positions: Sequence[int]) -> list[pa.Array]:
     names = [str(i) for i in range(len(dialect.names))]
-    text = block.text.encode()
+    text, syntax = block.text.encode() + b"\n", dialect.syntax
     table = pyarrow.csv.read_csv(
         pa.py_buffer(text),
         pyarrow.csv.ReadOptions(column_names=names, use_threads=False, block_size=len(text) + 1),
-        pyarrow.csv.ParseOptions(delimiter=dialect.delimiter, newlines_in_values='"' in block.text),
+        pyarrow.csv.ParseOptions(
+            delimiter=syntax.separator,
+            quote_char=syntax.quoting != "none" and '"',
+            newlines_in_values='"' in block.text,
+        ),
         pyarrow.csv.ConvertOptions(
             column_types=dict.fromkeys(names, pa.large_string()),
             include_columns=[names[i] for i in positions],
@@ -96,7 +115,7 @@ def _split(block: Block, dialect: Dialect, positions: list[int]) -> list[pa.Arra
         ),
     )
     columns = [column.combine_chunks() for column in table.columns]
-    if any(pad in block.text for pad in PADDING.replace(dialect.delimiter, "")):
+    if any(pad in block.text for pad in PADDING.replace(syntax.separator, "")):
         return [pc.utf8_trim(column, PADDING) for column in columns]
     return columns
 
@@ -105,14 +124,16 @@ def _all_equal(columns: list[pa.Array], texts: list[str]) -> pa.Array:
     return reduce(pc.and_, map(pc.equal, columns, texts))
 
 
-def _empty_blank_lines(text: str, delimiter: str) -> str:
-    return re.sub(rf"^[{PADDING}\x1a{re.escape(delimiter)}]+$", "", text, flags=re.MULTILINE)
+def _empty_blank_lines(text: str, separator: str) -> str:
+    return re.sub(rf"^[{PADDING}\x1a{re.escape(separator)}]+$", "", text, flags=re.MULTILINE)
 
 
 def _check_widths(block: Block, dialect: Dialect) -> None:
-    for line, fields in records(block, dialect.delimiter):
+    for line, fields in dialect.syntax.records(block):
         if len(fields) != len(dialect.names):
+            at_top = not dialect.has_header and block.first_line + line < TITLE_LINES
+            hint = "; if there is a title, pass --skip-lines" if at_top else ""
             raise BadInput(
                 f"{block.place(line)}: expected {len(dialect.names)} fields between "
-                f"{dialect.delimiter!r}, not {len(fields)}: {fields!r:.120}"
+                f"{dialect.syntax.delimiter!r}, not {len(fields)}: {fields!r:.120}{hint}"
             )

@@ -1,185 +1,186 @@
-"""How a CSV file is written: its delimiter, title, header and decimal mark.
+"""How a CSV file is laid out: its delimiter, title and header.
 
-Each is taken from an option or from evidence in the file. Where the evidence allows two readings,
-the file is refused with the option that settles it.
+Each is taken from an option, or from the file where only one reading explains its first lines.
+Otherwise the file is refused with the option that settles it.
 """
 
-import csv
-import io
 import re
-from collections import Counter
-from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import islice
-
-import pyarrow as pa
-import pyarrow.compute as pc
+from typing import TypeAlias
 
 from farspan.errors import BadInput
-from farspan.inputs.entries import Where, convert
+from farspan.inputs.fields import Syntax, name_delimiter, parse_delimiter
 from farspan.inputs.lines import Block
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.roles import asked_columns, role_of
 
-DELIMITERS = "\t;,| "  # the first wins a tie, so that `a;b;1,5` is not split at its comma
+DELIMITERS = ("\t", ";", ",", "|")
+ONLY_BY_OPTION = ("::", "\x01", ":", " ")  # names hold these too often for a file to prove them
 SAMPLE_LINES = 1000
-SPACED_GROUP = "(\\d)[ '\xa0\u202f](\\d{3})\\b"
-PERHAPS_THOUSANDS = r"^[+-]?[1-9]\d{0,2}[.,]\d{3}$"
+COMMENT = r"[#%]+\s.*|sep=.?"
+NUMBER = r"(?i)[+-]?([.,]?\d([\d.,]|[ '\xa0\u202f]\d{3})*(e[+-]?\d+)?|nan|inf(inity)?)"
+
+Sample: TypeAlias = Sequence[tuple[int, list[str]]]
+"""The first records that are not blank, each with its line in the block."""
 
 
 @dataclass(frozen=True)
 class Dialect:
-    delimiter: str
+    syntax: Syntax
     names: list[str]  # the header, or "1", "2", ... without one
     has_header: bool
+    title_lines: int
     skipped_lines: int  # the title and the header
     sample: list[list[str]]  # the first records
 
-
-def records(block: Block, delimiter: str) -> Iterator[tuple[int, list[str]]]:
-    """Each record with its line in the block. This is slow: it serves samples and errors."""
-    padded = delimiter != " "
-    reader = csv.reader(io.StringIO(block.text), delimiter=delimiter, skipinitialspace=padded)
-    line = 0
-    try:
-        for fields in reader:
-            if fields:
-                yield line, [field.strip() for field in fields]
-            line = reader.line_num
-    except csv.Error as error:
-        raise BadInput(f"{block.place(line)}: {error}; is a quote left open?") from None
+    def describe(self) -> str:
+        title = f", from line {self.title_lines + 1} on" if self.title_lines else ""
+        header = "a header" if self.has_header else "no header"
+        return f"split at {name_delimiter(self.syntax.delimiter)}, with {header}{title}"
 
 
-def sniff(head: Block, options: ReadOptions) -> Dialect | None:
-    """The dialect of the file that starts with `head`, or None if it has no records."""
-    delimiters = options.delimiter.replace("\\t", "\t") if options.delimiter else DELIMITERS
-    samples = {
-        delimiter: [r for r in islice(records(head, delimiter), SAMPLE_LINES) if any(r[1])]
-        for delimiter in delimiters
-    }
-    delimiter = max(samples, key=lambda d: _usual_width(samples[d])[0])
-    sample = samples[delimiter]
-    if not sample:
-        return None
-    _, width = _usual_width(sample)
-    if width < 2:
-        raise BadInput(
-            f"{head.place(sample[0][0])}: expected a user, an item and perhaps a value, "
-            f"not {sample[0][1]!r:.80}; name the separator with --delimiter"
-        )
-    start = _first_record(sample, width, options)
+def sniff(head: Block, options: ReadOptions) -> Dialect:
+    """The dialect of a file. `head` is its first block with anything in it."""
+    asked = options.delimiter
+    delimiter = _find_delimiter(head, options) if asked is None else parse_delimiter(asked)
+    syntax = Syntax(delimiter, options.quoting)
+    sample = _sample(head, syntax)
+    start = _named_header(sample, options)
+    has_header = True if start is not None else options.header
+    if start is None:
+        start = next((at for at, (_, fields) in enumerate(sample) if not _is_title(fields)), None)
+    if start is None:
+        raise _no_delimiter(head, f"{name_delimiter(delimiter)} does not split it")
     line, first = sample[start]
-    rest = [fields for _, fields in sample[start + 1 :] if len(fields) == len(first)]
-    has_header = options.header
+    below = [fields for _, fields in sample[start + 1 :] if fields != first]
+    rest = [fields for fields in below if len(fields) == len(first)]
     if has_header is None:
         has_header = _is_header(head.place(line), first, rest, options)
-    if has_header:
-        return Dialect(delimiter, first, True, line + 1 + "".join(first).count("\n"), rest)
-    used = [i < 3 or any(fields[i] for fields in [first, *rest]) for i in range(len(first))]
-    names = [str(i + 1) if is_used else "" for i, is_used in enumerate(used)]
-    return Dialect(delimiter, names, False, line, [first, *rest])
+    title_lines = head.first_line - 1 + line
+    _check_title(head, sample[:start], len(first), has_header, title_lines)
+    if not has_header:
+        names = [str(at + 1) for at in range(len(first))]
+        return Dialect(syntax, names, False, title_lines, title_lines, [first, *rest])
+    skipped_lines = title_lines + 1 + "".join(first).count("\n")
+    if below and all(len(fields) == len(first) + 1 for fields in below):
+        raise BadInput(
+            f"{head.place(sample[start + 1][0])}: expected {len(first)} fields, but each line has "
+            "one more than the header. If those are R's row names, write the file with "
+            f"row.names = FALSE. Or pass --skip-lines {skipped_lines}, and the columns' positions"
+        )
+    return Dialect(syntax, first, True, title_lines, skipped_lines, rest)
 
 
-def _usual_width(sample: Sequence[tuple[int, list[str]]]) -> tuple[int, int]:
-    """How many records have the commonest number of fields above one, and that number."""
-    widths = Counter(len(fields) for _, fields in sample if len(fields) > 1)
-    return max(((count, width) for width, count in widths.items()), default=(0, 1))
+def _sample(head: Block, syntax: Syntax) -> Sample:
+    records = syntax.records(syntax.standard(head))
+    return list(islice((record for record in records if any(record[1])), SAMPLE_LINES))
 
 
-def _known_names(fields: Sequence[str], options: ReadOptions) -> int:
-    asked = [name for name in asked_columns(options).values() if name and not name.isdecimal()]
-    return sum(field in asked or role_of(field) is not None for field in fields)
+def _find_delimiter(head: Block, options: ReadOptions) -> str:
+    """The only delimiter that gives a header, or else values, or else pairs."""
+
+    def most(sample: Sample, holds: Callable[[list[str]], bool]) -> bool:
+        records = [fields for _, fields in sample if not re.fullmatch(COMMENT, fields[0])]
+        return 2 * sum(map(holds, records)) >= max(1, len(records))
+
+    def has_header(sample: Sample) -> bool:
+        return _named_header(sample, options) is not None
+
+    def has_values(sample: Sample) -> bool:
+        return most(sample, lambda fields: any(map(_is_number, fields[2:])))
+
+    def has_pairs(sample: Sample) -> bool:
+        return most(sample, lambda fields: len(fields) > 1)
+
+    def those(delimiters: Sequence[str], *tests: Callable[[Sample], bool]) -> list[str]:
+        samples = {each: _sample(head, Syntax(each, options.quoting)) for each in delimiters}
+        passing = ([each for each in delimiters if test(samples[each])] for test in tests)
+        return next(filter(None, passing), [])
+
+    found = those(DELIMITERS, has_header, has_values)
+    if not found:
+        if others := those(ONLY_BY_OPTION, has_header, has_values):
+            raise _no_delimiter(head, "no tab, semicolon, comma or pipe explains it", others[0])
+        found = those(DELIMITERS, has_pairs)
+    if not found:
+        raise _no_delimiter(head, "no tab, semicolon, comma or pipe splits most lines")
+    if len(found) > 1:
+        raise _no_delimiter(
+            head, f"{' and '.join(map(name_delimiter, found))} each split it", found[0]
+        )
+    return found[0]
 
 
-def _first_record(sample: Sequence[tuple[int, list[str]]], width: int, options: ReadOptions) -> int:
-    """Skip the title: all that is above a plain header, else comments and lines of one field."""
-    for at, (_, fields) in enumerate(sample):
-        if _known_names(fields, options) >= 2 and options.header is not False:
-            return at
-        if len(fields) == width > 2 and all(fields) and _is_number(fields[-1]):
-            break
-    for at, (_, fields) in enumerate(sample):
-        is_comment = fields[0].startswith("#") and len(fields) != width
-        if sum(map(bool, fields)) > 1 and not is_comment:
-            return at
-    return 0
-
-
-def _is_number(text: str) -> bool:
-    return (
-        re.fullmatch(r"[+-]?([\d.,]*\d[\d.,]*(e[+-]?\d+)?|nan|inf(inity)?)", text, re.I) is not None
+def _no_delimiter(head: Block, cause: str, example: str = ";") -> BadInput:
+    line, text = next(line for line in enumerate(head.text.split("\n")) if line[1].strip())
+    return BadInput(
+        f"{head.place(line)}: expected a user, an item and perhaps a value, not {text!r:.80}; "
+        f"{cause}. Name the separator, as in --delimiter {name_delimiter(example)}"
     )
 
 
+def _known_names(fields: Sequence[str], options: ReadOptions) -> int:
+    """How many roles the fields name."""
+    asked = {n: role for role, n in asked_columns(options).items() if n and not n.isdecimal()}
+    return len({asked.get(field) or role_of(field) for field in fields} - {None})
+
+
+def _named_header(sample: Sample, options: ReadOptions) -> int | None:
+    """The first record that names two roles. Below the first line, one with numbers is data."""
+    for at, (_, fields) in enumerate(sample if options.header is not False else []):
+        if not (at and any(map(_is_number, fields))) and _known_names(fields, options) >= 2:
+            return at
+    return None
+
+
+def _is_title(fields: Sequence[str]) -> bool:
+    return sum(map(bool, fields)) < 2 or re.fullmatch(COMMENT, fields[0]) is not None
+
+
+def _check_title(head: Block, title: Sample, width: int, has_header: bool, lines: int) -> None:
+    """No line that could be a record is skipped without an option."""
+    texts = head.text.split("\n")
+    for line, fields in title:
+        if has_header:
+            fits = len(fields) == width and sum(map(bool, fields)) >= min(width, 3)
+        else:
+            fits = any(texts[line].count(delimiter) == width - 1 for delimiter in DELIMITERS)
+        if fits and not re.fullmatch(COMMENT, fields[0]):
+            raise BadInput(
+                f"{head.place(line)}: {texts[line]!r:.80} may be data, but the table seems to "
+                f"start at line {lines + 1}; if it does, pass --skip-lines {lines}"
+                + (", and if that line is data too, --no-header" if has_header else "")
+            )
+
+
+def _is_number(text: str) -> bool:
+    return re.fullmatch(NUMBER, text) is not None
+
+
 def _is_header(place: str, first: list[str], rest: list[list[str]], options: ReadOptions) -> bool:
-    columns = [{fields[i] for fields in rest} for i in range(len(first))]
-    recurs = any(name in column for name, column in zip(first, columns, strict=True) if name)
-    if _known_names(first, options) >= (2 if recurs else 1):
-        return True
-    if recurs or any(map(_is_number, first)):
+    """Whether a first record that names fewer than two roles is a header all the same."""
+    columns = [(name, {fields[at] for fields in rest}) for at, name in enumerate(first) if name]
+    digits = max(sum(map(str.isdigit, name)) for name in first)
+    if any(map(_is_number, first)):
+        # pandas calls unnamed columns 0, 1, 2, and a pivot's items may be numbers.
+        over_words = not any(_is_number(fields[0]) for fields in rest)
+        from_pandas = first == ["0", "1", "2"] or (first == ["0", "1"] and rest and over_words)
+        if first[0] and not from_pandas and role_of(first[0]) != "user":
+            return False
+    elif any(_stem(name) in map(_stem, below) for name, below in columns):
         return False
-    if not re.search(r"\d", "".join(first)):
-        if any(column and all(re.search(r"\d", f) for f in column) for column in columns):
-            return True
-    elif rest or len(first) == 2:
+    elif any(name in asked_columns(options).values() for name in first) or any(
+        below and all(_is_number(text) if digits else _stem(text) != text for text in below)
+        for _, below in columns
+    ):
+        return True
+    elif digits > 1 or (digits and not rest):  # `col1` may be a name, but `B001E4` is not
         return False
     raise BadInput(f"{place}: is {first!r:.80} a header? Say so with --header or --no-header")
 
 
-class Numbers:
-    """Reads one file's values. The first value that only one decimal mark explains decides it."""
-
-    def __init__(self, delimiter: str, decimal: str | None) -> None:
-        self._decimal = decimal
-        self._usual = None if delimiter == ";" else "."
-
-    def parse(self, texts: pa.Array, where: Where) -> pa.Array:
-        if self._decimal == "." or not (self._decimal or _any(pc.match_substring(texts, "."))):
-            with suppress(pa.ArrowInvalid):
-                return texts.cast(pa.float64())
-        if _any(pc.match_substring_regex(texts, SPACED_GROUP)):
-            for _ in range(2):  # the matches of one pass cannot overlap
-                texts = pc.replace_substring_regex(texts, SPACED_GROUP, r"\1\2")
-        self._decimal = self._decimal or self._decide(texts, where)
-        return convert(self._standardise(texts, where), pa.float64(), where, "value")
-
-    def _decide(self, texts: pa.Array, where: Where) -> str | None:
-        marked = pc.match_substring_regex(texts, "[.,]")
-        if not _any(marked):
-            return None
-        unclear = pc.match_substring_regex(texts, PERHAPS_THOUSANDS)
-        clear = texts.filter(pc.and_not(marked, unclear))
-        if len(clear):
-            marks = re.findall("[.,]", clear[0].as_py())
-            only_groups = len(marks) > 1 and len(set(marks)) == 1
-            return _other(marks[-1]) if only_groups else str(marks[-1])
-        if self._usual and not _any(pc.match_substring(texts, ",")):
-            return self._usual
-        first = pc.index(unclear, True).as_py()
-        raise BadInput(
-            f"{where(first)}: {texts[first].as_py()!r} may be a fraction or thousands; "
-            "name the decimal mark with --decimal . or --decimal ,"
-        )
-
-    def _standardise(self, texts: pa.Array, where: Where) -> pa.Array:
-        decimal = self._decimal or "."
-        group = _other(decimal)
-        if _any(has_groups := pc.match_substring(texts, group)):
-            grouped = rf"^[+-]?[1-9]\d{{0,2}}([{group}]\d{{3}})+([{decimal}]\d*)?$"
-            wrong = pc.and_not(has_groups, pc.match_substring_regex(texts, grouped))
-            if (first := pc.index(wrong, True).as_py()) >= 0:
-                raise BadInput(
-                    f"{where(first)}: the value {texts[first].as_py()!r:.80} is not a number "
-                    f"with the decimal mark {decimal!r}, which this file uses"
-                )
-            texts = pc.replace_substring(texts, group, "")
-        return pc.replace_substring(texts, ",", ".")
-
-
-def _other(mark: str) -> str:
-    return "." if mark == "," else ","
-
-
-def _any(flags: pa.Array) -> bool:
-    return bool(flags.true_count)
+def _stem(text: str) -> str:
+    """`u17` and `u203` have the same one."""
+    return re.sub(r"\d+", "#", text)

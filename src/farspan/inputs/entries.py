@@ -40,6 +40,12 @@ class Source:
     kind: Literal["table", "matrix", "svmlight"]
     read: Callable[[], Iterator[Entries]]
     columns: int | None = None  # the width, if the source states one
+    reading: str = ""  # how it is read, in words for the user
+    roles: tuple[str, ...] = ()  # a table's columns for the user, the item and perhaps the value
+
+
+def matrix_source(name: str, columns: int, read: Callable[[], Iterator[Entries]]) -> Source:
+    return Source(name, "matrix", read, columns, f"a matrix of {columns:,} columns")
 
 
 def reject(wrong: NDArray[np.bool_], where: Where, cause: Callable[[int], str]) -> None:

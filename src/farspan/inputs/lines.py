@@ -3,7 +3,7 @@
 import io
 from collections.abc import Iterator
 from dataclasses import dataclass
-from pathlib import Path
+from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -13,8 +13,8 @@ from numpy.typing import NDArray
 
 from farspan.errors import BadInput
 from farspan.inputs.entries import Where
+from farspan.inputs.files import File
 
-COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
 BLOCK_CHARACTERS = 2**23
 MAX_QUOTED_LINES = 1000
 
@@ -23,39 +23,37 @@ MAX_QUOTED_LINES = 1000
 class Block:
     """Whole lines, each ending in a line feed alone."""
 
-    path: Path
+    file: str
     text: str
     first_line: int
     done: float
 
+    def lines(self) -> pa.Array:
+        return pc.split_pattern(pa.array([self.text], pa.large_string()), "\n").values
+
     def place(self, line: int) -> str:
         """Name a line of the block, counted from 0."""
-        return f"{self.path}, line {self.first_line + line}"
-
-    def below(self, lines: int) -> "Block":
-        """Without the file's first lines, which must be in its first block."""
-        if self.first_line > 1:
-            return self
-        parts = self.text.split("\n", lines)
-        rest = parts[lines] if lines < len(parts) else ""
-        return Block(self.path, rest, self.first_line + lines, self.done)
+        return f"{self.file}, line {self.first_line + line}"
 
 
-def read_blocks(path: Path, encoding: str, characters: int = BLOCK_CHARACTERS) -> Iterator[Block]:
+def read_blocks(
+    file: File, encoding: str, characters: int = BLOCK_CHARACTERS, skip_lines: int = 0
+) -> Iterator[Block]:
     """Read a file in blocks of about this size. A block does not end inside double quotes."""
-    with pa.OSFile(str(path)) as raw:
-        stream = pa.input_stream(raw, compression=COMPRESSIONS.get(path.suffix.lower()))
+    with file.open() as raw:
+        stream = pa.input_stream(raw, file.compression, buffer_size=characters)
         try:
-            file, line = io.TextIOWrapper(stream, encoding), 1
-            while text := file.read(characters):
-                text += file.readline()
+            lines = io.TextIOWrapper(stream, encoding)
+            line = 1 + sum(1 for _ in islice(iter(lines.readline, ""), skip_lines))
+            while text := lines.read(characters):
+                text += lines.readline()
                 if '"' in text and text.count('"') % 2:
-                    text += _rest_of_quote(file)
-                yield Block(path, text, line, raw.tell() / raw.size())
+                    text += _rest_of_quote(lines)
+                yield Block(file.name, text, line, raw.tell() / raw.size())
                 line += text.count("\n")
         except (UnicodeError, LookupError) as error:
             raise BadInput(
-                f"{path} cannot be read as {encoding} ({error}); "
+                f"{file} cannot be read as {encoding} ({error}); "
                 "name its encoding with --encoding, such as utf-16 or cp1252"
             ) from None
 
@@ -71,7 +69,7 @@ def _rest_of_quote(file: io.TextIOWrapper) -> str:
 
 def split_words(block: Block, comment: str) -> tuple[pa.Array, NDArray[Any]]:
     """The words of a block without its comments, and the line of the block that each is on."""
-    lines = pc.split_pattern(pa.array([block.text], pa.large_string()), "\n").values
+    lines = block.lines()
     if comment in block.text:
         lines = pc.list_element(pc.split_pattern(lines, comment, max_splits=1), 0)
     words = pc.ascii_split_whitespace(lines)

@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import partial
-from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -18,8 +17,10 @@ from farspan.inputs.entries import (
     check_position,
     convert,
     empty_rows,
+    matrix_source,
     reject,
 )
+from farspan.inputs.files import File
 from farspan.inputs.lines import Block, on_lines, read_blocks, split_words
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.threads import map_ahead
@@ -27,6 +28,7 @@ from farspan.inputs.threads import map_ahead
 HEAD_CHARACTERS = 2**20
 FIELDS = ("real", "double", "integer", "unsigned-integer", "pattern")
 MIRROR_SIGNS = {"general": 0, "symmetric": 1, "hermitian": 1, "skew-symmetric": -1}
+BOTH_SIDES = "a symmetric matrix stores one triangle, but this has both; call it general"
 
 
 @dataclass(frozen=True)
@@ -39,41 +41,41 @@ class _Header:
     mirror_sign: int  # of the entry across the diagonal; 0 if none is implied
 
 
-def open_matrix_market(path: Path, options: ReadOptions) -> Source:
-    header = _read_header(path, options.encoding)
-    read = partial(_read, path, options.encoding, header)
-    return Source(str(path), "matrix", read, header.columns)
+def open_matrix_market(file: File, options: ReadOptions) -> Source:
+    header = _read_header(file, options.encoding)
+    read = partial(_read, file, options.encoding, header)
+    return matrix_source(file.name, header.columns, read)
 
 
-def _read_header(path: Path, encoding: str) -> _Header:
-    head = next(read_blocks(path, encoding, HEAD_CHARACTERS), None)
+def _read_header(file: File, encoding: str) -> _Header:
+    head = next(read_blocks(file, encoding, HEAD_CHARACTERS), None)
     lines = head.text.split("\n") if head else [""]
-    match lines[0].lower().split():
-        case ["%%matrixmarket", "matrix", "coordinate" | "array" as layout, field, symmetry] if (
+    match lines[0].lower().lstrip("% ").split():
+        case ["matrixmarket", "matrix", "coordinate" | "array" as layout, field, symmetry] if (
             field in FIELDS and symmetry in MIRROR_SIGNS
         ):
             sign = MIRROR_SIGNS[symmetry]
         case _:
             raise BadInput(
-                f"{path}, line 1: expected a real, integer or pattern matrix's banner, such as "
+                f"{file}, line 1: expected a real, integer or pattern matrix's banner, such as "
                 f"'%%MatrixMarket matrix coordinate real general', not {lines[0]!r:.80}"
             )
     at = next((i for i, line in enumerate(lines) if line.partition("%")[0].strip()), 0)
     words = lines[at].split()
     if len(words) != (2 if layout == "array" else 3) or not all(map(str.isdecimal, words)):
-        raise BadInput(f"{path}, line {at + 1}: expected the matrix's size, not {lines[at]!r:.80}")
+        raise BadInput(f"{file}, line {at + 1}: expected the matrix's size, not {lines[at]!r:.80}")
     rows, columns, *entries = map(int, words)
     if sign and rows != columns:
-        raise BadInput(f"{path}, line {at + 1}: a {symmetry} matrix cannot be {rows} x {columns}")
+        raise BadInput(f"{file}, line {at + 1}: a {symmetry} matrix cannot be {rows} x {columns}")
     if layout == "array":
         stored = rows * (rows + sign) // 2 if sign else rows * columns
         return _Header(at + 1, rows, columns, stored, 1, sign)
     return _Header(at + 1, rows, columns, entries[0], 2 if field == "pattern" else 3, sign)
 
 
-def _read(path: Path, encoding: str, header: _Header) -> Iterator[Entries]:
-    seen = 0
-    blocks = (block.below(header.lines) for block in read_blocks(path, encoding))
+def _read(file: File, encoding: str, header: _Header) -> Iterator[Entries]:
+    seen, side = 0, 0
+    blocks = read_blocks(file, encoding, skip_lines=header.lines)
     for numbers, where, done in map_ahead(partial(_parse, header), blocks):
         if header.words == 1:
             numbers[:0] = _array_positions(header, seen + np.arange(len(numbers[0])))
@@ -84,13 +86,16 @@ def _read(path: Path, encoding: str, header: _Header) -> Iterator[Entries]:
         seen += len(entries.values)
         yield entries
         if header.mirror_sign:
+            sides = np.sign(rows - columns)
+            side = side or next(iter(sides[sides != 0]), 0)
+            reject(sides * side < 0, where, lambda _: BOTH_SIDES)
             yield _mirror(entries, header.mirror_sign)
     if seen != header.entries:
         raise BadInput(
-            f"{path}, line {header.lines}: it promises {header.entries} entries, "
+            f"{file}, line {header.lines}: it promises {header.entries} entries, "
             f"but the file has {seen}"
         )
-    yield from empty_rows(header.rows, str(path))
+    yield from empty_rows(header.rows, file.name)
 
 
 def _parse(header: _Header, block: Block) -> tuple[list[NDArray[Any]], Where, float]:

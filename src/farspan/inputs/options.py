@@ -1,10 +1,13 @@
 """What a user may say about input files. Whatever is left out must be plain from the file."""
 
-from typing import Literal
+from typing import Annotated, Literal
+
+from msgspec import Meta
 
 from farspan.specs import Spec
 
 Format = Literal["parquet", "arrow", "csv", "svmlight", "mtx", "npz", "npy"]
+Quoting = Literal["double", "backslash", "none"]
 NO_COLUMN = "none"
 
 
@@ -17,6 +20,9 @@ class ReadOptions(Spec, frozen=True, kw_only=True):
     value_column: str | None = None  # NO_COLUMN: every line counts 1
     index_base: int | None = None  # the first column's number, in svmlight files and tables
     header: bool | None = None
+    skip_lines: Annotated[int, Meta(ge=0)] = 0  # at the top of a CSV file
     delimiter: str | None = None
+    quoting: Quoting = "double"  # how a quote is written inside quotes
     decimal: Literal[".", ","] | None = None
     encoding: str = "utf-8-sig"
+    verbatim_ids: bool = False  # accept CSV ids that look damaged, such as 7.0 and \N

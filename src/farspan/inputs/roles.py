@@ -1,84 +1,186 @@
-"""Which columns of a table hold the user, the item and the value."""
+"""Which columns of a table hold the user, the item and the value.
+
+Options come first, then known names. Order decides only where nothing speaks against it, and under
+a header it never decides the value.
+"""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
 
 from farspan.errors import BadInput
 from farspan.inputs.options import NO_COLUMN, ReadOptions
 
-USUAL_NAMES = {
-    "user": r"(user|customer|account|member|visitor|row)(id|key|name)?|uid|key",
-    "item": r"(item|product|article|movie|track|feature|col|column)(id|name)?|iid|sku",
-    "value": r"(value|count|rating|weight|amount|quantity|score|play|click)s?|qty|data",
+ROLES = ("user", "item", "value")
+
+_USERS = "user|customer|account|member|visitor"
+_ITEMS = "item|product|article|movie|track|feature|col|column"
+_ID = "(id|key|name|no|nr|num|number|code|idx|index|uuid)?s?"
+_ACTS = "(play|listen|click|view|visit|purchase|checkin)"
+# These match a name's letters and digits. A role's second pattern serves if its first finds none.
+KNOWN_NAMES = {
+    "user": (
+        rf"({_USERS})(id|key|name)?|uid",
+        rf"({_USERS}|client|listener|viewer|reviewer|buyer|shopper|kunden?|utilisateur|usuario){_ID}",
+    ),
+    "item": (
+        rf"({_ITEMS})(id|name)?|iid|sku",
+        rf"({_ITEMS}|sku|asin|isbn|song|film|video|book|term|word|artikel|produit|producto){_ID}",
+    ),
+    "value": (
+        r"(value|count|rating|weight|amount|quantity|score|play|click)s?|qty|data",
+        rf"n|cnt|val|tf|freq|frequency|stars|units|(n|num|total)?{_ACTS}s|{_ACTS}(count|cnt)"
+        r"|(play|watch|view|dwell|listen|read)(ing)?time(forever|ms|s|secs?|seconds|minutes|hours)?"
+        r"|time(spent|s?played)|menge|anzahl|quantité|cantidad",
+    ),
 }
 # These match a name's words, joined as in `created_at`.
 MOMENT = (
-    r".*(timestamp|datetime).*|(.*_)?([a-z]*time|(date|time(?!s))[a-z]*|ts|epoch)(_.*)?"
-    r"|.*(date|_at|_on)|(.*_)?(created|updated)"
+    r"(.*_)?(timestamp|tstamp|datetime|(?<!to_)date|ts|epoch)(_(utc|ms|us|s|added|created))?"
+    r"|((event|click|order|purchase|review|rating|start|end|created?|updated?|unix|utc|local)_?)*time"
+    r"|.*ed_(at|on)|(.*_)?(created|updated)|date_?(added|created)"
 )
-DURATION = r"(.*_)?(play|watch|view|dwell|listen|read)(ing)?_?time(_[a-z_]+)?|time_?(spent|played)"
-NUMBERING = r"id|index.*|unnamed.*|"
-NEVER_A_VALUE = r".*_(id|key|uuid|code|type)|year|month|day"  # but may be the user or the item
-
-
-def _plain(name: str) -> str:
-    return re.sub(r"[\W_]", "", name).lower()
-
-
-def _words(name: str) -> str:
-    return "_".join(re.findall(r"[^\W_]+", re.sub(r"(?<=[a-z])(?=[A-Z])", "_", name))).lower()
-
-
-def _is_incidental(name: str) -> bool:
-    """Whether a column of this name says when a line was written, or numbers the lines."""
-    words = _words(name)
-    is_moment = re.fullmatch(MOMENT, words) and not re.fullmatch(DURATION, words)
-    return bool(is_moment or re.fullmatch(NUMBERING, words))
+PERIOD = r"(.*_)?(year|month|week|day|night|hour|dt|ds)"  # as the name of a partition
+LINE_NUMBER = r"index|unnamed_0|level_0|index_level_\d+"
 
 
 def role_of(name: str) -> str | None:
     """The role that a column of this name usually has."""
-    return next((r for r, usual in USUAL_NAMES.items() if re.fullmatch(usual, _plain(name))), None)
+    letters = _letters(name)
+    return next((r for r in ROLES if any(re.fullmatch(p, letters) for p in KNOWN_NAMES[r])), None)
+
+
+def is_period(name: str) -> bool:
+    return re.fullmatch(PERIOD, "_".join(_words(name))) is not None
 
 
 def asked_columns(options: ReadOptions) -> dict[str, str | None]:
     return {"user": options.user_column, "item": options.item_column, "value": options.value_column}
 
 
-def choose_columns(file: str, names: Sequence[str], options: ReadOptions) -> list[int]:
-    """The positions of the user, the item and, if there is one, the value.
+@dataclass(frozen=True)
+class Layout:
+    """What is known of a table's columns besides their names, by position."""
 
-    Options come first, then usual names. Order decides only when no column would be left over.
-    """
+    numbered: int = 0  # this many have no header
+    index: Sequence[int] = ()  # a data frame's index, which is stored last but stands first
+    partitions: Collection[int] = ()  # these come from folders' names, and so have no order
+    not_values: Collection[int] = ()
+    idle: Collection[int] = ()  # these can have no role, such as timestamps
+
+
+class _Doubt(Exception):
+    """Why names and order do not settle the roles."""
+
+
+def choose_columns(
+    file: str,
+    names: Sequence[str],
+    options: ReadOptions,
+    layout: Layout = Layout(),
+) -> list[int]:
+    """The positions of the user, the item and, if there is one, the value."""
     chosen = {
-        role: None if asked == NO_COLUMN and role == "value" else _find(file, names, role, asked)
+        role: _find(file, names, role, asked)
         for role, asked in asked_columns(options).items()
-        if asked is not None
+        if asked is not None and (role, asked) != ("value", NO_COLUMN)
     }
-    for role in USUAL_NAMES:
-        named = [i for i, n in enumerate(names) if role_of(n) == role and i not in chosen.values()]
-        if role not in chosen and len(named) == 1:
-            chosen[role] = named[0]
-    open_roles = [role for role in USUAL_NAMES if role not in chosen]
-    spare = [i for i, n in enumerate(names) if i not in chosen.values() and not _is_incidental(n)]
-    if "value" in chosen and names[0] == "1":  # no header, and the one doubt is settled
-        spare = spare[: len(open_roles)]
-    needed = len(set(open_roles) - {"value"})
-    is_id = any(re.fullmatch(NEVER_A_VALUE, _words(names[i])) for i in spare[needed:])
-    if open_roles and (is_id or not needed <= len(spare) <= len(open_roles)):
-        raise BadInput(
-            f"{file} has the columns {list(names)!r:.300}; say which to read with "
-            + ", ".join(f"--{role}-column" for role in open_roles)
-            + f" (a name or a position from 1; --value-column {NO_COLUMN} counts lines)"
-        )
-    chosen.update(zip(open_roles, spare, strict=False))
-    positions = [at for role in USUAL_NAMES if (at := chosen.get(role)) is not None]
-    if len(set(positions)) < len(positions):
+    if len(set(chosen.values())) < len(chosen):
         raise BadInput(f"{file}: the user, the item and the value must be different columns")
-    return positions
+    roles = ROLES[:2] if options.value_column == NO_COLUMN else ROLES
+    try:
+        for role in roles:
+            if role not in chosen:
+                chosen |= _by_name(role, names, chosen.values())
+        open_roles = [role for role in roles if role not in chosen]
+        spare = [
+            at
+            for at in dict.fromkeys([*layout.index, *range(len(names))])
+            if at not in chosen.values() and at not in layout.idle and not _is(MOMENT, names[at])
+        ]
+        if layout.numbered:
+            chosen |= _by_position(open_roles, spare, layout)
+        elif open_roles:
+            chosen |= _by_order(open_roles, spare, names, chosen, layout)
+    except _Doubt as doubt:
+        unsettled = [role for role in roles if role not in chosen]
+        counting = f"; --value-column {NO_COLUMN} counts lines" if "value" in unsettled else ""
+        raise BadInput(
+            f"{file} has the columns {list(names)!r:.300}, and {doubt}; say which to read with "
+            + ", ".join(f"--{role}-column" for role in unsettled)
+            + f" (a name or a position from 1{counting})"
+        ) from None
+    return [chosen[role] for role in roles if role in chosen]
+
+
+def _by_name(role: str, names: Sequence[str], taken: Collection[int]) -> dict[str, int]:
+    for pattern in KNOWN_NAMES[role]:
+        free = (at for at in range(len(names)) if at not in taken)
+        named = [at for at in free if re.fullmatch(pattern, _letters(names[at]))]
+        if len(named) > 1:
+            raise _Doubt(f"{[names[at] for at in named]} could each be the {role}")
+        if named:
+            return {role: named[0]}
+    return {}
+
+
+def _by_position(roles: list[str], spare: list[int], layout: Layout) -> dict[str, int]:
+    """Without a header the order is user, item, value. More columns leave the value in doubt."""
+    stored = [at for at in spare if at < layout.numbered]
+    ids = len(set(roles) - {"value"})
+    fits = "value" not in roles or len(stored) == len(roles) or len(spare) == ids
+    if len(stored) < ids or not fits:
+        raise _Doubt("no header")
+    return dict(zip(roles, stored, strict=False))
+
+
+def _by_order(
+    roles: list[str], spare: list[int], names: Sequence[str], known: dict[str, int], layout: Layout
+) -> dict[str, int]:
+    """Under a header, the spare columns must be just the missing ids, or else hold no value."""
+    if known:  # else the table may be a pivot, with its users in the unnamed column
+        spare = [at for at in spare if not _is(LINE_NUMBER, names[at]) and (at or names[at])]
+    ids = [role for role in roles if role != "value"]
+    if not ids:
+        for at in spare:
+            if at not in layout.not_values and not _is("id", names[at]):
+                raise _Doubt(f"{names[at]!r} may or may not be the value")
+        return {}
+    if len(spare) != len(ids) or any(at in layout.partitions for at in spare):
+        raise _Doubt(f"none has a known name for the {ids[0]}")
+    found = dict(zip(ids, spare, strict=True))
+    for role, at in found.items():
+        if _speaks_against(names[at], role):
+            raise _Doubt(f"{names[at]!r} does not look like the {role}")
+    place = [*layout.index, *range(len(names))].index
+    both = known | found
+    if "value" not in both and place(both["item"]) < place(both["user"]):
+        raise _Doubt("the item stands before what would be the user")
+    return found
+
+
+def _letters(name: str) -> str:
+    return "".join(_words(name))
+
+
+def _words(name: str) -> list[str]:
+    untyped = re.sub(r":(token|float)$", "", name)  # as in RecBole's `user_id:token`
+    return re.findall(r"[^\W_]+", re.sub(r"(?<=[a-z])(?=[A-Z])", "_", untyped).lower())
+
+
+def _is(pattern: str, name: str) -> bool:
+    return re.fullmatch(pattern, "_".join(_words(name))) is not None
+
+
+def _speaks_against(name: str, role: str) -> bool:
+    """Whether the name is blank, or mentions another role, a line number or a period."""
+    others = {role_of(word) for word in [name, *_words(name)]} - {role, None}
+    return bool(others) or _is(f"{LINE_NUMBER}|", name) or is_period(name)
 
 
 def _find(file: str, names: Sequence[str], role: str, asked: str) -> int:
+    if names.count(asked) > 1:
+        raise BadInput(f"{file} has several columns named {asked!r}")
     if asked in names:
         return names.index(asked)
     if asked.isdecimal() and 1 <= int(asked) <= len(names):

@@ -1,27 +1,33 @@
 """Opens whatever a user hands over: files, folders of files, matrices and tables."""
 
 import os
+import re
 import zipfile
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
-from pathlib import Path
+from functools import partial
+from pathlib import PurePosixPath
 from typing import Any
 
+import msgspec
 import pyarrow as pa
 
-from farspan.errors import BadInput
+from farspan.errors import BadInput, Unavailable
 from farspan.inputs.arrays import open_matrix, open_npy, open_npz
+from farspan.inputs.choice import check_all_or_no_values, check_same_roles
 from farspan.inputs.delimited import open_delimited
+from farspan.inputs.delta import open_delta
 from farspan.inputs.entries import Entries, Source
-from farspan.inputs.lines import COMPRESSIONS
+from farspan.inputs.files import File, locate, shown
+from farspan.inputs.folders import walk
 from farspan.inputs.matrix_market import open_matrix_market
 from farspan.inputs.options import Format, ReadOptions
 from farspan.inputs.svmlight import open_svmlight
-from farspan.inputs.tables import open_arrow, open_parquet, open_table
+from farspan.inputs.tables import open_arrow, open_frame, open_parquet
 
-FORMATS: dict[Format, tuple[Callable[[Path, ReadOptions], Source], tuple[str, ...]]] = {
+FORMATS: dict[Format, tuple[Callable[[File, ReadOptions], Source], tuple[str, ...]]] = {
     "parquet": (open_parquet, (".parquet", ".pq")),
     "arrow": (open_arrow, (".arrow", ".arrows", ".feather", ".ipc")),
     "csv": (open_delimited, (".csv", ".tsv", ".tab")),
@@ -30,42 +36,68 @@ FORMATS: dict[Format, tuple[Callable[[Path, ReadOptions], Source], tuple[str, ..
     "npz": (open_npz, (".npz",)),
     "npy": (open_npy, (".npy",)),
 }
-DAMAGE = (OSError, EOFError, ValueError, zipfile.BadZipFile, zlib.error, pa.ArrowException)
+DAMAGE = (
+    OSError,
+    EOFError,
+    ValueError,
+    NotImplementedError,
+    zipfile.BadZipFile,
+    zlib.error,
+    msgspec.DecodeError,
+    pa.ArrowException,
+)
+OUTAGE = r"AWS Error (NETWORK_CONNECTION|SLOW_DOWN|SERVICE_UNAVAILABLE|INTERNAL_FAILURE)"
 
 
 def open_sources(data: Any, options: ReadOptions) -> list[Source]:
-    """Open a path, a matrix, an Arrow table or data frame, or a list of these.
+    """Open one load: a path or URL, a matrix, an Arrow table or data frame, or a list of these."""
+    sources = list(_open(data, options))
+    check_same_roles(sources)
+    check_all_or_no_values(sources)
+    return sources
 
-    A folder stands for the files below it, in order of name, except those that start with `.` or
-    `_`, as Spark's markers do, and empty ones.
-    """
+
+def readings(sources: Sequence[Source]) -> list[str]:
+    """A line for each way in which some of the sources are read."""
+    alike: dict[str, list[str]] = {}
+    for source in sources:
+        alike.setdefault(source.reading or "no rows", []).append(source.name)
+    return [
+        f"{first}{f' and {len(more):,} more' if more else ''}: {reading}"
+        for reading, (first, *more) in alike.items()
+    ]
+
+
+def _open(data: Any, options: ReadOptions) -> Iterator[Source]:
     if isinstance(data, list | tuple):
-        return [source for part in data for source in open_sources(part, options)]
-    if hasattr(data, "__arrow_c_stream__"):
-        return [_opened("the table", "arrow", lambda: open_table(pa.table(data), options))]
-    if not isinstance(data, str | os.PathLike):
-        return [open_matrix(data)]
-    path = Path(data)
-    if not path.is_dir():
-        return [_open_file(path, options)]
-    parts = sorted(part for part in path.iterdir() if not part.name.startswith((".", "_")))
-    if not parts:
-        raise BadInput(f"the folder {path} has no files")
-    return open_sources([part for part in parts if part.is_dir() or part.stat().st_size], options)
+        for part in data:
+            yield from _open(part, options)
+    elif hasattr(data, "__arrow_c_stream__"):
+        yield _opened("the table", "arrow", partial(open_frame, data, options))
+    elif not isinstance(data, str | os.PathLike):
+        yield open_matrix(data)
+    else:
+        with _naming_damage(shown(data), "a file or folder"):
+            found = walk(locate(data))
+        for kind, file in found:
+            if kind == "delta":
+                yield _opened(file.name, "a Delta table", partial(open_delta, file, options))
+            else:
+                yield _open_file(file, options)
 
 
-def _open_file(path: Path, options: ReadOptions) -> Source:
-    if not path.is_file():
-        raise BadInput(
-            f"{path} " + ("is not a regular file" if path.exists() else "does not exist")
-        )
-    if not path.stat().st_size:
-        raise BadInput(f"{path} is empty, as a failed export leaves; with no rows, keep its header")
-    kind = options.format or _format_of(path)
-    return _opened(str(path), kind, lambda: FORMATS[kind][0](path, options))
+def _open_file(file: File, options: ReadOptions) -> Source:
+    with _naming_damage(file.name, file.compression or "a file"):
+        is_empty = file.is_empty()
+    if is_empty and file.finished:  # Spark writes one for a task that had no rows
+        return Source(file.name, "table", lambda: iter(()))
+    if is_empty:
+        raise BadInput(f"{file} is empty, as a failed export leaves; with no rows, keep its header")
+    kind = options.format or _format_of(file)
+    return _opened(file.name, kind, partial(FORMATS[kind][0], file, options))
 
 
-def _opened(name: str, kind: Format, open_source: Callable[[], Source]) -> Source:
+def _opened(name: str, kind: str, open_source: Callable[[], Source]) -> Source:
     with _naming_damage(name, kind):
         source = open_source()
 
@@ -76,19 +108,21 @@ def _opened(name: str, kind: Format, open_source: Callable[[], Source]) -> Sourc
     return replace(source, read=read)
 
 
-def _format_of(path: Path) -> Format:
-    plain = path.with_suffix("") if path.suffix.lower() in COMPRESSIONS else path
+def _format_of(file: File) -> Format:
+    plain = PurePosixPath(file.path.stem) if file.compression else file.path
     for kind, (_, suffixes) in FORMATS.items():
         if plain.suffix.lower() in suffixes:
             return kind
     raise BadInput(
-        f"the name {path} does not show its format; give --format as one of {', '.join(FORMATS)}"
+        f"the name {file} does not show its format; give --format as one of {', '.join(FORMATS)}"
     )
 
 
 @contextmanager
-def _naming_damage(name: str, kind: Format) -> Iterator[None]:
+def _naming_damage(name: str, kind: str) -> Iterator[None]:
     try:
         yield
     except DAMAGE as error:
+        if re.search(OUTAGE, str(error)):
+            raise Unavailable(f"the store of {name} does not answer: {error}") from error
         raise BadInput(f"{name} cannot be read as {kind}: {error}") from error

@@ -1,27 +1,51 @@
 """svmlight files: one row a line, as `label index:value ...`. Labels and `qid` are ignored."""
 
+import re
 from collections.abc import Iterator
 from dataclasses import replace
 from functools import partial
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from farspan.inputs.entries import Entries, Source, convert, reject
+from farspan.errors import BadInput
+from farspan.inputs.entries import Entries, Source, check_position, convert, matrix_source, reject
+from farspan.inputs.files import File
 from farspan.inputs.lines import Block, on_lines, read_blocks, split_words
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.threads import map_ahead
 
+SIZE_LINE = r"(\d+) +(\d+) +\d+ *\n"  # rows, features and labels, in multi-label data sets
+WORD = r"[^\d.,eE+-]"
+TITLE = "this word is neither a row nor a comment; put # before it"
+BLANK_LINE = (
+    "this blank line may be an empty row, as rows here have no labels; write 0 or remove it"
+)
 
-def open_svmlight(path: Path, options: ReadOptions) -> Source:
-    return Source(str(path), "svmlight", partial(_read, path, options.encoding))
+
+def open_svmlight(file: File, options: ReadOptions) -> Source:
+    head = next(read_blocks(file, options.encoding, 2**10), None)
+    if not (head and (size := re.match(SIZE_LINE, head.text))):
+        read = partial(_read, file, options.encoding, 0)
+        return Source(file.name, "svmlight", read, reading="one row a line")
+    rows, columns, base = int(size[1]), int(size[2]), options.index_base or 0
+
+    def read_sized() -> Iterator[Entries]:
+        seen = 0
+        for entries in _read(file, options.encoding, 1):
+            check_position(entries.items.to_numpy(), base, columns, "column", entries.where)
+            seen += len(entries.keys)
+            yield replace(entries, items=pc.subtract(entries.items, base))
+        if seen != rows:
+            raise BadInput(f"{file}, line 1: it promises {rows} rows, but the file has {seen}")
+
+    return matrix_source(file.name, columns, read_sized)
 
 
-def _read(path: Path, encoding: str) -> Iterator[Entries]:
+def _read(file: File, encoding: str, skip_lines: int) -> Iterator[Entries]:
     first_row = 0
-    for entries in map_ahead(_parse, read_blocks(path, encoding)):
+    for entries in map_ahead(_parse, read_blocks(file, encoding, skip_lines=skip_lines)):
         yield replace(entries, keys=pc.add(entries.keys, first_row))
         first_row += len(entries.keys)
 
@@ -37,12 +61,23 @@ def _parse(block: Block) -> Entries:
         on_lines(block, lines),
         lambda i: f"expected index:value, not {words[i].as_py()!r:.80}",
     )
+    labels = np.flatnonzero(~is_pair)
+    is_word = pc.match_substring_regex(words.take(labels), WORD).to_numpy(zero_copy_only=False)
+    if np.append(starts_row, True)[labels[is_word] + 1].all():  # no row has a word as its label
+        reject(is_word, on_lines(block, lines[labels]), lambda _: TITLE)
+    texts = block.lines()
+    # scikit-learn writes a row with neither labels nor entries as one space.
+    is_row = pc.equal(texts, " ").to_numpy(zero_copy_only=False).copy()
+    is_row[lines] = True
+    if len(lines) and is_pair.all():
+        blank = pc.equal(texts[: lines[-1]], "").to_numpy(zero_copy_only=False)
+        reject(blank, block.place, lambda _: BLANK_LINE)
     if "qid:" in block.text:
         is_pair &= ~pc.starts_with(words, "qid:").to_numpy(zero_copy_only=False)
     where, at = on_lines(block, lines[is_pair]), offsets[:-1][is_pair]
     return Entries(
-        keys=pa.array(np.arange(np.count_nonzero(starts_row))),
-        rows=np.cumsum(starts_row)[is_pair] - 1,
+        keys=pa.array(np.arange(np.count_nonzero(is_row))),
+        rows=np.cumsum(is_row)[lines[is_pair]] - 1,
         items=convert(pairs.values.take(at), pa.int64(), where, "index"),
         values=convert(pairs.values.take(at + 1), pa.float64(), where, "value").to_numpy(),
         where=where,

@@ -1,7 +1,7 @@
 """Parquet files, Arrow files and Arrow tables, with a user, an item and perhaps a value a row."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from pathlib import Path
+import uuid
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -9,9 +9,11 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from farspan.errors import BadInput
+from farspan.inputs.choice import choose
 from farspan.inputs.entries import CHUNK_ENTRIES, Entries, Source, Where, convert, reject
+from farspan.inputs.files import File
 from farspan.inputs.options import ReadOptions
-from farspan.inputs.roles import USUAL_NAMES, choose_columns
+from farspan.inputs.roles import ROLES
 
 READ_BYTES = 2**20
 
@@ -19,78 +21,167 @@ Batches = Callable[[list[str]], Iterable[tuple[pa.RecordBatch, float]]]
 """Streams the named columns, each time with the share of the table that has been read."""
 
 
-def open_parquet(path: Path, options: ReadOptions) -> Source:
+def open_parquet(file: File, options: ReadOptions) -> Source:
     import pyarrow.parquet as pq
 
     def batches(columns: list[str]) -> Iterator[tuple[pa.RecordBatch, float]]:
         # With `pre_buffer`, Arrow keeps all that it has read of a file until it is closed.
-        with pq.ParquetFile(
-            path, page_checksum_verification=True, pre_buffer=False, buffer_size=READ_BYTES
-        ) as file:
+        with file.open() as raw:
+            parquet = pq.ParquetFile(
+                raw, page_checksum_verification=True, pre_buffer=False, buffer_size=READ_BYTES
+            )
             seen = 0
-            for batch in file.iter_batches(CHUNK_ENTRIES, columns=columns):
+            for batch in parquet.iter_batches(CHUNK_ENTRIES, columns=columns):
                 seen += len(batch)
-                yield batch, seen / max(1, file.metadata.num_rows)
+                yield batch, seen / max(1, parquet.metadata.num_rows)
 
-    return _open(str(path), pq.read_schema(path), batches, options)
+    with file.open() as raw:
+        schema = pq.ParquetFile(raw).schema_arrow
+    return open_batches(file.name, schema, batches, options, file.partitions)
 
 
-def open_arrow(path: Path, options: ReadOptions) -> Source:
+def open_arrow(file: File, options: ReadOptions) -> Source:
     """Arrow's file format, also called Feather, or its stream format."""
 
     def reader(
-        file: pa.NativeFile,
+        raw: pa.NativeFile,
     ) -> tuple[pa.Schema, Iterable[pa.RecordBatch], Callable[[int], float]]:
-        if file.read_at(6, 0) == b"ARROW1":
-            indexed = pa.ipc.open_file(file)
+        if raw.read_at(6, 0) == b"ARROW1":
+            indexed = pa.ipc.open_file(raw)
             count = indexed.num_record_batches
             return indexed.schema, map(indexed.get_batch, range(count)), lambda seen: seen / count
-        stream = pa.ipc.open_stream(file)
-        return stream.schema, stream, lambda _: file.tell() / file.size()
+        raw.seek(0)
+        stream = pa.ipc.open_stream(raw)
+        return stream.schema, stream, lambda _: raw.tell() / raw.size()
 
     def batches(columns: list[str]) -> Iterator[tuple[pa.RecordBatch, float]]:
-        with pa.memory_map(str(path)) as file:
-            _, parts, done = reader(file)
+        with file.open() as raw:
+            _, parts, done = reader(raw)
             for seen, batch in enumerate(parts, 1):
                 yield batch, done(seen)
 
-    with pa.memory_map(str(path)) as file:
-        return _open(str(path), reader(file)[0], batches, options)
+    with file.open() as raw:
+        return open_batches(file.name, reader(raw)[0], batches, options, file.partitions)
 
 
-def open_table(table: pa.Table, options: ReadOptions, name: str = "the table") -> Source:
-    return _open(name, table.schema, lambda _: ((b, 1.0) for b in table.to_batches()), options)
+def open_frame(frame: Any, options: ReadOptions, name: str = "the table") -> Source:
+    """An Arrow table, or a data frame or series with the Arrow interface."""
+    if hasattr(type(frame), "to_frame"):  # such as what `groupby(...).size()` gives
+        frame = frame.to_frame(frame.name or "value")
+    try:
+        table = pa.table(frame)
+    except TypeError as error:
+        raise BadInput(
+            f"{name} cannot be read: {error}. It needs plain columns for the user, the item and "
+            "the value. With a sparse column for each item, pass frame.sparse.to_coo()"
+        ) from None
+    return open_batches(
+        name, table.schema, lambda _: ((b, 1.0) for b in table.to_batches()), options, {}
+    )
 
 
-def _open(name: str, schema: pa.Schema, batches: Batches, options: ReadOptions) -> Source:
-    columns = [schema.names[i] for i in choose_columns(name, schema.names, options)]
-    if twice := [column for column in columns if schema.names.count(column) > 1]:
+def open_batches(
+    name: str,
+    schema: pa.Schema,
+    batches: Batches,
+    options: ReadOptions,
+    partitions: Mapping[str, str | None],
+    idle: Sequence[str] = (),
+) -> Source:
+    """Any typed table. The columns named in `idle` get no role unless an option gives them one."""
+    index, ranges = _pandas_index(schema)
+    names = [*schema.names, *ranges]
+    times = [field.name for field in schema if _is_moment(field.type)]
+    choice = choose(
+        name,
+        names,
+        options,
+        partitions,
+        index=[names.index(column) for column in index],
+        idle=[names.index(column) for column in [*times, *idle]],
+    )
+    chosen = [names[at] for at in choice.stored]
+    if twice := [column for column in chosen if names.count(column) > 1]:
         raise BadInput(f"{name} has several columns named {twice[0]!r}")
+    stored = [column for column in chosen if column not in ranges]
+    for column in stored:
+        _check_type(name, schema.field(column))
 
     def checked() -> Iterator[tuple[pa.RecordBatch, float]]:
         """Arrow's readers trust a file's offsets, and that its text is UTF-8."""
-        for batch, done in batches(columns):
-            for column in columns:
+        for batch, done in batches(stored):
+            for column in stored:
                 batch[column].validate(full=True)
-            yield batch, done
+            plain = [_plain(batch[column], f"{name}, column {column!r}") for column in stored]
+            yield pa.record_batch(plain, stored), done
 
-    def chunk(table: pa.Table, first_row: int, done: float) -> Entries:
-        arrays = [table[column].combine_chunks() for column in columns]
-        try:
-            return table_entries(arrays, lambda i: f"{name}, row {first_row + i}", done)
-        except pa.ArrowNotImplementedError:
-            raise BadInput(
-                f"{name}: the columns {columns} must hold text or numbers, "
-                f"not {[str(array.type) for array in arrays]}"
-            ) from None
+    def chunk(table: pa.Table, start: int, done: float) -> Entries:
+        def column(label: str) -> pa.Array:
+            if label not in ranges:
+                return table[label].combine_chunks()
+            return pa.array(
+                ranges[label].start + ranges[label].step * (start + np.arange(len(table)))
+            )
+
+        arrays = choice.columns(list(map(column, chosen)), len(table))
+        return table_entries(arrays, lambda i: f"{name}, row {start + 1 + i}", done)
 
     def read() -> Iterator[Entries]:
-        first_row = 1
+        rows = 0
         for table, done in _regroup(checked()):
-            yield chunk(table, first_row, done)
-            first_row += len(table)
+            yield chunk(table, rows, done)
+            rows += len(table)
+        for label in ranges.keys() & chosen:
+            if len(ranges[label]) != rows:
+                raise BadInput(f"{name} has {rows} rows, but pandas' index {label!r} does not")
 
-    return Source(name, "table", read)
+    return Source(name, "table", read, reading=choice.describe(), roles=choice.names)
+
+
+def _pandas_index(schema: pa.Schema) -> tuple[list[str], dict[str, range]]:
+    """The columns that were a frame's index, and those of them that are stored as a mere range."""
+    index, ranges = [], {}
+    for level in (schema.pandas_metadata or {}).get("index_columns", []):
+        if isinstance(level, str):
+            index += [level] if level in schema.names else []
+        elif level["name"] is not None and str(level["name"]) not in schema.names:
+            index.append(str(level["name"]))
+            ranges[index[-1]] = range(level["start"], level["stop"], level["step"])
+    return index, ranges
+
+
+def _is_moment(kind: pa.DataType) -> bool:
+    return bool(pa.types.is_timestamp(kind) or pa.types.is_date(kind))
+
+
+def _check_type(name: str, field: pa.Field) -> None:
+    if pa.types.is_nested(getattr(field.type, "storage_type", field.type)):
+        raise BadInput(
+            f"{name}: the column {field.name!r} holds lists or vectors, not text or numbers; "
+            "explode it into one line for each user, item and value"
+        )
+
+
+def _plain(column: pa.Array, place: str) -> pa.Array:
+    """Categories as their values, and UUIDs and bytes as text."""
+    kind = column.type
+    if pa.types.is_dictionary(kind):
+        return _plain(column.dictionary, place).take(column.indices)
+    if kind == pa.uuid():
+        encoded = column.storage.dictionary_encode()
+        texts = [str(uuid.UUID(bytes=raw)) for raw in encoded.dictionary.to_pylist()]
+        return pa.array(texts, pa.large_string()).take(encoded.indices)
+    types = pa.types
+    if any(
+        f(kind) for f in (types.is_integer, types.is_floating, types.is_decimal, types.is_boolean)
+    ):
+        return column
+    if types.is_duration(kind):
+        raise BadInput(f"{place} holds durations; convert them to numbers in the unit you want")
+    try:
+        return column.cast(pa.large_string())
+    except (pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
+        raise BadInput(f"{place} must hold text or numbers, not {kind}: {error}") from None
 
 
 def _regroup(batches: Iterable[tuple[pa.RecordBatch, float]]) -> Iterator[tuple[pa.Table, float]]:
@@ -110,8 +201,7 @@ def _regroup(batches: Iterable[tuple[pa.RecordBatch, float]]) -> Iterator[tuple[
 
 def table_entries(columns: Sequence[pa.Array], where: Where, done: float) -> Entries:
     """Entries from a column of users, one of items, and perhaps one of values."""
-    columns = [c.dictionary_decode() if pa.types.is_dictionary(c.type) else c for c in columns]
-    for role, column in zip(USUAL_NAMES, columns, strict=False):
+    for role, column in zip(ROLES, columns, strict=False):
         _check_present(column, role, where)
     users, items, *given = columns
     if not given:

@@ -1,0 +1,91 @@
+"""The columns that are read from one table, of which some may come from its folders' names."""
+
+import re
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass
+
+import pyarrow as pa
+
+from farspan.errors import BadInput
+from farspan.inputs.entries import Source
+from farspan.inputs.options import ReadOptions
+from farspan.inputs.roles import ROLES, Layout, choose_columns, is_period
+
+
+@dataclass(frozen=True)
+class Choice:
+    """Each field is in the order user, item and perhaps value."""
+
+    names: tuple[str, ...]
+    positions: list[int]
+    constants: Mapping[int, str | None]  # by position, the value of each partition column
+
+    @property
+    def stored(self) -> list[int]:
+        """The positions of those that are in the file."""
+        return [at for at in self.positions if at not in self.constants]
+
+    def columns(self, stored: Sequence[pa.Array], rows: int) -> list[pa.Array]:
+        """All chosen columns, given those that are in the file."""
+        found = iter(stored)
+        return [
+            pa.repeat(pa.scalar(self.constants[at], pa.large_string()), rows)
+            if at in self.constants
+            else next(found)
+            for at in self.positions
+        ]
+
+    def describe(self) -> str:
+        named = [f"{role} from column {n!r}" for role, n in zip(ROLES, self.names, strict=False)]
+        return ", ".join([*named, "each line counts 1"][:3])
+
+
+def choose(
+    name: str,
+    names: Sequence[str],
+    options: ReadOptions,
+    partitions: Mapping[str, str | None],
+    has_header: bool = True,
+    *,
+    index: Sequence[int] = (),
+    idle: Collection[int] = (),
+) -> Choice:
+    """`index` and `idle` are as in `Layout`. A column in the file hides a partition's."""
+    added = {key: value for key, value in partitions.items() if key not in names}
+    constants = dict(enumerate(added.values(), len(names)))
+    every = [*names, *added]
+    layout = Layout(
+        numbered=0 if has_header else len(names),
+        index=index,
+        partitions=constants,
+        not_values=[at for at, v in constants.items() if not re.fullmatch(r"-?[\d.]*", v or "")],
+        idle=[*idle, *(at for at in constants if is_period(every[at]))],
+    )
+    positions = choose_columns(name, every, options, layout)
+    choice = Choice(tuple(every[at] for at in positions), positions, constants)
+    if not choice.stored:
+        raise BadInput(f"{name}: the user or the item must be a column in the file")
+    return choice
+
+
+def check_same_roles(sources: Sequence[Source]) -> None:
+    """Raise BadInput if one name is read in two roles, as when tables differ in their order."""
+    seen: dict[str, tuple[str, str]] = {}
+    for source in sources:
+        for role, name in zip(ROLES, source.roles, strict=False):
+            earlier, other = seen.setdefault(name, (role, source.name))
+            if earlier != role and not name.isdecimal():
+                raise BadInput(
+                    f"the column {name!r} would be the {earlier} in {other}, but the {role} in "
+                    f"{source.name}; name the columns with --user-column and --item-column"
+                )
+
+
+def check_all_or_no_values(sources: Sequence[Source]) -> None:
+    """Raise BadInput if some tables' lines would count 1 among the others' values."""
+    widths = {len(source.roles): source for source in reversed(sources) if source.roles}
+    if len(widths) > 1:
+        raise BadInput(
+            f"{widths[3].name} has the value column {widths[3].roles[2]!r}, but {widths[2].name} "
+            "has none; load them separately, or count the lines of both with --value-column none"
+        )

@@ -1,0 +1,71 @@
+"""Numbers in CSV files, with either decimal mark, and with or without groups of thousands."""
+
+import re
+from contextlib import suppress
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from farspan.errors import BadInput
+from farspan.inputs.entries import Where, convert
+
+SPACED_GROUP = "(\\d)[ '\xa0\u202f](\\d{3})\\b"
+PERHAPS_THOUSANDS = r"^[+-]?[1-9]\d{0,2}[.,]\d{3}$"
+
+
+class Numbers:
+    """Reads one file's values. The first value that only one decimal mark explains decides it."""
+
+    def __init__(self, delimiter: str, decimal: str | None) -> None:
+        self._decimal = decimal
+        self._usual = None if delimiter == ";" else "."
+
+    def parse(self, texts: pa.Array, where: Where) -> pa.Array:
+        if self._decimal == "." or not (self._decimal or _any(pc.match_substring(texts, "."))):
+            with suppress(pa.ArrowInvalid):
+                return texts.cast(pa.float64())
+        if _any(pc.match_substring_regex(texts, SPACED_GROUP)):
+            for _ in range(2):  # the matches of one pass cannot overlap
+                texts = pc.replace_substring_regex(texts, SPACED_GROUP, r"\1\2")
+        self._decimal = self._decimal or self._decide(texts, where)
+        return convert(self._standardise(texts, where), pa.float64(), where, "value")
+
+    def _decide(self, texts: pa.Array, where: Where) -> str | None:
+        marked = pc.match_substring_regex(texts, "[.,]")
+        if not _any(marked):
+            return None
+        unclear = pc.match_substring_regex(texts, PERHAPS_THOUSANDS)
+        clear = texts.filter(pc.and_not(marked, unclear))
+        if len(clear):
+            marks = re.findall("[.,]", clear[0].as_py())
+            only_groups = len(marks) > 1 and len(set(marks)) == 1
+            return _other(marks[-1]) if only_groups else str(marks[-1])
+        if self._usual and not _any(pc.match_substring(texts, ",")):
+            return self._usual
+        first = pc.index(unclear, True).as_py()
+        raise BadInput(
+            f"{where(first)}: {texts[first].as_py()!r} may be a fraction or thousands; "
+            "name the decimal mark with --decimal . or --decimal ,"
+        )
+
+    def _standardise(self, texts: pa.Array, where: Where) -> pa.Array:
+        decimal = self._decimal or "."
+        group = _other(decimal)
+        if _any(has_groups := pc.match_substring(texts, group)):
+            grouped = rf"^[+-]?[1-9]\d{{0,2}}([{group}]\d{{3}})+([{decimal}]\d*)?$"
+            wrong = pc.and_not(has_groups, pc.match_substring_regex(texts, grouped))
+            if (first := pc.index(wrong, True).as_py()) >= 0:
+                raise BadInput(
+                    f"{where(first)}: the value {texts[first].as_py()!r:.80} is not a number "
+                    f"with the decimal mark {decimal!r}, which this file uses"
+                )
+            texts = pc.replace_substring(texts, group, "")
+        return pc.replace_substring(texts, ",", ".")
+
+
+def _other(mark: str) -> str:
+    return "." if mark == "," else ","
+
+
+def _any(flags: pa.Array) -> bool:
+    return bool(flags.true_count)

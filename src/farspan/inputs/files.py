@@ -1,0 +1,76 @@
+"""A file or folder, on a local disk or in an object store."""
+
+import os
+import re
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
+from pathlib import Path, PurePosixPath
+
+import pyarrow as pa
+import pyarrow.fs
+
+from farspan.errors import BadInput
+
+COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
+URL = re.compile(r"(?P<scheme>[a-z][a-z0-9+]*://)(?P<keys>[^/@:]*:[^@]*@)?(?P<rest>[^?]*)(\?.*)?")
+
+
+@dataclass(frozen=True)
+class File:
+    system: pyarrow.fs.FileSystem
+    path: PurePosixPath  # within `system`
+    name: str  # as the user wrote it, but without a URL's keys and settings
+    url_has_settings: bool = False
+    partitions: Mapping[str, str | None] = field(default_factory=dict)  # from folders' names
+    finished: bool = False  # its writer left a marker that says so
+
+    def __str__(self) -> str:
+        return self.name
+
+    def __truediv__(self, name: str) -> "File":
+        return replace(self, path=self.path / name, name=f"{self.name.rstrip('/')}/{name}")
+
+    @property
+    def is_local(self) -> bool:
+        return isinstance(self.system, pyarrow.fs.LocalFileSystem)
+
+    @property
+    def compression(self) -> str | None:
+        return COMPRESSIONS.get(self.path.suffix.lower())
+
+    def type(self) -> pyarrow.fs.FileType:
+        return self.system.get_file_info(str(self.path)).type
+
+    def list(self) -> dict[str, pyarrow.fs.FileType]:
+        """What a folder holds, in order of name."""
+        if self.is_local:  # Arrow's listing leaves out links that lead nowhere
+            return {name: (self / name).type() for name in sorted(os.listdir(self.path))}
+        found = self.system.get_file_info(pyarrow.fs.FileSelector(str(self.path)))
+        return dict(sorted((info.base_name, info.type) for info in found))
+
+    def open(self) -> pa.NativeFile:
+        """The bytes as they are stored."""
+        return self.system.open_input_file(str(self.path))
+
+    def is_empty(self) -> bool:
+        """Whether it has no bytes, once decompressed."""
+        with self.open() as raw:
+            return not (raw.size() and pa.input_stream(raw, self.compression).read(1))
+
+
+def shown(place: str | os.PathLike[str]) -> str:
+    """A path or URL as messages may show it."""
+    url = URL.fullmatch(os.fspath(place))
+    return url["scheme"] + url["rest"] if url else os.fspath(place)
+
+
+def locate(place: str | os.PathLike[str]) -> File:
+    """A path, or the URL of any file system that pyarrow has, such as `s3://bucket/key`."""
+    text, name = os.fspath(place), shown(place)
+    if not URL.fullmatch(text):
+        return File(pyarrow.fs.LocalFileSystem(), PurePosixPath(Path(text).absolute()), name)
+    try:
+        system, path = pyarrow.fs.FileSystem.from_uri(text)
+    except (ValueError, ImportError, pa.ArrowException) as error:
+        raise BadInput(f"cannot open {name}: {str(error).replace(text, name)}") from None
+    return File(system, PurePosixPath(path), name, url_has_settings=name != text)

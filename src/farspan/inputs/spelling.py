@@ -1,0 +1,89 @@
+"""Ids that an export has damaged. Ids are text, so `7.0` would not match another night's `7`."""
+
+import logging
+import unicodedata
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from farspan.errors import BadInput
+from farspan.inputs.entries import Where
+
+MISSING = "is missing"
+REWRITTEN = "is a number as a spreadsheet or float prints it, and would not match the plain one"
+INVISIBLE = "has a null, no-break or zero-width character, and would not match one that looks alike"
+DECOMPOSED = "is not in Unicode's composed form (NFC), and would not match one that looks alike"
+NUMBER = r"^[+-]?\d[\d.,' ]*$"
+GAP = r"^(?i:na|n/a|nan|null|none|nil)$"
+ANYWHERE = {
+    r"^(\\N|NULL|#N/A|<NA>|\(null\))$": MISSING,
+    r"^[+-]?\d+([.,]\d+)?[eE][+-]\d+$": REWRITTEN,
+    r"[\x00\x{a0}\x{200b}\x{202f}\x{feff}]": INVISIBLE,
+}
+AMONG_NUMBERS = {  # among words, these are words too
+    GAP: MISSING,
+    r"^[+-]?(\d+[.,]0*|\d{1,3}([, ']\d{3})+)$": REWRITTEN,
+}
+
+logger = logging.getLogger(__name__)
+
+
+class Spelling:
+    """Checks one column of one file, block by block."""
+
+    def __init__(self, role: str) -> None:
+        self._role = role
+        self._warned = False
+
+    def check(self, ids: pa.Array, where: Where) -> None:
+        """Raise BadInput for the first id that stands for a gap, or for another id."""
+        if not pc.ascii_is_decimal(ids).false_count:
+            return
+        distinct = ids.unique()
+        if damaged := _damaged(distinct):
+            first = pc.index(pc.is_in(ids, pa.array(list(damaged), ids.type)), True).as_py()
+            text = ids[first].as_py()
+            cause = damaged[text]
+            what = f"{cause} ({text})" if cause == MISSING else f"{text!a:.80} {cause}"
+            raise BadInput(
+                f"{where(first)}: the {self._role} {what}; correct the export, or take ids as they "
+                "are written with --verbatim-ids"
+            )
+        if not self._warned and (twins := _twins(distinct)):
+            self._warned = True
+            logger.warning(
+                "%s: warning: %.80r and %.80r differ only in case, width or a final period, "
+                "but are two %ss",
+                where(pc.index(ids, twins[1]).as_py()),
+                *twins,
+                self._role,
+            )
+
+
+def _damaged(distinct: pa.Array) -> dict[str, str]:
+    """The first id with each kind of damage, and that kind."""
+    numbers, gaps = len(_matching(distinct, NUMBER)), len(_matching(distinct, GAP))
+    patterns = ANYWHERE | (AMONG_NUMBERS if numbers and numbers + gaps == len(distinct) else {})
+    found = {
+        text: cause
+        for pattern, cause in patterns.items()
+        for text in _matching(distinct, pattern)[:1].to_pylist()
+    }
+    for text in distinct.filter(pc.invert(pc.string_is_ascii(distinct))).to_pylist():
+        if not unicodedata.is_normalized("NFC", text):
+            return found | {text: DECOMPOSED}
+    return found
+
+
+def _twins(distinct: pa.Array) -> list[str]:
+    """Two ids that may be one, typed twice. Codes often differ just so, so this is no error."""
+    folded = pc.utf8_rtrim(pc.utf8_lower(pc.utf8_normalize(distinct, "NFKD")), ".")
+    counts = folded.value_counts()
+    repeated = counts.field("values").filter(pc.greater(counts.field("counts"), 1))
+    if not len(repeated):
+        return []
+    return list(distinct.filter(pc.equal(folded, repeated[0]))[:2].to_pylist())
+
+
+def _matching(texts: pa.Array, pattern: str) -> pa.Array:
+    return texts.filter(pc.match_substring_regex(texts, pattern))
