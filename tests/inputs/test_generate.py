@@ -1,10 +1,12 @@
 """Generated rows: repeatable in any pieces, and shaped as the recipe says."""
 
+import hashlib
 from dataclasses import replace
 
 import numpy as np
 import pytest
 import scipy.sparse as sp
+from sklearn.decomposition import PCA
 
 from farspan.errors import BadInput
 from farspan.inputs.generate import Recipe, chunks, matrix, planted_directions
@@ -70,3 +72,43 @@ def test_a_wrong_recipe_names_its_bound():
         matrix(Recipe(10, 500), 6)
     with pytest.raises(BadInput, match="rows 0 to 11"):
         matrix(Recipe(10, 500), 0, 0, 11)
+
+
+@pytest.mark.parametrize(
+    ("recipe", "digest"),
+    [
+        (Recipe(3000, 50_000, 60, planted=2), "58f28ecbfad0ec64"),
+        (Recipe(300, 8_000_000, 20_000, "equal", planted=2), "ee9937fcf7ac1527"),
+    ],
+)
+def test_a_recipe_keeps_its_rows_from_release_to_release(recipe, digest):
+    x = matrix(recipe, 1)
+    found = hashlib.sha256(b"".join(part.tobytes() for part in (x.indptr, x.indices, x.data)))
+    assert found.hexdigest().startswith(digest)
+
+
+@pytest.mark.parametrize("values", ["binary", "real"])
+@pytest.mark.parametrize("popularity", ["zipf", "equal"])
+def test_long_rows_have_the_stated_fill_in_any_pieces(popularity, values):
+    recipe = Recipe(12_000, 30_000, 300, popularity, values=values, tastes=70)
+    x = pooled(recipe)
+    x.check_format(full_check=True)
+    assert x.has_canonical_format and x.nnz == pytest.approx(0.01 * 12_000 * 30_000, rel=0.03)
+    assert (x.data == 1).all() == (values == "binary")
+    assert (matrix(recipe, 0, 70, 90) != x[70:90]).nnz == 0
+
+
+@pytest.mark.parametrize("popularity", ["zipf", "equal"])
+def test_planted_directions_stand_out_of_long_binary_rows(popularity):
+    recipe = Recipe(20_000, 30_000, 300, popularity, planted=4, values="binary")
+    x = pooled(recipe)
+    leading = PCA(12, svd_solver="arpack", random_state=0).fit(x).components_
+    assert np.linalg.norm(planted_directions(recipe) @ leading.T, axis=1).min() > 0.98
+
+
+def test_real_values_have_dense_factors_that_fade_slowly():
+    x = pooled(Recipe(6000, 3000, 300, "equal", tastes=10, values="real"))
+    pca = PCA(12, svd_solver="arpack", random_state=0).fit(x)
+    variances = pca.explained_variance_
+    assert variances[0] < 4 * variances[9] and variances[9] > 3 * variances[10]
+    assert np.abs(pca.components_[:10]).max() < 0.1
