@@ -5,14 +5,16 @@ from collections import Counter
 import numpy as np
 import pyarrow as pa
 import pytest
+import scipy.sparse as sp
 
-from farspan.errors import BadInput
-from farspan.inputs import columns, staging, tables
+from farspan.errors import BadInput, TooLarge
+from farspan.inputs import arrays, columns, staging, tables
 from farspan.inputs.columns import Columns, agree_on_columns
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.sources import open_sources
 from farspan.inputs.staging import Staged
-from tests.inputs.support import rows_of
+from farspan.rows import batch
+from tests.inputs.support import dense_rows, rows_of
 
 
 def sources(**fields):
@@ -73,3 +75,27 @@ def test_a_catalogue_does_not_depend_on_the_order_of_files(items, expected):
     files = sources(user=[1, 1], item=items) + sources(user=[1], item=[2])
     assert agree_on_columns(files, None, None).items == expected
     assert agree_on_columns(files[::-1], None, None).items == expected
+
+
+def test_long_rows_come_back_whole_from_the_few_runs_that_hold_them(monkeypatch):
+    monkeypatch.setattr(arrays, "CHUNK_ENTRIES", 2000)
+    monkeypatch.setattr(staging, "BATCH_BYTES", 20_000)
+    dense = (np.random.default_rng(0).random((40, 2000)) < 0.3).astype(np.float64)
+    dense[20:] *= np.arange(2000) / 3  # some runs are binary, and some need float64
+    dense[7] = 0
+    staged = Staged(open_sources(sp.csr_array(dense), ReadOptions()), Columns(2000))
+    assert len(staged) > 8 and rows_of(staged) == dense_rows(dense)
+
+
+def test_a_row_too_long_for_a_batch_is_named_before_anything_is_sent(monkeypatch):
+    for module in (batch, staging):
+        monkeypatch.setattr(module, "MAX_BATCH_BYTES", 2000)
+    with pytest.raises(TooLarge, match="the row 'bot' has 1,000 entries"):
+        Staged(sources(user=["ann"] + ["bot"] * 1000, item=range(1001)), Columns(1001))
+
+
+def test_the_digest_is_the_same_in_every_release():
+    """A rerun after an upgrade must still recognise its batches."""
+    table = sources(user=["b", "a", "b"], item=[2, 0, 1], value=[1, 1, 1])
+    matrix = open_sources(sp.csr_array(np.eye(3, dtype=np.float32)), ReadOptions())
+    assert Staged(table + matrix, Columns(3)).digest.startswith("a4b4de3db3a559f7")

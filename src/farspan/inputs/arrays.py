@@ -25,7 +25,7 @@ from farspan.inputs.entries import (
 )
 from farspan.inputs.files import File
 from farspan.inputs.options import ReadOptions
-from farspan.rows.texts import check_offsets
+from farspan.rows.texts import check_offsets, offsets_of
 
 Array: TypeAlias = NDArray[Any]
 Pieces: TypeAlias = Callable[[str], Iterator[Array]]
@@ -117,6 +117,7 @@ def _npz_pieces(file: File, member: str) -> Iterator[Array]:
 def _read_sparse(
     name: str, layout: str, shape: tuple[int, int], entries: int, pieces: Pieces
 ) -> Iterator[Entries]:
+    majors: Iterator[Array | tuple[Array, Array]]
     if layout == "coo":
         majors, minors = pieces("row"), pieces("col")
     else:
@@ -124,25 +125,28 @@ def _read_sparse(
         check_offsets(indptr, entries, f"{name}: indptr")
         if len(indptr) != shape[layout == "csc"] + 1:
             raise BadInput(f"{name}: indptr has {len(indptr)} values, but the shape is {shape}")
-        majors, minors = _expand(indptr), pieces("indices")
+        majors, minors = _runs(indptr), pieces("indices")
     seen = 0
     for major, minor, values in zip(majors, minors, pieces("data"), strict=True):
-        integers = major.dtype.kind in "iu" and minor.dtype.kind in "iu"
-        if not (integers and len(major) == len(minor) == len(values)):
+        numbers, starts = major if isinstance(major, tuple) else (major, None)
+        count = len(numbers) if starts is None else starts[-1]
+        integers = numbers.dtype.kind in "iu" and minor.dtype.kind in "iu"
+        if not (integers and count == len(minor) == len(values)):
             raise BadInput(f"{name}: it must have one integer row and column for each value")
         seen += len(values)
-        rows, columns = (minor, major) if layout == "csc" else (major, minor)
-        yield _entries(name, shape, rows, columns, values, seen / entries)
+        if layout == "csc" and starts is not None:
+            numbers, minor, starts = minor, np.repeat(numbers, np.diff(starts)), None
+        yield _entries(name, shape, numbers, minor, values, seen / entries, starts)
     yield from empty_rows(shape[0], name)
 
 
-def _expand(indptr: Array) -> Iterator[Array]:
-    """The row of each entry of a CSR matrix, chunk by chunk."""
+def _runs(indptr: Array) -> Iterator[tuple[Array, Array]]:
+    """For each chunk of a CSR matrix's entries, the rows that have some, and its own indptr."""
     for start in range(0, int(indptr[-1]), CHUNK_ENTRIES):
         stop = min(start + CHUNK_ENTRIES, int(indptr[-1]))
         first, last = np.searchsorted(indptr, [start, stop - 1], side="right") - 1
         lengths = np.diff(np.clip(indptr[first : last + 2], start, stop))
-        yield np.repeat(np.arange(first, last + 1), lengths)
+        yield first + np.flatnonzero(lengths), offsets_of(lengths[lengths > 0])
 
 
 def _open_dense(
@@ -166,14 +170,23 @@ def _open_dense(
 
 
 def _entries(
-    name: str, shape: tuple[int, int], rows: Array, columns: Array, values: Array, done: float
+    name: str,
+    shape: tuple[int, int],
+    rows: Array,
+    columns: Array,
+    values: Array,
+    done: float,
+    indptr: Array | None = None,
 ) -> Entries:
     def where(entry: int) -> str:
-        return f"{name}, row {rows[entry]}, column {columns[entry]}"
+        row = entry if indptr is None else indptr.searchsorted(entry, "right") - 1
+        return f"{name}, row {rows[row]}, column {columns[entry]}"
 
     if values.dtype.kind not in "biuf":
         raise BadInput(f"{name}: its values must be real numbers, not {values.dtype}")
     check_position(rows, 0, shape[0], "row", where)
     check_position(columns, 0, shape[1], "column", where)
-    keys, items = (pa.array(np.asarray(numbers, np.int64)) for numbers in (rows, columns))
-    return Entries(keys, items, values, where, done)
+    items = columns if columns.dtype == np.int32 else columns.astype(np.int64)
+    return Entries(
+        pa.array(np.asarray(rows, np.int64)), pa.array(items), values, where, done, indptr
+    )

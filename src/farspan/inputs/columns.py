@@ -45,7 +45,7 @@ class Columns:
         base = 0 if source.kind == "matrix" else self.index_base or 0
         numbers = _numbers(entries)
         check_position(numbers, base, self.count, "column", entries.where)
-        return np.asarray(numbers - base, np.int32)
+        return np.asarray(numbers - base if base else numbers, np.int32)
 
     def describe(self) -> str:
         if self.items is not None:
@@ -95,6 +95,8 @@ def agree_on_columns(sources: Sequence[Source], count: int | None, base: int | N
 
 
 def _numbers(entries: Entries) -> NDArray[Any]:
+    if entries.items.type == pa.int32():
+        return np.asarray(entries.items)
     numbers = convert(entries.items, pa.int64(), entries.where, "item", NUMBERS_HINT)
     return np.asarray(numbers)
 

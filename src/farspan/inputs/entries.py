@@ -20,12 +20,12 @@ Where: TypeAlias = Callable[[int], str]
 class Entries:
     """A chunk of a source. A row may go on in any other chunk."""
 
-    keys: pa.Array  # text or integers: one per entry, or, with `rows`, one per row
+    keys: pa.Array  # text or integers: one per entry, or, with `indptr`, one per row
     items: pa.Array  # text or integers, one per entry
     values: NDArray[Any]
     where: Where
     done: float  # the share of the source that has been read
-    rows: NDArray[Any] | None = None  # each entry's position in `keys`
+    indptr: NDArray[Any] | None = None  # where each row's entries start, and the last one's end
 
 
 @dataclass(frozen=True)
@@ -78,12 +78,16 @@ def empty_rows(count: int, name: str) -> Iterator[Entries]:
     nothing = np.zeros(0, np.int32)
     for start in range(0, count, CHUNK_ENTRIES):
         keys = pa.array(np.arange(start, min(start + CHUNK_ENTRIES, count)))
-        yield Entries(keys, pa.array(nothing), nothing, lambda _: name, 1.0, rows=nothing)
+        yield Entries(
+            keys, pa.array(nothing), nothing, lambda _: name, 1.0, np.zeros(len(keys) + 1, int)
+        )
 
 
 def check_position(numbers: NDArray[Any], first: int, count: int, what: str, where: Where) -> None:
     """Raise BadInput unless every number is one of the `count` from `first` on."""
     last = first + count - 1
+    if not len(numbers) or first <= int(numbers.min()) <= int(numbers.max()) <= last:
+        return
     reject(
         (numbers < first) | (numbers > last),
         where,

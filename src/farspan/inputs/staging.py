@@ -8,6 +8,7 @@ one range of hashes from every run. Nothing is sent until everything has been ch
 import hashlib
 import mmap
 import tempfile
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from typing import Any, NamedTuple
@@ -17,18 +18,19 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from farspan.errors import Unavailable
+from farspan.errors import TooLarge, Unavailable
 from farspan.inputs.columns import Columns
 from farspan.inputs.entries import Entries, Source, reject
 from farspan.inputs.ids import as_texts, check_ids, distinct, hash_texts
 from farspan.inputs.threads import map_ahead
-from farspan.rows.batch import MAX_VALUE, Batch, Op
+from farspan.rows.batch import MAX_BATCH_BYTES, MAX_VALUE, Batch, Op
 from farspan.rows.texts import Texts, offsets_of
 
 BATCH_BYTES = 24 * 2**20
 ENTRY_BYTES = 12
 ROW_BYTES = 32  # more than a row takes, which also keeps a batch within its limit of rows
 BUCKET_BITS = 18
+LONG_ROW = 256  # from this length on, copying row by row beats indexing entry by entry
 
 
 class _Run(NamedTuple):
@@ -37,7 +39,7 @@ class _Run(NamedTuple):
     key_data: NDArray[Any]
     indptr: NDArray[Any]
     indices: NDArray[Any]
-    values: NDArray[Any]
+    values: NDArray[Any]  # none if all are 1
 
 
 class Staged:
@@ -74,65 +76,106 @@ class Staged:
         except OSError as error:
             raise Unavailable(
                 f"cannot sort the load in {tempfile.gettempdir()}: {error.strerror}; "
-                f"set TMPDIR to a folder with {ENTRY_BYTES} free bytes for each entry"
+                f"set TMPDIR to a folder with up to {ENTRY_BYTES} free bytes for each entry"
             ) from error
         self._runs = [_Run(*(np.frombuffer(view, *at) for at in layout)) for layout in layouts]
         self.digest = digest.hexdigest()
         used = np.flatnonzero(sizes)
         batch_of = (np.cumsum(sizes[used]) - sizes[used]) // BATCH_BYTES
         self._bounds = np.append(used[np.diff(batch_of, prepend=-1) > 0], len(sizes))
+        # A bit for each run and batch. With long rows, a batch draws on few of the runs.
+        self._touched = np.zeros((len(self._runs), len(self) // 8 + 1), np.uint8)
+        for bits, run in zip(self._touched, self._runs, strict=True):
+            touched = np.diff(run.buckets.searchsorted(self._bounds.astype("i4"))) > 0
+            bits[:] = np.packbits(np.append(touched, False), bitorder="little")
+        for number in np.flatnonzero(np.add.reduceat(sizes, self._bounds[:-1]) > MAX_BATCH_BYTES):
+            self._check_fits(int(number))
 
     def __len__(self) -> int:
         return len(self._bounds) - 1
 
     def batch(self, number: int) -> Batch:
         keys, lengths, indices, values = [], [], [], []
-        for run in self._runs:
+        for at in np.flatnonzero(self._touched[:, number // 8] >> number % 8 & 1):
+            run = self._runs[at]
             start, stop = run.buckets.searchsorted(self._bounds[number : number + 2].astype("i4"))
             indptr = run.indptr[start : stop + 1]
             keys.append(Texts(run.key_offsets, run.key_data).slice(start, stop))
             lengths.append(np.diff(indptr))
             indices.append(run.indices[indptr[0] : indptr[-1]])
-            values.append(run.values[indptr[0] : indptr[-1]])
-        arrays = (
-            offsets_of(np.concatenate(lengths)),
-            np.concatenate(indices),
-            np.concatenate(values),
-        )
-        return Batch(Texts.join(keys), *arrays, self.op)
+            stored = run.values[indptr[0] : indptr[-1]]
+            values.append(stored if len(run.values) else _ones(len(indices[-1])))
+        indptr = offsets_of(np.concatenate(lengths))
+        is_binary = all(part.strides == (0,) or not len(part) for part in values)
+        joined = _ones(indptr[-1]) if is_binary else np.concatenate(values)
+        return Batch(Texts.join(keys), indptr, np.concatenate(indices), joined, self.op)
+
+    def _check_fits(self, number: int) -> None:
+        batch = self.batch(number)
+        try:
+            batch.encode()
+        except TooLarge as error:
+            lengths: Counter[str] = Counter()
+            for key, length in zip(batch.keys, np.diff(batch.indptr).tolist(), strict=True):
+                lengths[key] += length
+            key, entries = lengths.most_common(1)[0]
+            raise TooLarge(f"the row {key!r} has {entries:,} entries, so {error}") from None
 
     def _sort(self, chunk: tuple[Source, Entries]) -> tuple[_Run, bytes]:
         source, entries = chunk
-        keys, rows = (
-            distinct(entries.keys) if entries.rows is None else (entries.keys, entries.rows)
-        )
+        keys, indptr, order = entries.keys, entries.indptr, None
+        if indptr is None:
+            keys, rows = distinct(keys)
+            keys = keys.cast(pa.large_string())
+            check_ids(as_texts(keys), rows, "user", entries.where)
+            if (rows[1:] < rows[:-1]).any():
+                order = _stable_order(rows)
+                indptr = offsets_of(np.bincount(rows, minlength=len(keys)))
+            else:
+                indptr = rows.searchsorted(np.arange(len(keys) + 1, dtype=rows.dtype))
         keys = keys.cast(pa.large_string())
-        check_ids(as_texts(keys), rows, "user", entries.where)
         if self._key_prefix:
             keys = pc.binary_replace_slice(keys, 0, 0, self._key_prefix)
         if self.op == "erase":
-            rows, indices, values = rows[:0], np.zeros(0, np.int32), np.zeros(0, np.float32)
+            indptr, order = np.zeros_like(indptr), None
+            indices, values = np.zeros(0, np.int32), np.zeros(0, np.float32)
         else:
             indices, values = self._columns.of(source, entries), _checked_values(entries)
         buckets = (hash_texts(as_texts(keys)) >> np.uint64(64 - BUCKET_BITS)).astype(np.int32)
         row_order = _stable_order(buckets)
-        ranks = np.empty_like(row_order)
-        ranks[row_order] = np.arange(len(row_order))
-        entry_order = _stable_order(ranks[rows])
         texts = as_texts(keys.take(row_order))
-        indptr = offsets_of(np.bincount(rows, minlength=len(keys))[row_order])
-        run = _Run(
-            buckets[row_order],
-            texts.offsets,
-            texts.data,
-            indptr,
-            indices[entry_order],
-            values[entry_order],
-        )
+        indptr, indices, values = _take_rows(indptr, row_order, order, indices, values)
+        run = _Run(buckets[row_order], texts.offsets, texts.data, indptr, indices, values)
         digest = hashlib.sha256()
         for array in run:
             digest.update(array.data)
-        return run, digest.digest()
+        return run._replace(values=_compact(values)), digest.digest()
+
+
+def _take_rows(
+    indptr: NDArray[Any], rows: NDArray[Any], order: NDArray[Any] | None, *arrays: NDArray[Any]
+) -> list[NDArray[Any]]:
+    """The indptr and the arrays of these rows. `indptr` is that of the entries in `order`."""
+    starts, lengths = indptr[rows], np.diff(indptr)[rows]
+    taken = offsets_of(lengths)
+    if order is None and len(rows) * LONG_ROW <= taken[-1]:
+        spans = [slice(*span) for span in zip(starts, starts + lengths, strict=True)]
+        return [taken, *(np.concatenate([array[span] for span in spans]) for array in arrays)]
+    entries = np.repeat(starts - taken[:-1], lengths) + np.arange(taken[-1])
+    entries = entries if order is None else order[entries]
+    return [taken, *(array[entries] for array in arrays)]
+
+
+def _compact(values: NDArray[Any]) -> NDArray[Any]:
+    """No values if all are 1, and float32 if that loses nothing."""
+    if (values == 1).all():
+        return values[:0]
+    narrow = values.astype(np.float32, copy=False)
+    return narrow if narrow is values or np.array_equal(narrow, values) else values
+
+
+def _ones(count: int) -> NDArray[np.float32]:
+    return np.broadcast_to(np.float32(1), count)
 
 
 def _numbered_on(
@@ -156,6 +199,8 @@ def _checked_values(entries: Entries) -> NDArray[Any]:
     values = entries.values
     if values.dtype != np.float32:
         values = values.astype(np.float64, copy=False)
+    if not len(values) or -MAX_VALUE <= float(values.min()) <= float(values.max()) <= MAX_VALUE:
+        return values
     reject(
         ~(np.abs(values) <= MAX_VALUE),
         entries.where,

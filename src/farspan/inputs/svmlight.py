@@ -15,6 +15,7 @@ from farspan.inputs.files import File
 from farspan.inputs.lines import Block, on_lines, read_blocks, split_words
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.threads import map_ahead
+from farspan.rows.texts import offsets_of
 
 SIZE_LINE = r"(\d+) +(\d+) +\d+ *\n"  # rows, features and labels, in multi-label data sets
 WORD = r"[^\d.,eE+-]"
@@ -77,7 +78,7 @@ def _parse(block: Block) -> Entries:
     where, at = on_lines(block, lines[is_pair]), offsets[:-1][is_pair]
     return Entries(
         keys=pa.array(np.arange(np.count_nonzero(is_row))),
-        rows=np.cumsum(is_row)[lines[is_pair]] - 1,
+        indptr=offsets_of(np.bincount(lines[is_pair], minlength=len(is_row))[is_row]),
         items=convert(pairs.values.take(at), pa.int64(), where, "index"),
         values=convert(pairs.values.take(at + 1), pa.float64(), where, "value").to_numpy(),
         where=where,
