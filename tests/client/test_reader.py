@@ -51,7 +51,8 @@ def test_the_lock_file_fits_both_distributions():
     text = (ROOT / "requirements.lock").read_text()
     assert "://" not in text
     pins = [Requirement(line) for line in text.splitlines() if not line.startswith("#")]
-    locked = {pin.name: str(pin.specifier).removeprefix("==") for pin in pins}
+    here = [pin for pin in pins if not pin.marker or pin.marker.evaluate()]
+    locked = {pin.name: str(pin.specifier).removeprefix("==") for pin in here}
     for wanted in map(Requirement, FULL["dependencies"] + READER["dependencies"]):
         version = locked.get(canonicalize_name(wanted.name))
         assert version and version in wanted.specifier, f"{wanted}: run `make lock`"

@@ -3,6 +3,8 @@
 import hashlib
 import os
 import time
+from importlib import metadata
+from pathlib import Path
 
 import numpy as np
 
@@ -11,6 +13,9 @@ from farspan.sitelog.api import Hardware
 from farspan.steady import name_for_this_boot
 
 VERSION = 4  # raise it with any change to kernels, codec or solver that changes a job's bits
+SOURCES = ("arrays", "weighting", "kernels", "codec", "sums", "algorithm")
+# No short calculation reaches all that these compile or compress, so their releases must match.
+LIBRARIES = ("numba", "llvmlite", "zstandard")
 PROBE_SHAPE = (1031, 131)  # odd sizes reach the kernels' edge cases too
 REFERENCE_FLOPS = 50e9
 FEWEST_PRODUCTS = 5
@@ -21,8 +26,18 @@ def _probe() -> np.ndarray:
     return (squares % 65521 / 65521 - 0.5).reshape(PROBE_SHAPE)
 
 
+def _sources(root: Path) -> list[bytes]:
+    """The text of the modules that compute, whatever line ends a checkout gave them."""
+    paths = [
+        path
+        for name in SOURCES
+        for path in (*root.glob(f"{name}.py"), *root.glob(f"{name}/**/*.py"))
+    ]
+    return [path.read_bytes().replace(b"\r\n", b"\n") for path in sorted(paths)]
+
+
 def fingerprint() -> str:
-    """The version, and a hash of the library results that a job's bits depend on."""
+    """The version, and a hash of the code and library results that a job's bits depend on."""
     double = _probe()
     single = double.astype(np.float32)
     gram = double.T @ double
@@ -32,9 +47,18 @@ def fingerprint() -> str:
         single @ gram.astype(np.float32),
         *np.linalg.eigh(gram),
         np.linalg.cholesky(gram),
+        *np.linalg.svd(gram),
+        np.linalg.eigvalsh(gram),
+        *(array.sum(axis=axis) for array in (single, double) for axis in (0, 1)),
+        *(np.einsum("ij,ij->j", array, array) for array in (single, double)),
         noise(PROBE_SHAPE, 0),  # numpy may change a generator's stream in any release
     ]
-    digest = hashlib.sha256(b"".join(result.tobytes() for result in results))
+    parts = [
+        *(result.tobytes() for result in results),
+        *(metadata.version(library).encode() for library in LIBRARIES),
+        *_sources(Path(__file__).parents[1]),
+    ]
+    digest = hashlib.sha256(b"\0".join(parts))
     return f"{VERSION}-{digest.hexdigest()[:16]}"
 
 
