@@ -1,7 +1,6 @@
 """One node's block files. Every read is verified, and a damaged file is deleted on sight."""
 
 import contextlib
-import ctypes
 import os
 import resource
 import shutil
@@ -11,22 +10,35 @@ from pathlib import Path
 
 import numpy as np
 from msgspec import Struct
+from numba import types
 from numpy.typing import NDArray
 
 from farspan.disk import remove_leftovers, sync_path, write_durably, writing_to
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
+from farspan.kernels.jit import Array, address, kernel
 from farspan.versions.block import HEADER_BYTES, digest_of, intact
 
 _SPARE_DISK_SHARE = 0.2
 _SUFFIX = ".block"
 _RWF_NOWAIT = 8  # Linux has it, even where Python was built without it
 
-# `os.preadv` gives up the interpreter lock at each call, and getting it back from a job's threads
-# can take a millisecond. A read that never waits for the disk can keep it.
-_preadv2 = getattr(ctypes.PyDLL(None), "preadv2", None)
-if _preadv2:
-    _preadv2.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_int, ctypes.c_long, ctypes.c_int]
+_preadv2 = types.ExternalFunction(
+    "preadv2", types.int64(types.int32, types.voidptr, types.int32, types.int64, types.int32)
+)
+
+
+@kernel
+def _read_cached(descriptors: Array, offsets: Array, vector: Array) -> bool:
+    """Fill `vector`, a struct iovec that moves along, unless a read would wait for the disk.
+
+    `os.preadv` would give up the interpreter lock at each call, and ctypes costs three times this.
+    """
+    for i in range(len(offsets)):
+        if _preadv2(descriptors[i], vector.ctypes, 1, offsets[i], _RWF_NOWAIT) != vector[1]:
+            return False
+        vector[0] += vector[1]
+    return True
 
 
 def file_name(job: str, digest: str) -> str:
@@ -75,6 +87,7 @@ class BlockStore:
         remove_leftovers(folder)
         self.present = set(self.names())
         """The files that this node should have. Only a read can tell for sure."""
+        self.cached_records(Wanted(2, [], []))  # compiles, which would stall a running node
 
     def names(self) -> list[str]:
         """The files on this node."""
@@ -113,19 +126,18 @@ class BlockStore:
 
     def cached_records(self, wanted: Wanted) -> Found | None:
         """The records if they can be had without waiting for the disk, and are intact."""
-        descriptors = [self._open.get(name) for name in wanted.files]
-        records = np.empty((len(descriptors), wanted.words), "<u4")
-        size = 4 * wanted.words
-        vector = (ctypes.c_size_t * 2)(records.ctypes.data, size)  # a struct iovec
-        for descriptor, position in zip(descriptors, wanted.positions, strict=True):
-            offset = HEADER_BYTES + position * size
-            if not (_preadv2 and descriptor):
-                return None
-            if _preadv2(descriptor.fd, vector, 1, offset, _RWF_NOWAIT) != size:
-                return None
-            vector[0] += size
-        good = intact(records, np.array(wanted.positions)).all()
-        return Found(records.tobytes(), []) if good else None
+        try:
+            files = [self._open[name] for name in wanted.files]  # held, so that none closes
+        except KeyError:
+            return None
+        records, size = np.empty((len(files), wanted.words), "<u4"), 4 * wanted.words
+        descriptors = np.array([file.fd for file in files], np.int32)
+        positions = np.array(wanted.positions, np.int64)
+        vector = np.array([address(records), size], np.int64)
+        whole = len(positions) == len(files) and _read_cached(
+            descriptors, HEADER_BYTES + size * positions, vector
+        )
+        return Found(records.tobytes(), []) if whole and intact(records, positions).all() else None
 
     def records(self, wanted: Wanted) -> Found:
         """The records, from disk if need be."""
