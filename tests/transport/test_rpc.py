@@ -132,7 +132,10 @@ def test_giving_up_or_dying_cancels_the_handler(run):
     run(test)
 
 
-def test_calls_cancelled_at_any_moment_leave_nothing_behind(run):
+@pytest.mark.parametrize("on_loop_bytes", [0, 2**30])
+def test_calls_cancelled_at_any_moment_leave_nothing_behind(run, monkeypatch, on_loop_bytes):
+    monkeypatch.setattr(bulk, "ON_LOOP_BYTES", on_loop_bytes)
+
     async def test(servers, service, layout):
         rpc = servers[0].rpc
         for timeout_s in np.geomspace(1e-4, 0.05, 40):
@@ -145,7 +148,10 @@ def test_calls_cancelled_at_any_moment_leave_nothing_behind(run):
     run(test)
 
 
-def test_the_first_call_after_a_restart_succeeds(run):
+@pytest.mark.parametrize("on_loop_bytes", [0, 2**30])
+def test_the_first_call_after_a_restart_succeeds(run, monkeypatch, on_loop_bytes):
+    monkeypatch.setattr(bulk, "ON_LOOP_BYTES", on_loop_bytes)
+
     async def test(servers, service, layout):
         rpc = servers[0].rpc
         await asyncio.gather(*(rpc.call("n1", ECHO, LARGE, 60) for _ in range(8)))
@@ -216,21 +222,19 @@ def test_a_lane_gives_ciphertext_once_and_only_for_a_ticket(run):
 
 
 @pytest.mark.parametrize("damage", ["flip", "swap"])
-def test_changed_or_reordered_chunks_are_rejected(run, monkeypatch, damage):
-    class Recorder(list):
-        def sendall(self, data):
-            self.append(bytearray(data))
+@pytest.mark.parametrize("on_loop_bytes", [0, 2**30])
+def test_changed_or_reordered_chunks_are_rejected(run, monkeypatch, damage, on_loop_bytes):
+    monkeypatch.setattr(bulk, "ON_LOOP_BYTES", on_loop_bytes)
+    sealed = bulk._sealed
 
-    send = bulk._send
-
-    def tamper(lane, key, parts):
-        send(chunks := Recorder(), key, parts)
+    def tamper(key, parts):
+        chunks = [bytearray(chunk) for chunk in sealed(key, parts)]
         if damage == "flip":
             chunks[1][5] ^= 1
-        lane.sendall(b"".join(chunks if damage == "flip" else reversed(chunks)))
+        return chunks if damage == "flip" else reversed(chunks)
 
     async def test(servers, service, layout):
-        monkeypatch.setattr(bulk, "_send", tamper)
+        monkeypatch.setattr(bulk, "_sealed", tamper)
         with pytest.raises(Unavailable, match="InvalidTag"):
             await servers[0].rpc.call("n1", HANG, LARGE, 60)
         assert service.hanging == 0

@@ -1,6 +1,7 @@
 """Versions on real hosts, sockets and disks."""
 
 import asyncio
+import contextlib
 import http.client
 import shutil
 import ssl
@@ -354,5 +355,24 @@ def test_a_lookup_does_not_wait_for_a_frozen_neighbour(run, monkeypatch):
         frozen._handlers[method.name] = (method, lambda wanted: asyncio.Event().wait())
         await to_thread(assert_reads, site, 1, ["n0"])
         assert frozen.calls[method.name]
+
+    run(scenario)
+
+
+def test_a_block_that_reached_the_disk_damaged_is_replaced_once_published(run):
+    async def scenario(cluster, site, client):
+        services = list(site.services.values())
+        manifest, blocks = await stage(services, 1, random_block(1))
+        path = files(site)[0]
+        good = path.read_bytes()
+        path.write_bytes(good[:-1] + bytes([good[-1] ^ 1]))
+        await services[0].hold(manifest, blocks)
+        await services[0].publish("m", 1)
+
+        def whole_copies():
+            with contextlib.suppress(FileNotFoundError):
+                return [copy.read_bytes() for copy in files(site, path.name)] == [good, good]
+
+        await eventually(whole_copies)
 
     run(scenario)

@@ -21,7 +21,7 @@ CACHE_BYTES = 2**30
 _POLL_S = 5.0
 _BLOCKS_IN_FLIGHT = 4
 _WHOLE_BLOCK_SHARE = 0.125  # of a block's items; from here on, fetching all of it is faster
-_LOOKUP_TIMEOUT_S = 3.0  # how long a paused node can hold up a small lookup
+_HEDGED_ITEMS = 512  # a lookup of no more takes milliseconds
 _MIN_RENEWAL_S = 0.1
 
 
@@ -43,14 +43,16 @@ class VersionsClient:
         """A version, by default the latest. `NotReady` if none fits within `wait_s`."""
         path = url("models", model, "versions", "latest" if version is None else version)
         deadline_s = time.monotonic() + wait_s
+        poll_s = 0.0
         while True:
-            poll_s = min(_POLL_S, max(0.0, deadline_s - time.monotonic()))
             wish = {"after": after, "max_age_s": max_age_s, "wait_s": f"{poll_s:.3f}"}
             timeout_s = self._connection.timeout_s + poll_s
             try:
-                return self._connection.call("GET", path, Opened, query=wish, timeout_s=timeout_s)
+                return self._connection.call(
+                    "GET", path, Opened, query=wish, timeout_s=timeout_s, hedge=not poll_s
+                )
             except (NotReady, Unavailable):
-                if time.monotonic() >= deadline_s:
+                if (poll_s := min(_POLL_S, deadline_s - time.monotonic())) <= 0:
                     raise
 
     def history(self, model: str) -> list[VersionSummary]:
@@ -126,7 +128,7 @@ class PinnedVersion:
             f"{self._path}/items",
             json=Lookup(items.tolist()),
             headers={"Accept": BINARY},
-            timeout_s=_LOOKUP_TIMEOUT_S if len(items) <= 100 else None,
+            hedge=len(items) <= _HEDGED_ITEMS,
         )
         if len(reply.body) == 4 * self._words * len(items):
             records = np.frombuffer(reply.body, "<u4").reshape(len(items), self._words)

@@ -1,9 +1,12 @@
-"""Moves the large parts of a call on threads, beside its TLS connection.
+"""Moves the large parts of a call beside its TLS connection.
 
 Python's TLS takes the interpreter lock for every 16 kB record. So a large message stays with its
 sender as a *parcel*, and only its sizes, a one-time ticket and a one-time AES-GCM key cross the
 mutual TLS connection. The receiver shows the ticket on a plain TCP *lane*, and gets the bytes
 sealed with that key, in chunks whose nonce is their position.
+
+A large parcel moves on threads. A small one moves on the event loop, since waking the threads would
+cost more than its bytes. The first ticket on a lane settles which kind it serves.
 """
 
 import asyncio
@@ -23,9 +26,10 @@ from msgspec import Meta, Struct
 
 from farspan.config import MAX_NODES, Address
 from farspan.errors import TooLarge, Unavailable
-from farspan.transport.sockets import BULK_GREETING, dial, read_exactly
+from farspan.transport.sockets import BULK_GREETING, dial, read_exactly, until_readable
 
 CHUNK_BYTES = 2**21
+ON_LOOP_BYTES = 2**21
 TAG_BYTES = 16
 SECRET_BYTES = 16
 MAX_PARCEL_BYTES = 2**32
@@ -51,7 +55,7 @@ class Bulk:
     def __init__(self, address: str) -> None:
         self._address = address
         self._held: dict[bytes, tuple[bytes, Sequence[memoryview]]] = {}
-        self._idle: defaultdict[str, list[socket.socket]] = defaultdict(list)
+        self._idle: defaultdict[tuple[str, bool], list[socket.socket]] = defaultdict(list)
         self._turns: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(LANES_PER_NODE)
         )
@@ -74,14 +78,16 @@ class Bulk:
     async def collect(self, parcel: Parcel) -> list[memoryview]:
         """Fetch and authenticate another node's parcel."""
         _check_size(parcel.sizes)
-        idle = self._idle[parcel.address]
+        on_loop = sum(parcel.sizes) <= ON_LOOP_BYTES
+        idle = self._idle[parcel.address, on_loop]
         async with self._turns[parcel.address]:
             try:
                 while idle:
                     with suppress(ConnectionError):  # its node has restarted since
-                        return await self._collect_on(idle.pop(), parcel)
-                lane = _blocking(await dial(parcel.address, BULK_GREETING), STALL_S)
-                return await self._collect_on(lane, parcel)
+                        return await self._collect_on(idle.pop(), parcel, on_loop)
+                lane = await dial(parcel.address, BULK_GREETING)
+                lane = lane if on_loop else _blocking(lane, STALL_S)
+                return await self._collect_on(lane, parcel, on_loop)
             except (OSError, InvalidTag) as error:
                 raise Unavailable(f"a transfer from {parcel.address} failed: {error!r}") from error
 
@@ -89,7 +95,13 @@ class Bulk:
         """Hand out parcels on an accepted lane, until it closes or shows an unknown ticket."""
         async with asyncio.timeout(first_ticket_s):
             ticket = await read_exactly(sock, SECRET_BYTES)
-        if ticket in self._held:
+        if ticket not in self._held:
+            return
+        if sum(part.nbytes for part in self._held[ticket][1]) <= ON_LOOP_BYTES:
+            while ticket in self._held:
+                await _send_on_loop(sock, *self._held.pop(ticket))
+                ticket = await read_exactly(sock, SECRET_BYTES)
+        else:
             lane = _blocking(socket.socket(fileno=sock.detach()), 0)
             await self._on_thread(lane, lambda: self._hand_out(lane, ticket))
             lane.close()
@@ -109,9 +121,18 @@ class Bulk:
                 return
             ticket = lane.recv(SECRET_BYTES, socket.MSG_WAITALL)
 
-    async def _collect_on(self, lane: socket.socket, parcel: Parcel) -> list[memoryview]:
-        parts = await self._on_thread(lane, lambda: _receive(lane, parcel))
-        self._idle[parcel.address].append(lane)
+    async def _collect_on(
+        self, lane: socket.socket, parcel: Parcel, on_loop: bool
+    ) -> list[memoryview]:
+        parts = [_empty(size) for size in parcel.sizes]
+        if on_loop:
+            await _receive_on_loop(lane, parcel, parts)
+        else:
+            await self._on_thread(lane, lambda: _receive(lane, parcel, parts))
+        if self._closed:
+            lane.close()
+        else:
+            self._idle[parcel.address, on_loop].append(lane)
         return parts
 
     async def _on_thread(self, lane: socket.socket, transfer: Callable[[], T]) -> T:
@@ -157,26 +178,62 @@ def _scratch(sizes: list[int]) -> memoryview:
     return _empty(min(CHUNK_BYTES, max(sizes, default=0)) + TAG_BYTES)
 
 
-def _send(lane: socket.socket, key: bytes, parts: Sequence[memoryview]) -> None:
+def _sealed(key: bytes, parts: Sequence[memoryview]) -> Iterator[memoryview]:
+    """Each chunk as it is sent, in a buffer that the next one reuses."""
     cipher = AESGCM(key)
     scratch = _scratch([part.nbytes for part in parts])
     for nonce, chunk in _chunks(parts):
         sealed = scratch[: chunk.nbytes + TAG_BYTES]
         cipher.encrypt_into(nonce, chunk, None, sealed)
+        yield sealed
+
+
+def _to_open(parcel: Parcel, parts: Sequence[memoryview]) -> Iterator[memoryview]:
+    """A buffer for each sealed chunk. Once the caller has filled it, it is opened into `parts`."""
+    cipher = AESGCM(parcel.key)
+    scratch = _scratch(parcel.sizes)
+    for nonce, chunk in _chunks(parts):
+        sealed = scratch[: chunk.nbytes + TAG_BYTES]
+        yield sealed
+        cipher.decrypt_into(nonce, sealed, None, chunk)
+
+
+def _after(missing: memoryview, received_bytes: int) -> memoryview:
+    if not received_bytes:
+        raise ConnectionResetError("the sender closed the lane")
+    return missing[received_bytes:]
+
+
+def _send(lane: socket.socket, key: bytes, parts: Sequence[memoryview]) -> None:
+    for sealed in _sealed(key, parts):
         lane.sendall(sealed)
 
 
-def _receive(lane: socket.socket, parcel: Parcel) -> list[memoryview]:
+def _receive(lane: socket.socket, parcel: Parcel, parts: Sequence[memoryview]) -> None:
     lane.sendall(parcel.ticket)
-    cipher = AESGCM(parcel.key)
-    scratch = _scratch(parcel.sizes)
-    parts = [_empty(size) for size in parcel.sizes]
-    for nonce, chunk in _chunks(parts):
-        sealed = missing = scratch[: chunk.nbytes + TAG_BYTES]
+    for missing in _to_open(parcel, parts):
         while missing:
-            count = lane.recv_into(missing, 0, socket.MSG_WAITALL)
-            if not count:
-                raise ConnectionResetError("the sender closed the lane")
-            missing = missing[count:]
-        cipher.decrypt_into(nonce, sealed, None, chunk)
-    return parts
+            missing = _after(missing, lane.recv_into(missing, 0, socket.MSG_WAITALL))
+
+
+async def _send_on_loop(lane: socket.socket, key: bytes, parts: Sequence[memoryview]) -> None:
+    for sealed in _sealed(key, parts):
+        async with asyncio.timeout(STALL_S):
+            await asyncio.get_running_loop().sock_sendall(lane, sealed)
+
+
+async def _receive_on_loop(
+    lane: socket.socket, parcel: Parcel, parts: Sequence[memoryview]
+) -> None:
+    """If it fails or is cancelled, the lane is closed."""
+    try:
+        lane.sendall(parcel.ticket)  # an empty buffer takes it at once
+        for missing in _to_open(parcel, parts):
+            async with asyncio.timeout(STALL_S):
+                while missing:
+                    await until_readable(lane)
+                    with suppress(BlockingIOError):
+                        missing = _after(missing, lane.recv_into(missing))
+    except BaseException:
+        lane.close()
+        raise

@@ -239,11 +239,12 @@ class Copies:
         )
 
     async def _serve_put(self, file: _File) -> bool:
-        await self._host.io(self._store.write, file.name, file.payload)
+        await self._host.io(self._store.write, file.name, file.payload, False)
         return True
 
     async def _serve_pull(self, pull: _Pull) -> bool:
-        return await self._serve_put(_File(pull.name, await self._get(pull.name, pull.sources)))
+        await self._host.io(self._store.write, pull.name, await self._get(pull.name, pull.sources))
+        return True
 
     async def _serve_get(self, name: str) -> _File:
         return _File(name, await self._host.io(self._store.read, name))

@@ -114,9 +114,10 @@ class VersionService:
         )
 
         def join() -> Block:
-            records = np.concatenate([parse(payload)[1] for payload in payloads])
-            view = split(records[start - first * width : stop - first * width], solution.k)
-            return view._replace(components=np.ascontiguousarray(view.components))
+            parts = [parse(payload)[1] for payload in payloads]
+            records = parts[0] if len(parts) == 1 else np.concatenate(parts)
+            w, mean, idf = split(records[start - first * width : stop - first * width], solution.k)
+            return Block(w.copy(), mean.copy(), None if idf is None else idf.copy())
 
         return await self._host.compute(join)
 

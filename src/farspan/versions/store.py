@@ -87,6 +87,8 @@ class BlockStore:
         remove_leftovers(folder)
         self.present = set(self.names())
         """The files that this node should have. Only a read can tell for sure."""
+        self.uncached: set[str] = set()
+        """The files that were dropped from the kernel's cache, and not read since."""
         self.cached_records(Wanted(2, [], []))  # compiles, which would stall a running node
 
     def names(self) -> list[str]:
@@ -104,16 +106,25 @@ class BlockStore:
         disk = shutil.disk_usage(self._folder.parent)
         return disk.free > _SPARE_DISK_SHARE * disk.total
 
-    def write(self, name: str, payload: NDArray[np.uint8]) -> None:
-        """Store a block durably."""
+    def write(self, name: str, payload: NDArray[np.uint8], keep_cached: bool = True) -> None:
+        """Store a block durably.
+
+        A whole version would fill fresh pages of the kernel's cache, which costs a virtual machine
+        more than all the rest of publishing. Without `keep_cached`, the next block reuses them.
+        """
         with writing_to(self._folder):
             failpoint("versions.before_write")
             write_durably(self._path(name), payload)
+            if not keep_cached:
+                with self._path(name).open("rb", buffering=0) as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                self.uncached.add(name)
             self.present.add(name)
             failpoint("versions.after_write")
 
     def read(self, name: str) -> NDArray[np.uint8]:
         """A whole block."""
+        self.uncached.discard(name)
         try:
             payload = np.frombuffer(self._path(name).read_bytes(), np.uint8)
         except FileNotFoundError:
@@ -158,6 +169,7 @@ class BlockStore:
     def remove(self, name: str) -> None:
         """Delete a file. Reads in progress finish."""
         self.present.discard(name)
+        self.uncached.discard(name)
         self._path(name).unlink(missing_ok=True)
         self._close(name)
 

@@ -46,6 +46,7 @@ class Upkeep:
         host.log.while_leader("versions.repair", self._repair)
         host.log.while_leader("versions.retire", self._retire)
         host.keep_running("versions.tidy", self._tidy)
+        host.keep_running("versions.preload", self._preload)
         host.keep_running("versions.scrub", self._scrub)
 
     def needs_renewal(self, held: Held) -> bool:
@@ -156,6 +157,20 @@ class Upkeep:
                 if job_of(name) not in needed:
                     await self._host.io(self._store.remove, name)
         self._renewed_s = {j: t for j, t in self._renewed_s.items() if j in self._needed_jobs()}
+
+    async def _preload(self) -> None:
+        """Once a version is published, check what reached the disk, which caches it for readers."""
+
+        def due() -> list[str]:
+            jobs = {held.manifest.job for held in self._table.state.every() if held.published}
+            return [name for name in list(self._store.uncached) if job_of(name) in jobs]
+
+        while True:
+            await self._host.log.until(lambda: self._store.uncached and due())
+            for name in due():
+                if name in self._store.uncached:
+                    with contextlib.suppress(Unavailable):  # `_tidy` reports the loss
+                        await self._host.io(self._store.read, name)
 
     async def _scrub(self) -> None:
         await asyncio.sleep(SURVEY_EVERY_S)
