@@ -19,7 +19,6 @@ from jobs import load
 from scipy.optimize import least_squares
 
 from farspan.config import usable_cores
-from farspan.engine.estimate import Estimate
 from farspan.inputs.generate import Recipe
 from farspan.jobs import weights as weights_module
 from farspan.jobs.api import JobRequest
@@ -27,6 +26,7 @@ from farspan.jobs.cost import CostModel
 from farspan.jobs.planning import ENTRY_BYTES, parts_of, place
 from farspan.jobs.protocol import Capacity, Link
 from farspan.node.arithmetic import peak_speed
+from farspan.runtime.estimate import Estimate
 from farspan.sim.federation import Federation
 from farspan.sim.wan import SITE_NAMES, Wan
 from farspan.sitelog.api import Hardware

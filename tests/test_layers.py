@@ -20,11 +20,13 @@ LAYERS = [
     {"disk", "supervisor"},
     {"kernels"},
     {"codec"},
-    {"solver"},
+    {"dataflow"},
+    {"sums"},
+    {"algorithm"},
     {"transport"},
     {"sitelog"},
     {"rows", "versions", "border"},
-    {"engine"},
+    {"runtime"},
     {"jobs"},
     {"node", "inputs"},
     {"client"},
@@ -32,7 +34,7 @@ LAYERS = [
     {"cli"},
 ]
 HEIGHT = {part: height for height, layer in enumerate(LAYERS) for part in layer}
-PURE = {"arrays", "weighting", "kernels", "codec", "solver"}  # arrays in, arrays out
+PURE = {"arrays", "weighting", "kernels", "codec", "sums", "algorithm"}
 IMPURE = {"asyncio", "socket", "time", "farspan.disk", "farspan.config", "farspan.failpoints"}
 
 

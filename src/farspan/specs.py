@@ -94,11 +94,16 @@ class Cut(Struct, frozen=True):
 class Quality(Struct, frozen=True, kw_only=True):
     """A version's own account of its accuracy."""
 
-    missed_estimate: float  # share of the best possible captured variance
+    missed_estimate: float | None  # share of the best possible captured variance, if known
     residuals: list[float]  # per component, |Cw - theta w| / theta when last measured
     history: list[float]  # captured share of the total variance after each round
-    shield_entries: int  # entries that the shield kept out of the rounds
-    shield_cost: float  # estimated share of captured variance that this cost
+    shield_entries: int = 0  # entries that the shield kept out of the rounds
+    shield_cost: float = 0.0  # estimated share of captured variance that this cost
+
+    @property
+    def missed_in_all(self) -> float | None:
+        """The estimate with privacy's cost on top."""
+        return None if self.missed_estimate is None else self.missed_estimate + self.shield_cost
 
 
 class Solution(Struct, frozen=True, kw_only=True):

@@ -5,8 +5,8 @@ import pytest
 import scipy.sparse as sp
 
 from farspan.errors import BadInput, Refused
-from farspan.solver.weighting import inverse_frequency, weigh
 from farspan.specs import SolverSettings, Weighting
+from farspan.weighting import inverse_frequency, weigh
 from tests.engine.harness import Run, split, tastes
 
 

@@ -4,35 +4,43 @@ import resource
 import numpy as np
 import pytest
 
-from farspan.engine.memory import divide
-from farspan.engine.scratch import Key, Scratch
-from farspan.engine.spill import Spill
 from farspan.errors import Unavailable
+from farspan.runtime.memory import divide
+from farspan.runtime.scratch import Key, Scratch
+from farspan.runtime.spill import Spill
 
 GIB, STRIP = 2**30, 8 * 2**20
 
 
 @pytest.mark.parametrize("budget", [2**20, GIB, 2 * GIB, 64 * GIB])
-@pytest.mark.parametrize("scores", [0, GIB // 8, 100 * GIB])
-def test_the_parts_fit_the_budget(budget, scores):
-    memory = divide(budget, 4, 8_000_000, STRIP, scores)
-    assert min(memory) >= 0
-    assert memory.kept_bytes + memory.scores_bytes + 4 * memory.share_bytes <= budget
+def test_the_parts_fit_the_budget(budget):
+    memory = divide(budget, 4, 8_000_000, STRIP)
+    assert min(memory) > 0
+    assert memory.kept_bytes + 2 * memory.work_bytes <= budget
 
 
 def test_a_large_budget_goes_mostly_to_state():
-    assert divide(32 * GIB, 4, 1_000_000, STRIP, GIB).kept_bytes > 24 * GIB
+    assert divide(32 * GIB, 4, 1_000_000, STRIP).kept_bytes > 24 * GIB
 
 
 def test_scratch_holds_values_up_to_a_limit_and_spills_them_unchanged(tmp_path):
     scratch, value = Scratch(tmp_path / "scratch"), [np.arange(2**15), np.ones((3, 5), "f4")]
-    first, second = (Key("job", "frame", 0, unit) for unit in range(2))
+    first, second = (Key("job", "scores", unit) for unit in range(2))
     assert scratch.hold(first, value, 400_000) is value
     assert scratch.hold(second, value, 400_000) is None
     assert all(map(np.array_equal, scratch.spill(second, value), value))
     assert not scratch.get(second)[0].flags.writeable
     scratch.drop(first, second)
     assert scratch.hold(second, value, 400_000) is value
+
+
+def test_an_allocated_array_counts_against_the_limit_while_it_lives(tmp_path):
+    scratch, shape, dtype = Scratch(tmp_path / "scratch"), (1000, 300), np.dtype("i1")
+    first, second = (scratch.allocate(shape, dtype, 400_000) for _ in range(2))
+    second[:] = 7
+    assert first.flags.owndata and not second.flags.owndata and (second == 7).all()
+    del first
+    assert scratch.allocate(shape, dtype, 400_000).flags.owndata
 
 
 def test_a_spill_file_is_used_again_only_when_no_view_of_it_is_left(tmp_path):
@@ -59,7 +67,7 @@ def test_spare_spill_files_make_room_for_new_ones(tmp_path):
 @pytest.mark.parametrize("room_bytes", [2**19, 2**20], ids=["for half", "for no headroom"])
 def test_a_spill_that_fills_the_disk_gives_its_space_back_at_once(tmp_path, room_bytes):
     """Its error lives on in the failed tasks, and the site log shares that disk."""
-    scratch, key = Scratch(tmp_path / "scratch"), Key("job", "frame", 0, 0)
+    scratch, key = Scratch(tmp_path / "scratch"), Key("job", "scores", 0)
     before, limits = len(os.listdir("/dev/fd")), resource.getrlimit(resource.RLIMIT_FSIZE)
     resource.setrlimit(resource.RLIMIT_FSIZE, (room_bytes, limits[1]))
     try:

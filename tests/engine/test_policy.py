@@ -1,4 +1,4 @@
-"""A job runs under one policy at each site, and for no more rounds than that allows."""
+"""A job runs under one policy at each site."""
 
 import json
 import time
@@ -52,16 +52,3 @@ def test_a_job_does_not_go_on_under_a_new_policy_but_the_next_one_runs(fed):
         run.wait(job)
     fed.wait_ready()
     assert run.fit(SolverSettings(rounds=3)).manifest.solution.rounds == 3
-
-
-def test_a_site_answers_no_more_rounds_than_its_policy_allows(fed):
-    run = new_run(fed)
-
-    def residuals_sent(settings):
-        job = run.submit(settings, coordinator="a")
-        with pytest.raises(Refused, match=r"at most 3 rounds.*max_rounds"):
-            run.wait(job)
-        return {c.round for c in run.clients[1].audit.crossings(job) if c.kind == "residual"}
-
-    assert not residuals_sent(SolverSettings(rounds=4))
-    assert residuals_sent(SolverSettings(method="textbook", loss=1e-6)) == {0, 1, 2}

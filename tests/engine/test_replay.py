@@ -11,16 +11,14 @@ import scipy.sparse as sp
 
 from farspan.failpoints import Trap
 from farspan.sim.federation import Federation
-from farspan.solver import moments
-from farspan.solver.layout import Layout
-from farspan.solver.start import local_passes
-from farspan.specs import Policy, SolverSettings
+from farspan.sim.inprocess import fit
+from farspan.specs import SolverSettings
 from tests.engine.harness import Run, same_bits, split
 from tests.jobs.test_faults import until
 
 K, OLD_COLUMNS, COLUMNS = 2, 60_000, 80_000
 SETTINGS = SolverSettings(rounds=2)
-POLICY = Policy(max_shield_cost=1e9)  # most items are rare, so most rows have hidden entries
+POLICY = "open"
 
 
 def diffuse(rows, columns, seed):
@@ -93,17 +91,13 @@ def scratch_files(federation):
 
 def test_these_rows_need_a_third_local_pass():
     """Only that pass replays a shift by scores that were themselves shifted."""
-    x = sp.vstack(rows_before(), format="csr")
-    x.resize(x.shape[0], COLUMNS)
-    x = sp.vstack([x, *rows_since()], format="csr")
-    layout = Layout(COLUMNS, K, SETTINGS, inherited=K)
-    part, means = moments.shard_part(x.indices, x.data, COLUMNS, layout.strip_width), []
-    for strip in range(layout.strips):
-        span = layout.span(strip)
-        own = moments.strip_part({0: part}, strip, span)
-        tally = moments.site_tally([own], span.stop - span.start)
-        means.append(moments.pack_mean([moments.pack_tally(tally, x.shape[0], x.nnz, False)], True))
-    assert local_passes(layout, moments.Columns(means, layout.strip_width)) == 3
+    sites = rows_before()
+    for x in sites:
+        x.resize(x.shape[0], COLUMNS)
+    sent = fit(
+        [sp.vstack(pair) for pair in zip(sites, rows_since(), strict=True)], K, SETTINGS
+    ).mail
+    assert {address.round for address in sent.payloads if address.kind == "whitening"} == {0, 1, 2}
 
 
 @pytest.mark.parametrize("warm", [False, True], ids=["cold", "warm"])

@@ -17,11 +17,11 @@ from farspan.border.service import Border
 from farspan.client.jobs import JobsClient
 from farspan.client.operator import OperatorClient
 from farspan.client.rows import RowsClient
-from farspan.engine.order import Progress
 from farspan.jobs.api import JobRequest
 from farspan.jobs.service import JobService
 from farspan.rows.batch import Batch
 from farspan.rows.service import RowService
+from farspan.runtime.order import Progress
 from farspan.specs import ModelSpec, Quality, Solution
 from farspan.versions.block import Block
 from farspan.versions.service import VersionService

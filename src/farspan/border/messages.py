@@ -22,8 +22,10 @@ CROSSING_KINDS = (  # a kind's position is its code on the wire, so only append
     "scatter",
     "variance",
     "result",
+    "start",
 )
-KINDS = (*CROSSING_KINDS, "local")  # "local" is stored like the rest but never leaves its site
+LOCAL_KINDS = ("local", "policy", "size", "whitening", "signs")  # these never leave their site
+KINDS = (*CROSSING_KINDS, *LOCAL_KINDS)
 MAX_MESSAGE_BYTES = 256 * 2**20
 MAX_NUMBER = 2**31 - 1
 

@@ -123,10 +123,11 @@ def summary(manifest: dict[str, Any]) -> str:
     """A few lines on a result's size, quality and cost."""
     k, quality, wan_bytes = manifest["k"], manifest["quality"], manifest["wan_bytes"]
     share = sum(manifest["explained_variance"]) / (manifest["total_variance"] or 1)
+    missed = quality["missed_estimate"]
+    short = "an unknown share" if missed is None else f"an estimated {missed:.3%}"
     lines = [
         f"{k} components of {manifest['rows']:,} rows x {manifest['columns']:,} columns explain "
-        f"{share:.2%} of the variance, "
-        f"an estimated {quality['missed_estimate']:.3%} short of the best.",
+        f"{share:.2%} of the variance, {short} short of the best.",
         f"{manifest['rounds']} rounds took {manifest['seconds']:.1f} s from submission to readable "
         "at every site.",
     ]

@@ -36,7 +36,7 @@ def list_versions(model: str, profile: ProfileOption = None, as_json: JsonOption
             f"{datetime.fromtimestamp(s.cutoff_us / 1e6, UTC):%Y-%m-%d %H:%M:%S}",
             f"{s.rows:,}",
             f"{s.columns:,}",
-            f"{s.missed_estimate:.3%}",
+            "unknown" if s.missed_estimate is None else f"{s.missed_estimate:.3%}",
             s.copies,
         ]
         for s in history

@@ -5,7 +5,6 @@ import asyncio
 from msgspec.structs import replace
 
 from farspan.concurrency import race
-from farspan.engine.estimate import estimate
 from farspan.errors import BadInput, Conflict, NotFound, Refused, Unavailable
 from farspan.failpoints import failpoint
 from farspan.jobs import budget
@@ -16,6 +15,7 @@ from farspan.jobs.protocol import CANCEL, SUBMIT, SURVEY, Capacity, Outcome, Sub
 from farspan.jobs.site import CALL_TIMEOUT_S, Site
 from farspan.jobs.state import Accept, Decide, Measured, Withdraw
 from farspan.rows.api import Dataset
+from farspan.runtime.estimate import estimate
 
 JOIN_WAIT_S = 2.5
 """How long a submission waits for the sites to join. Those that do cut before it returns."""

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from farspan.engine.order import Progress
+from farspan.runtime.order import Progress
 from farspan.specs import ModelSpec, Name, SolverSettings, Spec
 from farspan.versions.api import Loss
 

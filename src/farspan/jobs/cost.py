@@ -9,11 +9,11 @@ from collections import defaultdict
 from collections.abc import Mapping
 from typing import TypeAlias
 
-from farspan.engine.estimate import Estimate, estimate
+from farspan.algorithm.layout import Layout, shard_count
 from farspan.jobs.network import Network, steadied
 from farspan.jobs.protocol import Capacity
 from farspan.jobs.weights import WEIGHTS
-from farspan.solver.layout import Layout, shard_count
+from farspan.runtime.estimate import Estimate, estimate
 from farspan.specs import SolverSettings
 
 OTHER_PHASES = 4  # the moments, the local SVD, the merge and publishing
@@ -52,7 +52,7 @@ class CostModel:
         self._capacities = capacities
         self._weights = weights
         self._exchanges = self.estimate.rounds + 1  # the merged start is one too
-        self._stack = len(self.sites) * self.layout.summary_rank  # the merge's width
+        self._stack = len(self.sites) * self.layout.summary_rank(len(self.sites))
         self._sent_bytes = self.estimate.bytes / (2 * max(1, len(self.sites) - 1))
         self._coded_bytes = self._sent_bytes if settings.method == "fast" else 0
         self._own_s = {site: self._weighed(self._own(c)) for site, c in capacities.items()}

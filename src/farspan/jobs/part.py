@@ -15,7 +15,6 @@ from msgspec.structs import replace
 
 from farspan.border.exchange import Exchange
 from farspan.concurrency import race
-from farspan.engine.order import Order, Progress
 from farspan.errors import FarspanError, NotFound, NotReady, Refused, Unavailable
 from farspan.failpoints import failpoint
 from farspan.jobs import repair
@@ -26,6 +25,7 @@ from farspan.jobs.protocol import RECALL, REPORT, Capacity, Outcome, Report, Sta
 from farspan.jobs.ruling import deadline_outcome
 from farspan.jobs.site import RETRY_S, Site
 from farspan.jobs.state import Follow, Job, Promise, Withdraw
+from farspan.runtime.order import Order, Progress
 from farspan.specs import Cut
 from farspan.versions.api import Loss, Manifest
 

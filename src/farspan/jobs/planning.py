@@ -10,10 +10,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from farspan.engine.estimate import Estimate
 from farspan.jobs.api import JobRequest, Plan, Prediction
 from farspan.jobs.cost import CostModel, Shares
 from farspan.jobs.protocol import Capacity
+from farspan.runtime.estimate import Estimate
 
 MEASURE_ABOVE_BYTES = 150 * 10**6  # for each other site
 UNITS_PER_SITE = 8  # shares are dealt out in units

@@ -8,12 +8,12 @@ from typing import Protocol
 from farspan.border.exchange import Exchange
 from farspan.border.service import Border
 from farspan.concurrency import Wakeup, wait_at_most
-from farspan.engine.order import Order, Progress
 from farspan.errors import Refused, Unavailable
 from farspan.jobs.clocks import Clocks
 from farspan.jobs.protocol import Capacity, Link
 from farspan.jobs.state import Command, Jobs, apply
 from farspan.rows.service import RowService
+from farspan.runtime.order import Order, Progress
 from farspan.sitelog.api import Hardware
 from farspan.sitelog.host import Host
 from farspan.specs import Cut, Solution
@@ -26,7 +26,7 @@ RETRY_S = 0.2
 
 
 class Engine(Protocol):
-    """What a job needs of `farspan.engine`."""
+    """What a job needs of `farspan.runtime`."""
 
     async def run(
         self, order: Order, exchange: Exchange, on_progress: Callable[[Progress], None], /

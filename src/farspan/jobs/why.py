@@ -10,7 +10,6 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from farspan.disk import write_atomically
-from farspan.engine.order import Progress
 from farspan.errors import FarspanError, Unavailable
 from farspan.jobs.api import Finding, JobStatus, Why
 from farspan.jobs.office import Office
@@ -19,6 +18,7 @@ from farspan.jobs.protocol import INSPECT, Inspection, Link
 from farspan.jobs.site import Site
 from farspan.jobs.state import MAX_RUNNING, Job
 from farspan.jobs.status import OVERDUE_S, status_of
+from farspan.runtime.order import Progress
 from farspan.transport.api import Method
 
 INSPECT_TIMEOUT_S = 2.5

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from farspan.kernels.jit import Array, element, frozen, kernel
+from farspan.kernels.jit import Array, check_output, element, frozen, kernel
 from farspan.kernels.layout import append
 
 
@@ -37,6 +37,13 @@ def tally(items: Array, values: Array, width: int) -> Tally:
     found = Tally(np.zeros(width, np.int64), np.zeros(width), np.zeros(width))
     _tally(frozen(items, np.uint16), frozen(values), np.empty(width), *found)
     return found
+
+
+def add_powers(items: Array, values: Array, sums: Array) -> None:
+    """Add int8 entries' counts, values and squares to their columns' int64 sums (width, 3)."""
+    _check(items, values, len(sums))
+    check_output("sums", sums, (len(sums), 3), np.dtype(np.int64))
+    _add_powers(frozen(items, np.uint16), frozen(values, np.int8), sums)
 
 
 def _check(indices: Array, values: Array, columns: int) -> None:
@@ -75,3 +82,12 @@ def _tally(
     for entry, item in enumerate(items):
         off = element(values, entry) - mean[item]
         spread[item] += off * off
+
+
+@kernel
+def _add_powers(items: Array, values: Array, sums: Array) -> None:
+    for entry, item in enumerate(items):
+        value = np.int64(element(values, entry))
+        sums[item, 0] += 1
+        sums[item, 1] += value
+        sums[item, 2] += value * value

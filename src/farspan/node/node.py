@@ -4,7 +4,6 @@ import socket
 
 from farspan.border.service import Border
 from farspan.config import NodeConfig
-from farspan.engine.service import Engine
 from farspan.jobs.service import JobService
 from farspan.node import arithmetic
 from farspan.node.credentials import Credentials
@@ -14,6 +13,7 @@ from farspan.node.process import Process
 from farspan.node.speed import Speedometer
 from farspan.node.status import Status
 from farspan.rows.service import RowService
+from farspan.runtime.service import Engine
 from farspan.sitelog.host import Host
 from farspan.transport.server import Server
 from farspan.versions.service import VersionService

@@ -81,7 +81,9 @@ def _facts(model: Model) -> str:
         "Entries": f"{solution.entries:,}",
         "Components": f"{solution.k}",
         "Variance captured": f"{model.explained_variance_ratio_.sum():.2%}",
-        "Missed (estimated)": f"{quality.missed_estimate:.3%}",
+        "Missed (estimated)": "unknown"
+        if quality.missed_estimate is None
+        else f"{quality.missed_estimate:.3%}",
         "Shield's cost": f"{quality.shield_cost:.3%} <small>{shielded}</small>",
         "Rounds": f"{solution.rounds}",
         "Submit to readable": unknown if manifest.seconds is None else f"{manifest.seconds:,.1f} s",
@@ -93,8 +95,8 @@ def _facts(model: Model) -> str:
 
 def _convergence(manifest: Manifest) -> str:
     quality = manifest.solution.quality
-    if len(quality.history) < 2:
-        return "<p>This job ran no rounds.</p>"
+    if len(quality.history) < 2 or quality.missed_estimate is None:
+        return "<p>This job ran too few rounds to show its progress.</p>"
     chart = charts.convergence(quality.history, quality.missed_estimate, manifest.settings.loss)
     return _figures({"Progress by round": chart, "Residuals": charts.residuals(manifest.solution)})
 

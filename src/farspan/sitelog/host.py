@@ -85,11 +85,17 @@ class Host:
 
     async def compute(self, fn: Callable[[*Args], Result], *args: *Args) -> Result:
         """Run array work on one of the node's `config.threads` threads."""
+        return (await self.timed(fn, *args))[0]
+
+    async def timed(
+        self, fn: Callable[[*Args], Result], *args: *Args
+    ) -> tuple[Result, float, float]:
+        """`compute`, with the CPU seconds and the wall seconds that the work took."""
         loop = asyncio.get_running_loop()
         result, cpu_s, wall_s = await loop.run_in_executor(self._compute, lambda: _timed(fn, *args))
         self.effort.cpu_s += cpu_s
         self.effort.wall_s += wall_s
-        return result
+        return result, cpu_s, wall_s
 
     async def io(self, fn: Callable[[*Args], Result], *args: *Args) -> Result:
         """Run blocking disk work, without queueing behind array work."""

@@ -90,7 +90,7 @@ class VersionSummary(Struct, frozen=True, kw_only=True):
     cutoff_us: int
     rows: int
     columns: int
-    missed_estimate: float  # the shield's cost included
+    missed_estimate: float | None  # privacy's cost included
     copies: int  # of its least copied block, on nodes that are up
 
 

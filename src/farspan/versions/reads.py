@@ -63,8 +63,7 @@ class Reads:
                 cutoff_us=held.manifest.cutoff_us,
                 rows=held.manifest.solution.rows,
                 columns=held.manifest.solution.columns,
-                missed_estimate=held.manifest.solution.quality.missed_estimate
-                + held.manifest.solution.quality.shield_cost,
+                missed_estimate=held.manifest.solution.quality.missed_in_all,
                 copies=min(len(live.intersection(nodes)) for nodes in held.holders),
             )
             for number, held in sorted(history.versions.items())

@@ -1,0 +1,127 @@
+"""What every node knows about all columns, and the scales that follow from that."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from farspan.algorithm.layout import Layout
+from farspan.algorithm.moments import UNUSED, unpack_mean
+from farspan.arrays import Array
+from farspan.dataflow.messages import Message
+from farspan.errors import Refused
+
+_BELOW_ALL_LEVELS = -2200  # that a float64 spread can have
+_EVENNESS_16THS = 3  # rounding steps follow spread ** (3 / 8), so rare items get finer ones
+_HIGHEST_LEVEL = 24  # relative to the median, above which steps get no coarser
+_LOWEST_LEVEL = -80  # relative to the coarsest, below which steps get no finer
+
+_ROOTS = np.cumprod(np.r_[1.0, np.full(15, np.sqrt(np.sqrt(np.sqrt(np.sqrt(2.0)))))])
+
+
+def _power_of_two(sixteenths: Array) -> Array:
+    power: Array = np.ldexp(_ROOTS[sixteenths & 15], (sixteenths >> 4).astype(np.int32))
+    return power
+
+
+def decode_strip(message: Message, layout: Layout) -> list[Array]:
+    """One strip's "mean" message, in the form that `Columns` takes."""
+    span = layout.span(message.address.part)
+    sizes, spread, total, level, full, count = unpack_mean(message, span.stop - span.start)
+    count_bits = np.frexp(count)[1].astype(np.int8)
+    return [sizes, spread, total, level, full.astype(np.int64) + span.start, count_bits]
+
+
+class Columns:
+    """The rounds see the values times 2 ** `exponent`, so that no column's spread is over 1.
+
+    The `full` columns, whose means dwarf their deviations, are centred in the stored entries. All
+    others are centred by rank-one corrections.
+    """
+
+    def __init__(self, strips: Sequence[Sequence[Array]], layout: Layout) -> None:
+        sizes, *fields = zip(*strips, strict=True)
+        spreads, self.mean, self.level, full, self._count_bits = map(np.concatenate, fields)
+        self._layout = layout
+        self.rows, self.entries, self.smallest_site_rows = map(int, sizes[0])
+        self.total_spread = float(spreads.sum())
+        self.mean /= max(self.rows, 1)
+        self.used: Array = self.level != UNUSED
+        self.full: Array = full[self.used[full]]
+        counts = np.bincount(self.level.view(np.uint16) ^ np.uint16(2**15))[1:]
+        self._levels: Array = np.flatnonzero(counts) + 1 + UNUSED
+        self._counts: Array = counts[counts > 0]
+        self.used_count = int(counts.sum())
+        top = median = 0
+        if self.used_count:
+            top = int(self._levels[-1])
+            median = int(self._levels[np.searchsorted(self._counts.cumsum(), self.used_count / 2)])
+        self.exponent = -top // 4
+        self.scale = float(np.ldexp(1.0, self.exponent))
+        self.trace = float(np.ldexp(self.total_spread, 2 * self.exponent))
+
+        every = np.arange(_BELOW_ALL_LEVELS, top + 1)
+        steps = np.clip(every - min(top, median + _HIGHEST_LEVEL), _LOWEST_LEVEL, 0)
+        self._item_scales = _power_of_two(steps * _EVENNESS_16THS).astype(np.float32)
+        self._lengths = _power_of_two(4 * every + 16 * self.exponent)
+        self._item_scales[0] = self._lengths[0] = 0
+        squares = np.square(self._by_level(self._item_scales, self._levels), dtype=np.float64)
+        self.item_scale_rms = float(np.sqrt((squares * self._counts).sum() / (counts.sum() or 1)))
+
+    def _by_level(self, table: Array, levels: Array) -> Array:
+        """Unused columns get the table's first entry."""
+        return table.take(np.subtract(levels, _BELOW_ALL_LEVELS, dtype=np.intp), mode="clip")
+
+    def centre(self, strip: int) -> Array:
+        """The part of the scaled mean that the stored entries leave implicit."""
+        span = self._layout.span(strip)
+        centre: Array = np.where(self.used[span], self.mean[span] * self.scale, 0)
+        centre[
+            self.full[slice(*np.searchsorted(self.full, [span.start, span.stop]))] - span.start
+        ] = 0
+        return centre
+
+    def item_scale(self, strip: int) -> Array:
+        """The float32 size of each column's rounding steps, relative to the others'."""
+        return self._by_level(self._item_scales, self.level[self._layout.span(strip)])
+
+    def error_share(self, strip: int) -> float:
+        """The part of a column's rounding error that falls on a strip."""
+        return float(np.sqrt(self.used[self._layout.span(strip)].sum() / self.used_count))
+
+    def length(self, strip: int) -> Array:
+        """The length of each scaled, centred column, or a little more. It is 0 if unused."""
+        return self._by_level(self._lengths, self.level[self._layout.span(strip)])
+
+    def entry_size(self, strip: int) -> Array:
+        """About the root mean square of each column's scaled entries."""
+        counts = np.ldexp(1.0, self._count_bits[self._layout.span(strip)])
+        size: Array = self.length(strip) / np.sqrt(counts)
+        return size
+
+    def excess_spread(self, strip: int) -> Array:
+        """About how far each scaled column's spread is above twice the average, or else 0."""
+        spread = np.square(self.length(strip)) / 1.2  # the middle of its level
+        excess: Array = np.maximum(spread - 2 * self.trace / max(self.used_count, 1), 0)
+        return excess.astype(np.float32)
+
+    def effective_count(self, skipped: int) -> float:
+        """About how many equal columns would vary as the used ones do, but for the largest few."""
+        kept = np.minimum(self._counts.cumsum(), max(self.used_count - skipped, 0))
+        counts = np.diff(kept, prepend=0)
+        if not counts.any():
+            return 0.0
+        levels, counts = self._levels[counts > 0], counts[counts > 0]
+        spread = _power_of_two(8 * (levels - levels[-1]))
+        return float(np.square((counts * spread).sum()) / (counts * spread * spread).sum())
+
+    def check_range(self, octaves: int) -> None:
+        """Refuse columns whose scales differ by more than the arithmetic can resolve."""
+        k = self._layout.k
+        levels = np.repeat(self._levels, np.minimum(self._counts, k))[-k:]
+        if len(levels) and levels[-1] - levels[0] > 2 * octaves:
+            raise Refused(
+                f"the variance of column {int(self.level.argmax())} is about "
+                f"2^{(levels[-1] - levels[0]) // 2} times that of columns that the top {k} "
+                f"components need, and the limit is 2^{octaves}; rescale that column, use a "
+                "weighting such as log1p, or ask for fewer components"
+            )

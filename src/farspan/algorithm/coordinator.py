@@ -1,0 +1,201 @@
+"""The coordinator's step: find the best directions so far, and plan the next round or stop."""
+
+import numpy as np
+
+from farspan.algorithm import ritz, rounding, stop
+from farspan.algorithm.columns import Columns
+from farspan.algorithm.decision import Columnwise, Decision
+from farspan.algorithm.layout import Layout
+from farspan.algorithm.ritz import Gram, Spectrum
+from farspan.arrays import Array, reciprocal
+from farspan.codec.exact import pack
+from farspan.codec.matrices import Rounded, rounded
+from farspan.errors import Refused
+
+MOST_ROUNDS = 60
+_FLOAT32_RANGE = 1e4  # of eigenvalues, beyond which Gram matrices need float64
+_PRECISE_BITS = 20  # more, in a mix
+_MOST_REWEIGHTING = 1.5  # or a few tiny items could take all of a message's bits
+_MOST_PASSING = 4  # a residual passes fully into directions up to this many times weaker
+
+
+def final(now: Spectrum, mix: Array, missed: float | None, columns: Columns) -> Decision:
+    """The decision that ends the rounds, given the components' mix."""
+    k = mix.shape[1]
+    numbers = np.pad(
+        [now.values[:k], now.residuals[:k]], ((0, len(Columnwise._fields) - 2), (0, 0))
+    )
+    exact = rounded(mix, np.ones(len(mix)), np.ldexp(abs(mix).max(axis=0), -32))
+    captured = float(now.values[:k].sum() / (columns.trace or 1))
+    return Decision(
+        final=True, missed=missed, captured=captured, columnwise=pack(numbers), mix=pack(*exact)
+    )
+
+
+def stops(round: int, unmet: str | None, layout: Layout, most_rounds: int) -> bool:
+    """Whether this round is the last. Refuses a job that has run out of rounds."""
+    if layout.settings.rounds is not None:
+        return round == layout.settings.rounds
+    if unmet and round >= most_rounds:
+        raise Refused(
+            f"the job missed its accuracy contract after {round} rounds: {unmet}. "
+            "Allow a larger loss, fix the number of rounds, or try another k or weighting"
+        )
+    return not unmet
+
+
+class Coordinator:
+    """Carries the basis's Gram matrices, and the forecast of each site's residuals.
+
+    Residuals are relative: a Ritz vector's is (Cw - value w) / value.
+    """
+
+    def __init__(self, layout: Layout, columns: Columns, room: float) -> None:
+        self._layout = layout
+        self._columns = columns
+        self._room = room
+        self._scatter, self._overlap = Gram(), Gram()
+        self._history: list[Spectrum] = []
+        self._precise = precise_from_the_start(layout)
+        self._scouting = np.arange(layout.width) >= layout.m  # for each column of the basis
+        self._mix = np.zeros((0, layout.width))  # the last round's Ritz vectors
+        self._told, self._known = np.zeros((2, 0, layout.width))
+
+    def decide(self, scatter_rows: Array, overlap_rows: Array) -> Decision:
+        layout = self._layout
+        self._scatter = self._scatter.extended(scatter_rows)
+        self._overlap = self._overlap.extended(overlap_rows)
+        unit = ritz.orthonormal(self._overlap.basis, self._precise)
+        values, mix = self._best(unit)
+        now = ritz.spectrum(self._scatter, self._overlap, values, mix)
+        missed, unmet, wanted = stop.judge([*self._history, now], self._room, layout)
+        if not self._precise and self._fragile(now.values, mix):
+            self._precise, unmet = True, "the last round must be measured more precisely"
+        if stops(len(self._history), unmet, layout, MOST_ROUNDS):
+            return final(now, mix[:, : layout.k], missed, self._columns)
+
+        wanted = np.flatnonzero(wanted) if wanted.any() else np.zeros(1, np.int64)
+        moves = self._follow(now, mix, unit)
+        self._history.append(now)
+        numbers, allowed = self._plan(now)
+        restart = []
+        if len(mix) + len(wanted) > layout.most_basis:
+            restart = self._restart(moves, wanted, allowed)
+        inverse = reciprocal(now.values[wanted])
+        chance = np.sqrt(self._columns.trace / self._columns.rows * inverse)
+        mix_payload, forecast = self._ask_for(wanted, allowed)
+        return Decision(
+            final=False,
+            missed=missed,
+            captured=float(now.values[: layout.k].sum() / self._columns.trace),
+            columnwise=pack(np.array(numbers)[:, wanted]),
+            mix=mix_payload,
+            forecast=forecast,
+            restart=restart,
+            precise=self._precise,
+            rung=rounding.rung(chance, now.values[0] * inverse, allowed[wanted]),
+        )
+
+    def _best(self, unit: Array) -> tuple[Array, Array]:
+        """The top m Ritz pairs, then the scouts'.
+
+        Scouts climb on their own, outside the others, so that truncation cannot discard them.
+        """
+        scatter, overlap = self._scatter.basis, self._overlap.basis
+        values, mix = ritz.eigenpairs(scatter, unit, self._layout.m)
+        theirs = overlap[:, self._scouting]
+        outside = unit @ (unit.T @ theirs) - mix @ (mix.T @ theirs)
+        own = outside.T @ overlap @ outside
+        outside *= np.diag(own) > 1e-3 * np.diag(overlap)[self._scouting]  # else it has joined them
+        unit = outside @ ritz.orthonormal(outside.T @ overlap @ outside, self._precise)
+        more_values, more = ritz.eigenpairs(scatter, unit, self._layout.scouts)
+        return np.r_[values, more_values], np.hstack([mix, more])
+
+    def _fragile(self, values: Array, mix: Array) -> bool:
+        """Whether float32's errors in the Gram matrices could pass for variance."""
+        m = self._layout.m
+        return bool(
+            values[0] > _FLOAT32_RANGE * values[m - 1]
+            or self._scatter.cancels(mix[:, :m], values[:m]).any()
+            or self._overlap.cancels(mix, np.ones(len(values))).any()
+        )
+
+    def _follow(self, now: Spectrum, mix: Array, unit: Array) -> Array:
+        """Carry the forecast over to the new Ritz vectors, and return how those have moved.
+
+        A residual turns as the vectors have turned, and loses its part within the new basis.
+        """
+        before, known = (
+            np.pad(a, ((0, len(mix) - len(a)), (0, 0))) for a in (self._mix, self._known)
+        )
+        turn = before.T @ self._overlap.basis @ mix
+        if self._history:
+            values = self._history[-1].values
+            image = unit @ (unit.T @ (self._scatter.basis @ before)) * reciprocal(values)
+            known -= (image - before) * (values > 0)
+            passing = np.minimum(values[:, None] * reciprocal(now.values), _MOST_PASSING)
+            self._told, known = self._told @ (turn * passing), known @ (turn * passing)
+        self._mix, self._known = mix, known
+        moves: Array = unit @ (unit.T @ (self._overlap.basis @ (mix - before @ turn)))
+        return moves
+
+    def _plan(self, now: Spectrum) -> tuple[Columnwise, Array]:
+        """Every direction's numbers, and its allowed error as a plain length."""
+        layout, rms = self._layout, self._columns.item_scale_rms
+        most = _MOST_REWEIGHTING / rms
+        sizes = np.minimum(now.weighted_residuals, most * now.residuals)
+        known = sizes, np.minimum(now.weighted_lengths, most), stop.gaps(now.values, layout), layout
+        shares = rounding.rounding(layout)
+        up, down = (rounding.errors(share, *known) for share in (shares.residual, shares.step))
+        boosted = np.arange(layout.width) < layout.m
+        return Columnwise(now.values, now.residuals, up, down, boosted), up * rms
+
+    def _rounded(self, mix: Array, allowed: Array, of_basis: bool = True) -> Rounded:
+        """A mix whose rounding moves each residual by well under its allowed error.
+
+        A stray bit of a strong basis vector leaves a large residual in a weak direction.
+        """
+        steps = np.ones(len(mix))
+        if of_basis:
+            squares, values = np.diag(self._overlap.basis), self._history[-1].values
+            weakest = values[: self._layout.m].min(
+                where=values[: self._layout.m] > 0, initial=np.inf
+            )
+            strength = np.diag(self._scatter.basis) * reciprocal(squares) / weakest
+            steps = reciprocal(np.sqrt(squares.clip(1e-6)) * np.maximum(strength, 1))
+        allowed = np.ldexp(allowed, -_PRECISE_BITS * self._precise)
+        return rounded(mix, steps, allowed / np.sqrt(max(len(mix), 1)))
+
+    def _restart(self, moves: Array, wanted: Array, allowed: Array) -> list[bytes]:
+        """Keep only the Ritz vectors and their last moves, as LOBPCG does every round."""
+        layout, squares = self._layout, (moves * (self._overlap.basis @ moves)).sum(axis=0)
+        wanted = wanted[(squares > 0)[wanted] & ~self._overlap.cancels(moves, squares)[wanted]]
+        kept = np.hstack([self._mix, moves[:, wanted] / np.sqrt(squares[wanted])])
+        fine = np.r_[allowed, allowed[wanted]] / 4
+        packed = [
+            self._rounded(kept, fine),
+            self._rounded(self._told, allowed, of_basis=False),
+            self._rounded(self._known, allowed),
+        ]
+        kept = packed[0].value()
+        self._scatter, self._overlap = self._scatter.mixed(kept), self._overlap.mixed(kept)
+        self._scouting = np.r_[np.arange(layout.width), wanted] >= layout.m
+        self._mix = np.eye(kept.shape[1], layout.width)
+        self._told, self._known = np.eye(layout.width), np.zeros_like(self._mix)
+        return [pack(*each) for each in packed]
+
+    def _ask_for(self, wanted: Array, allowed: Array) -> tuple[bytes, list[bytes]]:
+        """The mix and forecast of the wanted residuals, which the sites will then have told."""
+        mix = self._rounded(self._mix[:, wanted], allowed[wanted])
+        told = self._rounded(self._told[:, wanted], allowed[wanted], of_basis=False)
+        known = self._rounded(self._known[:, wanted], allowed[wanted])
+        self._mix[:, wanted], self._known[:, wanted] = mix.value(), known.value()
+        self._told[:, wanted] = told.value()
+        self._told = np.vstack([self._told, np.eye(self._layout.width)[wanted]])
+        self._scouting = np.r_[self._scouting, wanted >= self._layout.m]
+        return pack(*mix), [pack(*told), pack(*known)]
+
+
+def precise_from_the_start(layout: Layout) -> bool:
+    """Whether a job asks for more than float32 Gram matrices can show."""
+    return layout.settings.loss < 1e-4

@@ -1,0 +1,132 @@
+"""A round's small messages: the sites' Gram rows, and the coordinator's decision."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import NamedTuple, Protocol
+
+import numpy as np
+from msgspec import Struct, msgpack
+
+from farspan.algorithm.ritz import PLAIN_PROBES, PROBES, WEIGHTED_PROBES
+from farspan.algorithm.rows import Directions, Rows
+from farspan.algorithm.start import random_directions
+from farspan.arrays import Array
+from farspan.codec.exact import pack
+from farspan.codec.matrices import FULL_BITS, Rounded, forms, rounded_gram
+from farspan.concurrency import both
+from farspan.dataflow.blocks import Deferred, gram_rows, parts_of
+from farspan.dataflow.messages import Channel, Message, arrays_of, exchange, whole
+from farspan.dataflow.parts import total
+from farspan.errors import BadInput
+
+_GRAM_BITS = 18
+_ANY = range(2**17)
+
+
+class Columnwise(NamedTuple):
+    """A number for each direction of a decision's mix."""
+
+    values: Array
+    residuals: Array  # relative to the values
+    sum_errors: Array  # to allow in those residuals
+    step_errors: Array
+    boosted: Array  # whether Davidson's correction applies
+
+
+class Decision(Struct, frozen=True, array_like=True, kw_only=True):
+    """Which Ritz vectors take a step, or else are the result. Matrices are packed `Rounded`s."""
+
+    final: bool
+    missed: float | None
+    captured: float  # the share of the total variance
+    columnwise: bytes
+    mix: bytes  # of the basis, after any restart
+    forecast: list[bytes] = []  # for the residuals, as in `sums.api.Forecast`
+    restart: list[bytes] = []  # the mix that is the new basis, and the forecast that it keeps
+    precise: bool = True  # whether the next Gram matrices are measured whole, in float64
+    rung: int = 0  # of `rounding.LADDER`
+
+
+def matrix(payload: bytes) -> Array:
+    """One of a decision's matrices."""
+    return Rounded(*arrays_of(payload, *forms(_ANY, _ANY))).value()
+
+
+def columnwise(decision: Decision) -> Columnwise:
+    """A decision's numbers."""
+    return Columnwise(*arrays_of(decision.columnwise, ("f8", len(Columnwise._fields), _ANY))[0])
+
+
+class Decider(Protocol):
+    """The coordinator's state. It is a function of the Gram rows so far."""
+
+    def decide(self, scatter_rows: Array, overlap_rows: Array) -> Decision:
+        """Take in a round's sums."""
+
+
+class Consultations:
+    """A site's exchanges with the coordinator, one for each round."""
+
+    def __init__(self, rows: Rows, decider: Decider) -> None:
+        self._rows = rows
+        self._decider = decider
+        self._asked: list[tuple[Channel, Callable[[list[Message]], Decision]]] = []
+        self._decided = 0
+        self._probes = [
+            random_directions(rows, "plain probes", PLAIN_PROBES, key=2),
+            random_directions(rows, "weighted probes", WEIGHTED_PROBES, key=3, weighted=True),
+        ]
+
+    async def ask(
+        self, old: Sequence[Directions], new: Sequence[Directions], precise: bool
+    ) -> Decision:
+        """Sum the new directions' rows of B'CB over all rows, and of B'B over all strips."""
+        rows, site, round = self._rows, self._rows.site, len(self._asked)
+        height = sum(block.strips.width for block in new)
+        shape = height, PROBES + sum(block.strips.width for block in old) + height
+        old = [*self._probes, *old]
+
+        async def overlap_term(strip: int) -> Deferred:
+            parts = await parts_of([block.strips for block in [*old, *new]], strip)
+            return partial(gram_rows, parts[: len(old)], parts[len(old) :], precise)
+
+        def encode(*sums: Array) -> bytes:
+            bits = FULL_BITS if precise else _GRAM_BITS
+            return pack(*(a for own in sums for a in rounded_gram(own + np.zeros(shape), bits)))
+
+        async def send(_: int) -> bytes:
+            return await site.compute(encode, *await both(scatter(), overlap()))
+
+        def decide(messages: list[Message]) -> Decision:
+            sums = np.zeros((2, *shape))
+            for message in messages:
+                arrays = message.arrays(*forms(*shape), *forms(*shape))
+                sums += Rounded(*arrays[:3]).value(), Rounded(*arrays[3:]).value()
+            return self._decider.decide(*sums)
+
+        async def answer(_: int, __: list[Message]) -> bytes:
+            for grams, work in self._asked[
+                self._decided : round + 1
+            ]:  # more than one after a crash
+                decision = await site.compute(work, await grams.from_all(0))
+                self._decided += 1
+            return msgpack.encode(decision)
+
+        scores = [block.scores for block in old], [block.scores for block in new]
+        scatter = rows.gram(f"scatter {round}", *scores, precise)
+        overlap = total(site, f"overlap {round}", rows.owned_strips, overlap_term)
+        grams, answers = exchange(
+            site, ("gram", "ritz"), round, whole(site, rows.coordinator), send, answer
+        )
+        self._asked.append((grams, decide))
+        with (await answers.read(0)).decoding() as payload:
+            return _checked(msgpack.decode(payload, type=Decision), shape[1] - PROBES)
+
+
+def _checked(decision: Decision, basis: int) -> Decision:
+    for payload in [*decision.forecast, *decision.restart[1:]]:
+        matrix(payload)
+    heights = [matrix(payload).shape for payload in [*decision.restart[:1], decision.mix]]
+    if heights[0][0] != basis or heights[-1][1] != len(columnwise(decision).values):
+        raise BadInput(f"its matrices of shapes {heights} do not fit a basis of {basis}")
+    return decision

@@ -1,0 +1,73 @@
+"""What a site is asked to compute, and what it lends the algorithm for that."""
+
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple, Protocol
+
+from farspan.algorithm.layout import Layout, deal
+from farspan.arrays import Array
+from farspan.dataflow.messages import Split
+from farspan.dataflow.site import Site
+from farspan.specs import ModelSpec, Policy, SolverSettings
+
+
+@dataclass(frozen=True)
+class Job:
+    """The same at every site, but for the policy."""
+
+    model: ModelSpec
+    settings: SolverSettings
+    columns: int
+    policy: Policy
+    coordinator: str
+    shares: list[int]  # each site's weight in the ownership of strips
+    has_parent: bool = False
+    warm: bool = False
+
+    @cached_property
+    def layout(self) -> Layout:
+        """The widths of its matrices."""
+        warm = self.warm and self.has_parent and self.settings.method != "textbook"
+        return Layout(self.columns, self.model.k, self.settings, self.model.k * warm)
+
+    def split(self, site: Site) -> Split:
+        """Each strip's holder and owner. A site's own strips cost more, so they are dealt first."""
+        owners = [site.sites[place] for place in deal(self.layout.strips, self.shares)]
+        if self.layout.textbook:
+            owners = [self.coordinator] * len(owners)
+        order = sorted(range(len(owners)), key=lambda strip: owners[strip] != site.name)
+        return Split(site.place(order), owners)
+
+
+class Shard(NamedTuple):
+    """Some rows as a CSR matrix, with ascending indices in each row."""
+
+    key_hashes: Array
+    indptr: Array
+    indices: Array
+    values: Array
+
+
+class Source(Protocol):
+    """A site's snapshot and versions, as any of its nodes can reach them."""
+
+    size_bound: tuple[int, int]  # rows and entries; the same at all nodes
+    arithmetic: str  # the fingerprint of the nodes' arithmetic
+
+    async def shard(self, index: int, count: int) -> Shard:
+        """One of `count` equal ranges of key hashes."""
+
+    async def parent(self, span: slice) -> tuple[Array, Array]:
+        """The parent version's components (items, k) and mean, with zeros for newer items."""
+
+    async def stage(self, strip: int, components: Array, mean: Array, idf: Array | None) -> bytes:
+        """Save one strip of the result, and return its receipt."""
+
+    async def blame(self, key_hash: int, cause: str) -> None:
+        """Let this site's operator find the row that stops the job."""
+
+    def begin(self, phase: str, round: int | None = None) -> None:
+        """Note that a phase begins."""
+
+    def converging(self, missed: float | None, history: list[float]) -> None:
+        """Note the estimate of what is missed, and the variance that each round has captured."""

@@ -1,0 +1,112 @@
+"""How a job is divided. Everything here follows from the snapshot and the settings alone."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+from farspan.specs import SolverSettings
+
+SCOUTS = 4
+_STRIP_BYTES = 8 * 2**20
+_WIDEST_STRIP = 2**14  # that the kernels take
+_USUAL_STRIPS, _FEWEST_STRIPS = 32, 8
+_SMALL_JOB_VALUES = 2**23
+_EASY_EIGENPROBLEM, _MOST_BLOCKS = 1024, 8
+_WIDEST_MERGE = 3072  # all sites' summaries side by side; their Gram matrix takes 75 MB
+
+
+def _power_of_two_from(x: float) -> int:
+    return 1 << max(0, -int(-x // 1) - 1).bit_length()
+
+
+def shard_count(rows: int, entries: int, columns: int) -> int:
+    """Enough shards to fit memory and keep cores busy, but few enough to keep them dense."""
+    to_fit = max(rows / 2**16, entries / max(2**23, 24 * columns))
+    to_share = max(min(entries / 2**22, rows / 2**11), min(8, entries / 2**16))
+    return _power_of_two_from(max(to_fit, to_share))
+
+
+@dataclass(frozen=True)
+class Layout:
+    """The widths of a job's matrices, and its strips of columns."""
+
+    columns: int
+    k: int
+    settings: SolverSettings
+    inherited: int = 0  # leading directions of the start that come from the parent version
+
+    @property
+    def textbook(self) -> bool:
+        """Whether this is plain EM in float64, with everything through the coordinator."""
+        return self.settings.method == "textbook"
+
+    @property
+    def exact_type(self) -> str | None:
+        """The floats that large messages are sent as, unless they are rounded."""
+        return {"fast": None, "float32": "float32", "textbook": "float64"}[self.settings.method]
+
+    @property
+    def small(self) -> bool:
+        """Whether a round's latency costs far more than its bytes."""
+        return self.columns * self.k <= _SMALL_JOB_VALUES
+
+    @property
+    def m(self) -> int:
+        """The directions that the rounds refine: k and some spares, fewer after a warm start."""
+        spares = 0 if self.textbook else max(8, self.k // (8 if self.inherited else 4))
+        return min(self.columns, self.k + spares)
+
+    @property
+    def scouts(self) -> int:
+        """Directions that start from noise and look for what the merged start cannot see."""
+        return 0 if self.textbook else SCOUTS
+
+    @property
+    def width(self) -> int:
+        """The columns of W."""
+        return self.m + self.scouts
+
+    @property
+    def most_basis(self) -> int:
+        """The columns that the basis may reach. A deeper one saves rounds, but slows each."""
+        return min(max(3 * self.width, _EASY_EIGENPROBLEM), _MOST_BLOCKS * self.width)
+
+    @property
+    def merged_rank(self) -> int:
+        """The directions of the start that come from the merge."""
+        return self.m - self.inherited
+
+    def summary_rank(self, sites: int) -> int:
+        """The directions that each site contributes to the merge."""
+        return min(self.merged_rank, max(_WIDEST_MERGE, 2 * self.merged_rank) // sites)
+
+    @cached_property
+    def strip_width(self) -> int:
+        """Columns in a strip, a power of two."""
+        fitting = min(_WIDEST_STRIP, _STRIP_BYTES // (4 * self.width))
+        # More strips share out better, but each costs some thirty calls a round at every site.
+        worth_its_calls = min(_STRIP_BYTES // (8 * self.width), self.columns // _FEWEST_STRIPS)
+        widest = min(fitting, max(self.columns // _USUAL_STRIPS, worth_its_calls))
+        return 1 << max(512, widest).bit_length() - 1
+
+    @property
+    def strips(self) -> int:
+        """The number of strips."""
+        return -(-self.columns // self.strip_width)
+
+    def items(self, strip: int) -> int:
+        """The number of a strip's columns."""
+        return min(self.strip_width, self.columns - strip * self.strip_width)
+
+    def span(self, strip: int) -> slice:
+        """A strip's columns."""
+        return slice(strip * self.strip_width, strip * self.strip_width + self.items(strip))
+
+
+def deal(count: int, weights: list[int]) -> list[int]:
+    """Give each of `count` units to one of the weights, interleaved and in proportion."""
+    owed, takers, total = [0] * len(weights), [], sum(weights)
+    for _ in range(count):
+        owed = [have + weight for have, weight in zip(owed, weights, strict=True)]
+        takers.append(owed.index(max(owed)))
+        owed[takers[-1]] -= total
+    return takers

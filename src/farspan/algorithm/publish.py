@@ -1,0 +1,135 @@
+"""Forms the components, fixes their signs, relates them to the parent's, and stages them."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import Struct, msgpack
+
+from farspan.algorithm.decision import Decision, columnwise, matrix
+from farspan.algorithm.job import Job, Source
+from farspan.algorithm.rows import Directions, Rows
+from farspan.arrays import Array
+from farspan.concurrency import both
+from farspan.dataflow.blocks import Block, Deferred, cached, inner, mixed
+from farspan.dataflow.messages import note
+from farspan.dataflow.parts import on_every_node, total
+from farspan.dataflow.site import Arrays
+from farspan.specs import Quality, Solution
+
+_SAME_AXIS = 0.5  # a component this close to one of the parent's takes its sign
+
+
+class Components(NamedTuple):
+    """What a method has found. `values` are the sums of squares of the scaled scores."""
+
+    strips: Block
+    values: Array
+    quality: Quality
+
+    @staticmethod
+    def of(basis: Sequence[Directions], last: Decision, captured: list[float]) -> "Components":
+        """Those that a final decision picks from a basis."""
+        numbers = columnwise(last)
+        for block in basis:
+            block.scores.drop()
+        quality = Quality(
+            missed_estimate=last.missed, residuals=numbers.residuals.tolist(), history=captured
+        )
+        strips = mixed([block.strips for block in basis], matrix(last.mix))
+        return Components(strips, numbers.values, quality)
+
+
+class Orientation(Struct, frozen=True):
+    """`rotation` (k, parent's k) takes scores onto the parent's axes."""
+
+    signs: list[float]
+    drift_radians: list[float] | None = None
+    rotation: bytes | None = None
+
+
+async def publish(
+    rows: Rows, job: Job, source: Source, found: Components, idf: Array | None
+) -> tuple[Solution, list[bytes]]:
+    """The result's small part and, at the leader, the receipts of its blocks.
+
+    Every site has built the same components from the same messages, so no matrix is sent.
+    """
+    site, layout, columns = rows.site, rows.layout, rows.columns
+    source.begin("publish")
+    w = cached(site, "components", rows.split.holders, found.strips)
+
+    async def extremes_of(strip: int) -> Array:
+        make = await w.part(strip)
+        return await site.compute(lambda: extreme(make()))
+
+    async def on_this_node(_: int) -> Arrays:
+        return await site.each(rows.own_strips, extremes_of)
+
+    async def overlap_term(strip: int) -> Deferred:
+        make, (parent, _) = await both(w.part(strip), source.parent(layout.span(strip)))
+        return lambda: inner(make(), parent)
+
+    async def decide() -> bytes:
+        replies, along = await both(extremes(0), overlap())
+        largest = extreme([row for reply in replies for row in reply])
+        axes = await site.compute(orient, largest, along if job.has_parent else None)
+        return msgpack.encode(axes)
+
+    extremes = on_every_node(site, "extremes", on_this_node)
+    overlap = total(site, "drift", rows.own_strips * job.has_parent, overlap_term, limbs=2)
+    axes = msgpack.decode((await note(site, "signs", 0, decide)).payload, type=Orientation)
+    signs = np.array(axes.signs, np.float32)
+
+    async def stage(strip: int) -> Arrays:
+        span, make = layout.span(strip), await w.part(strip)
+        components = await site.compute(lambda: np.multiply(make(), signs, dtype=np.float32))
+        mean = columns.mean[span].astype(np.float32)
+        receipt = await source.stage(strip, components, mean, None if idf is None else idf[span])
+        return [np.frombuffer(receipt, np.uint8)]
+
+    async def stage_all(_: int) -> Arrays:
+        return [receipt for (receipt,) in await site.each(rows.own_strips, stage)]
+
+    staged = on_every_node(site, "stage", stage_all)
+    receipts = [r.tobytes() for reply in await staged(0) for r in reply] if site.leads else []
+    solution = Solution(
+        rows=columns.rows,
+        entries=columns.entries,
+        columns=layout.columns,
+        k=layout.k,
+        rounds=len(found.quality.history) - 1,
+        strip_width=layout.strip_width,
+        explained_variance=(
+            np.ldexp(found.values, -2 * columns.exponent) / (columns.rows - 1)
+        ).tolist(),
+        total_variance=columns.total_spread / (columns.rows - 1),
+        quality=found.quality,
+        arithmetic=source.arithmetic,
+        drift_radians=axes.drift_radians,
+        rotation=axes.rotation,
+    )
+    return solution, receipts
+
+
+def extreme(rows: Array | Sequence[Array]) -> Array:
+    """Each column's entry of largest magnitude; a tie goes to the positive one."""
+    high, low = np.max(rows, axis=0), np.min(rows, axis=0)
+    chosen: Array = np.where(high >= -low, high, low)
+    return chosen
+
+
+def orient(extremes: Array, overlap: Array | None) -> Orientation:
+    """Make each component's largest loading positive, unless it continues one of the parent's.
+
+    `overlap` is W' (the parent's W).
+    """
+    signs = np.where(extremes < 0, -1.0, 1.0)
+    if overlap is None:
+        return Orientation(signs.tolist())
+    closest = extreme(overlap.T)
+    signs = np.where(abs(closest) > _SAME_AXIS, np.sign(closest), signs)
+    left, cosines, right = np.linalg.svd(overlap * signs[:, None], full_matrices=False)
+    # Whole microradians, since arccos differs in its last bits between CPUs.
+    drift = np.round(np.arccos(np.minimum(cosines, 1)), 6)
+    return Orientation(signs.tolist(), drift.tolist(), (left @ right).astype("<f4").tobytes())

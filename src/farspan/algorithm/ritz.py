@@ -1,0 +1,87 @@
+"""Rayleigh-Ritz: the best directions within a basis B, from its Gram matrices alone."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.arrays import Array, reciprocal
+from farspan.codec.matrices import mirrored
+
+NULL = 1e-11  # an eigenvalue below this share of the largest counts as zero
+PLAIN_PROBES, WEIGHTED_PROBES = 32, 16  # a length comes out within 13% and 18%
+PROBES = PLAIN_PROBES + WEIGHTED_PROBES
+
+_INDEPENDENT = {False: 1e-3, True: 1e-4}  # the least new part of a unit vector, squared
+_SHORTEST_SQUARE = 1e-12
+_CHUNK = 256
+_MOST_CANCELLING = 30
+
+
+class Gram(NamedTuple):
+    """B'AB and P'AB, where P is the random probes and A is the scatter matrix or the identity."""
+
+    basis: Array = np.zeros((0, 0))
+    probes: Array = np.zeros((PROBES, 0))
+
+    def extended(self, rows: Array) -> "Gram":
+        """With new columns of B, given their rows (new, probes and all). They may replace all."""
+        own = mirrored(rows[:, PROBES:])
+        old = own.shape[1] - len(own)
+        basis = np.block([[self.basis[:old, :old], own[:, :old].T], [own]])
+        return Gram(basis, np.hstack([self.probes[:, :old], rows[:, :PROBES].T]))
+
+    def mixed(self, mix: Array) -> "Gram":
+        """That of the basis B @ mix."""
+        return Gram(mix.T @ self.basis @ mix, self.probes @ mix)
+
+    def cancels(self, mix: Array, squares: Array) -> Array:
+        """Which of the `squares` of B @ mix are small differences of large terms."""
+        large: Array = np.diag(self.basis) @ np.square(mix) > _MOST_CANCELLING * squares
+        return large
+
+
+class Spectrum(NamedTuple):
+    """Ritz values, and lengths as the probes show them. Weighted ones favour rare items."""
+
+    values: Array
+    residuals: Array  # |Cw - value w| / value
+    weighted_residuals: Array
+    weighted_lengths: Array  # of w
+
+
+def orthonormal(overlap: Array, precise: bool) -> Array:
+    """The mix of B that is an orthonormal basis of it, less what is nearly dependent."""
+    squares = np.diag(overlap)
+    scale = reciprocal(np.sqrt(np.where(squares > _SHORTEST_SQUARE, squares, 0)))
+    mix = np.zeros((len(overlap), 0))
+    for first in range(0, len(overlap), _CHUNK):
+        span = slice(first, first + _CHUNK)
+        along = mix.T @ overlap[:, span] * scale[span]
+        new = -mix @ along
+        new[span] += np.diag(scale[span])
+        own = overlap[span, span] * scale[span] * scale[span, None] - along.T @ along
+        size, axes = np.linalg.eigh(own)
+        keep = size > _INDEPENDENT[precise]
+        mix = np.hstack([mix, new @ (axes[:, keep] / np.sqrt(size[keep]))])
+    return mix
+
+
+def eigenpairs(scatter: Array, unit: Array, count: int) -> tuple[Array, Array]:
+    """The top Ritz values and their mix, within the orthonormal mix `unit`, padded with zeros."""
+    values, vectors = np.linalg.eigh(unit.T @ scatter @ unit)
+    values, vectors = values[::-1][:count], unit @ vectors[:, ::-1][:, :count]
+    missing = count - len(values)
+    return np.pad(np.maximum(values, 0), (0, missing)), np.pad(vectors, ((0, 0), (0, missing)))
+
+
+def spectrum(scatter: Gram, overlap: Gram, values: Array, mix: Array) -> Spectrum:
+    """Measure the Ritz vectors B @ mix."""
+
+    def lengths(probed: Array) -> list[Array]:
+        return [np.sqrt(np.square(p).mean(axis=0)) for p in np.split(probed, [PLAIN_PROBES])]
+
+    values = np.where(values > NULL * values[0], values, 0)
+    vectors = overlap.probes @ mix
+    residuals = (scatter.probes @ mix - vectors * values) * reciprocal(values)
+    plain, weighted = lengths(residuals)
+    return Spectrum(values, plain, weighted, lengths(vectors)[1])

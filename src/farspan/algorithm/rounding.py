@@ -1,0 +1,69 @@
+"""How finely products and messages are rounded. Rounding can cost rounds, but never the answer."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.algorithm.layout import Layout
+from farspan.arrays import Array
+
+
+class Precision(NamedTuple):
+    """Of a product X'Z: Z's type, and the bits kept below the size of a typical term."""
+
+    dtype: str
+    bits: int
+
+
+COARSE = Precision("int8", 3)  # most of a node's sums then fit one byte
+EXACT = Precision("float64", 52)
+LADDER = Precision("int8", 7), Precision("int16", 15), EXACT
+_NOISE = 0.02, 1e-4  # of the first two, over the size that chance gives a product
+_FLOAT32_NOISE = 1e-7  # of a residual, over the largest eigenvalue
+
+
+class Rounding(NamedTuple):
+    """Errors, as shares of a column's length."""
+
+    summary: float
+    start: float
+    residual: float
+    step: float
+
+
+_FINE = Rounding(0.3, 0.2, 0.15, 0.15)  # for small jobs, where this saves rounds at little cost
+_LEAN = Rounding(0.5, 0.3, 0.25, 0.3)
+_WARM = Rounding(0.5, 0.3, 0.35, 0.35)
+_SCOUT_ERROR = 0.1  # more rounding noise would blind the scouts
+_FINEST_ERROR = 0.02
+_USUAL_GAP = 0.05  # to the last spare; a smaller one lets a faint step correct a large error
+_MOST_EASING = 1.5  # of the error in a column that leads
+_FLOOR = 0.6  # residuals below this times sqrt(loss) need no refining
+
+
+def rounding(layout: Layout) -> Rounding:
+    """A job's errors."""
+    return _FINE if layout.small else _WARM if layout.inherited else _LEAN
+
+
+def errors(share: float, residuals: Array, lengths: Array, gaps: Array, layout: Layout) -> Array:
+    """The error to allow in each relative residual, given its length and its Ritz vector's.
+
+    Columns that lag get more bits than those that lead, since all must end at the same round.
+    """
+    k, m = layout.k, layout.m
+    racing = k if layout.inherited else m  # a warm job's spares cannot catch up
+    evened = np.sqrt(residuals[:racing] * np.sqrt(np.square(residuals[:k]).mean()))
+    sizes = np.r_[np.minimum(evened, _MOST_EASING * residuals[:racing]), residuals[racing:]]
+    gaps = np.maximum(gaps, max(gaps[k - 1], min(4 * layout.settings.loss, _USUAL_GAP)))
+    crowding = np.maximum(1, _USUAL_GAP / gaps)
+    shares = np.maximum(share / crowding, _FINEST_ERROR)
+    shares[m:] = min(_SCOUT_ERROR, shares[m - 1])
+    floor = _FLOOR * np.sqrt(layout.settings.loss / crowding) * lengths
+    allowed: Array = shares * np.maximum(sizes, floor)
+    return allowed
+
+
+def rung(chance: Array, largest: Array, allowed: Array) -> int:
+    """The coarsest of `LADDER` whose noise is within the allowed errors. All are relative."""
+    return sum(bool((n * chance + _FLOAT32_NOISE * largest > allowed).any()) for n in _NOISE)

@@ -1,0 +1,219 @@
+"""A site's centred rows X, as the two products X S and X'Z. The centring never densifies."""
+
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from farspan.algorithm.columns import Columns
+from farspan.algorithm.job import Job
+from farspan.algorithm.rounding import Precision
+from farspan.arrays import Array
+from farspan.concurrency import both, together
+from farspan.dataflow.blocks import Block, Deferred, cached, gram_rows, mixed, parts_of, stored
+from farspan.dataflow.messages import Split
+from farspan.dataflow.parts import Parts, total
+from farspan.dataflow.site import Arrays, Site
+from farspan.kernels import products
+from farspan.kernels.dense import rescale, weighted_sum
+from farspan.kernels.products import Narrow
+from farspan.sums.strips import StripCode
+
+_AWAITED_STRIPS = 64
+_NODES_AT_ONCE = 3  # that one strip's parts are gathered from
+_HEADROOM_BITS = 4  # in a sum; an uncentred column is up to sqrt(OFF_CENTRE + 1) times as long
+
+
+class Directions(NamedTuple):
+    """Vectors over the items, strip by strip, and the site's scores on them, shard by shard."""
+
+    strips: Block
+    scores: Block
+
+    def drop(self) -> None:
+        """Free what is cached for them."""
+        self.strips.drop()
+        self.scores.drop()
+
+
+class Product(NamedTuple):
+    """X'Z, and Z as it was rounded for that."""
+
+    strips: Block
+    scores: Block
+
+
+class Rows:
+    """X is `tiles` times `scale`, less the centre. `count` is the number of the site's rows."""
+
+    def __init__(
+        self,
+        site: Site,
+        job: Job,
+        split: Split,
+        columns: Columns,
+        count: int,
+        tiles: Parts,
+        scale: float,
+        shares: Parts,
+    ) -> None:
+        self.site = site
+        self.layout = layout = job.layout
+        self.coordinator = job.coordinator
+        self.split = split
+        self.own_strips = [strip for strip, node in enumerate(split.holders) if node == site.node]
+        self.owned_strips = [s for s in self.own_strips if split.owners[s] == site.name]
+        self.columns = columns
+        self.count = count
+        self.shard_holders = tiles.holders
+        self.code = StripCode(columns.item_scale, layout.exact_type)
+        self.float_type = np.float64 if layout.textbook else np.float32
+        self._tiles = tiles
+        self._scale = scale
+        self._shares = shares
+
+    async def shares(self, strip: int) -> Array:
+        """The site's part of each item's entries."""
+        return (await self._shares(strip))[0]
+
+    def directions(
+        self,
+        name: str,
+        width: int,
+        part: Callable[[int], Awaitable[Deferred]],
+        precise: bool = False,
+    ) -> Directions:
+        """Directions whose strips any node can make, rounded to bytes unless `precise`."""
+        dtype = self.layout.exact_type or ("float32" if precise else "int8")
+
+        async def rounded(strip: int) -> Callable[[], Narrow]:
+            make = await part(strip)
+            return lambda: products.narrow(make(), dtype)
+
+        return self.rounded_directions(name, width, dtype, rounded)
+
+    def rounded_directions(
+        self,
+        name: str,
+        width: int,
+        dtype: Any,
+        part: Callable[[int], Awaitable[Callable[[], Narrow]]],
+    ) -> Directions:
+        """Each node collects all strips as they come, and then multiplies its shards by them."""
+        site, layout = self.site, self.layout
+
+        async def strip_of(strip: int) -> Deferred:
+            make = await part(strip)
+            return lambda: products.widen(make())
+
+        async def collect() -> tuple[Narrow, Array]:
+            values = await site.allocate((layout.columns, width), dtype)
+            scale = np.empty(layout.columns, np.float32)
+
+            def place(strip: int, make: Callable[[], Narrow]) -> Array:
+                own, span = make(), layout.span(strip)
+                values[span], scale[span] = own.values, own.scale * np.float32(self._scale)
+                return weighted_sum(own.values, own.scale * self.columns.centre(strip))
+
+            async def one(strip: int) -> Array:
+                return await site.compute(place, strip, await part(strip))
+
+            shifts = await site.each(range(layout.strips), one, _AWAITED_STRIPS)
+            return Narrow(values, scale), np.sum(shifts, axis=0)
+
+        def multiply(tiles: Arrays, w: Narrow, shift: Array) -> Array:
+            z = products.scores(tiles, w)
+            z -= shift.astype(z.dtype)
+            return z
+
+        async def score(shard: int) -> Arrays:
+            if not waiting:
+                waiting.update(scores.missing())
+            tiles, whole = await both(self._tiles(shard), site.shared.run(name, collect))
+            waiting.discard(shard)
+            if not waiting:
+                site.shared.forget(name)
+            return [await site.compute(multiply, tiles, *whole)]
+
+        waiting: set[int] = set()
+        scores = Parts(site, f"scores of {name}", self.shard_holders, score)
+        return Directions(Block(width, strip_of), stored(scores, width))
+
+    def mixed_directions(
+        self, name: str, basis: Sequence[Directions], mix: Array, precise: bool
+    ) -> Directions:
+        """[basis] @ mix, which needs no product."""
+        strips, scores = (mixed(blocks, mix, precise) for blocks in zip(*basis, strict=True))
+        return Directions(
+            cached(self.site, name, self.split.holders, strips),
+            cached(self.site, f"scores of {name}", self.shard_holders, scores),
+        )
+
+    def gram(
+        self, name: str, old: Sequence[Block], new: Sequence[Block], precise: bool
+    ) -> Callable[[], Awaitable[Array]]:
+        """The site's `gram_rows` of some scores."""
+
+        async def term(shard: int) -> Deferred:
+            return partial(
+                gram_rows, await parts_of(old, shard), await parts_of(new, shard), precise
+            )
+
+        async def prepare() -> None:  # so that no block waits for another's strips
+            shards = self._tiles.units
+            await together(self.site.each(shards, block.part) for block in [*old, *new])
+
+        return total(self.site, name, self._tiles.units, term, before=prepare)
+
+    def loadings(
+        self, name: str, z: Block, rows: int, precision: Precision, factors: Array | None = None
+    ) -> Product:
+        """X'Z times each column's factor. Over `rows` rows, Z's columns have length 1 or less."""
+        site, columns = self.site, self.columns
+        integer = np.dtype(np.int64 if np.dtype(precision.dtype).kind == "f" else np.int32)
+        factors = np.ones(z.width) if factors is None else factors
+        nodes = sorted(set(self.shard_holders))
+
+        async def round_scores(shard: int) -> Arrays:
+            make = await z.part(shard)
+            return await site.compute(lambda: products.narrow(make(), precision.dtype))
+
+        async def score_sum(shard: int) -> Deferred:
+            return partial(weighted_sum, *await operands(shard))
+
+        async def rounded(shard: int) -> Deferred:
+            return partial(products.widen, Narrow(*await operands(shard)))
+
+        def grid(strip: int) -> Array:
+            fine = np.ldexp(columns.entry_size(strip) / np.sqrt(max(rows, 1)), -precision.bits)
+            safe = np.ldexp(columns.length(strip), _HEADROOM_BITS - 8 * integer.itemsize)
+            steps: Array = np.ldexp(1.0, np.frexp(np.maximum(fine, safe))[1]) * (safe > 0)
+            return steps
+
+        def multiply(pairs: list[tuple[Arrays, Narrow]], strip: int) -> Arrays:
+            steps = grid(strip) / self._scale
+            return products.loadings(pairs, strip, np.where(steps > 0, steps, np.inf))
+
+        async def on_this_node(strip: int) -> Arrays:
+            pairs = zip(await self._tiles.local(), await operands.local(), strict=True)
+            return await site.compute(multiply, [(x, Narrow(*z)) for x, z in pairs], strip)
+
+        async def part(strip: int) -> Deferred:
+            turn, sums = strip % len(nodes), await score_sums()
+            order = nodes[turn:] + nodes[:turn]
+            parts = await site.each(order, lambda n: site.ask(n, name, strip), _NODES_AT_ONCE)
+
+            def add_up() -> Array:
+                whole = np.zeros((self.layout.items(strip), z.width), integer)
+                for own in parts:
+                    products.add_loadings(whole, own)
+                steps = grid(strip).astype(self.float_type)
+                return rescale(whole, steps, factors, columns.centre(strip), sums * factors)
+
+            return add_up
+
+        operands = Parts(site, f"operands of {name}", self.shard_holders, round_scores)
+        score_sums = total(site, f"sums of {name}", operands.units, score_sum)
+        site.define(name, on_this_node)
+        return Product(Block(z.width, part), Block(z.width, rounded, operands.drop))

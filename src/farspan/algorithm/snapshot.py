@@ -1,0 +1,202 @@
+"""Turns a site's snapshot into the matrix that the rounds multiply by, and pools its moments."""
+
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+import numpy as np
+
+from farspan.algorithm import moments
+from farspan.algorithm.columns import Columns, decode_strip
+from farspan.algorithm.job import Job, Shard, Source
+from farspan.algorithm.layout import shard_count
+from farspan.algorithm.rows import Rows
+from farspan.arrays import Array
+from farspan.codec.exact import pack
+from farspan.dataflow.messages import Channel, Message, exchange, note
+from farspan.dataflow.parts import Parts, on_every_node
+from farspan.dataflow.site import Arrays, Site
+from farspan.errors import BadInput, Refused
+from farspan.kernels.products import lay_out
+from farspan.kernels.rows import rewrite
+from farspan.kernels.tally import Tally
+from farspan.weighting import inverse_frequency, weigh
+
+_PLAIN_OCTAVES = 30  # values whose scale is within this many of 1 are stored as they are
+_AWAITED_STRIPS = 64
+_BUILD_BYTES_PER_ENTRY = 24
+
+
+class Snapshot:
+    """Call `load` once. A shard is read once, unless its values must be centred or rescaled."""
+
+    def __init__(self, site: Site, job: Job, source: Source) -> None:
+        self._site = site
+        self._job = job
+        self._layout = job.layout
+        self._source = source
+        self._split = job.split(site)
+        self.idf: Array | None = None
+
+    async def load(self) -> Rows:
+        """Agree with the other sites on every column's mean and spread."""
+        site, layout = self._site, self._layout
+        # The number of shards follows from the exact size, which only reading them shows.
+        guess = shard_count(*self._source.size_bound, layout.columns)
+        weighted = not self._job.model.weighting.idf
+        tallies, tiles = self._read(guess, weighted)
+        size = await self._size(tallies)
+        count = shard_count(int(size[0]), int(size[1]), layout.columns)
+        self._source.begin("moments")
+        if not weighted:
+            await self._count_idf(tallies, size)
+        if count != guess or not weighted:
+            tallies.drop()
+            tiles.drop()
+            tallies, tiles = self._read(count, weighted=True)
+
+        combine = partial(moments.pack_mean, centre=layout.settings.centre)
+        own, means = self._pool(("moments", "mean"), tallies, size, combine)
+        strips = await self._all_strips(means, partial(decode_strip, layout=layout))
+        columns = await site.compute(Columns, strips, layout)
+        tallies.drop()
+        if columns.rows < 2:
+            raise Refused(f"the snapshot has {columns.rows} rows, and a variance needs 2 or more")
+
+        plain = abs(columns.exponent) <= _PLAIN_OCTAVES and not len(columns.full)
+        if layout.textbook or not plain:
+            tiles.drop()
+            tiles = Parts(
+                site,
+                "centred tiles",
+                tiles.holders,
+                partial(self._centred, columns, count),
+                2 * self._task_bytes(count),
+            )
+        scale = columns.scale if plain and not layout.textbook else 1.0
+        shares = Parts(site, "shares", self._split.holders, partial(self._shares, own, means))
+        return Rows(site, self._job, self._split, columns, int(size[0]), tiles, scale, shares)
+
+    async def weighted(self, shard: int, count: int) -> Shard:
+        """A shard's matrix entries."""
+        rows, weighting = await self._source.shard(shard, count), self._job.model.weighting
+        try:
+            values = await self._site.compute(weigh, *rows[1:], weighting, self.idf)
+        except BadInput as error:
+            row = np.searchsorted(rows.indptr, (rows.values < 0).argmax(), "right") - 1
+            await self._source.blame(int(rows.key_hashes[row]), str(error))
+            raise Refused(
+                f"site {self._site.name}: {error}. That site's admin can see the row with "
+                f"`farspan rows blocking {self._job.model.dataset}`, and load it again, erase it "
+                "or quarantine it"
+            ) from error
+        return rows._replace(values=values)
+
+    def _read(self, count: int, weighted: bool) -> tuple[Parts, Parts]:
+        """Each shard's size and `moments.shard_part`, and its tiles. Making one makes both."""
+        site, layout, name = self._site, self._layout, f"{count} {weighted}"
+        read = self.weighted if weighted else self._source.shard
+
+        def tally(rows: Shard) -> Arrays:
+            part = moments.shard_part(rows.indices, rows.values, layout.columns, layout.strip_width)
+            return [np.array([len(rows.key_hashes), len(rows.indices)]), *part]
+
+        async def make_tally(shard: int) -> Arrays:
+            rows = await read(shard, count)
+            if weighted and shard in tiles.missing():
+                await tiles.put(shard, await site.compute(self._lay_out, *rows[1:]))
+            return await site.compute(tally, rows)
+
+        async def make_tiles(shard: int) -> Arrays:
+            return await site.compute(self._lay_out, *(await read(shard, count))[1:])
+
+        holders = site.place(range(count))
+        tiles = Parts(site, f"tiles {name}", holders, make_tiles, self._task_bytes(count))
+        return Parts(site, f"tallies {name}", holders, make_tally, self._task_bytes(count)), tiles
+
+    def _task_bytes(self, count: int) -> int:
+        return _BUILD_BYTES_PER_ENTRY * self._source.size_bound[1] // count
+
+    def _lay_out(self, indptr: Array, indices: Array, values: Array) -> Arrays:
+        layout = self._layout
+        values = np.asarray(values, np.float64 if layout.textbook else np.float32)
+        return lay_out(indptr, indices, values, layout.columns, layout.strip_width)
+
+    async def _centred(self, columns: Columns, count: int, shard: int) -> Arrays:
+        rows = await self.weighted(shard, count)
+        return await self._site.compute(lambda: self._lay_out(*centred(rows, columns)))
+
+    async def _size(self, tallies: Parts) -> Array:
+        """The site's (rows, entries)."""
+
+        async def on_this_node(_: int) -> Arrays:
+            return [part[0] for part in await tallies.local()]
+
+        async def count() -> bytes:
+            return pack(np.sum([size for sizes in await by_node(0) for size in sizes], axis=0))
+
+        by_node = on_every_node(self._site, "sizes", on_this_node)
+        return (await note(self._site, "size", 0, count)).arrays(("i8", 2))[0]
+
+    def _pool(
+        self,
+        kinds: tuple[str, str],
+        tallies: Parts,
+        size: Array,
+        combine: Callable[[Array, Tally], bytes],
+    ) -> tuple[Channel, Channel]:
+        """Have each strip's owner `combine` the sites' sizes and their joint tally."""
+        site, layout = self._site, self._layout
+
+        async def on_this_node(strip: int) -> Arrays:
+            parts = zip(tallies.units, await tallies.local(), strict=True)
+            own = {shard: part[1:] for shard, part in parts}
+            return await site.compute(moments.strip_part, own, strip, layout.span(strip))
+
+        async def send(strip: int) -> bytes:
+            parts, counts_only = await by_node(strip), kinds[0] == "fill"
+            return await site.compute(
+                lambda: moments.pack_tally(moments.site_tally(parts), size, counts_only)
+            )
+
+        async def answer(strip: int, messages: list[Message]) -> bytes:
+            return await site.compute(lambda: combine(*moments.pool(messages, layout.items(strip))))
+
+        by_node = on_every_node(site, f"{kinds[0]} by node", on_this_node)
+        return exchange(site, kinds, 0, self._split, send, answer)
+
+    async def _count_idf(self, tallies: Parts, size: Array) -> None:
+        def combine(sizes: Array, joint: Tally) -> bytes:
+            return pack(inverse_frequency(joint.entries, int(sizes[:, 0].sum())))
+
+        def decode(message: Message) -> Arrays:
+            return message.arrays(("f4", self._layout.items(message.address.part)))
+
+        _, answers = self._pool(("fill", "idf"), tallies, size, combine)
+        self.idf = np.concatenate([idf for (idf,) in await self._all_strips(answers, decode)])
+
+    def _all_strips(
+        self, channel: Channel, decode: Callable[[Message], Arrays]
+    ) -> Awaitable[list[Arrays]]:
+        async def one(strip: int) -> Arrays:
+            return await self._site.compute(decode, await channel.read(strip))
+
+        return self._site.each(range(self._layout.strips), one, _AWAITED_STRIPS)
+
+    async def _shares(self, own: Channel, means: Channel, strip: int) -> Arrays:
+        items = self._layout.items(strip)
+        tally, mean = await own.read(strip, self._site.name), await means.read(strip)
+
+        def divide() -> Array:
+            counts = moments.unpack_tally(tally, items)[1].entries
+            shares: Array = counts / np.maximum(moments.unpack_mean(mean, items)[-1], 1)
+            return shares.astype(np.float32)
+
+        return [await self._site.compute(divide)]
+
+
+def centred(rows: Shard, columns: Columns) -> tuple[Array, Array, Array]:
+    """The scaled float64 CSR rows, without the unused columns and with the full ones centred."""
+    unused = np.flatnonzero(~columns.used[rows.indices])
+    return rewrite(
+        rows[1:], unused, columns.full, columns.mean[columns.full], columns.scale, np.float64
+    )

@@ -1,0 +1,29 @@
+"""One site's part of a job, from its snapshot to its staged blocks. Every node runs this."""
+
+from farspan.algorithm import loop, narrow, textbook
+from farspan.algorithm.job import Job, Source
+from farspan.algorithm.publish import publish
+from farspan.algorithm.snapshot import Snapshot
+from farspan.dataflow.site import Site
+from farspan.errors import Refused
+from farspan.specs import Solution
+from farspan.sums.coded import CodedSum
+
+_NARROW_OCTAVES, _WIDE_OCTAVES = 40, 30  # the range of column variances that can be resolved
+
+
+async def solve(site: Site, job: Job, source: Source) -> tuple[Solution, list[bytes]]:
+    """The result's small part and, at the leader, the receipts of its blocks."""
+    if job.model.k > job.columns:
+        raise Refused(f"k = {job.model.k} is more than the dataset's {job.columns} columns")
+    snapshot = Snapshot(site, job, source)
+    rows = await snapshot.load()
+    is_narrow = narrow.is_narrow(rows.columns, job.layout)
+    rows.columns.check_range(_NARROW_OCTAVES if is_narrow else _WIDE_OCTAVES)
+    if is_narrow:
+        found = await narrow.solve(rows, snapshot, source)
+    elif job.layout.textbook:
+        found = await textbook.refine(rows, source)
+    else:
+        found = await loop.refine(rows, CodedSum(site, rows.split, rows.code, rows.shares), source)
+    return await publish(rows, job, source, found, snapshot.idf)

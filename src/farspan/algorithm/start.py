@@ -1,0 +1,311 @@
+"""The start: each site's truncated SVD, and their merge through one Gram matrix."""
+
+from collections.abc import Sequence
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.algorithm.job import Source
+from farspan.algorithm.rounding import COARSE, EXACT, rounding
+from farspan.algorithm.rows import Directions, Product, Rows
+from farspan.arrays import Array, reciprocal
+from farspan.codec import matrices
+from farspan.codec.exact import pack
+from farspan.codec.matrices import FULL_BITS, Rounded
+from farspan.concurrency import together
+from farspan.dataflow.blocks import Block, Deferred, combine, inner, mixed
+from farspan.dataflow.messages import Channel, Message, exchange, note, whole
+from farspan.dataflow.parts import Parts, total
+from farspan.dataflow.site import Address, Arrays
+from farspan.kernels.products import Narrow, narrow
+
+_NEGLIGIBLE = 1e-12  # share of the largest eigenvalue
+_FLOAT32_RANGE = 1e4  # of eigenvalues, beyond which a local pass needs more digits
+_MERGE_BITS = 11
+_ITEMS_PER_DIRECTION, _GAIN_PER_PASS = 3000, 30  # that two passes cope with, and each further one
+_LOCAL_ERROR = 0.1
+_TREND_NOISE = 2**-6  # keeps that scout alive when the mean stands still
+_BYTE_RMS = 74
+
+
+class Start(NamedTuple):
+    """The first blocks of the basis. The scouts are its last columns."""
+
+    basis: list[Directions]
+    room: float  # about the largest eigenvalue of a direction that every summary is blind to
+    drop: Sequence[Block]  # once the basis has its scores
+
+
+def random_bytes(shape: tuple[int, int], *seed: int) -> Array:
+    """Seeded int8 noise."""
+    words = np.random.PCG64(seed).random_raw(-(-shape[0] * shape[1] // 8))
+    return words.view(np.int8)[: shape[0] * shape[1]].reshape(shape)
+
+
+def random_directions(
+    rows: Rows, name: str, width: int, key: int, weighted: bool = False
+) -> Directions:
+    """Seeded signs on the used items. `weighted` divides them by the items' scales."""
+    dtype = np.dtype(np.float64 if rows.layout.textbook else np.int8)
+
+    def make(strip: int) -> Narrow:
+        scale = rows.columns.item_scale(strip)
+        signs = random_bytes((len(scale), width), rows.layout.settings.seed, key, strip) >> 7 | 1
+        scale = reciprocal(scale) if weighted else np.sign(scale)
+        return Narrow(signs.astype(dtype, copy=False), scale)
+
+    async def part(strip: int) -> partial[Narrow]:
+        return partial(make, strip)
+
+    return rows.rounded_directions(name, width, dtype, part)
+
+
+def local_passes(rows: Rows) -> int:
+    """Passes over a site's rows that its truncated SVD makes.
+
+    A random start holds the less of the answer, the more items share the variance. A local pass
+    makes up for that at less cost than a round.
+    """
+    m = rows.layout.m
+    if rows.layout.textbook:
+        return 4
+    passes, covered, items = 2, _ITEMS_PER_DIRECTION * m, rows.columns.effective_count(m)
+    while covered < items:
+        passes, covered = passes + 1, covered * _GAIN_PER_PASS
+    return passes
+
+
+def principal_axes(gram: Array, count: int) -> tuple[Array, Array]:
+    """The top singular values of A, given A'A, and the mix that makes A's unit singular vectors.
+
+    Both are zero beyond A's rank.
+    """
+    squares, axes = np.linalg.eigh(gram)
+    squares, axes = squares[::-1][:count], axes[:, ::-1][:, :count]
+    values = np.sqrt(np.where(squares > _NEGLIGIBLE * abs(squares[0]), squares, 0))
+    return values, axes * reciprocal(values)
+
+
+async def begin(rows: Rows, source: Source) -> Start:
+    """A warm job starts from its parent, and its local SVDs look only outside that."""
+    source.begin("local SVD")
+    parent = _parent(rows, source) if rows.layout.inherited else None
+    summary, spent = await _local_svd(rows, [parent[0].scores] if parent else [])
+    source.begin("merge")
+    merged, room = await _merge(rows, summary, parent[1] if parent else None)
+    return Start([parent[0], merged] if parent else [merged], room, spent)
+
+
+def _parent(rows: Rows, source: Source) -> tuple[Directions, Parts]:
+    """Its components, rounded, and for each strip also its mean."""
+    site, layout = rows.site, rows.layout
+    dtype = layout.exact_type or ("int8" if layout.settings.loss >= 1e-3 else "int16")
+
+    async def read(strip: int) -> Arrays:
+        span = layout.span(strip)
+        w, mean = await source.parent(span)
+        values, scale = await site.compute(narrow, w, dtype)
+        await means.put(strip, [mean.copy()])
+        return values, scale * rows.columns.used[span]
+
+    async def read_mean(strip: int) -> Arrays:
+        return [(await source.parent(layout.span(strip)))[1].copy()]
+
+    async def part(strip: int) -> partial[Narrow]:
+        return partial(Narrow, *await strips(strip))
+
+    strips = Parts(site, "parent", rows.split.holders, read)
+    means = Parts(site, "parent's mean", rows.split.holders, read_mean)
+    return rows.rounded_directions("parent", layout.k, dtype, part), means
+
+
+async def _local_svd(rows: Rows, known: list[Block]) -> tuple[Block, list[Block]]:
+    """Shifted subspace iteration on the site's own rows, outside the `known` scores.
+
+    Returns X'Z for orthonormal Z, a rotation of the right singular vectors times their values.
+    Also what can be dropped once that has been sent.
+    """
+    rank, last = rows.layout.summary_rank(len(rows.site.sites)), local_passes(rows) - 1
+    z = random_directions(rows, "local start", rank, key=0).scores
+    spent: list[Block] = []
+    for number in range(last + 1):
+        mix, steep, smallest = await _whitening(rows, number, known, z)
+        for block in spent:
+            block.drop()
+        if not number:  # the middle of the eigenvalues that chance gives this site
+            level = smallest * (1 / max(rows.count, 1) + 1 / rows.columns.used_count)
+            level *= not rows.layout.textbook
+        precision = EXACT if rows.layout.textbook or steep else COARSE
+        product = rows.loadings(f"local {number}", mixed([*known, z], mix), rows.count, precision)
+        spent = [z]
+        if number < last:
+            z = _iterate(rows, number, product, level)
+    return product.strips, [z, product.scores]
+
+
+async def _whitening(
+    rows: Rows, number: int, known: list[Block], z: Block
+) -> tuple[Array, bool, float]:
+    """The mix of [known, z] that is orthonormal and orthogonal to `known`.
+
+    Also whether the spectrum is too steep for float32, and the least squared length within z.
+    """
+    blocks, old = [*known, z], sum(block.width for block in known)
+    quick, precise = (rows.gram(f"local gram {number} {p}", [], blocks, p) for p in (False, True))
+
+    def solve(gram: Array) -> tuple[Array, Array]:
+        gram, rest = matrices.mirrored(gram), np.eye(len(gram))[:, old:]
+        if old:
+            axes = principal_axes(gram[:old, :old], old)[1]
+            rest[:old] = -axes @ (axes.T @ gram[:old, old:])
+        values, axes = principal_axes(rest.T @ gram @ rest, z.width)
+        steep = np.diag(gram)[old:].max() + values[0] ** 2 > _FLOAT32_RANGE * values[-1] ** 2
+        return rest @ axes, np.array([steep, values[-1] ** 2])
+
+    async def make() -> bytes:
+        mix, facts = await rows.site.compute(solve, await quick())
+        if facts[0] or rows.layout.textbook:
+            mix, facts = await rows.site.compute(solve, await precise())
+        return pack(mix, facts, compress=False)
+
+    message = await note(rows.site, "whitening", number, make)
+    mix, (steep, smallest) = message.arrays(("f8", old + z.width, z.width), ("f8", 2))
+    return mix, bool(steep), float(smallest)
+
+
+def _iterate(rows: Rows, number: int, product: Product, level: float) -> Block:
+    """The scores X (X'Z) - level Z, which amplify what stands above the level and no more."""
+    site, code, width = rows.site, rows.code, product.strips.width
+
+    def encode(strip: int, make: Deferred) -> Arrays:
+        a = make()
+        return [np.frombuffer(code.encode(strip, a, _LOCAL_ERROR * code.lengths(strip, a)), "u1")]
+
+    async def at_holder(strip: int) -> Arrays:
+        return await site.compute(encode, strip, await product.strips.part(strip))
+
+    async def decode(strip: int) -> Deferred:
+        (data,) = await coded(strip)
+        message = Message(Address("iterate", number, strip, site.name), data.tobytes())
+        return partial(code.decode, message, width)
+
+    def shift(scores: Deferred, earlier: Deferred) -> Array:
+        z = earlier()
+        z *= -level
+        z += scores()
+        return z
+
+    async def shifted(shard: int) -> Deferred:
+        return partial(shift, await plain.part(shard), await product.scores.part(shard))
+
+    def drop() -> None:
+        for cached in (coded, plain, product.scores):
+            cached.drop()
+
+    coded = Parts(site, f"iterate {number}", rows.split.holders, at_holder)
+    plain = rows.directions(f"iterate {number}", width, decode).scores
+    return Block(width, shifted, drop)
+
+
+async def _merge(rows: Rows, summary: Block, old_means: Parts | None) -> tuple[Directions, float]:
+    """The top singular vectors of all sites' summaries side by side, and then the scouts."""
+    site, layout, code, split = rows.site, rows.layout, rows.code, rows.split
+    rank, width = layout.merged_rank, layout.merged_rank + layout.scouts
+    side, errors = len(site.sites) * summary.width, rounding(layout)
+    bits = FULL_BITS if layout.textbook else _MERGE_BITS
+
+    def encode_summary(strip: int, make: Deferred) -> bytes:
+        """Each vector is as exact as the weak ones, in absolute terms."""
+        a = make()
+        size = code.lengths(strip, a)
+        weak = np.quantile(size[size > 0], 0.1, method="lower") if size.any() else 0
+        return code.encode(strip, a, errors.summary * np.minimum(size, weak))
+
+    async def send_summary(strip: int) -> bytes:
+        return await site.compute(encode_summary, strip, await summary.part(strip))
+
+    async def stack(strip: int) -> Deferred:
+        messages = await summaries.from_all(strip)
+        return lambda: np.hstack([code.decode(message, summary.width) for message in messages])
+
+    async def term(strip: int) -> Deferred:
+        make = await stack(strip)
+        return lambda: inner(a := make(), a)
+
+    async def send_gram(_: int) -> bytes:
+        await together(map(summaries.arrivals, owned))
+        own = await gram() + np.zeros((side, side))
+        return await site.compute(lambda: pack(*matrices.rounded_gram(own, bits)))
+
+    def solve(messages: list[Message]) -> bytes:
+        terms = (Rounded(*m.arrays(*matrices.forms(side, side))).value() for m in messages)
+        return _merged_mix(
+            matrices.mirrored(sum(terms, np.zeros((side, side)))), summary.width, rank, bits
+        )
+
+    summaries = Channel(site, "summary", 0, split)
+    summaries.send_to_owners(send_summary)
+    owned = [strip for strip, owner in enumerate(split.owners) if owner == site.name]
+    gram = total(site, "merge", rows.owned_strips, term, limbs=2)
+    kinds, coordinator = ("merge", "mix"), whole(site, rows.coordinator)
+    _, answer = exchange(
+        site, kinds, 0, coordinator, send_gram, lambda _, m: site.compute(solve, m)
+    )
+    *packed, room = (await answer.read(0)).arrays(*matrices.forms(side, rank), ("f8",))
+    mix = Rounded(*packed).value()
+
+    def encode_start(strip: int, make: Deferred) -> bytes:
+        a = combine([make], mix)
+        return code.encode(strip, a, errors.start * code.lengths(strip, a))
+
+    async def send_start(strip: int) -> bytes:
+        payload = await site.compute(encode_start, strip, await stack(strip))
+        summaries.drop([strip])
+        return payload
+
+    def fill(strip: int, message: Message, old_mean: Array | None) -> Array:
+        """Noise fills the scouts, and whatever the summaries' rank leaves empty."""
+        columns, scale = rows.columns, rows.columns.item_scale(strip)
+        a = np.empty((len(scale), width), rows.float_type)
+        a[:, :rank] = code.decode(message, rank)
+        size = 1 / (_BYTE_RMS * columns.item_scale_rms * np.sqrt(columns.used_count))
+        noise = random_bytes((len(a), int(blank.sum())), layout.settings.seed, 1, strip)
+        a[:, blank] = noise * (scale * size)[:, None]
+        if old_mean is not None:
+            a[:, -1] = _trend(rows, strip, old_mean) + _TREND_NOISE * a[:, -1]
+        return a
+
+    async def start(strip: int) -> Deferred:
+        old_mean = (await old_means(strip))[0] if old_means else None
+        return partial(fill, strip, await starts.read(strip), old_mean)
+
+    blank = np.r_[~mix.any(axis=0), np.ones(layout.scouts, bool)]
+    starts = Channel(site, "start", 0, split)
+    starts.send_to_all(send_start, summaries)
+    return rows.directions("start", width, start), float(room)
+
+
+def _merged_mix(gram: Array, each: int, rank: int, bits: int) -> bytes:
+    """The mix that gives the stack's top unit singular vectors, and the room to bury a direction.
+
+    A direction that a summary lacks is weaker at that site than the summary's weakest.
+    """
+    values, mix = principal_axes(gram, rank)
+    lengths = np.sqrt(np.maximum(np.diag(gram), 0))
+    mix = np.pad(mix, ((0, 0), (0, rank - len(values))))
+    rounded = matrices.rounded(mix, reciprocal(lengths), np.full(rank, 2.0**-bits))
+    spans = (slice(first, first + each) for first in range(0, len(gram), each))
+    room = sum(max(np.linalg.eigvalsh(gram[span, span])[0], 0) for span in spans)
+    return pack(*rounded, np.array(room, np.float64))
+
+
+def _trend(rows: Rows, strip: int, old_mean: Array) -> Array:
+    """The mean's move since the parent version, where one scout starts.
+
+    A trend too thin to show at any one site still moves the federation's mean.
+    """
+    columns, span = rows.columns, rows.layout.span(strip)
+    move = np.ldexp(columns.mean[span] - old_mean, columns.exponent) * np.sqrt(columns.rows)
+    scout: Array = np.clip(move, -1, 1) * columns.used[span]
+    return scout

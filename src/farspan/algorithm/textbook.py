@@ -1,0 +1,96 @@
+"""The method by the book: plain zero-noise EM in float64, with all through the coordinator."""
+
+from functools import partial
+from itertools import count
+
+import numpy as np
+from msgspec.structs import replace
+
+from farspan.algorithm import ritz, start, stop
+from farspan.algorithm.coordinator import final, stops
+from farspan.algorithm.decision import Consultations, Decision, columnwise, matrix
+from farspan.algorithm.job import Source
+from farspan.algorithm.publish import Components
+from farspan.algorithm.rounding import EXACT
+from farspan.algorithm.rows import Directions, Rows
+from farspan.arrays import Array, reciprocal
+from farspan.dataflow.blocks import Block, Deferred, mixed
+from farspan.dataflow.messages import Message, exchange
+from farspan.errors import Refused
+
+MOST_ROUNDS = 300
+_CAUTION = 4  # the residuals' recent rate is better than their later one
+_SLOWEST_RATE = 0.999
+
+
+async def refine(rows: Rows, source: Source) -> Components:
+    """Replace W by C W (W'CW)^-1, round after round."""
+    (w,), _, spent = await start.begin(rows, source)
+    coordinator, captured = Consultations(rows, _Coordinator(rows)), []
+    for round in count():
+        decision = await coordinator.ask([], [w], precise=True)
+        for block in spent:
+            block.drop()
+        captured.append(decision.captured)
+        if decision.final:
+            break
+        source.converging(decision.missed, captured)
+        source.begin("round", round + 1)
+        w, spent = _em_step(rows, round, w, decision)
+    return Components.of([w], decision, captured)
+
+
+def _em_step(
+    rows: Rows, round: int, w: Directions, decision: Decision
+) -> tuple[Directions, list[Block]]:
+    site, code, k = rows.site, rows.code, rows.layout.k
+    unit, exact = reciprocal(np.sqrt(columnwise(decision).values)), np.zeros(k)
+    scores = mixed([w.scores], matrix(decision.mix) * unit)
+    product = rows.loadings(f"round {round}", scores, rows.columns.rows, EXACT, unit)
+
+    async def send(strip: int) -> bytes:
+        make = await product.strips.part(strip)
+        return await site.compute(lambda: code.encode(strip, make(), exact))
+
+    async def answer(strip: int, messages: list[Message]) -> bytes:
+        payload = await site.compute(lambda: code.encode(strip, code.add_up(messages, k), exact))
+        up.drop([strip])
+        return payload
+
+    async def decode(strip: int) -> Deferred:
+        return partial(code.decode, await down.read(strip), k)
+
+    up, down = exchange(site, ("residual", "step"), round, rows.split, send, answer)
+    new = rows.directions(f"step {round}", k, decode)
+    spent = [w.scores, w.strips, product.scores, Block(k, decode, up.drop)]
+    return Directions(new.strips._replace(drop=down.drop), new.scores), spent
+
+
+class _Coordinator:
+    """With no spares to show the gap, it goes by the rate at which each residual shrinks."""
+
+    def __init__(self, rows: Rows) -> None:
+        self._rows = rows
+        self._residuals: list[Array] = []
+
+    def decide(self, scatter_rows: Array, overlap_rows: Array) -> Decision:
+        layout = self._rows.layout
+        scatter, overlap = ritz.Gram().extended(scatter_rows), ritz.Gram().extended(overlap_rows)
+        values, mix = ritz.eigenpairs(
+            scatter.basis, ritz.orthonormal(overlap.basis, True), layout.k
+        )
+        now = ritz.spectrum(scatter, overlap, values, mix)
+        if not now.values.all():
+            raise Refused(
+                f"the data's rank is below k = {layout.k}, which this method cannot handle; "
+                "use the default method, or ask for fewer components"
+            )
+        missed, unmet = None, "too few rounds have run to estimate the error"
+        if len(self._residuals) >= 2:
+            rate = (now.residuals * reciprocal(self._residuals[-1])).clip(0, _SLOWEST_RATE)
+            gain = stop.to_gain(now.residuals, (1 - rate) / _CAUTION)
+            missed, loss = float(gain.mean()), layout.settings.loss
+            unmet = "" if missed < loss and gain.max() < 3 * loss else f"it misses {missed:.2g}"
+        last = stops(len(self._residuals), unmet, layout, MOST_ROUNDS)
+        self._residuals.append(now.residuals)
+        return replace(final(now, mix, missed, self._rows.columns), final=last)

@@ -1,0 +1,99 @@
+"""Tall matrices side by side, a strip or a shard at a time.
+
+A part is fetched in its compact form, and expanded only on the thread that uses it. So a node
+holds few expanded parts, however many tasks wait.
+"""
+
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.arrays import Array
+from farspan.dataflow.parts import Parts
+from farspan.dataflow.site import Arrays, Site
+
+Deferred = Callable[[], Array]
+"""Array work whose inputs are at hand."""
+
+_CHUNK_ROWS = 4096  # float32 sums run over at most this many rows
+
+
+class Block(NamedTuple):
+    """Some columns. `await block.part(unit)` belongs at the unit's holder."""
+
+    width: int
+    part: Callable[[int], Awaitable[Deferred]]
+    drop: Callable[[], None] = lambda: None  # frees what is cached for it
+
+
+def stored(parts: Parts, width: int) -> Block:
+    """The block whose parts are cached as they are."""
+
+    async def part(unit: int) -> Deferred:
+        (array,) = await parts(unit)
+        return lambda: array
+
+    return Block(width, part, parts.drop)
+
+
+def cached(site: Site, name: str, holders: list[str], block: Block) -> Block:
+    """The same block, with each part computed only once."""
+
+    async def make(unit: int) -> Arrays:
+        return [await site.compute(await block.part(unit))]
+
+    return stored(Parts(site, name, holders, make), block.width)
+
+
+async def parts_of(blocks: Sequence[Block], unit: int) -> list[Deferred]:
+    """One part of each block."""
+    return [await block.part(unit) for block in blocks]
+
+
+def mixed(blocks: Sequence[Block], mix: Array, precise: bool = False) -> Block:
+    """[blocks] @ mix. If `precise`, that is in float64."""
+
+    async def part(unit: int) -> Deferred:
+        return partial(combine, await parts_of(blocks, unit), mix, precise)
+
+    return Block(mix.shape[1], part)
+
+
+def combine(parts: Sequence[Deferred], mix: Array, precise: bool = False) -> Array:
+    """[parts] @ mix, in the parts' type unless `precise`."""
+    total: Array | None = None
+    done = 0
+    for part in parts:
+        a = part().astype(np.float64, copy=False) if precise else part()
+        own, done = mix[done : done + a.shape[1]].astype(a.dtype), done + a.shape[1]
+        if total is None:
+            total = a @ own
+            continue
+        for start in range(0, len(a), _CHUNK_ROWS):
+            total[start : start + _CHUNK_ROWS] += a[start : start + _CHUNK_ROWS] @ own
+    assert total is not None and done == len(mix)
+    return total
+
+
+def inner(a: Array, b: Array, precise: bool = False) -> Array:
+    """a' b, in float64. `precise` also does the products in float64."""
+    dtype = np.float64 if precise else a.dtype
+    product = np.zeros((a.shape[1], b.shape[1]))
+    for start in range(0, len(a), _CHUNK_ROWS):
+        left = a[start : start + _CHUNK_ROWS].astype(dtype, copy=False)
+        right = left if b is a else b[start : start + _CHUNK_ROWS].astype(dtype, copy=False)
+        product += left.T @ right
+    return product
+
+
+def gram_rows(old: Sequence[Deferred], new: Sequence[Deferred], precise: bool) -> Array:
+    """[new]' [old, new], with zeros for the blocks above the diagonal."""
+    fresh = [part() for part in new]
+    ends = np.cumsum([a.shape[1] for a in fresh])
+    columns = [np.vstack([inner(a, b, precise) for a in fresh]) for b in (part() for part in old)]
+    for place, b in enumerate(fresh):
+        above = np.zeros((ends[place] - b.shape[1], b.shape[1]))
+        columns.append(np.vstack([above, *(inner(a, b, precise) for a in fresh[place:])]))
+    return np.hstack(columns)

@@ -1,0 +1,116 @@
+"""Arrays in parts, each computed on demand at the node that holds it, and sums over them."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+from typing import Any
+
+import numpy as np
+
+from farspan.arrays import Array
+from farspan.concurrency import together
+from farspan.dataflow.limbs import from_limbs, to_limbs
+from farspan.dataflow.site import Arrays, Make, Site
+
+
+class Parts:
+    """`await parts(unit)` works at any node. The holder computes it once, and caches it.
+
+    All nodes must define the same names, and a name must mean the same values in every attempt.
+    `task_bytes` is the memory that making a part takes, or None if that only waits.
+    """
+
+    def __init__(
+        self, site: Site, name: str, holders: list[str], make: Make, task_bytes: int | None = 0
+    ) -> None:
+        self.holders = holders
+        self.units = [unit for unit, node in enumerate(holders) if node == site.node]
+        self._site = site
+        self._name = name
+        self._make = make
+        self._slots = asyncio.Semaphore(
+            len(holders) if task_bytes is None else site.fitting(task_bytes)
+        )
+        site.define(name, self._here)
+
+    async def __call__(self, unit: int) -> Arrays:
+        return await self._site.ask(self.holders[unit], self._name, unit)
+
+    async def local(self) -> list[Arrays]:
+        """All of this node's parts."""
+        site = self._site
+        found = [part for unit in self.units if (part := site.cached(self._name, unit)) is not None]
+        if len(found) == len(self.units):
+            return found
+        return await site.shared.run(
+            self._name, lambda: together(map(self._here, self.units)), False
+        )
+
+    def missing(self) -> list[int]:
+        """This node's units that are not in its cache."""
+        return [unit for unit in self.units if self._site.cached(self._name, unit) is None]
+
+    async def put(self, unit: int, arrays: Arrays) -> None:
+        """Cache a part that its holder came by in another way."""
+        await self._site.keep(self._name, unit, arrays)
+
+    def drop(self, units: Iterable[int] | None = None) -> None:
+        """Free the cache. A part that is needed after all is computed again."""
+        self._site.drop(self._name, range(len(self.holders)) if units is None else units)
+
+    async def _here(self, unit: int) -> Arrays:
+        async def make() -> Arrays:
+            async with self._slots:
+                return await self._site.keep(self._name, unit, await self._make(unit))
+
+        if (found := self._site.cached(self._name, unit)) is not None:
+            return found
+        return await self._site.shared.run((self._name, unit), make, keep=False)
+
+
+def on_every_node(site: Site, name: str, make: Make) -> Callable[[int], Awaitable[list[Arrays]]]:
+    """A function of a unit that gets each node's own answer."""
+    site.define(name, make)
+    return lambda unit: together(site.ask(node, name, unit) for node in site.nodes)
+
+
+def total(
+    site: Site,
+    name: str,
+    units: list[int],
+    term: Callable[[int], Awaitable[Callable[[], Array]]],
+    limbs: int = 3,
+    before: Callable[[], Awaitable[Any]] | None = None,
+) -> Callable[[], Awaitable[Array]]:
+    """The site's float64 sum of one small term for each unit, the same wherever those are.
+
+    `units` are this node's. `term` fetches a unit's inputs and returns the work on them. If no
+    node has a unit, the sum is a scalar 0.
+    """
+
+    async def on_this_node(_: int) -> Arrays:
+        sums: list[Array] = []  # one for each task that runs at once
+
+        def add(work: Callable[[], Array], earlier: Array | None) -> Array:
+            own = to_limbs(work(), limbs)
+            return own if earlier is None else np.add(own, earlier, out=own)
+
+        async def one(unit: int) -> None:
+            work = await term(unit)
+            sums.append(await site.compute(add, work, sums.pop() if sums else None))
+
+        if before is not None:
+            await before()
+        await site.each(units, one)
+        return [await site.compute(sum, sums[1:], sums[0])] if sums else []
+
+    async def on_leader(_: int) -> Arrays:
+        sums = [own for reply in await by_node(0) for own in reply] or [np.zeros(1, np.int64)]
+        return [await site.compute(lambda: from_limbs(sum(sums[1:], sums[0])))]
+
+    async def value() -> Array:
+        copy: Arrays = await site.shared.run(f"copy of {name}", lambda: whole(0), not site.leads)
+        return copy[0]
+
+    by_node = on_every_node(site, f"{name} by node", on_this_node)
+    whole = Parts(site, name, [site.leader], on_leader)
+    return value

@@ -1,0 +1,189 @@
+"""One site, as one of its nodes sees it during one attempt at a job.
+
+Every node runs the same program. The program only *defines* large arrays, as named functions of a
+strip or a shard, and the leader then pulls on the messages that the site owes. So a value is
+computed when something needs it, at the node that holds it, and a lost one is computed again from
+what it was made of. Stored messages end that chain, which makes them the job's checkpoints.
+"""
+
+import asyncio
+from abc import ABC, abstractmethod
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
+from typing import Any, NamedTuple, TypeVar, TypeVarTuple
+
+from numpy.typing import DTypeLike
+
+from farspan.arrays import Array
+from farspan.concurrency import first_of, together, together_within
+from farspan.dataflow.shared import Shared
+from farspan.errors import Unavailable
+
+Args = TypeVarTuple("Args")
+T = TypeVar("T")
+Unit = TypeVar("Unit")
+
+Arrays = Sequence[Array]
+Make = Callable[[int], Awaitable[Arrays]]
+"""Computes one unit, such as a strip or a shard."""
+
+
+class Address(NamedTuple):
+    """Names one of a job's messages."""
+
+    kind: str
+    round: int
+    part: int
+    author: str
+
+    def __str__(self) -> str:
+        return f"{self.author}'s {self.kind} message (round {self.round}, part {self.part})"
+
+
+class Site(ABC):
+    """A node works on up to `tasks` units of one kind at once, within `work_bytes` of memory."""
+
+    def __init__(
+        self,
+        name: str,
+        sites: list[str],
+        node: str,
+        nodes: list[str],
+        leader: str,
+        tasks: int,
+        work_bytes: int,
+    ) -> None:
+        self.name = name
+        self.sites = sites  # sorted; sums across sites follow this order
+        self.node = node
+        self.nodes = nodes
+        self.leader = leader
+        self.leads = node == leader
+        self.tasks = tasks
+        self._work_bytes = work_bytes
+        self.shared = Shared()
+        self._makers: dict[str, Make] = {}
+        self._defined: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
+        self._background: list[asyncio.Task[None]] = []
+        self._cause: Exception = Unavailable(f"node {node} has left this attempt")
+        self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    async def run(self, program: Awaitable[T]) -> T:
+        """Run this node's copy of the program, and whatever that starts in the background."""
+
+        async def whole() -> T:
+            result = await program
+            await together(self._background)
+            return result
+
+        try:
+            return await first_of(whole(), asyncio.shield(self._failure))
+        except BaseException as error:
+            self.close(error)
+            raise
+
+    def spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        """Work that `run` waits for, and that fails it."""
+
+        def report(task: asyncio.Task[None]) -> None:
+            if not task.cancelled() and (error := task.exception()) and not self._failure.done():
+                self._failure.set_exception(error)
+
+        self._background.append(asyncio.create_task(work))
+        self._background[-1].add_done_callback(report)
+
+    def close(self, cause: BaseException | None = None) -> None:
+        """End the attempt at this node. Whoever asks it for more gets the cause, if it has one."""
+        if isinstance(cause, Exception) and not self.shared.closed:
+            self._cause = cause
+        if not self._failure.done():
+            self._failure.set_exception(self._cause)
+            self._failure.exception()  # the program may be over
+        self.shared.close()
+        for task in self._background:
+            task.cancel()
+        for event in self._defined.values():
+            event.set()
+        self._makers.clear()
+
+    def define(self, name: str, make: Make) -> None:
+        """Let all nodes ask this one for `make(unit)`."""
+        self._makers[name] = make
+        self._defined[name].set()
+
+    async def answer(self, name: str, unit: int) -> Arrays:
+        """Compute a unit here, once this node's program has come as far as its definition."""
+        if not self.shared.closed:
+            await self._defined[name].wait()
+        if self.shared.closed:
+            raise self._cause
+        return await self._makers[name](unit)
+
+    async def ask(self, node: str, name: str, unit: int) -> Arrays:
+        """Have any node of the site compute a unit."""
+        return await (self.answer(name, unit) if node == self.node else self.call(node, name, unit))
+
+    def fitting(self, task_bytes: int) -> int:
+        """How many tasks of this size may run at once."""
+        return max(1, min(self.tasks, self._work_bytes // max(task_bytes, 1)))
+
+    async def each(
+        self, units: Iterable[Unit], work: Callable[[Unit], Awaitable[T]], at_once: int = 0
+    ) -> list[T]:
+        """Work on units in their order, a bounded number at a time.
+
+        Each call has its own bound, so work that waits for other work cannot block it.
+        """
+        return await together_within(asyncio.Semaphore(at_once or self.tasks), work, units)
+
+    @abstractmethod
+    def place(self, units: Sequence[int]) -> list[str]:
+        """The node that holds each of the units 0, 1, .... They are dealt in the order given."""
+
+    @abstractmethod
+    async def compute(self, fn: Callable[[*Args], T], *args: *Args) -> T:
+        """Run array work on a thread."""
+
+    @abstractmethod
+    async def call(self, node: str, name: str, unit: int) -> Arrays:
+        """Another node's `answer`."""
+
+    # The node's cache, which outlasts attempts. Values never change.
+
+    @abstractmethod
+    def cached(self, name: str, unit: int) -> Arrays | None:
+        """A value, if it is here."""
+
+    @abstractmethod
+    async def keep(self, name: str, unit: int, arrays: Arrays) -> Arrays:
+        """Cache a value, and return it as `cached` will."""
+
+    @abstractmethod
+    def drop(self, name: str, units: Iterable[int]) -> None:
+        """Forget values. Whoever still holds their arrays may go on using them."""
+
+    @abstractmethod
+    async def allocate(self, shape: tuple[int, int], dtype: DTypeLike) -> Array:
+        """An uninitialised array, which may be larger than the node's memory."""
+
+    # The site's write-once messages, which outlast its nodes. All but `read` are for the leader.
+
+    @abstractmethod
+    async def has(self, address: Address) -> bool:
+        """Whether the site holds a message."""
+
+    @abstractmethod
+    async def store(self, address: Address, payload: bytes) -> None:
+        """Keep one of this site's messages."""
+
+    @abstractmethod
+    def offer(self, address: Address, to: Sequence[str]) -> None:
+        """Let other sites pull a stored message."""
+
+    @abstractmethod
+    async def arrival(self, address: Address) -> None:
+        """Wait until the site holds a message."""
+
+    @abstractmethod
+    async def read(self, address: Address) -> Array:
+        """Wait for a message, and return its bytes."""

@@ -1,0 +1,134 @@
+"""Runs a job at a site as a series of attempts, each on the nodes that are up when it starts."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import time
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from farspan.border.exchange import Exchange
+from farspan.border.messages import MessageName
+from farspan.concurrency import first_of, together
+from farspan.errors import Unavailable
+from farspan.rows.service import RowService
+from farspan.runtime.calls import OPEN, Assignment
+from farspan.runtime.estimate import estimate
+from farspan.runtime.order import Order, Progress
+from farspan.runtime.placement import laggard
+from farspan.runtime.site import NodeSite
+from farspan.runtime.timeline import Timeline
+from farspan.sitelog.host import Host
+from farspan.specs import Solution
+from farspan.versions.api import StagedBlock
+
+Program = Callable[[], Awaitable[tuple[Solution, list[bytes]]]]
+Join = Callable[[Assignment, Exchange, Timeline], tuple[NodeSite, Program]]
+Result = tuple[Solution, list[StagedBlock]]
+
+_TICK_S = 0.5
+_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.05, 2.0
+_OPEN_TIMEOUT_S = 30.0
+_LAG_TICKS = 4  # a node must lag for this long, or it may only have started first
+
+logger = logging.getLogger(__name__)
+
+
+class Attempts:
+    """Lives on the site's leader, for as long as that leads."""
+
+    def __init__(
+        self,
+        host: Host,
+        rows: RowService,
+        order: Order,
+        exchange: Exchange,
+        join: Join,
+    ) -> None:
+        self._host = host
+        self._rows = rows
+        self._order = order
+        self._exchange = exchange
+        self._join = join
+        self._slow: dict[str, float] = {}  # each such node's pace
+
+    async def run(self, on_progress: Callable[[Progress], None]) -> Result:
+        """Try until the job is done or refused."""
+        order, pause_s = self._order, _FIRST_PAUSE_S
+        rounds = estimate(order.columns, order.model.k, len(order.sites), order.settings).rounds
+        timeline = Timeline(self._exchange, rounds, on_progress)
+        while True:
+            try:
+                return await self._attempt(timeline)
+            except Unavailable as error:
+                logger.warning("job %s resumes: %s", order.job, error)
+                timeline.progress.trouble = str(error)
+            finally:
+                timeline.tick()
+            await asyncio.sleep(pause_s)
+            pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
+
+    async def _attempt(self, timeline: Timeline) -> Result:
+        site, program = await self._assemble(await self._pinned_policy(), timeline)
+        timeline.follow(site.waiting_on)
+        solution, receipts = await first_of(program(), self._watch(site, timeline))
+        blocks = [msgspec.msgpack.decode(receipt, type=StagedBlock) for receipt in receipts]
+        return solution, sorted(blocks, key=lambda block: block.index)
+
+    async def _pinned_policy(self) -> bytes:
+        """The policy of the leader that began the job, noted before anything depends on it."""
+        config = self._host.config
+        note = MessageName("policy", 0, 0, config.site)
+        if not await self._exchange.has(note):
+            await self._exchange.put(note, msgspec.json.encode(config.policy))
+        return await self._exchange.read(note)
+
+    async def _assemble(self, policy: bytes, timeline: Timeline) -> tuple[NodeSite, Program]:
+        """Open an attempt on every node that will take it."""
+        log, members = self._host.log, self._host.log.members()
+        threads = {n: log.node_info(n).threads for n in sorted(members) if log.has_joined(n)}
+        up = [node for node in log.live() if not members[node].draining] or log.live()
+        while up:
+            assignment = Assignment(
+                order=self._order,
+                policy=policy,
+                attempt=secrets.randbits(62),
+                leader=self._host.config.node,
+                size_bound=self._rows.size_bound(self._order.cut),
+                threads=threads,
+                pace={node: self._slow.get(node, 1.0) for node in up},
+            )
+            joined = self._join(assignment, self._exchange, timeline)
+            taken = await together(self._offer(node, assignment) for node in up)
+            if all(taken):
+                return joined
+            up = [node for node, took in zip(up, taken, strict=True) if took]
+        raise Unavailable(f"no node of site {self._host.config.site} can take work")
+
+    async def _offer(self, node: str, assignment: Assignment) -> bool:
+        with contextlib.suppress(Unavailable):
+            return await self._host.call_while_up(node, OPEN, assignment, _OPEN_TIMEOUT_S)
+        return False
+
+    async def _watch(self, site: NodeSite, timeline: Timeline) -> None:
+        """Report progress, and end the attempt as soon as one of its nodes is down or slow."""
+        since_s = time.monotonic()
+
+        async def follow() -> None:
+            lagging_ticks = 0
+            while lagging_ticks < _LAG_TICKS:
+                await asyncio.sleep(_TICK_S)
+                clocks = await together(map(site.clock_of, site.nodes))
+                timeline.tick(clocks)
+                timeline.progress.trouble = None
+                slow = laggard(
+                    dict(zip(site.nodes, clocks, strict=True)), time.monotonic() - since_s
+                )
+                lagging_ticks = lagging_ticks + 1 if slow and slow[0] not in self._slow else 0
+            assert slow is not None
+            self._slow[slow[0]] = slow[1]
+            raise Unavailable(f"node {slow[0]} is slow, so others take over most of its work")
+
+        await together([follow(), *map(self._host.fail_when_down, site.nodes)])

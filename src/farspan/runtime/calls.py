@@ -1,0 +1,52 @@
+"""What a job's leader and its site's other nodes say to each other."""
+
+from typing import Any
+
+import numpy as np
+from msgspec import Struct
+
+from farspan.border.messages import MessageName
+from farspan.runtime.order import Order
+from farspan.transport.rpc import Method
+
+
+class Assignment(Struct, frozen=True, kw_only=True):
+    """Who takes part in one attempt at a job. Any failure ends the attempt, and none the job."""
+
+    order: Order
+    policy: bytes  # that the job began under at this site, as JSON
+    attempt: int
+    leader: str
+    size_bound: tuple[int, int]  # of the snapshot's rows and entries
+    threads: dict[str, int]  # of every member
+    pace: dict[str, float]  # of those that take part, up to 1
+
+
+class Call(Struct, frozen=True, array_like=True):
+    """Asks for a unit of a named value, for a stored message, or else only for the node's clock."""
+
+    job: str
+    attempt: int
+    wanted: tuple[str, int] | None = None
+    message: MessageName | None = None
+
+
+class Clock(Struct, array_like=True):
+    """Seconds that a node has spent on an attempt, per thread or per transfer slot."""
+
+    compute_s: float = 0.0
+    cpu_s: float = 0.0  # the part of `compute_s` for which the threads had a core
+    disk_s: float = 0.0
+    network_s: float = 0.0
+
+
+class Reply(Struct, frozen=True, array_like=True):
+    """A message travels as one array of bytes."""
+
+    arrays: list[np.ndarray[Any, Any]]
+    busy_s: float
+    clock: Clock
+
+
+OPEN: Method[Assignment, bool] = Method("runtime.open", Assignment, bool)
+CALL: Method[Call, Reply] = Method("runtime.call", Call, Reply)

@@ -1,0 +1,25 @@
+"""Predicts a job's rounds and inter-site bytes from its shape."""
+
+from msgspec import Struct
+
+from farspan.algorithm.layout import Layout
+from farspan.specs import SolverSettings
+
+_BITS_PER_ROUND = {"fast": 3.8, "float32": 64.0, "textbook": 128.0}  # per value, up and down
+_TYPICAL_ROUNDS = {"fast": 3, "float32": 3, "textbook": 30}
+
+
+class Estimate(Struct, frozen=True):
+    """What a typical job of this shape takes."""
+
+    bytes: int
+    rounds: int
+
+
+def estimate(columns: int, k: int, sites: int, settings: SolverSettings) -> Estimate:
+    """All links' bytes, without retries. Real data often takes a round more, flat spectra many."""
+    width = min(columns, Layout(columns, k, settings).width)
+    rounds = _TYPICAL_ROUNDS[settings.method] if settings.rounds is None else settings.rounds
+    large = columns * (6 + width * (rounds + 1) * _BITS_PER_ROUND[settings.method] / 8)
+    small = width * width * (10 * (rounds + 1) + 0.6 * sites * sites) + 30_000
+    return Estimate(int((sites - 1) * (large + small)), rounds)

@@ -1,0 +1,48 @@
+"""Which node works on which shard and strip. No choice made here can change a job's bits."""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from statistics import median
+
+from farspan.algorithm.layout import deal
+from farspan.runtime.calls import Clock
+
+_SLOW_RATIO = 2.0
+_BUSY_SHARE = 0.5  # a node that mostly waits is not what holds a job up
+_SLOW_MARGIN_S = 4.0  # moving work costs a replay, which a smaller lag does not repay
+
+
+def place(units: Sequence[int], threads: Mapping[str, int], pace: Mapping[str, float]) -> list[str]:
+    """A node for each unit, from every member's threads and the pace, to 1, of those that are up.
+
+    A unit leaves its usual node only if that is down or slow, so most work stays where it is.
+    """
+    members, up = list(threads), list(pace)
+    usual = [members[taker] for taker in deal(len(units), list(threads.values()))]
+    room = {node: round(count * pace.get(node, 0)) for node, count in Counter(usual).items()}
+    placed, moved = {}, []
+    for unit, node in zip(units, usual, strict=True):
+        room[node] -= 1
+        if room[node] >= 0:
+            placed[unit] = node
+        else:
+            moved.append(unit)
+    best = max(pace.values())
+    takers = deal(len(moved), [threads[node] * (pace[node] == best) for node in up])
+    placed |= {unit: up[taker] for unit, taker in zip(moved, takers, strict=True)}
+    return [placed[unit] for unit in sorted(units)]
+
+
+def laggard(clocks: Mapping[str, Clock], wall_s: float) -> tuple[str, float] | None:
+    """The node that holds the others up, and its pace against theirs.
+
+    More work, as after taking over a dead node's, does not make a node slow. Its threads must also
+    be kept waiting, for a core or for a disk.
+    """
+    node = max(clocks, key=lambda node: clocks[node].compute_s)
+    own, peers = clocks[node], [c for n, c in clocks.items() if n != node and c.compute_s]
+    if not peers or own.compute_s < _BUSY_SHARE * wall_s:
+        return None
+    pace = own.cpu_s / own.compute_s / max(median(c.cpu_s / c.compute_s for c in peers), 1e-9)
+    behind_s = own.compute_s - median(c.compute_s for c in peers)
+    return (node, pace) if _SLOW_RATIO * pace < 1 and behind_s > _SLOW_MARGIN_S else None

@@ -1,0 +1,121 @@
+"""A node's cache of job state: in memory up to a budget, then in mapped files.
+
+Everything here can be rebuilt from batches and messages, so nothing is synced, and a restarted
+node starts empty.
+"""
+
+import shutil
+import threading
+import time
+import weakref
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from farspan.arrays import Array
+from farspan.dataflow.site import Arrays
+from farspan.errors import Unavailable
+from farspan.failpoints import failpoint
+from farspan.runtime.spill import Spill
+
+_SMALL_BYTES = 2**16  # always kept in memory
+_REST_S = 20.0  # a node whose disk failed takes no work for this long
+
+
+class Key(NamedTuple):
+    """Names a value that never changes. `unit` is a shard or a strip."""
+
+    job: str
+    name: str
+    unit: int
+
+
+class _Item(NamedTuple):
+    arrays: Arrays
+    resident_bytes: int
+
+
+class Scratch:
+    """Thread-safe. `spill` and `release` may block on the disk."""
+
+    def __init__(self, folder: Path) -> None:
+        shutil.rmtree(folder, ignore_errors=True)
+        self._spill = Spill(folder)
+        self._resident_bytes = 0
+        self._items: dict[Key, _Item] = {}
+        self._lock = threading.RLock()  # an allocated array may be collected under it
+        self._failure: tuple[float, str] | None = None
+
+    def get(self, key: Key) -> Arrays | None:
+        """The value, if it is here. Its arrays must not be changed."""
+        item = self._items.get(key)
+        return None if item is None else item.arrays
+
+    def hold(self, key: Key, arrays: Arrays, limit_bytes: int) -> Arrays | None:
+        """Keep a value in memory and return it, unless all that is there would pass the limit."""
+        size_bytes = sum(array.nbytes for array in arrays)
+        with self._lock:
+            if key not in self._items:
+                if size_bytes > max(limit_bytes - self._resident_bytes, _SMALL_BYTES):
+                    return None
+                self._items[key] = _Item(arrays, size_bytes)
+                self._resident_bytes += size_bytes
+            return self._items[key].arrays
+
+    def spill(self, key: Key, arrays: Arrays) -> Arrays:
+        """Keep a value on disk, and return it as `get` would."""
+        with self._writing():
+            kept = [a if a.nbytes <= _SMALL_BYTES else self._spill.write(a) for a in arrays]
+        with self._lock:
+            return self._items.setdefault(key, _Item(kept, 0)).arrays
+
+    def allocate(self, shape: tuple[int, int], dtype: np.dtype[Any], limit_bytes: int) -> Array:
+        """An uninitialised array: in memory if that stays within the limit, or else in a file."""
+        size_bytes = shape[0] * shape[1] * dtype.itemsize
+        with self._lock:
+            if size_bytes <= max(limit_bytes - self._resident_bytes, _SMALL_BYTES):
+                self._count(size_bytes)
+                array = np.empty(shape, dtype)
+                weakref.finalize(array, self._count, -size_bytes)
+                return array
+        with self._writing():
+            return self._spill.allocate(shape, dtype)
+
+    def _count(self, size_bytes: int) -> None:
+        with self._lock:
+            self._resident_bytes += size_bytes
+
+    def drop(self, *keys: Key) -> None:
+        """Forget values. Whoever still holds their arrays may go on using them."""
+        with self._lock:
+            items = [self._items.pop(key) for key in keys if key in self._items]
+            self._resident_bytes -= sum(item.resident_bytes for item in items)
+
+    def drop_where(self, unwanted: Callable[[Key], bool]) -> None:
+        """Forget every value whose key is unwanted."""
+        with self._lock:
+            keys = list(self._items)
+        for key in filter(unwanted, keys):
+            self.drop(key)
+
+    def check(self) -> None:
+        """Raise if the disk has failed lately."""
+        if self._failure and time.monotonic() < self._failure[0] + _REST_S:
+            raise Unavailable(self._failure[1])
+
+    def release(self) -> None:
+        """Give back the disk space of forgotten values."""
+        self._spill.release()
+
+    @contextmanager
+    def _writing(self) -> Iterator[None]:
+        try:
+            failpoint("engine.spill")
+            yield
+        except OSError as error:
+            self._failure = time.monotonic(), f"cannot write job scratch: {error.strerror}"
+            self.release()
+            raise Unavailable(self._failure[1]) from error

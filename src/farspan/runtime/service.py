@@ -1,0 +1,117 @@
+"""The runtime on one node: its part in any job, and on the leader each job's attempts."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Collection, Coroutine
+from typing import Any
+
+import msgspec
+
+from farspan.algorithm.job import Job
+from farspan.algorithm.solve import solve
+from farspan.border.exchange import Exchange
+from farspan.errors import FarspanError, Refused, Unavailable
+from farspan.heap import release_freed_memory
+from farspan.rows.service import RowService
+from farspan.runtime.attempts import Attempts, Result
+from farspan.runtime.calls import CALL, OPEN, Assignment, Call, Reply
+from farspan.runtime.memory import divide
+from farspan.runtime.order import Order, Progress
+from farspan.runtime.scratch import Scratch
+from farspan.runtime.site import NodeSite
+from farspan.runtime.source import NodeSource
+from farspan.runtime.timeline import Timeline
+from farspan.sitelog.host import Host
+from farspan.specs import Solution
+from farspan.versions.service import VersionService
+
+_SETTLE_S = 5.0
+
+
+class Engine:
+    """Holds one `NodeSite` for each job, which each new attempt replaces."""
+
+    def __init__(self, host: Host, rows: RowService, versions: VersionService) -> None:
+        self._host = host
+        self._rows = rows
+        self._versions = versions
+        self._scratch = Scratch(host.config.data_dir / "scratch")
+        self._sites: dict[str, NodeSite] = {}
+        host.rpc.serve(OPEN, self._open)
+        host.rpc.serve(CALL, self._serve)
+
+    async def run(
+        self, order: Order, exchange: Exchange, on_progress: Callable[[Progress], None]
+    ) -> Result:
+        """Do this site's part of a job, through any failure of its nodes. Call it on the leader."""
+        return await Attempts(self._host, self._rows, order, exchange, self._join).run(on_progress)
+
+    def keep_only(self, jobs: Collection[str]) -> None:
+        """Forget all other jobs."""
+        if ended := self._sites.keys() - set(jobs):
+            for job in ended:
+                self._sites.pop(job).close()
+            self._host.spawn(self._clean_up(ended))
+
+    async def _clean_up(self, jobs: Collection[str]) -> None:
+        for _ in range(2):  # again, for what the jobs' last threads put there meanwhile
+            self._scratch.drop_where(lambda key: key.job in jobs)
+            await self._host.io(self._scratch.release)
+            await asyncio.sleep(_SETTLE_S)
+        if not self._sites:
+            await self._host.io(release_freed_memory)
+
+    def _join(
+        self, assignment: Assignment, exchange: Exchange | None, timeline: Timeline | None
+    ) -> tuple[NodeSite, Callable[[], Coroutine[Any, Any, tuple[Solution, list[bytes]]]]]:
+        """This node's view of an attempt, and its copy of the program."""
+        order, config = assignment.order, self._host.config
+        if assignment.policy != msgspec.json.encode(config.policy):
+            raise Refused(
+                f"site {config.site}: node {config.node} has another policy than the one that the "
+                "job began under, and one result cannot mix two. Give all of that site's nodes "
+                "the same policy and restart them, then submit again"
+            )
+        job = Job(
+            model=order.model,
+            settings=order.settings,
+            columns=order.columns,
+            policy=config.policy,
+            coordinator=order.coordinator,
+            shares=order.shares,
+            has_parent=order.parent is not None,
+            warm=order.warm,
+        )
+        layout, relayed_bytes = job.layout, config.memory_bytes // 16 * (exchange is not None)
+        strip_bytes = layout.strip_width * layout.width * (8 if layout.textbook else 4)
+        memory = divide(
+            config.memory_bytes - relayed_bytes, config.threads, job.columns, strip_bytes
+        )
+        site = NodeSite(self._host, self._scratch, assignment, memory, exchange)
+        arithmetic = self._host.log.arithmetic()
+        source = NodeSource(assignment, self._rows, self._versions, arithmetic, timeline)
+        if order.job in self._sites:
+            self._sites[order.job].close()
+        self._sites[order.job] = site
+        return site, lambda: site.run(solve(site, job, source))
+
+    async def _open(self, assignment: Assignment) -> bool:
+        self._scratch.check()
+        log = self._host.log
+        await log.until(lambda: log.caught_up and log.applied_index >= assignment.order.cut.index)
+        known = self._sites.get(assignment.order.job)
+        if known is None or known.assignment.attempt != assignment.attempt:
+            self._host.spawn(_follow(self._join(assignment, None, None)[1]()))
+        return True
+
+    async def _serve(self, call: Call) -> Reply:
+        site = self._sites.get(call.job)
+        if site is None or site.assignment.attempt != call.attempt:
+            raise Unavailable(f"node {self._host.config.node} is not working on this attempt")
+        return await site.serve(call)
+
+
+async def _follow(program: Coroutine[Any, Any, object]) -> None:
+    """The leader hears of a failure through its calls."""
+    with contextlib.suppress(FarspanError):
+        await program

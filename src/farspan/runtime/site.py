@@ -1,0 +1,140 @@
+"""The algorithm's view of a site, on one of its real nodes."""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from typing import TypeVar, TypeVarTuple
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from farspan.arrays import Array
+from farspan.border.exchange import Exchange
+from farspan.border.messages import MessageName
+from farspan.dataflow.site import Address, Arrays, Site
+from farspan.errors import Unavailable
+from farspan.failpoints import failpoint
+from farspan.runtime.calls import CALL, Assignment, Call, Clock, Reply
+from farspan.runtime.memory import Memory
+from farspan.runtime.placement import place
+from farspan.runtime.scratch import Key, Scratch
+from farspan.sitelog.host import Host
+
+Args = TypeVarTuple("Args")
+T = TypeVar("T")
+
+
+class NodeSite(Site):
+    """Lives for one attempt. Only the leader, which is also the gateway, has the `exchange`."""
+
+    def __init__(
+        self,
+        host: Host,
+        scratch: Scratch,
+        assignment: Assignment,
+        memory: Memory,
+        exchange: Exchange | None,
+    ) -> None:
+        config, nodes = host.config, sorted(assignment.pace)
+        place = config.site, assignment.order.sites, config.node, nodes, assignment.leader
+        super().__init__(*place, memory.tasks, memory.work_bytes)
+        self.assignment = assignment
+        self.clock = Clock()
+        self._host = host
+        self._scratch = scratch
+        self._job = assignment.order.job
+        self._kept_bytes = memory.kept_bytes
+        self._gateway = exchange
+        self._stored = defaultdict[Address, asyncio.Event](asyncio.Event)
+        self._asked_at: defaultdict[str, dict[object, float]] = defaultdict(dict)
+
+    def place(self, units: Sequence[int]) -> list[str]:
+        return place(units, self.assignment.threads, self.assignment.pace)
+
+    async def compute(self, fn: Callable[[*Args], T], *args: *Args) -> T:
+        result, cpu_s, wall_s = await self._host.timed(fn, *args)
+        self.clock.compute_s += wall_s / self._host.config.threads
+        self.clock.cpu_s += cpu_s / self._host.config.threads
+        return result
+
+    async def call(self, node: str, name: str, unit: int) -> Arrays:
+        self._asked_at[node][token := object()] = time.monotonic()
+        try:
+            return (await self._call(node, wanted=(name, unit))).arrays
+        finally:
+            del self._asked_at[node][token]
+
+    async def clock_of(self, node: str) -> Clock:
+        """Where a node's time has gone so far."""
+        return (await self._call(node)).clock
+
+    def waiting_on(self) -> dict[str, float]:
+        """The age in seconds of this node's oldest open call to each other node."""
+        now = time.monotonic()
+        return {node: now - min(calls.values()) for node, calls in self._asked_at.items() if calls}
+
+    async def serve(self, call: Call) -> Reply:
+        """Answer another node."""
+        start, arrays = time.perf_counter(), []
+        if call.wanted is not None:
+            arrays = list(await self.answer(*call.wanted))
+        elif (name := call.message) is not None:
+            address = Address(name.kind, name.round, name.part, name.site)
+            arrays = [await self.shared.run(address, lambda: self.read(address), keep=False)]
+        return Reply(arrays, time.perf_counter() - start, self.clock)
+
+    async def _call(
+        self, node: str, wanted: tuple[str, int] | None = None, message: MessageName | None = None
+    ) -> Reply:
+        start, call = time.perf_counter(), Call(self._job, self.assignment.attempt, wanted, message)
+        reply = await self._host.rpc.call(node, CALL, call, None)
+        self.clock.network_s += (time.perf_counter() - start - reply.busy_s) / self.tasks
+        return reply
+
+    def cached(self, name: str, unit: int) -> Arrays | None:
+        return self._scratch.get(Key(self._job, name, unit))
+
+    async def keep(self, name: str, unit: int, arrays: Arrays) -> Arrays:
+        key, start = Key(self._job, name, unit), time.perf_counter()
+        if (kept := self._scratch.hold(key, arrays, self._kept_bytes)) is not None:
+            return kept
+        kept = await self._host.io(self._scratch.spill, key, arrays)
+        self.clock.disk_s += (time.perf_counter() - start) / self._host.config.threads
+        return kept
+
+    def drop(self, name: str, units: Iterable[int]) -> None:
+        self._scratch.drop(*(Key(self._job, name, unit) for unit in units))
+
+    async def allocate(self, shape: tuple[int, int], dtype: DTypeLike) -> Array:
+        return await self._host.io(self._scratch.allocate, shape, np.dtype(dtype), self._kept_bytes)
+
+    async def has(self, address: Address) -> bool:
+        return await self._exchange.has(MessageName(*address))
+
+    async def store(self, address: Address, payload: bytes) -> None:
+        failpoint("engine.before_message")
+        await self._exchange.put(MessageName(*address), payload)
+        failpoint("engine.after_message")
+
+    def offer(self, address: Address, to: Sequence[str]) -> None:
+        self._exchange.offer(MessageName(*address), to)
+        self._stored[address].set()
+
+    async def arrival(self, address: Address) -> None:
+        if address.author != self.name:
+            await self._exchange.fetch(MessageName(*address))
+        elif not await self.has(address):
+            await self._stored[address].wait()
+
+    async def read(self, address: Address) -> Array:
+        if not self.leads:
+            return (await self._call(self.leader, message=MessageName(*address))).arrays[0]
+        await self.arrival(address)
+        return np.frombuffer(await self._exchange.read(MessageName(*address)), np.uint8)
+
+    @property
+    def _exchange(self) -> Exchange:
+        if self._gateway is None:
+            raise Unavailable(f"node {self.node} is not this job's gateway")
+        return self._gateway

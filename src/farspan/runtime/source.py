@@ -1,0 +1,58 @@
+"""What the algorithm gets from a site's rows and versions, on one of its real nodes."""
+
+import msgspec
+import numpy as np
+
+from farspan.algorithm.job import Shard
+from farspan.arrays import Array
+from farspan.rows.service import RowService
+from farspan.runtime.calls import Assignment
+from farspan.runtime.timeline import Timeline
+from farspan.versions.block import Block
+from farspan.versions.service import VersionService
+
+
+class NodeSource:
+    """An `algorithm.job.Source`. Only the leader has a `timeline`."""
+
+    def __init__(
+        self,
+        assignment: Assignment,
+        rows: RowService,
+        versions: VersionService,
+        arithmetic: str,
+        timeline: Timeline | None,
+    ) -> None:
+        self.size_bound = assignment.size_bound
+        self.arithmetic = arithmetic
+        self._order = assignment.order
+        self._rows = rows
+        self._versions = versions
+        self._timeline = timeline
+
+    async def shard(self, index: int, count: int) -> Shard:
+        return Shard(*await self._rows.shard(self._order.cut, index, count))
+
+    async def parent(self, span: slice) -> tuple[Array, Array]:
+        model, number = self._order.model.name, self._order.parent
+        assert number is not None
+        w, mean, _ = await self._versions.items(model, number, span.start, span.stop)
+        if later := span.stop - span.start - len(mean):
+            w = np.pad(w, ((0, later), (0, 0)))
+        return w, np.pad(mean, (0, later))
+
+    async def stage(self, strip: int, components: Array, mean: Array, idf: Array | None) -> bytes:
+        staged = await self._versions.stage(self._order.job, strip, Block(components, mean, idf))
+        return msgspec.msgpack.encode(staged)
+
+    async def blame(self, key_hash: int, cause: str) -> None:
+        await self._rows.note_blocking_row(self._order.job, self._order.cut, key_hash, cause)
+
+    def begin(self, phase: str, round: int | None = None) -> None:
+        if self._timeline is not None:
+            self._timeline.begin(phase, round)
+
+    def converging(self, missed: float | None, history: list[float]) -> None:
+        if self._timeline is not None:
+            self._timeline.progress.missed_estimate = missed
+            self._timeline.progress.history = list(history)

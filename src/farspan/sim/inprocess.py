@@ -1,0 +1,120 @@
+"""Runs a job on matrices in this process, with no sockets. It gives the cluster's bits.
+
+For that, BLAS must be pinned as in a node: import `farspan.node.pinning` before numpy.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, NamedTuple
+
+import numpy as np
+import scipy.sparse as sp
+
+from farspan.algorithm.job import Job, Shard
+from farspan.algorithm.solve import solve
+from farspan.arrays import Array
+from farspan.concurrency import together
+from farspan.dataflow.local import LocalSite, Mail
+from farspan.rows.records import hash_texts
+from farspan.specs import OPEN_POLICY, ModelSpec, Policy, Solution, SolverSettings, Weighting
+
+
+class Result(NamedTuple):
+    """A version, and every message that made it."""
+
+    components: Array  # (k, D)
+    mean: Array
+    solution: Solution
+    mail: Mail
+
+    @property
+    def bits_per_entry(self) -> float:
+        """All inter-site bytes x 8 / ((sites - 1) x D x k), without the links' framing."""
+        sites = len({address.author for address in self.mail.payloads})
+        return 8 * sum(self.mail.bytes_by_kind().values()) / (sites - 1) / self.components.size
+
+
+class _Source:
+    """One site's rows, whose keys are their numbers."""
+
+    arithmetic = "in process"
+
+    def __init__(self, matrix: Any, parent: Result | None) -> None:
+        rows = sp.csr_array(matrix, copy=True)
+        rows.sum_duplicates()
+        rows.eliminate_zeros()
+        keys = [str(key).encode() for key in range(rows.shape[0])]
+        hashes = np.empty(len(keys), np.uint64)
+        hash_texts(np.cumsum([0, *map(len, keys)]), np.frombuffer(b"".join(keys), "u1"), hashes)
+        order = np.argsort(hashes)
+        self._hashes, self._rows, self._parent = hashes[order], rows[order], parent
+        self.size_bound = rows.shape[0], rows.nnz
+        self.blocks: dict[int, tuple[Array, Array]] = {}
+
+    async def shard(self, index: int, count: int) -> Shard:
+        slots = self._hashes >> np.uint64(32)
+        span = slice(*np.searchsorted(slots, np.array([index, index + 1]) * 2**32 // count))
+        rows = self._rows[span]
+        short = rows.data.astype(np.float32)
+        values = short if np.array_equal(short, rows.data) else rows.data.astype(np.float64)
+        return Shard(
+            self._hashes[span], rows.indptr.astype("i8"), rows.indices.astype("i4"), values
+        )
+
+    async def parent(self, span: slice) -> tuple[Array, Array]:
+        assert self._parent is not None
+        w, mean = self._parent.components[:, span].T, self._parent.mean[span]
+        later = span.stop - span.start - len(mean)
+        return np.ascontiguousarray(np.pad(w, ((0, later), (0, 0)))), np.pad(mean, (0, later))
+
+    async def stage(self, strip: int, components: Array, mean: Array, idf: Array | None) -> bytes:
+        self.blocks[strip] = components, mean
+        return b""
+
+    async def blame(self, key_hash: int, cause: str) -> None:
+        """The caller has the rows."""
+
+    def begin(self, phase: str, round: int | None = None) -> None:
+        """Nobody follows the progress."""
+
+    def converging(self, missed: float | None, history: list[float]) -> None:
+        """Nobody follows the progress."""
+
+
+def fit(
+    matrices: Sequence[Any],
+    k: int,
+    settings: SolverSettings | None = None,
+    *,
+    weighting: Weighting | None = None,
+    policy: Policy = OPEN_POLICY,
+    parent: Result | None = None,
+    warm: bool = False,
+    threads: int = 0,
+) -> Result:
+    """Each matrix is one site's rows."""
+    names, mail = [f"site{number:02}" for number in range(len(matrices))], Mail()
+    job = Job(
+        model=ModelSpec(name="model", dataset="rows", k=k, weighting=weighting or Weighting()),
+        settings=settings or SolverSettings(),
+        columns=matrices[0].shape[1],
+        policy=policy,
+        coordinator=names[0],
+        shares=[1] * len(names),
+        has_parent=parent is not None,
+        warm=warm,
+    )
+    sources = [_Source(matrix, parent) for matrix in matrices]
+
+    async def run(pool: ThreadPoolExecutor | None) -> Solution:
+        sites = [LocalSite(name, names, mail, pool) for name in names]
+        pairs = zip(sites, sources, strict=True)
+        results = await together(site.run(solve(site, job, source)) for site, source in pairs)
+        return results[0][0]
+
+    with ThreadPoolExecutor(max(threads, 1)) as pool:
+        solution = asyncio.run(run(pool if threads else None))
+    blocks = (block for _, block in sorted(sources[0].blocks.items()))
+    components, mean = map(np.concatenate, zip(*blocks, strict=True))
+    return Result(components.T, mean, solution, mail)

@@ -1,0 +1,72 @@
+"""Every kind of message is checked before arithmetic sees it, and a refusal names its author."""
+
+import random
+import tracemalloc
+from functools import cache
+
+import numpy as np
+import pytest
+
+from farspan.border.messages import CROSSING_KINDS
+from farspan.codec.exact import pack
+from farspan.dataflow.local import LocalSite
+from farspan.dataflow.messages import Message
+from farspan.errors import Refused
+from farspan.sim.inprocess import fit
+from farspan.specs import SolverSettings, Weighting
+from tests.engine.harness import split, tastes
+from tests.transport.test_fuzz import damaged
+
+JOBS = [(700, "fast"), (700, "float32"), (700, "textbook"), (20, "fast")]
+WRONG = [lambda p: b"", lambda p: p[:-1], lambda p: p + b"\0", lambda p: pack(np.zeros(3))]
+
+
+def run(columns, method):
+    rows, settings = split(tastes(600, columns, groups=4)), SolverSettings(method=method, rounds=2)
+    return fit(rows, 3, settings, weighting=Weighting(idf=True))
+
+
+@cache
+def crossings(job):
+    mail = run(*job).mail
+    return {address: mail.payloads[address] for address, to in mail.receivers.items() if to}
+
+
+def test_these_jobs_send_every_kind():
+    kinds = {address.kind for job in JOBS for address in crossings(job)}
+    assert kinds >= set(CROSSING_KINDS[: CROSSING_KINDS.index("variance")]) | {"start"}
+
+
+@pytest.mark.parametrize("job", JOBS, ids=str)
+def test_every_kind_of_message_is_refused_in_another_form(job, monkeypatch):
+    read = LocalSite.read
+    for target in {address.kind: address for address in sorted(crossings(job))}.values():
+        for spoil in WRONG:
+
+            async def read_spoilt(site, address, target=target, spoil=spoil):
+                data = await read(site, address)
+                spoilt = address == target and site.name != address.author
+                return np.frombuffer(spoil(data.tobytes()), np.uint8) if spoilt else data
+
+            monkeypatch.setattr(LocalSite, "read", read_spoilt)
+            with pytest.raises(Refused, match=f"{target.author}'s {target.kind} .* is malformed"):
+                run(*job)
+
+
+def test_damaged_arrays_are_refused_or_keep_their_form_in_bounded_memory():
+    address, payload = next(
+        (a, p) for a, p in crossings(JOBS[0]).items() if a[:3] == ("moments", 0, 0)
+    )
+    rng, refused, forms = random.Random(0), 0, [("i8", 2), ("i8", 512), ("f8", 512), ("f8", 512)]
+    tracemalloc.start()
+    try:
+        for _ in range(5000):
+            try:
+                arrays = Message(address, damaged(payload[:80], rng) + payload[80:]).arrays(*forms)
+                assert [len(array) for array in arrays] == [2, 512, 512, 512]
+            except Refused:
+                refused += 1
+        assert tracemalloc.get_traced_memory()[1] < 2**22
+    finally:
+        tracemalloc.stop()
+    assert refused > 2500
