@@ -1,7 +1,7 @@
-"""Real values for generated rows: a dense matrix of low rank, seen only at the given entries.
+"""Real values for generated rows: a dense matrix of low rank plus noise, seen at some entries.
 
-Every item loads on every factor, with a sign from a hash. The last factor is half as strong as the
-first, so the spectrum is flat: the hard case for the solver's rounds and for its bytes.
+Every item loads on every factor, with a sign from a hash. The factors fade slowly and stand little
+above the noise, so the spectrum is flat: the hard case for the solver's rounds and bytes.
 """
 
 import math
@@ -11,6 +11,8 @@ import numpy as np
 from farspan.kernels.jit import Array, kernel
 from farspan.kernels.sketch import scramble
 
+_FADE = 0.3  # the first factor is this much stronger than the last
+_SIGNAL, _NOISE = 0.6, 0.55  # variances; the signal's is before fading
 _SITE_SHIFT = 0.3  # of a site's scores on its own factors, in standard deviations
 
 
@@ -19,7 +21,7 @@ def factor_values(
 ) -> Array:
     """float32 values of about unit variance, for a site's CSR rows from number `start` on."""
     strengths = np.zeros(-(-factors // 64) * 64)
-    strengths[:factors] = math.sqrt(2 / factors) / (1 + np.arange(factors) / factors)
+    strengths[:factors] = math.sqrt(_SIGNAL / factors) / (1 + _FADE * np.arange(factors) / factors)
     shifts = _SITE_SHIFT * (np.arange(len(strengths)) % sites == site)
     sums = np.empty((len(strengths) // 8, 256), np.float32)
     values = np.empty(len(indices), np.float32)
@@ -51,7 +53,7 @@ def _fill(
                     sums[group, signs + (1 << bit)] = sums[group, signs] + np.float32(score)
                     sums[group, signs] -= np.float32(score)
         for entry in range(indptr[row], indptr[row + 1]):
-            total = np.float32(0)
+            total = np.float32(math.sqrt(_NOISE) * _normal(row_seed - 1 - indices[entry]))
             for word in range(len(sums) // 8):
                 bits = scramble(item_seed + (word << 32) + indices[entry])
                 for byte in range(8):
