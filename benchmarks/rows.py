@@ -1,7 +1,7 @@
 """Ingest, shard building and a full compaction at one site of real node processes.
 
 Run it from the repository's root as `python -m benchmarks.rows`. Every pass over the shards is
-checked against the sum of what was loaded.
+checked against the sums of the columns and values that were loaded.
 """
 
 import farspan.node.pinning  # noqa: F401
@@ -15,6 +15,7 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from time import process_time as cpu_s
 
 import numpy as np
 import uvloop
@@ -31,8 +32,29 @@ from farspan.transport.http import json_response
 from farspan.transport.server import Server
 from tests.support.keys import Layout
 
-COLUMNS = 2**20
-ROW_ENTRIES = 100
+
+def checksum(indices, values) -> tuple[int, float]:
+    """And the processor time that it took."""
+    started_s = time.thread_time()
+    total = int(indices.sum(dtype=np.int64)) + int(values.sum(dtype=np.float64))
+    return total, time.thread_time() - started_s
+
+
+def make_rows(options: argparse.Namespace) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """One batch's CSR arrays. Row lengths are uneven, and with `--zipf` so are the items' counts."""
+    rng, columns = np.random.default_rng(0), options.columns
+    lengths = rng.gamma(4, 1, int(options.batch_entries // options.row_entries))
+    row_of = np.repeat(
+        np.arange(len(lengths)), (lengths * options.batch_entries / lengths.sum()).astype(int)
+    )
+    drawn = columns * rng.random(len(row_of)) ** (4 if options.zipf else 1)
+    cells = np.unique(row_of * columns + drawn.astype(int))
+    indptr = np.searchsorted(cells, np.arange(len(lengths) + 1) * columns)
+    if options.unsorted:
+        cells = cells[np.lexsort([rng.random(len(cells)), cells // columns])]
+    ones = np.broadcast_to(np.float32(1), len(cells))
+    values = rng.integers(1, 10, len(cells)).astype(np.float32) if options.counts else ones
+    return indptr, (cells % columns).astype(np.int32), values
 
 
 async def serve(layout: Layout, node: str, options: argparse.Namespace) -> None:
@@ -46,14 +68,15 @@ async def serve(layout: Layout, node: str, options: argparse.Namespace) -> None:
         cut = await rows.cut("d", None, job)
         room = asyncio.Semaphore(config.threads)
 
-        async def total(index: int) -> float:
+        async def check(index: int) -> tuple[int, float]:
             async with room:
                 shard = await rows.shard(cut, index, count)
-                return float(await host.compute(shard.values.sum, None, np.float64))
+                return await host.compute(checksum, shard.indices, shard.values)
 
-        share = range(layout.nodes.index(node), count, len(layout.nodes))
-        totals = await asyncio.gather(*map(total, share))
-        return json_response([sum(totals), resource.getrusage(resource.RUSAGE_SELF).ru_maxrss])
+        share, before_s = range(layout.nodes.index(node), count, len(layout.nodes)), cpu_s()
+        sums, checks_s = zip(*await asyncio.gather(*map(check, share)), strict=True)
+        peak_kib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+        return json_response([sum(sums), cpu_s() - before_s - sum(checks_s), peak_kib])
 
     async def release(request):
         return json_response(await rows.release(request.match_info["job"]))
@@ -72,20 +95,13 @@ def run_node(*arguments) -> None:
 
 def measure(connection: Connection, options: argparse.Namespace) -> None:
     client, rng = RowsClient(connection), np.random.default_rng(0)
-    client.create_dataset("d", COLUMNS)
-    lengths = np.ceil(rng.pareto(2, options.batch_entries // ROW_ENTRIES) * ROW_ENTRIES)
-    indptr = np.concatenate([[0], np.cumsum(lengths, dtype=np.int64)])
-    row_of = np.repeat(np.arange(len(lengths)), np.diff(indptr))
-    cells = np.unique(row_of * COLUMNS + (COLUMNS * rng.random(len(row_of)) ** 4).astype(int))
-    indptr = np.searchsorted(cells, np.arange(len(lengths) + 1) * COLUMNS)
-    if options.unsorted:
-        cells = cells[np.lexsort([rng.random(len(cells)), cells // COLUMNS])]
-    indices, values = (cells % COLUMNS).astype(np.int32), np.ones(len(cells), np.float32)
-    batches = round(options.entries / len(cells))
-    entries = batches * len(cells)
+    client.create_dataset("d", options.columns)
+    indptr, indices, values = make_rows(options)
+    batches, rows = round(options.entries / len(indices)), len(indptr) - 1
+    entries, expected = batches * len(indices), batches * checksum(indices, values)[0]
 
     def put(night: int, number: int) -> None:
-        keys = np.arange(len(lengths)) + number * len(lengths)
+        keys = np.arange(rows) + number * rows
         client.put("d", f"{night}-{number}", Batch(keys, indptr, indices, values))
 
     def build_shards(job: str) -> None:
@@ -93,21 +109,26 @@ def measure(connection: Connection, options: argparse.Namespace) -> None:
             return connection.call("POST", url("shards", job), address=address, timeout_s=600)
 
         started_s = time.monotonic()
-        totals, peaks_kib = zip(*pool.map(build, connection.addresses), strict=True)
+        totals, cores_s, peaks_kib = zip(*pool.map(build, connection.addresses), strict=True)
         seconds = time.monotonic() - started_s
         connection.call("DELETE", url("shards", job))
-        assert sum(totals) == entries, (sum(totals), entries)
+        assert sum(totals) == expected, (sum(totals), expected)
         held = client.holdings("d")
         print(
-            f"{options.shards} shards from {held.segments} files, {held.stored_bytes / 1e6:.0f} MB:"
-            f" {seconds:.2f} s; largest node so far {max(peaks_kib) / 1024:.0f} MiB"
+            f"{options.shards} shards from {held.segments} files of "
+            f"{held.stored_bytes / entries:.2f} bytes an entry: {seconds:.2f} s, "
+            f"{entries / sum(cores_s) / 1e6:.0f}M entries a core-second; "
+            f"largest node so far {max(peaks_kib) / 1024:.0f} MiB"
         )
 
     with ThreadPoolExecutor(options.nodes) as pool, ThreadPoolExecutor(options.loaders) as loaders:
         started_s = time.monotonic()
         list(loaders.map(put, [0] * batches, range(batches)))
         rate = entries / (time.monotonic() - started_s)
-        print(f"ingest of {entries:,} entries in {batches} batches: {rate / 1e6:.1f}M a second")
+        print(
+            f"ingest of {entries:,} entries in {batches} batches: {rate / 1e6:.0f}M a second, "
+            f"{rate / options.nodes / 1e6:.0f}M a node"
+        )
         for repeat in range(3):
             build_shards(f"first{repeat}")
         for night in range(1, options.nights):  # each replaces a tenth of the rows
@@ -126,8 +147,12 @@ def measure(connection: Connection, options: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--entries", type=float, default=30e6)
-    parser.add_argument("--batch-entries", type=int, default=2**21)
+    parser.add_argument("--entries", type=float, default=1e9)
+    parser.add_argument("--batch-entries", type=float, default=16e6)
+    parser.add_argument("--columns", type=int, default=8_000_000)
+    parser.add_argument("--row-entries", type=int, default=80_000)
+    parser.add_argument("--zipf", action="store_true", help="make a few items popular")
+    parser.add_argument("--counts", action="store_true", help="values from 1 to 9, not all 1")
     parser.add_argument("--unsorted", action="store_true", help="shuffle each row's entries")
     parser.add_argument("--nights", type=int, default=1)
     parser.add_argument("--shards", type=int, default=8)
@@ -138,7 +163,11 @@ def main() -> None:
     compile_all()
     with tempfile.TemporaryDirectory() as folder:
         layout = Layout(
-            Path(folder), ["a"], options.nodes, threads=options.threads, memory_bytes=2**31
+            Path(folder),
+            ["a"],
+            options.nodes,
+            threads=options.threads,
+            memory_bytes=options.threads * 2**32,
         )
         fork = multiprocessing.get_context("fork")
         nodes = [fork.Process(target=run_node, args=(layout, n, options)) for n in layout.nodes]

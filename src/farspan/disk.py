@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -14,17 +15,53 @@ from farspan.failpoints import failpoint, level
 TEMP_SUFFIX = ".tmp"
 
 _making_folders = threading.RLock()
+_released: set[Path] = set()  # folders whose reserve was given up, so that `disk.full` spares them
 
 
 @contextmanager
 def writing_to(path: Path) -> Iterator[None]:
     """Report a full or failing disk as `Unavailable`, naming the path."""
     try:
-        if level("disk.full"):
+        if level("disk.full") and _released.isdisjoint(path.parents):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         yield
     except OSError as error:
         raise Unavailable(f"cannot write {path}: {error.strerror or error}") from error
+
+
+class Reserve:
+    """A file that only holds space, so that a full disk can be given a little room."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._path = folder / "reserve"
+        self._lock = threading.Lock()
+
+    def keep(self, least_bytes: int, wanted_bytes: int) -> None:
+        """Grow to the wanted size if as much stays free. Raise Unavailable below the least."""
+        with self._lock, writing_to(self._path):
+            held_bytes = self._held_bytes()
+            for size_bytes in (least_bytes, wanted_bytes):
+                if held_bytes < size_bytes <= self._free_bytes() // 2:
+                    with open(self._path, "ab") as file:
+                        os.posix_fallocate(file.fileno(), 0, size_bytes)
+                    held_bytes = size_bytes
+                    _released.discard(self._folder)
+            if held_bytes < least_bytes:
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    def release_if_full(self) -> None:
+        """Give the space up, if there is more of it than the disk has free."""
+        with self._lock:
+            if self._free_bytes() < self._held_bytes():
+                self._path.unlink()
+                _released.add(self._folder)
+
+    def _held_bytes(self) -> int:
+        return self._path.stat().st_size if self._path.exists() else 0
+
+    def _free_bytes(self) -> int:
+        return 0 if level("disk.full") else shutil.disk_usage(self._folder).free
 
 
 def write_durably(path: Path, *buffers: Any, mode: int = 0o600) -> None:

@@ -9,9 +9,18 @@ from farspan.node.folder import LABEL_FILE, claimed
 
 
 def test_a_later_release_s_folder_is_left_alone_whatever_its_label_holds(tmp_path):
-    label = '{"version": 2, "owner": "a/n0"}'
+    label = '{"version": 3, "owner": "a/n0"}'
     (tmp_path / LABEL_FILE).write_text(label)
     config = SimpleNamespace(data_dir=tmp_path, site="a", node="n0")
-    with pytest.raises(BadInput, match="has version 2; this release reads 1"), claimed(config):
+    with (
+        pytest.raises(BadInput, match="has version 3; this release reads up to 2"),
+        claimed(config),
+    ):
         pass
     assert (tmp_path / LABEL_FILE).read_text() == label
+
+
+def test_a_folder_of_0_1_0_is_taken_over(tmp_path):
+    (tmp_path / LABEL_FILE).write_text('{"version":1,"site":"a","node":"n0"}')
+    with claimed(SimpleNamespace(data_dir=tmp_path, site="a", node="n0")):
+        assert (tmp_path / LABEL_FILE).read_text() == '{"version":2,"site":"a","node":"n0"}'

@@ -1,14 +1,18 @@
 """A plain model of a dataset, to compare the row service with."""
 
+import itertools
 import math
 
 import numpy as np
 
+from farspan.rows import pages, segment
 from farspan.rows.batch import Batch
-from farspan.rows.segment import hash_keys
+from farspan.rows.records import SLOTS
+from farspan.rows.segment import FOREVER_US, Run, Runs, hash_keys
 from farspan.rows.service import RowService
 from farspan.rows.texts import Texts
 from farspan.rows.timing import Timing
+from tests.support.site import eventually
 
 COLUMNS = 50
 QUICK = {"tick_s": 0.02, "sweep_s": 0.1, "epoch_s": 1.0, "repair_after_s": 0.1}
@@ -66,3 +70,58 @@ async def snapshot(service, cut, count=2) -> dict:
 
 def hash_of(key: str) -> int:
     return int(hash_keys(Texts.of([key]))[0])
+
+
+async def load(service, count, seed=0, **shape) -> list[Batch]:
+    rng = np.random.default_rng(seed)
+    await service.catalogues.set_width("d", COLUMNS)
+    batches = [random_batch(rng, **shape) for _ in range(count)]
+    for number, batch in enumerate(batches):
+        await service.put("d", f"{seed}-{number}", batch)
+    return batches
+
+
+def copies_on(site, node) -> set[str]:
+    return {path.name for path in (site.data_dir(node) / "rows").glob("*-*")}
+
+
+async def healed(site) -> None:
+    """Wait until every file is intact on two running nodes, which hold nothing else."""
+
+    def in_order() -> bool:
+        rows = next(iter(site.services.values()))
+        files = rows.store.state.files.values()
+        return all(not f.damaged and len(f.copies.keys() & site.hosts) == 2 for f in files) and all(
+            copies_on(site, node) == {f.copies[node] for f in files if node in f.copies}
+            for node in site.hosts
+        )
+
+    await eventually(in_order)
+
+
+def runs_in(contents, start=0, stop=SLOTS, stamps=None) -> Runs:
+    buffers, runs = [], []
+    for stamp_us, content in zip(stamps or itertools.count(1), contents, strict=False):
+        offset, length, _ = pages.parse_head(content.tobytes(), len(content)).locate(start, stop)
+        base = sum(map(len, buffers))
+        buffers.append(content.view(np.uint32)[offset : offset + length])
+        runs.append(Run(base, base + length, start, stop, stamp_us))
+    return Runs(buffers, runs)
+
+
+def stored(batches) -> list[np.ndarray]:
+    return [segment.from_batch(batch).content for batch in batches]
+
+
+def runs_of(batches, start=0, stop=SLOTS) -> Runs:
+    return runs_in(stored(batches), start, stop)
+
+
+def shard_at(runs, cutoff_us, columns):
+    parts = segment.rows_at(runs, cutoff_us)
+    segment.unpack(parts, shard := segment.shard_for(parts), 0, columns)
+    return shard
+
+
+def shard_of(batches, columns=COLUMNS):
+    return shard_at(runs_of(batches), FOREVER_US, columns)

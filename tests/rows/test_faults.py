@@ -15,7 +15,16 @@ from farspan.errors import Refused, Unavailable
 from farspan.failpoints import Faults, Trap
 from farspan.rows import compaction, pages, segment, shards
 from farspan.rows.batch import Batch
-from tests.rows.support import COLUMNS, expected_rows, quick_service, random_batch, snapshot
+from tests.rows.support import (
+    COLUMNS,
+    copies_on,
+    expected_rows,
+    healed,
+    load,
+    quick_service,
+    random_batch,
+    snapshot,
+)
 from tests.support.site import Cluster, eventually
 from tests.support.syncs import recording_syncs
 
@@ -32,33 +41,6 @@ def eager_compaction(monkeypatch):
     monkeypatch.setattr(compaction, "LEAST_NEW_BYTES", 1)
     monkeypatch.setattr(compaction, "SMALL_SEGMENTS", 3)
     monkeypatch.setattr(shards, "PART_BYTES", 16 * 1024)
-
-
-async def load(service, count, seed=0, **shape) -> list[Batch]:
-    rng = np.random.default_rng(seed)
-    await service.catalogues.set_width("d", COLUMNS)
-    batches = [random_batch(rng, **shape) for _ in range(count)]
-    for number, batch in enumerate(batches):
-        await service.put("d", f"{seed}-{number}", batch)
-    return batches
-
-
-def copies_on(site, node) -> set[str]:
-    return {path.name for path in (site.data_dir(node) / "rows").glob("*-*")}
-
-
-async def healed(site) -> None:
-    """Wait until every file is intact on two running nodes, which hold nothing else."""
-
-    def in_order() -> bool:
-        rows = next(iter(site.services.values()))
-        files = rows.store.state.files.values()
-        return all(not f.damaged and len(f.copies.keys() & site.hosts) == 2 for f in files) and all(
-            copies_on(site, node) == {f.copies[node] for f in files if node in f.copies}
-            for node in site.hosts
-        )
-
-    await eventually(in_order)
 
 
 def disks_with(site, text: bytes) -> set[str]:
@@ -165,8 +147,8 @@ def test_a_stalled_writer_gets_no_receipt_for_copies_that_were_swept(tmp_path):
             await rows.catalogues.set_width("d", COLUMNS)
             save = rows.store.save
 
-            async def save_and_stall(*arguments):
-                file = await save(*arguments)
+            async def save_and_stall(*arguments, **options):
+                file = await save(*arguments, **options)
                 await healed(site)
                 return file
 
@@ -389,7 +371,7 @@ def test_a_segment_of_an_unknown_format_is_refused_and_left_as_it_is(tmp_path):
             ((name, file),) = service.store.state.files.items()
             paths = [site.data_dir(node) / "rows" / copy for node, copy in file.copies.items()]
             old = paths[0].read_bytes()
-            new = old[:4] + b"\2" + old[5:]
+            new = old[:4] + b"\3" + old[5:]
 
             async def rewrite(path, content):
                 with path.open("r+b") as stored:  # never empty, which would be damage
@@ -402,7 +384,7 @@ def test_a_segment_of_an_unknown_format_is_refused_and_left_as_it_is(tmp_path):
             await rewrite(paths[0], new)
             assert await snapshot(service, cut) == expected_rows(batches)
             await rewrite(paths[1], new)
-            with pytest.raises(Refused, match="format 2, and this release reads format 1"):
+            with pytest.raises(Refused, match="format 3, and this release reads up to 2"):
                 await snapshot(service, cut)
             await rewrite(paths[0], old)
             assert await snapshot(service, cut) == expected_rows(batches)

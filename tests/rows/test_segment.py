@@ -1,5 +1,3 @@
-import itertools
-
 import numpy as np
 import pytest
 
@@ -8,31 +6,20 @@ from farspan.rows import pages, records, segment
 from farspan.rows.batch import MAX_BATCH_ROWS, Batch
 from farspan.rows.fingerprint import changed_rows, encode, fingerprint, item_sets
 from farspan.rows.records import SLOTS
-from farspan.rows.segment import FOREVER_US, Run, Runs
+from farspan.rows.segment import FOREVER_US
 from farspan.rows.texts import Texts
-from tests.rows.support import COLUMNS, expected_rows, hash_of, random_batch, rows_of
-
-
-def runs_in(contents, start=0, stop=SLOTS, stamps=None) -> Runs:
-    buffers, runs = [], []
-    for stamp_us, content in zip(stamps or itertools.count(1), contents, strict=False):
-        offset, length, _ = pages.parse_head(content.tobytes(), len(content)).locate(start, stop)
-        base = sum(map(len, buffers))
-        buffers.append(content.view(np.uint32)[offset : offset + length])
-        runs.append(Run(base, base + length, start, stop, stamp_us))
-    return Runs(buffers, runs)
-
-
-def stored(batches) -> list[np.ndarray]:
-    return [segment.from_batch(batch).content for batch in batches]
-
-
-def runs_of(batches, start=0, stop=SLOTS) -> Runs:
-    return runs_in(stored(batches), start, stop)
-
-
-def shard_of(batches, columns=COLUMNS):
-    return segment.snapshot(runs_of(batches), FOREVER_US, columns, ())
+from tests.rows.support import (
+    COLUMNS,
+    expected_rows,
+    hash_of,
+    random_batch,
+    rows_of,
+    runs_in,
+    runs_of,
+    shard_at,
+    shard_of,
+    stored,
+)
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -42,7 +29,7 @@ def test_every_cut_matches_the_model(seed):
     runs = runs_of(batches)
     rng.shuffle(runs.runs)
     for cutoff in range(len(batches) + 1):
-        shard = segment.snapshot(runs, cutoff, COLUMNS, ())
+        shard = shard_at(runs, cutoff, COLUMNS)
         assert rows_of(shard) == expected_rows(batches[:cutoff])
 
 
@@ -55,7 +42,7 @@ def test_merging_keeps_fenced_and_recent_cuts(seed):
     merged = segment.merge(runs, 0, SLOTS, fences=[3, 7], horizon_us=12)
     assert merged.rows < sum(segment.from_batch(batch).rows for batch in batches)
     for cutoff in [3, 7, 12, 13, 14, 15, 16]:
-        shard = segment.snapshot(runs_in([merged.content]), cutoff, COLUMNS, ())
+        shard = shard_at(runs_in([merged.content]), cutoff, COLUMNS)
         assert rows_of(shard) == expected_rows(batches[:cutoff])
 
 
@@ -68,7 +55,7 @@ def test_shards_do_not_depend_on_batching_or_order():
         parts = np.array_split(rng.permutation(len(keys)), pieces)
         batches = [Batch(keys[p], range(len(p) + 1), columns[p], values[p], "add") for p in parts]
         ranges = [(SLOTS * i // count, SLOTS * (i + 1) // count) for i in range(count)]
-        return [segment.snapshot(runs_of(batches, *r), FOREVER_US, 8, ()) for r in ranges]
+        return [shard_at(runs_of(batches, *r), FOREVER_US, 8) for r in ranges]
 
     assert rows_of(*load(1, 1)) == rows_of(*load(7, 4)) == rows_of(*load(2, 64))
 
@@ -157,7 +144,7 @@ def test_fuzzed_batches_are_refused_or_stored_faithfully():
     for _ in range(2000):
         try:
             batch = Batch.decode(mutate(rng, random_batch(rng, rows=4).encode()))
-        except BadInput:
+        except (BadInput, TooLarge):
             continue
         accepted += 1
         assert rows_of(shard_of([batch], 2**26)) == expected_rows([batch])
@@ -182,7 +169,7 @@ def test_fuzzed_records_behind_a_valid_checksum_cannot_reach_a_kernel():
         runs.buffers[0] = np.frombuffer(changed, np.uint32)
         try:
             segment.merge(runs, 0, SLOTS, [], FOREVER_US)
-            shard = segment.snapshot(runs, FOREVER_US, COLUMNS, ())
+            shard = shard_at(runs, FOREVER_US, COLUMNS)
         except Unavailable:
             refused += 1
             continue
@@ -195,7 +182,7 @@ def test_fuzzed_records_behind_a_valid_checksum_cannot_reach_a_kernel():
 def test_the_fingerprint_counts_changed_rows_that_are_not_empty(changed):
     def sketch(*batches):
         halves = [runs_of(batches, 0, SLOTS // 2), runs_of(batches, SLOTS // 2, SLOTS)]
-        return encode(sum(fingerprint(segment.snapshot(h, FOREVER_US, 9, ())) for h in halves))
+        return encode(sum(fingerprint(shard_at(h, FOREVER_US, 9)) for h in halves))
 
     base = Batch(range(5000), range(5001), np.zeros(5000, int), np.ones(5000))
     moved = Batch(range(changed), range(changed + 1), np.ones(changed, int), np.ones(changed))
@@ -208,7 +195,7 @@ def test_the_fingerprint_counts_changed_rows_that_are_not_empty(changed):
 @pytest.mark.parametrize(("grown", "new_entries", "count"), [(9, 27, 10), (9, 28, 1), (0, 0, 0)])
 def test_item_sets_count_a_change_that_is_mostly_one_row_as_one(grown, new_entries, count):
     def sketch(*batches):
-        return encode(item_sets(segment.snapshot(runs_of(batches, 0, SLOTS), FOREVER_US, 99, ())))
+        return encode(item_sets(shard_at(runs_of(batches, 0, SLOTS), FOREVER_US, 99)))
 
     base = Batch(range(500), range(501), np.zeros(500, int), np.ones(500))
     doubled = Batch(range(50), range(51), np.zeros(50, int), np.ones(50), "add")

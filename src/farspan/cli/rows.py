@@ -14,9 +14,10 @@ from farspan.errors import BadInput, NotReady
 
 if TYPE_CHECKING:
     from farspan.client.rows import RowsClient
-    from farspan.rows.api import Dataset, Erasure, Quarantine
+    from farspan.rows.api import Dataset, Erasure, Holdings, Quarantine
 
 POLL_S = 0.5
+IDS_SHOWN = 10
 
 app = typer.Typer()
 datasets = typer.Typer(help="Declare datasets and see what a site holds.", no_args_is_help=True)
@@ -84,6 +85,7 @@ def show_dataset(name: str, profile: ProfileOption = None, as_json: JsonOption =
         _describe(held.dataset),
         f"{held.batches:,} batches in {held.segments:,} files, {held.stored_bytes / 1e6:,.1f} MB",
         f"{held.short_of_copies} files short of a copy, {held.unreadable} with none reachable",
+        *([_way_on(held)] if held.unreadable else []),
         f"{sum(not erasure.done for erasure in held.erasures)} erasures under way",
         *(f"last sealed: {seal.label} at {_when(seal.time_us)}" for seal in held.seals[-1:]),
     ]
@@ -116,6 +118,9 @@ def erase(
         typer.Option(min=0, help="The deadline. After half of it, older cuts may be refused."),
     ] = 24,
     wait_s: Annotated[float, typer.Option(help="Wait this long for every disk to confirm.")] = 0,
+    batch_id: Annotated[
+        str | None, typer.Option("--id", help="Names the erasure, or one to send again.")
+    ] = None,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -124,7 +129,7 @@ def erase(
     if not erased:
         raise BadInput("name at least one key, or pass --keys-file")
     client = _client(profile)
-    receipt = client.erase(dataset, erased, within_hours * 3600)
+    receipt = client.erase(dataset, erased, within_hours * 3600, batch_id)
     give_up_s = time.monotonic() + wait_s
     while True:
         erasure = next(
@@ -222,6 +227,14 @@ def _describe(dataset: "Dataset") -> str:
         f"dataset {dataset.name}: {dataset.columns:,} columns ({_kind(dataset)}), "
         f"owned by site {dataset.owner}"
     )
+
+
+def _way_on(held: "Holdings") -> str:
+    advice = "start the nodes that are down, or put the files back from a backup"
+    if ids := held.batches_to_send:
+        more = f" and {len(ids) - IDS_SHOWN} more (see --json)" if len(ids) > IDS_SHOWN else ""
+        advice += f", or send these batches again: {', '.join(ids[:IDS_SHOWN])}{more}"
+    return advice
 
 
 def _progress(erasure: "Erasure") -> str:

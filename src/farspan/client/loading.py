@@ -88,7 +88,8 @@ def save(
 
     with ThreadPoolExecutor(SENDERS) as pool:
         found = [number for number, receipt in enumerate(earlier) if receipt]
-        if not own_id:  # before anything new is saved, the site checks the id against the content
+        # The site checks a given id against the content, and takes back what it has lost.
+        if found and (not own_id or client.holdings(dataset).unreadable):
             list(pool.map(send, found))
         receipts = [receipt for receipt in earlier if receipt]
         missing = [number for number, receipt in enumerate(earlier) if not receipt]

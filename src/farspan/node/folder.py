@@ -12,7 +12,9 @@ from farspan.config import NodeConfig
 from farspan.disk import make_folder, remove_leftovers, sync_path, write_durably
 from farspan.errors import BadInput, Unavailable
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = (
+    2  # a folder of version 1 needs only its label changed, which keeps 0.1.0 out of it
+)
 LABEL_FILE = "node.json"
 
 
@@ -30,13 +32,15 @@ class Label(_Versioned, frozen=True):
 
 
 def check_label(config: NodeConfig) -> bool:
-    """Whether the folder has this node's label. Another node's is an error."""
+    """Whether the folder has this node's label, of this version. Another node's is an error."""
     path = config.data_dir / LABEL_FILE
     try:
         text = path.read_bytes()
         version = msgspec.json.decode(text, type=_Versioned).version
-        if version != FORMAT_VERSION:
-            raise BadInput(f"{path} has version {version}; this release reads {FORMAT_VERSION}")
+        if not 1 <= version <= FORMAT_VERSION:
+            raise BadInput(
+                f"{path} has version {version}; this release reads up to {FORMAT_VERSION}"
+            )
         label = msgspec.json.decode(text, type=Label)
     except (FileNotFoundError, msgspec.DecodeError):
         return False
@@ -45,7 +49,7 @@ def check_label(config: NodeConfig) -> bool:
             f"{config.data_dir} holds the data of node {label.node} of site {label.site}, "
             f"not of node {config.node} of site {config.site}"
         )
-    return True
+    return version == FORMAT_VERSION
 
 
 @contextmanager

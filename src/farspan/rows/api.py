@@ -77,6 +77,8 @@ class Holdings(Struct, frozen=True):
     history_from_us: int  # the earliest cutoff that a new job may ask for
     seals: list[Seal]
     erasures: list[Erasure]
+    # The batches to send again for the unreadable files; None if that cannot repair them.
+    batches_to_send: list[str] | None = field(default_factory=list)
 
 
 class BlockingRow(Struct, frozen=True):

@@ -1,27 +1,72 @@
 """A batch of keyed rows, and the form in which a client sends it."""
 
 import struct
-from collections.abc import Sequence
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from farspan.errors import BadInput, TooLarge
-from farspan.rows.texts import Texts, TextsLike, check_offsets
+from farspan.rows import wire
+from farspan.rows.texts import Texts, TextsLike, check_offsets, offsets_of
 from farspan.specs import MAX_COLUMNS
 
 Op = Literal["replace", "add", "erase"]
 OPS: tuple[Op, ...] = ("replace", "add", "erase")
 
-MAX_BATCH_BYTES = 64 * 2**20
+MAX_BATCH_BYTES = 64 * 2**20  # as arrays: 16 bytes a row, the keys, and 4, 8 or 12 bytes an entry
 MAX_BATCH_ROWS = 2**20
-BATCH_ENTRIES = 2**21  # a good size for a loader's batches
 MAX_VALUE = 1e30  # so that no sum of values can overflow
 
 _MAGIC = b"FSRB"
-_VERSION = 1
-_HEADER = struct.Struct("<4sHBBQQQ")  # magic, version, op, value bytes, rows, entries, key bytes
+_VERSION = 2
+_ONES, _COUNTS, _FLOAT32, _FLOAT64 = 0, 1, 4, 8  # kinds of values; format 1 has the last two
+_HEADER = struct.Struct("<4sHBBQQQ")  # magic, version, op, values, rows, entries, key bytes
+
+
+Body = bytes | bytearray | memoryview
+
+
+class _Header(NamedTuple):
+    magic: bytes
+    version: int
+    op: int
+    kind: int
+    rows: int
+    entries: int
+    key_bytes: int
+
+    @classmethod
+    def of(cls, body: Body) -> "_Header":
+        if len(body) < _HEADER.size or body[:4] != _MAGIC:
+            raise BadInput(
+                "the body is not a binary batch; JSON needs Content-Type: application/json"
+            )
+        header = cls(*_HEADER.unpack_from(body))
+        if not 1 <= header.version <= _VERSION:
+            raise BadInput(f"the batch has format {header.version}; this node reads 1 and 2")
+        kinds = (_FLOAT32, _FLOAT64, *((_ONES, _COUNTS) if header.version > 1 else ()))
+        if header.op >= len(OPS) or header.kind not in kinds:
+            raise BadInput(f"the batch has op {header.op} and values of kind {header.kind}")
+        if not header.rows <= header.key_bytes <= len(body):
+            raise BadInput(
+                f"the batch has {len(body)} bytes, but its header promises {header.rows} keys "
+                f"in {header.key_bytes}"
+            )
+        header.check_size()
+        return header
+
+    @property
+    def size_bytes(self) -> int:
+        entry_bytes = 8 if self.kind == _COUNTS else 4 + self.kind
+        return _HEADER.size + 16 * (self.rows + 1) + entry_bytes * self.entries + self.key_bytes
+
+    def check_size(self) -> None:
+        if self.rows > MAX_BATCH_ROWS or self.size_bytes > MAX_BATCH_BYTES:
+            raise TooLarge(
+                f"the batch has {self.rows} rows in {self.size_bytes} bytes; "
+                f"the limits are {MAX_BATCH_ROWS} rows and {MAX_BATCH_BYTES} bytes"
+            )
 
 
 class Batch:
@@ -30,6 +75,7 @@ class Batch:
     `replace` sets each row, `add` adds the entries to it, and `erase` removes it. Entries may
     come in any order. Entries of the same key and column are summed, also across the rows of one
     batch. A row with no entries counts as a row. Values are kept as float32 if that loses nothing.
+    Values that are all 1 count for nothing towards a batch's size, and may be a broadcast array.
     """
 
     def __init__(
@@ -59,8 +105,11 @@ class Batch:
             raise BadInput(f"an erase batch has keys only, but this has {len(columns)} entries")
         self._check_range(columns, 0, MAX_COLUMNS - 1, "column")
         self.indices: NDArray[np.int32] = np.ascontiguousarray(columns, np.int32)
-        self._check_range(numbers, -MAX_VALUE, MAX_VALUE, "value")
-        self.values = _narrowest(numbers)
+        distinct = numbers[:1] if numbers.strides == (0,) else numbers
+        low, high = self._check_range(distinct, -MAX_VALUE, MAX_VALUE, "value")
+        self.is_binary = bool(low == high == 1)
+        ones = np.broadcast_to(np.float32(1), len(numbers))
+        self.values = ones if self.is_binary else _narrowest(numbers)
 
     @classmethod
     def erasing(cls, keys: TextsLike) -> "Batch":
@@ -88,40 +137,68 @@ class Batch:
 
     def encode(self) -> bytes:
         """The body of a request that stores this batch."""
-        arrays = (self.indptr, self.keys.offsets, self.values, self.indices, self.keys.data)
-        _check_size(self.rows, _HEADER.size + sum(array.nbytes for array in arrays))
-        sizes = (self.values.itemsize, self.rows, self.entries, len(self.keys.data))
-        header = _HEADER.pack(_MAGIC, _VERSION, OPS.index(self.op), *sizes)
-        return b"".join([header, *(array.data for array in arrays)])
+        kind, values = self._encode_values()
+        header = _Header(
+            _MAGIC, _VERSION, OPS.index(self.op), kind, self.rows, self.entries, len(self.keys.data)
+        )
+        header.check_size()
+        pieces = [
+            *wire.encode(np.diff(self.indptr).astype(np.uint32)),
+            *wire.encode(np.diff(self.keys.offsets).astype(np.uint32)),
+            *values,
+            *wire.encode(wire.gaps_of(self.indptr, self.indices)),
+            self.keys.data,
+        ]
+        return b"".join([_HEADER.pack(*header), *(piece.data for piece in pieces)])
 
     @classmethod
-    def decode(cls, body: bytes | bytearray | memoryview) -> "Batch":
-        """Check and read what `encode` wrote. The arrays share memory with `body`."""
-        if len(body) < _HEADER.size or body[:4] != _MAGIC:
-            raise BadInput(
-                "the body is not a binary batch; JSON needs Content-Type: application/json"
+    def decode(cls, body: Body) -> "Batch":
+        """Check and read what `encode` wrote, or format 1. Arrays may share memory with `body`."""
+        header, reader = _Header.of(body), wire.Reader(memoryview(body)[_HEADER.size :])
+        rows, entries = header.rows, header.entries
+        if header.version == 1:
+            indptr, offsets = reader.array("<i8", rows + 1), reader.array("<i8", rows + 1)
+            values, indices = (
+                reader.array(f"<f{header.kind}", entries),
+                reader.array("<i4", entries),
             )
-        _, version, op, value_bytes, rows, entries, key_bytes = _HEADER.unpack_from(body)
-        if version != _VERSION:
-            raise BadInput(f"the batch has format {version}; this node reads format {_VERSION}")
-        if op >= len(OPS) or value_bytes not in (4, 8):
-            raise BadInput(f"the batch has op {op} and values of {value_bytes} bytes")
-        size = _HEADER.size + 16 * (rows + 1) + (4 + value_bytes) * entries + key_bytes
-        if size != len(body):
-            raise BadInput(f"the batch has {len(body)} bytes, but its header promises {size}")
-        _check_size(rows, size)
-        indptr, offsets, values, indices, data = _split(
-            memoryview(body)[_HEADER.size :],
-            ["<i8", "<i8", f"<f{value_bytes}", "<i4", "u1"],
-            [rows + 1, rows + 1, entries, entries, key_bytes],
-        )
-        return cls(Texts(offsets, data), indptr, indices, values, OPS[op])
+        else:
+            indptr, offsets = offsets_of(reader.numbers(rows)), offsets_of(reader.numbers(rows))
+            check_offsets(indptr, entries, "the sum of the rows' lengths")
+            values = _decode_values(reader, header.kind, entries)
+            indices = wire.columns_of(indptr, reader.numbers(entries)).view(np.int32)
+        keys = Texts(offsets, reader.array("u1", header.key_bytes))
+        reader.end()
+        return cls(keys, indptr, indices, values, OPS[header.op])
 
-    def _check_range(self, array: NDArray[Any], low: float, high: float, what: str) -> None:
-        if not len(array) or low <= float(array.min()) <= float(array.max()) <= high:
-            return
-        exact = array.astype(np.float64)
-        entry = int(np.argmin((exact >= low) & (exact <= high)))
+    @staticmethod
+    def footprint(body: Body) -> int:
+        """The memory that a node needs to decode and store a body, beyond twice the body itself."""
+        header = _Header.of(body)
+        decoded_bytes = header.size_bytes + header.entries // 4 if header.version > 1 else 0
+        return decoded_bytes + len(body) + 200 * header.rows + 80 * min(header.entries, 2**18)
+
+    def _encode_values(self) -> tuple[int, list[NDArray[Any]]]:
+        values = self.values
+        if self.is_binary:
+            return _ONES, []
+        if values.dtype == np.float64:
+            return _FLOAT64, [values]
+        if 1 <= values.min(initial=1) <= values.max(initial=1) <= 2**24:
+            counts = values.astype(np.int32)
+            if np.array_equal(counts.astype(np.float32), values):
+                counts -= 1
+                return _COUNTS, wire.encode(counts.view(np.uint32))
+        return _FLOAT32, wire.encode(values.view(np.uint32).byteswap())
+
+    def _check_range(
+        self, array: NDArray[Any], low: float, high: float, what: str
+    ) -> tuple[float, float]:
+        """The least and the greatest, if they are within the bounds."""
+        least, greatest = (float(array.min()), float(array.max())) if len(array) else (low, high)
+        if low <= least <= greatest <= high:
+            return least, greatest
+        entry = int(array.argmax() if low <= least else array.argmin())  # either finds a NaN
         row = int(np.searchsorted(self.indptr, entry, side="right")) - 1
         raise BadInput(
             f"row {row} of the batch has {what} {array[entry]}; it must be from {low} to {high}"
@@ -142,17 +219,17 @@ def _narrowest(values: NDArray[Any]) -> NDArray[np.floating[Any]]:
     return np.ascontiguousarray(values, np.float64)
 
 
-def _check_size(rows: int, size_bytes: int) -> None:
-    if rows > MAX_BATCH_ROWS or size_bytes > MAX_BATCH_BYTES:
-        raise TooLarge(
-            f"the batch has {rows} rows in {size_bytes} bytes; "
-            f"the limits are {MAX_BATCH_ROWS} rows and {MAX_BATCH_BYTES} bytes"
-        )
-
-
-def _split(body: memoryview, dtypes: Sequence[str], counts: Sequence[int]) -> list[NDArray[Any]]:
-    arrays = []
-    for dtype, count in zip(dtypes, counts, strict=True):
-        arrays.append(np.frombuffer(body, dtype, count))
-        body = body[arrays[-1].nbytes :]
-    return arrays
+def _decode_values(reader: wire.Reader, kind: int, entries: int) -> NDArray[Any]:
+    if kind == _ONES:
+        return np.broadcast_to(np.float32(1), entries)
+    if kind == _FLOAT64:
+        return reader.array("<f8", entries)
+    numbers = reader.numbers(entries)
+    if kind == _FLOAT32:
+        return numbers.byteswap(inplace=True).view(np.float32)
+    if numbers.max(initial=0) >= 2**24:
+        raise BadInput(f"the batch has a count past {2**24}; send such values as floats")
+    for start in range(0, entries, wire.BLOCK):
+        block = numbers[start : start + wire.BLOCK]
+        block.view(np.float32)[:] = block + 1
+    return numbers.view(np.float32)

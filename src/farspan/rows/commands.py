@@ -7,18 +7,17 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from farspan.errors import Conflict, Forbidden, NotFound, Refused, TooLarge, Unavailable
-from farspan.rows import fingerprint
+from farspan.rows import fingerprint, losses
 from farspan.rows.api import BlockingRow, Dataset, Quarantine, Receipt
 from farspan.rows.batch import Op
 from farspan.rows.records import SLOTS
-from farspan.rows.state import File, Ledger, Piece, Purge, Segment, State
+from farspan.rows.state import KEPT_RECEIPTS, File, Ledger, Piece, Purge, Segment, State
 from farspan.sitelog.table import Entry
 from farspan.specs import Cut
 from farspan.steady import Instant
 
 MAX_DATASETS = 1000
 MAX_QUARANTINES = 10_000
-KEPT_RECEIPTS = 100_000  # a dataset; a retry of an older batch would load it again
 KEPT_SEALS = 1000
 KEPT_PURGES = 1000  # finished ones
 KEPT_FINGERPRINTS = 2000
@@ -103,8 +102,6 @@ class Record(Change):
             return receipt
         _check_fresh(state, self.file)
         now = ledger.stamp(entry.time_us, self.proposed)
-        segment = Segment(0, SLOTS, SLOTS, now, now, self.rows, self.entries)
-        ledger.segments[_add_file(state, self.file)] = segment
         purge = Purge(now, self.rows, self.asked_us, self.erase_within_us)
         if self.op == "erase":
             ledger.purges[self.batch_id] = purge
@@ -119,8 +116,33 @@ class Record(Change):
             digest=self.file.digest,
             erased_by_us=purge.deadline_us if self.op == "erase" else None,
         )
+        ledger.segments[_add_file(state, self.file)] = _segment_of(receipt)
         _keep_newest(ledger.receipts, KEPT_RECEIPTS)
         return receipt
+
+
+class Resent(Change):
+    """Hold a batch that went into a lost file. Once all are back, they replace its group."""
+
+    dataset: str
+    batch_id: str
+    file: File
+    lost: str  # a file of the group
+
+    def apply(self, state: State, entry: Entry) -> None:
+        ledger = state.ledger(self.dataset)
+        for files, receipts in losses.groups(state, ledger, [self.lost]):
+            if receipts is None or ledger.receipts.get(self.batch_id) not in receipts:
+                return
+            if self.batch_id not in ledger.resent:
+                _check_fresh(state, self.file)
+                ledger.resent[self.batch_id] = _add_file(state, self.file)
+            if all(receipt.batch_id in ledger.resent for receipt in receipts):
+                for receipt in receipts:
+                    ledger.segments[ledger.resent.pop(receipt.batch_id)] = _segment_of(receipt)
+                for name in files:
+                    del ledger.segments[name], state.files[name]
+                ledger.generation += 1
 
 
 class SetSeal(Change):
@@ -311,6 +333,8 @@ class Swap(Change):
             ledger.segments[_add_file(state, file)] = segment
         if self.compacted:
             ledger.compacted = self.compacted
+            while ledger.resent:  # nothing is lost any more, and they may hold erased rows
+                del state.files[ledger.resent.popitem()[1]]
             for purge in ledger.purges.values():
                 if not purge.rewritten_index and purge.time_us <= self.compacted[1]:
                     purge.rewritten_index, purge.rewritten_epoch = entry.index, state.epoch
@@ -369,6 +393,7 @@ Command = (
     Declare
     | Yield
     | Record
+    | Resent
     | SetSeal
     | Pin
     | Keep
@@ -387,6 +412,11 @@ Command = (
 
 def apply(state: State, command: Command, entry: Entry) -> Any:
     return command.apply(state, entry)
+
+
+def _segment_of(receipt: Receipt) -> Segment:
+    time_us = receipt.time_us
+    return Segment(0, SLOTS, SLOTS, time_us, time_us, receipt.rows, receipt.entries)
 
 
 def _check_fresh(state: State, file: File) -> None:

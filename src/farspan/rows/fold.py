@@ -4,10 +4,18 @@ Entries of one column are added without rounding, as a few non-overlapping float
 (Shewchuk's expansions). Stored rows keep all the terms. Only a shard rounds them, once.
 """
 
+import math
+from collections.abc import Iterator
+from itertools import pairwise
+from typing import NamedTuple
+
 import numpy as np
 from numpy.typing import NDArray
 
-from farspan.kernels.jit import kernel
+from farspan.errors import TooLarge, Unavailable
+from farspan.kernels.jit import element, kernel
+from farspan.rows.packing import read_entries
+from farspan.rows.planes import Numbers
 from farspan.rows.records import (
     ADD,
     ENTRIES,
@@ -18,34 +26,71 @@ from farspan.rows.records import (
     TIDY,
     Offsets,
     Words,
-    columns_at,
+    entries_at,
     get_long,
-    read_entries,
+    longs,
     stamp_of,
     write_entries,
 )
 
 Floats = NDArray[np.float64]
-Scratch = tuple[Offsets, Floats, Floats]  # each with room for one row's entries
+Scratch = tuple[Numbers, Floats, Offsets, Floats, Offsets]  # four for a row's entries; a tally
+
+SLICE_ENTRIES = 2**18  # that are plain at one time, unless one row has more
+SUM_BYTES = 64  # of memory for each entry of a row that is being sorted and summed
 
 _POSITION_BITS = 31
+_DIGIT_BITS = 7
+_FEW = 24  # entries, which need no radix sort
+
+
+class Rules(NamedTuple):
+    """Versions stay apart if they are later than the horizon, or if a fence lies between them."""
+
+    horizon_us: int  # the caller must have every version up to it
+    fences: Offsets = np.empty(0, np.int64)  # cutoffs that are still in use
+    rounded: bool = False
 
 
 def fold(
-    words: Words, records: Offsets, fences: Offsets, horizon_us: int, rounded: bool
-) -> tuple[Words, Offsets]:
-    """Fold `records`, which are in hash order. Return the words, with new records, and the result.
+    words: Words, records: Offsets, rules: Rules, spare_bytes: float = math.inf
+) -> Iterator[tuple[Words, Offsets]]:
+    """Fold `records`, which are in hash order, a slice at a time.
 
-    Versions stay apart if they are later than the horizon, or if a fence (a cutoff that is still
-    in use) lies between them. The caller must have every version up to the horizon.
+    Yields the words, with new records at their end, and the slice's result. The next slice
+    overwrites those.
     """
     _order_versions(words, records)
-    end, (new_words, entries) = len(words), _room_needed(words, records)
+    parts = [records[each] for each in slices(longs(words, records), words[records + ENTRIES])]
+    end, (new_words, entries) = len(words), np.max([_room_needed(words, p) for p in parts], axis=0)
+    check_room(entries, SUM_BYTES, spare_bytes)
     if new_words:
         words, old = np.empty(end + new_words, np.uint32), words
         words[:end] = old
-    scratch = np.empty(entries, np.int64), np.empty(entries), np.empty(entries)
-    return words, records[: _fold(words, end, records, fences, horizon_us, rounded, scratch)]
+    rooms = [np.empty(entries, dtype) for dtype in (np.uint32, np.float64, np.int64, np.float64)]
+    scratch = (*rooms, np.empty(2**_DIGIT_BITS, np.int64))
+    for part in parts:
+        count = _fold(words, end, part, rules.fences, rules.horizon_us, rules.rounded, scratch)
+        if count < 0:
+            raise Unavailable("a stored row is malformed")
+        yield words, part[:count]
+
+
+def slices(hashes: NDArray[np.uint64], entries: NDArray[np.integer]) -> list[slice]:
+    """One or more runs of about SLICE_ENTRIES. They keep equal hashes together, which ascend."""
+    ends = np.cumsum(entries + HEAD, dtype=np.int64)
+    cuts = ends.searchsorted(np.arange(SLICE_ENTRIES, ends.max(initial=0), SLICE_ENTRIES))
+    starts = sorted({0, *hashes.searchsorted(hashes[cuts]).tolist()})
+    return [slice(*each) for each in pairwise([*starts, len(hashes)])]
+
+
+def check_room(entries: int, entry_bytes: int, spare_bytes: float) -> None:
+    """Raise TooLarge if a row that is longer than a slice needs more than the spare memory."""
+    if entries > 2 * SLICE_ENTRIES and entries * entry_bytes > spare_bytes:
+        raise TooLarge(
+            f"a row of about {entries:,} entries needs {entries * entry_bytes:,} bytes to be "
+            f"stored, and this node can spare {spare_bytes:,.0f}; send it in several `add` batches"
+        )
 
 
 @kernel
@@ -62,7 +107,7 @@ def _room_needed(words: Words, records: Offsets) -> tuple[int, int]:
             size, entries, sums = 0, 0, False
         sums |= flags & TIDY == 0
         entries += words[record + ENTRIES]
-        size += columns_at(words, record) - record + 3 * words[record + ENTRIES]
+        size += entries_at(words, record) - record + 3 * words[record + ENTRIES]
         most_entries = max(most_entries, entries if sums else 0)
     return total_words + (size if sums else 0), most_entries
 
@@ -98,6 +143,8 @@ def _fold(
             records[count] = last
         else:
             merged, end = end, _merge(words, end, records[base:stop], rounded, scratch)
+            if end < 0:
+                return -1
             records[count] = merged
         count += 1
     return count
@@ -118,7 +165,7 @@ def _compare_keys(words: Words, a: int, b: int) -> int:
         return 1
     difference = int(np.int64(words[a + FLAGS] & KEY_BYTES) - (words[b + FLAGS] & KEY_BYTES))
     word = HEAD
-    while difference == 0 and a + word < columns_at(words, a):
+    while difference == 0 and a + word < entries_at(words, a):
         difference = int(np.int64(words[a + word]) - np.int64(words[b + word]))
         word += 1
     return difference
@@ -142,14 +189,16 @@ def _order_versions(words: Words, records: Offsets) -> None:
 
 @kernel
 def _merge(words: Words, target: int, versions: Offsets, rounded: bool, scratch: Scratch) -> int:
-    """Write the sum of a row's versions as one record, and return its end."""
-    order, values, terms = scratch
+    """Write the sum of a row's versions as one record. Return its end, or -1 if it cannot."""
+    columns, values, order, terms, tally = scratch
     total = 0
     for version in versions:
-        total += read_entries(words, version, order[total:], values[total:])
+        first, total = total, total + words[version + ENTRIES]
+        if not read_entries(words, version, columns[first:total], values[first:total]):
+            return -1
     for i in range(total):
-        order[i] = order[i] << _POSITION_BITS | i
-    _sort(order[:total])
+        order[i] = np.int64(columns[i]) << _POSITION_BITS | i
+    _sort(order[:total], terms.view(np.int64)[:total], tally)
     count = i = 0
     while i < total:
         column, first = order[i] >> _POSITION_BITS, count
@@ -162,26 +211,40 @@ def _merge(words: Words, target: int, versions: Offsets, rounded: bool, scratch:
         for term in range(first, count):
             order[term] = column  # terms never outnumber the entries already read
     last = versions[-1]
-    for word in range(columns_at(words, last) - last):
+    for word in range(entries_at(words, last) - last):
         words[target + word] = words[last + word]
     words[target + FLAGS] = words[versions[0] + FLAGS] & (KEY_BYTES | ADD)
     return int(write_entries(words, target, order[:count], terms[:count]))
 
 
 @kernel
-def _sort(keys: Offsets) -> None:
-    """Shell sort: in place, quick on short rows, and with no quadratic case on sorted runs."""
-    gap = 1
-    while 3 * gap < len(keys):
-        gap = gap * 9 // 4 + 2
-    while gap:
-        for i in range(gap, len(keys)):
-            key, at = keys[i], i
-            while at >= gap and keys[at - gap] > key:
-                keys[at] = keys[at - gap]
-                at -= gap
-            keys[at] = key
-        gap = 0 if gap == 1 else max(1, (gap - 1) * 4 // 9)
+def _sort(keys: Offsets, spare: Offsets, tally: Offsets) -> None:
+    """Sort by the 28 bits above the position, stably."""
+    if len(keys) > _FEW:
+        for shift in range(_POSITION_BITS, _POSITION_BITS + 4 * _DIGIT_BITS, 2 * _DIGIT_BITS):
+            _sort_by_digit(keys, spare, tally, shift)
+            _sort_by_digit(spare, keys, tally, shift + _DIGIT_BITS)
+        return
+    for i in range(1, len(keys)):
+        key, at = keys[i], i
+        while at and keys[at - 1] > key:
+            keys[at] = keys[at - 1]
+            at -= 1
+        keys[at] = key
+
+
+@kernel
+def _sort_by_digit(keys: Offsets, target: Offsets, tally: Offsets, shift: int) -> None:
+    mask, start = len(tally) - 1, 0
+    for digit in range(len(tally)):
+        tally[digit] = 0
+    for key in keys:
+        tally[np.uint64(key >> shift & mask)] += 1
+    for digit in range(len(tally)):
+        tally[digit], start = start, start + tally[digit]
+    for key in keys:
+        place = element(tally, key >> shift & mask)
+        target[np.uint64(place)], tally[np.uint64(key >> shift & mask)] = key, place + 1
 
 
 @kernel

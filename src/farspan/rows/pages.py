@@ -23,12 +23,12 @@ from farspan.rows.records import Offsets, Words, mix
 Bytes = NDArray[np.uint8]
 Span = tuple[int, int]  # in words
 
+VERSION = 2  # in format 1 every record is plain
 PAGE_BYTES = 32 * 1024
 MAX_PAGES = 1024
-CACHED_TABLES = 2048
+CACHED_TABLES = 4096
 
 _MAGIC = b"FSRS"
-_VERSION = 1
 _PREAMBLE = struct.Struct("<4sIII")  # magic, version, pages, CRC-32 of the table
 _COLUMN_BYTES = 3 * 8  # the table has a column for each page, and one for the end
 
@@ -65,20 +65,28 @@ class Table(NamedTuple):
         return self.offsets[first], self.offsets[last] - self.offsets[first], checksum
 
 
-def count_for(size_words: int) -> int:
-    """How many pages to make: a power of two, so that pages end where shards do."""
-    return min(1 << (4 * size_words // PAGE_BYTES).bit_length(), MAX_PAGES)
+def even_bounds(size_words: int, start: int, stop: int) -> Offsets:
+    """Where pages begin and end. There is a power of two of them, so they end where shards do."""
+    count = min(1 << (4 * size_words // PAGE_BYTES).bit_length(), MAX_PAGES)
+    return start + (stop - start) * np.arange(count + 1) // count
+
+
+def bounds_for(slots: Words, size_words: int, start: int, stop: int) -> Offsets:
+    """Like `even_bounds`, but a few long records get a page each, so no read takes one in vain."""
+    if 2 * len(slots) >= min(MAX_PAGES, 16 * size_words // PAGE_BYTES):
+        return even_bounds(size_words, start, stop)
+    return np.unique(np.concatenate([[start, stop], slots, slots + np.int64(1)]))
 
 
 def head_words(pages: int) -> int:
     return (_PREAMBLE.size + (pages + 1) * _COLUMN_BYTES) // 4
 
 
-def write_head(words: Words, slots: Offsets, offsets: Offsets) -> None:
+def write_head(words: Words, slots: Offsets, offsets: Offsets, version: int) -> None:
     """Put the page table in front of a file's records."""
     table = np.stack([slots, offsets, np.zeros_like(slots)])
     _sum_pages(words, table[1], table[2])
-    head = _PREAMBLE.pack(_MAGIC, _VERSION, len(slots) - 1, zlib.crc32(table.data))
+    head = _PREAMBLE.pack(_MAGIC, version, len(slots) - 1, zlib.crc32(table.data))
     words[: offsets[0]] = np.frombuffer(head + table.tobytes(), np.uint32)
 
 
@@ -86,8 +94,8 @@ def parse_head(head: bytes, size_bytes: int) -> Table:
     if len(head) < _PREAMBLE.size or head[:4] != _MAGIC:
         raise Damaged("it is not a segment")
     _, version, pages, checksum = _PREAMBLE.unpack_from(head)
-    if version != _VERSION:
-        raise UnknownFormat(f"it has format {version}, and this release reads format {_VERSION}")
+    if not 1 <= version <= VERSION:
+        raise UnknownFormat(f"it has format {version}, and this release reads up to {VERSION}")
     listing = head[_PREAMBLE.size : 4 * head_words(pages)]
     if len(listing) != (pages + 1) * _COLUMN_BYTES or zlib.crc32(listing) != checksum:
         raise Damaged("its page table fails its checksum")
@@ -139,6 +147,9 @@ def _read(
 ) -> None:
     for i in range(len(plan)):
         target, offset = words[plan[i, 0] : plan[i, 1]], plan[i, 2]
+        if len(target) == 0:
+            intact[i] = plan[i, 3] == 0
+            continue
         file = _open(paths + i * path_bytes, _READ_ONLY)
         if file >= 0:
             size_bytes = _pread(file, target.ctypes.data, 4 * len(target), 4 * offset)

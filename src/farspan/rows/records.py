@@ -2,10 +2,11 @@
 
 A record is one version of one row:
 
-    key hash (2 words) | stamp (2) | entries (1) | key bytes + flags (1) | key | columns | values
+    key hash (2 words) | stamp (2) | entries (1) | key bytes + flags (1) | key | entries
 
 The stamp is the time of the receipt that made the version. Records are kept in hash order, so a
-range of hashes is one run of bytes. The hash's high word is the row's *slot*.
+range of hashes is one run of bytes. The hash's high word is the row's *slot*. Entries are plain
+while they are worked on, and in files of format 1. Else they are packed: see `packing`.
 """
 
 from typing import Any
@@ -19,14 +20,23 @@ Words = NDArray[np.uint32]
 Offsets = NDArray[np.int64]
 
 SLOTS = 2**32
+MAX_ROW_ENTRIES = 2**27  # of a sum, with all its terms
 SLOT, STAMP, ENTRIES, FLAGS, HEAD = 1, 2, 4, 5, 6  # word offsets in a record; the key is at HEAD
 KEY_BYTES = 0xFFFF  # the flags word's mask for the key's length
 ADD = 1 << 16  # adds to the version before; without ADD or ERASE, it replaces it
 ERASE = 1 << 17
 WIDE = 1 << 18  # values are float64, because one of them is not a float32
 TIDY = 1 << 19  # columns strictly ascend, and no value is zero
+PACKED = 1 << 20
+ONES = 1 << 21  # packed, and every value is 1
+COUNTS = 1 << 22  # packed, and every value is a whole number from 1 to 2**24
 
 _HIGH = np.uint64(32)
+
+
+def longs(words: Words, at: Offsets) -> NDArray[np.uint64]:
+    """The 64-bit fields at these offsets. At a record's own offset, that is its key hash."""
+    return words[at].astype(np.uint64) | words[at + 1].astype(np.uint64) << _HIGH
 
 
 @kernel
@@ -54,39 +64,25 @@ def stamp_of(words: Words, record: int) -> int:
 
 
 @kernel
-def columns_at(words: Words, record: int) -> int:
+def entries_at(words: Words, record: int) -> int:
     return record + HEAD + ((int(np.int64(words[record + FLAGS])) & KEY_BYTES) + 3) // 4
 
 
 @kernel
 def end_of(words: Words, record: int) -> int:
+    at = entries_at(words, record)
+    if words[record + FLAGS] & PACKED:
+        return int(at + 1 + np.int64(words[at]))
     entry_words = 3 if words[record + FLAGS] & WIDE else 2
-    return int(columns_at(words, record) + entry_words * np.int64(words[record + ENTRIES]))
-
-
-@kernel
-def read_entries(words: Words, record: int, columns: NDArray[Any], values: NDArray[Any]) -> int:
-    """Copy a record's entries to the start of two arrays, and return their number."""
-    count = int(np.int64(words[record + ENTRIES]))
-    stored = words[columns_at(words, record) :]
-    for i in range(count):
-        columns[i] = stored[i]
-    stored = stored[count:]
-    if words[record + FLAGS] & WIDE:
-        for i in range(count):
-            values[i] = np.uint64(get_long(stored, 2 * i)).view(np.float64)
-    else:
-        for i in range(count):
-            values[i] = np.uint32(stored[i]).view(np.float32)
-    return count
+    return int(at + entry_words * np.int64(words[record + ENTRIES]))
 
 
 @kernel
 def write_entries(words: Words, record: int, columns: NDArray[Any], values: NDArray[Any]) -> int:
-    """Finish a record that has its key and op, and return its end."""
+    """Finish a plain record that has its key and op, and return its end."""
     count = len(columns)
     wide, untidy = False, False
-    stored = words[columns_at(words, record) :]
+    stored = words[entries_at(words, record) :]
     for i in range(count):
         stored[i] = columns[i]
         wide |= np.float32(values[i]) != values[i]
@@ -120,15 +116,19 @@ def hash_texts(offsets: Offsets, data: NDArray[np.uint8], hashes: NDArray[np.uin
 
 
 @kernel
-def pack(
+def write_rows(
     words: Words,
     order: Offsets,
     hashes: NDArray[np.uint64],
     keys: tuple[Offsets, NDArray[np.uint8]],
     csr: tuple[Offsets, NDArray[np.int32], NDArray[Any]],
+    ones: NDArray[Any],
     op: int,
 ) -> int:
-    """Write a checked batch's rows, unstamped. `order` becomes their offsets; return their end."""
+    """Write a checked batch's rows, unstamped. `order` becomes their offsets; return their end.
+
+    `ones` stands in for the values if there are none.
+    """
     (key_offsets, key_data), (indptr, indices, values) = keys, csr
     end = np.int64(0)  # not a literal, for which numba would compile every callee again
     for position in range(len(order)):
@@ -137,12 +137,13 @@ def pack(
         set_long(words, end, hashes[row])
         set_long(words, end + STAMP, np.uint64(0))
         words[end + FLAGS] = len(key) | op
-        for word in range(end + HEAD, columns_at(words, end)):
+        for word in range(end + HEAD, entries_at(words, end)):
             words[word] = 0
         for i in range(len(key)):
             words[end + HEAD + i // 4] |= np.uint32(key[i]) << 8 * (i % 4)
         first, last = indptr[row], indptr[row + 1]
-        end = write_entries(words, end, indices[first:last], values[first:last])
+        numbers = values[first:last] if len(values) else ones[: last - first]
+        end = write_entries(words, end, indices[first:last], numbers)
     return int(end)
 
 
@@ -156,7 +157,7 @@ def scan(words: Words, runs: Offsets, cutoff_us: int, records: Offsets) -> int:
     for run in range(len(runs)):
         at, end, first_slot, stop_slot, stamp = runs[run]
         while at < end:
-            if at + HEAD > end or end_of(words, at) > end:
+            if not _is_whole(words, at, end):
                 return -1
             if stamp_of(words, at) == 0:
                 set_long(words, at + STAMP, np.uint64(stamp))
@@ -168,34 +169,8 @@ def scan(words: Words, runs: Offsets, cutoff_us: int, records: Offsets) -> int:
 
 
 @kernel
-def measure(words: Words, records: Offsets, bounds: Offsets) -> None:
-    """The boundaries that the records would have next to each other."""
-    bounds[0] = 0
-    for i, record in enumerate(records):
-        bounds[i + 1] = bounds[i] + end_of(words, record) - record
-
-
-@kernel
-def gather(words: Words, records: Offsets, bounds: Offsets, packed: Words) -> None:
-    for i, record in enumerate(records):
-        source, target = words[record:], packed[bounds[i] : bounds[i + 1]]
-        for word in range(len(target)):
-            target[word] = source[word]
-
-
-@kernel
-def unpack(
-    words: Words, records: Offsets, indices: NDArray[np.int32], values: NDArray[Any], width: int
-) -> bool:
-    """Fill a CSR matrix's entries, and say whether they are fit for the kernels."""
-    at, unfit = 0, False
-    for record in records:
-        columns, numbers = indices[at:], values[at:]
-        count = read_entries(words, record, columns, numbers)
-        for i in range(1, count):
-            unfit |= columns[i] <= columns[i - 1]
-        for i in range(count):
-            unfit |= not 0 < abs(numbers[i]) < np.inf
-        unfit |= count > 0 and (columns[0] < 0 or columns[count - 1] >= width)
-        at += count
-    return not unfit
+def _is_whole(words: Words, record: int, end: int) -> bool:
+    if record + HEAD > end or words[record + ENTRIES] > MAX_ROW_ENTRIES:
+        return False
+    packed = words[record + FLAGS] & PACKED != 0
+    return bool(entries_at(words, record) + packed <= end and end_of(words, record) <= end)

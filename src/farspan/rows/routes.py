@@ -40,7 +40,7 @@ if TYPE_CHECKING:
 
 MAX_NAMES_JSON_BYTES = 8 * MAX_ITEM_BYTES  # an escape takes six bytes for one
 # The memory that a request takes, as a multiple of the size of its batch or names.
-BINARY_FOOTPRINT, JSON_FOOTPRINT, NAMES_FOOTPRINT = 5, 12, 6
+JSON_FOOTPRINT, NAMES_FOOTPRINT = 12, 6
 
 Endpoint = Callable[[web.Request, str], Awaitable[object]]
 
@@ -118,10 +118,13 @@ def add_routes(rows: "RowService") -> None:
         batch_id, options = _batch_id(request), query(request, _PutQuery)
         if request.content_type == "application/json":
             limit = min(MAX_BATCH_BYTES, host.config.limits.max_json_bytes)
-            decode, footprint = json_batch.decode, JSON_FOOTPRINT
+            batch = await host.io(
+                json_batch.decode, await read_body(request, limit, JSON_FOOTPRINT)
+            )
         else:
-            limit, decode, footprint = MAX_BATCH_BYTES, Batch.decode, BINARY_FOOTPRINT
-        batch = await host.io(decode, await read_body(request, limit, footprint))
+            body = await read_body(request, MAX_BATCH_BYTES)
+            await reserve(request, Batch.footprint(body))
+            batch = await host.io(Batch.decode, body)
         return await rows.put(dataset, batch_id, batch, options.erase_within_s)
 
     @route("GET", "/batches/{batch}", "loader")

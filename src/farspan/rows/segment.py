@@ -1,7 +1,8 @@
 """Segments: immutable files of records, in checksummed pages that are found by slot."""
 
 import hashlib
-from collections.abc import Sequence
+import math
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -9,18 +10,18 @@ from numpy.typing import NDArray
 
 from farspan.errors import Unavailable
 from farspan.kernels.jit import frozen
-from farspan.rows import pages, records
+from farspan.rows import packing, pages, records
 from farspan.rows.api import RowShard
 from farspan.rows.batch import Batch
-from farspan.rows.fold import fold
+from farspan.rows.fold import Rules, check_room, fold, slices
 from farspan.rows.pages import Bytes
-from farspan.rows.records import ENTRIES, FLAGS, HEAD, SLOT, SLOTS, Offsets, Words
+from farspan.rows.records import ENTRIES, FLAGS, HEAD, SLOT, SLOTS, Offsets, Words, longs
 from farspan.rows.texts import Texts, offsets_of
 
 FOREVER_US = 2**62
 
 _OP_FLAGS = {"replace": 0, "add": records.ADD, "erase": records.ERASE}
-_NO_FENCES = np.empty(0, np.int64)
+_PLAIN_BYTES = 32  # of memory for each entry of a row that is being packed
 
 
 class Built(NamedTuple):
@@ -50,6 +51,16 @@ class Runs(NamedTuple):
     runs: Sequence[Run]
 
 
+class Slice(NamedTuple):
+    """Records in hash order, next to each other."""
+
+    words: Words
+    starts: Offsets
+
+    def field(self, offset: int) -> Words:
+        return self.words[self.starts + offset]
+
+
 def digest_of(content: Bytes | bytes) -> str:
     return hashlib.sha256(memoryview(content)).hexdigest()[:32]  # type: ignore[arg-type]
 
@@ -60,57 +71,81 @@ def hash_keys(keys: Texts) -> NDArray[np.uint64]:
     return hashes
 
 
-def from_batch(batch: Batch) -> Built:
-    """Sort a batch's rows and entries, and sum its duplicates."""
+def from_batch(batch: Batch, version: int = pages.VERSION, spare_bytes: float = math.inf) -> Built:
+    """Sort a batch's rows and entries, and sum its duplicates.
+
+    Format 1 gives the content that 0.1.0's receipts have the digest of.
+    """
     hashes = hash_keys(batch.keys)
-    size = (HEAD + 1) * batch.rows + len(batch.keys.data) // 4
-    size += batch.entries + batch.values.nbytes // 4
-    words = np.empty(size, np.uint32)
-    packed = np.argsort(hashes)
-    end = records.pack(
-        words,
-        packed,
-        hashes,
-        (frozen(batch.keys.offsets), frozen(batch.keys.data)),
-        (frozen(batch.indptr), frozen(batch.indices), frozen(batch.values)),
-        _OP_FLAGS[batch.op],
-    )
-    return _build(*fold(words[:end], packed, _NO_FENCES, -1, False), 0, SLOTS)
+    order = np.argsort(hashes)
+    lengths, key_words = np.diff(batch.indptr)[order], (np.diff(batch.keys.offsets)[order] + 3) // 4
+    keys = frozen(batch.keys.offsets), frozen(batch.keys.data)
+    values = batch.values[:0] if batch.is_binary else batch.values
+    csr = frozen(batch.indptr), frozen(batch.indices), frozen(values)
+    parts: list[Slice] = []
+    for rows in slices(hashes[order], lengths + key_words):
+        entries, written = int(lengths[rows].sum()), order[rows].copy()
+        check_room(entries, _PLAIN_BYTES, spare_bytes)
+        size = HEAD * len(written) + key_words[rows].sum() + (1 + values.itemsize // 4) * entries
+        words = np.empty(size, np.uint32)
+        ones = np.ones(0 if len(values) else lengths[rows].max(initial=0), values.dtype)
+        end = records.write_rows(
+            words, written, hashes, keys, csr, frozen(ones), _OP_FLAGS[batch.op]
+        )
+        parts += _gather(fold(words[:end], written, Rules(-1), spare_bytes), packs=version > 1)
+    return _build(parts, 0, SLOTS, version)
 
 
 def merge(runs: Runs, start: int, stop: int, fences: Sequence[int], horizon_us: int) -> Built:
-    """One segment for the slots from `start` to `stop`, folded as `fold` describes."""
-    return _build(*_fold(runs, FOREVER_US, fences, horizon_us, rounded=False), start, stop)
+    """One segment for the slots from `start` to `stop`, folded as `Rules` describes."""
+    rules = Rules(horizon_us, np.array(sorted(fences), np.int64))
+    return _build(_gather(fold(*_scan(runs, FOREVER_US), rules)), start, stop, pages.VERSION)
 
 
-def snapshot(runs: Runs, cutoff_us: int, columns: int, without: Sequence[int]) -> RowShard:
+def rows_at(runs: Runs, cutoff_us: int, without: Sequence[int] = ()) -> list[Slice]:
     """The rows as they were at the cutoff, except those whose key hash is in `without`."""
-    words, kept = _fold(runs, cutoff_us, (), FOREVER_US, rounded=True)
-    hashes = _longs(words, kept)
+    words, found = _scan(runs, cutoff_us)
     if without:
-        wanted = ~np.isin(hashes, np.array(without, np.uint64))
-        kept, hashes = kept[wanted], hashes[wanted]
-    indptr = offsets_of(words[kept + ENTRIES])
-    wide = np.any(words[kept + FLAGS] & records.WIDE)
-    indices = np.empty(indptr[-1], np.int32)
-    values = np.empty(indptr[-1], np.float64 if wide else np.float32)
-    if not records.unpack(words, kept, indices, values, columns):
-        raise Unavailable(f"a stored row is malformed, or has a column past {columns - 1}")
-    return RowShard(hashes, indptr, indices, values)
+        found = found[~np.isin(longs(words, found), np.array(without, np.uint64))]
+    return _gather(fold(words, found, Rules(FOREVER_US, rounded=True)))
+
+
+def shard_for(parts: Sequence[Slice]) -> RowShard:
+    """A shard of these rows, whose entries `unpack` has yet to fill in."""
+    hashes = np.concatenate([longs(*part) for part in parts])
+    lengths = np.concatenate([part.field(ENTRIES) for part in parts])
+    flags = np.concatenate([part.field(FLAGS) for part in parts])[lengths > 0]
+    indptr = offsets_of(lengths)
+    if np.all(flags & records.ONES):
+        values = np.broadcast_to(np.float32(1), indptr[-1])
+    else:
+        values = np.empty(indptr[-1], np.float64 if np.any(flags & records.WIDE) else np.float32)
+    return RowShard(hashes, indptr, np.empty(indptr[-1], np.int32), values)
+
+
+def unpack(parts: Sequence[Slice], shard: RowShard, first_row: int, columns: int) -> None:
+    """Fill in the entries of some consecutive parts of a shard."""
+    values = shard.values if shard.values.flags.writeable else np.empty(0, np.float32)
+    for words, starts in parts:
+        at = shard.indptr[first_row]
+        if not packing.unpack(
+            words, starts, shard.indices[at:].view(np.uint32), values[at:], columns
+        ):
+            raise Unavailable(f"a stored row is malformed, or has a column past {columns - 1}")
+        first_row += len(starts)
 
 
 def key_of(runs: Runs, key_hash: int) -> str | None:
     """The key of the row that has this hash now, if there is one."""
-    words, kept = _fold(runs, FOREVER_US, (), FOREVER_US, rounded=True)
-    for record in kept[_longs(words, kept) == np.uint64(key_hash)]:
-        key = words[record + HEAD :].view(np.uint8)[: words[record + FLAGS] & records.KEY_BYTES]
-        return key.tobytes().decode()
+    for words, starts in rows_at(runs, FOREVER_US):
+        for record in starts[longs(words, starts) == np.uint64(key_hash)]:
+            key = words[record + HEAD :].view(np.uint8)[: words[record + FLAGS] & records.KEY_BYTES]
+            return key.tobytes().decode()
     return None
 
 
-def _fold(
-    runs: Runs, cutoff_us: int, fences: Sequence[int], horizon_us: int, rounded: bool
-) -> tuple[Words, Offsets]:
+def _scan(runs: Runs, cutoff_us: int) -> tuple[Words, Offsets]:
+    """The runs' words, and their records up to the cutoff, in hash order."""
     table = np.array(sorted(runs.runs, key=lambda run: run.stamp_us), np.int64).reshape(-1, 5)
     end = sum(map(len, runs.buffers))
     begins, ends = table[:, 0], table[:, 1]
@@ -121,28 +156,36 @@ def _fold(
     count = records.scan(words, table, cutoff_us, found)
     if count < 0:
         raise Unavailable("a stored row runs past the end of its page")
-    ordered = found[np.argsort(_longs(words, found[:count]), kind="stable")]
-    return fold(words, ordered, np.array(sorted(fences), np.int64), horizon_us, rounded)
+    return words, found[np.argsort(longs(words, found[:count]), kind="stable")]
 
 
-def _build(words: Words, kept: Offsets, start: int, stop: int) -> Built:
-    bounds = np.empty(len(kept) + 1, np.int64)
-    records.measure(words, kept, bounds)
-    count = pages.count_for(int(bounds[-1]))
-    head = pages.head_words(count)
-    content = np.empty(head + bounds[-1], np.uint32)
-    records.gather(words, kept, bounds, content[head:])
-    slots = start + (stop - start) * np.arange(count + 1) // count
-    pages.write_head(content, slots, head + bounds[np.searchsorted(words[kept + SLOT], slots)])
-    stamps = _longs(words, kept + records.STAMP)
+def _gather(folded: Iterable[tuple[Words, Offsets]], packs: bool = True) -> list[Slice]:
+    parts = []
+    for words, kept in folded:
+        size, longest = packing.room_needed(words, kept)
+        target, bounds = np.empty(size, np.uint32), np.empty(len(kept) + 1, np.int64)
+        packing.gather(words, kept, target, bounds, np.empty(longest, np.uint32), packs)
+        parts.append(Slice(target[: bounds[-1]].copy() if longest else target, bounds[:-1]))
+    return parts
+
+
+def _build(parts: Sequence[Slice], start: int, stop: int, version: int) -> Built:
+    bases = offsets_of(np.array([len(part.words) for part in parts]))
+    starts = [part.starts + base for part, base in zip(parts, bases, strict=False)]
+    offsets, slots = np.concatenate([*starts, bases[-1:]]), [part.field(SLOT) for part in parts]
+    if version > 1:
+        bounds = pages.bounds_for(np.concatenate(slots), int(bases[-1]), start, stop)
+    else:
+        bounds = pages.even_bounds(int(bases[-1]), start, stop)
+    head = np.empty(pages.head_words(len(bounds) - 1), np.uint32)
+    content = np.concatenate([head, *(part.words for part in parts)])
+    firsts = np.concatenate(slots).searchsorted(bounds)
+    pages.write_head(content, bounds, len(head) + offsets[firsts], version)
+    stamps = np.concatenate([longs(words, at + records.STAMP) for words, at in parts])
     return Built(
         content.view(np.uint8),
-        rows=len(kept),
-        entries=int(words[kept + ENTRIES].sum()),
+        rows=len(stamps),
+        entries=sum(int(part.field(ENTRIES).sum()) for part in parts),
         first_us=int(stamps.min(initial=FOREVER_US)),
         last_us=int(stamps.max(initial=0)),
     )
-
-
-def _longs(words: Words, at: Offsets) -> NDArray[np.uint64]:
-    return words[at].astype(np.uint64) | words[at + 1].astype(np.uint64) << np.uint64(32)

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from farspan.config import COPIES
 from farspan.errors import NotFound, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import commands, fingerprint, segment
+from farspan.rows import commands, fingerprint, losses, pages, segment
 from farspan.rows.api import (
     ERASE_WITHIN_S,
     BlockingRow,
@@ -28,7 +28,9 @@ from farspan.rows.catalogue import Catalogues
 from farspan.rows.compaction import Compactor
 from farspan.rows.records import SLOTS
 from farspan.rows.repair import Repairer
+from farspan.rows.resending import take_again
 from farspan.rows.routes import add_routes
+from farspan.rows.segment import Built
 from farspan.rows.shards import Shards, overlapping
 from farspan.rows.state import Ledger
 from farspan.rows.store import Store
@@ -77,17 +79,23 @@ class RowService:
     ) -> Receipt:
         """Fsync a batch on two nodes, then enter it in the site log."""
         host, store = self.host, self.store
+        if erasing := batch.op == "erase":
+            await store.reserves.release_where_full()
         needed = await host.io(lambda: int(batch.indices.max(initial=-1)) + 1)
         ledger = store.state.ledgers.get(dataset)
         if not host.log.caught_up or ledger is None or ledger.dataset.columns < needed:
             await host.log.sync()
             await host.io(batch.check_width, self.dataset(dataset).columns)
         async with self._room:
-            built = await host.compute(segment.from_batch, batch)
-            digest = await host.io(segment.digest_of, built.content)
-            if receipt := self._ledger(dataset).receipt_for(batch_id, digest):
+            built, digest = await self._build(batch)
+            receipt = self.receipt(dataset, batch_id)
+            if receipt and receipt.digest != digest:  # 0.1.0 may have given it
+                built, digest = await self._build(batch, version=1)
+            receipt = self._ledger(dataset).receipt_for(batch_id, digest)
+            await take_again(store, dataset, batch_id, built.content, digest)
+            if receipt:
                 return receipt
-            file = await store.save(built.content, digest)
+            file = await store.save(built.content, digest, urgent=erasing)
         sizes, times_us = (built.rows, built.entries), (host.now_us(), int(erase_within_s * 1e6))
         record = commands.Record(
             dataset, batch_id, batch.op, file, *sizes, *times_us, host.steady()
@@ -221,7 +229,8 @@ class RowService:
         """What the site stores of a dataset, how safely, and how far its erasures have come."""
         state, ledger, live = self.store.state, self._ledger(dataset), set(self.host.log.live())
         files = [state.files[f] for f in [*ledger.segments, *(p.file for p in ledger.pieces)]]
-        copies = [len(live.intersection(file.copies) - set(file.damaged)) for file in files]
+        copies = [len(file.intact_on(live)) for file in files]
+        lost = losses.unreadable(state, ledger.segments, live)
         members = self.host.log.members()
         erasures = [
             Erasure(
@@ -244,7 +253,13 @@ class RowService:
             history_from_us=ledger.horizon_us,
             seals=[Seal(dataset, *seal) for seal in ledger.seals.items()],
             erasures=erasures,
+            batches_to_send=losses.batches_to_send(state, ledger, lost) if lost else [],
         )
+
+    async def _build(self, batch: Batch, version: int = pages.VERSION) -> tuple[Built, str]:
+        spare_bytes = self.host.config.memory_bytes // 4
+        built = await self.host.compute(segment.from_batch, batch, version, spare_bytes)
+        return built, await self.host.io(segment.digest_of, built.content)
 
     async def _pin(self, pin: commands.Pin) -> Cut:
         failpoint("rows.before_cut")

@@ -1,24 +1,21 @@
 """Builds shards from the segments that overlap them, in parts of bounded size."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Sequence
-from itertools import pairwise
+from collections.abc import Callable, Iterable
+from itertools import accumulate, chain, pairwise
 from typing import TypeVar
-
-import numpy as np
 
 from farspan.concurrency import together
 from farspan.errors import BadInput, Unavailable
 from farspan.rows import segment
 from farspan.rows.api import RowShard
 from farspan.rows.records import SLOTS
-from farspan.rows.segment import Run, Runs
+from farspan.rows.segment import Run, Runs, Slice
 from farspan.rows.state import Segment, State
 from farspan.rows.store import Range, Store
-from farspan.rows.texts import offsets_of
 from farspan.specs import Cut
 
-PART_BYTES = 32 * 2**20  # of stored rows; a part needs about four times that while it is built
+PART_BYTES = 32 * 2**20  # of stored rows; a part needs about three times that while it is built
 PARTS_IN_MEMORY_BUDGET = 16
 READ_ATTEMPTS = 8  # each after compaction or repair has moved files under the reader
 
@@ -29,10 +26,10 @@ class Shards:
     def __init__(self, store: Store) -> None:
         self._store = store
         config = store.host.config
-        budget_bytes = config.memory_bytes // PARTS_IN_MEMORY_BUDGET
-        self.part_bytes = min(PART_BYTES, max(2**20, budget_bytes // 2))
+        budget_bytes = max(2**21, config.memory_bytes // PARTS_IN_MEMORY_BUDGET)
+        self.part_bytes = min(PART_BYTES, budget_bytes // 2)
         parts = min(budget_bytes // self.part_bytes, config.threads + 2)
-        self._room = asyncio.Semaphore(max(1, parts))
+        self._room = asyncio.Semaphore(parts)
 
     async def shard(self, cut: Cut, index: int, count: int) -> RowShard:
         """Shard `index` of `count`, which is a power of two."""
@@ -45,16 +42,23 @@ class Shards:
             await store.host.log.sync()
         start, stop = SLOTS * index // count, SLOTS * (index + 1) // count
         files = overlapping(store.state, cut.dataset, start, stop, cut.cutoff_us)
-        ranges = split(start, stop, stored_bytes(store.state, files, start, stop), self.part_bytes)
+        size_bytes = stored_bytes(store.state, files, start, stop)
         without = store.state.ledger(cut.dataset).quarantined(cut.cutoff_us)
 
-        def build(runs: Runs) -> RowShard:
-            return segment.snapshot(runs, cut.cutoff_us, cut.columns, without)
+        def fold(runs: Runs) -> list[Slice]:
+            return segment.rows_at(runs, cut.cutoff_us, without)
 
         parts = await together(
-            self._latest(cut.dataset, *slots, cut.cutoff_us, build) for slots in ranges
+            self._latest(cut.dataset, *slots, cut.cutoff_us, fold)
+            for slots in split(start, stop, size_bytes, self.part_bytes)
         )
-        return parts[0] if len(parts) == 1 else await store.host.compute(_stack, parts)
+        shard = await store.host.compute(segment.shard_for, list(chain(*parts)))
+        firsts = accumulate((sum(len(each.starts) for each in part) for part in parts), initial=0)
+        await together(
+            store.host.compute(segment.unpack, part, shard, first_row, cut.columns)
+            for part, first_row in zip(parts, firsts, strict=False)
+        )
+        return shard
 
     async def key_of(self, dataset: str, key_hash: int) -> str | None:
         """The key behind a hash, unless that row is erased."""
@@ -126,9 +130,3 @@ def split(start: int, stop: int, size_bytes: int, part_bytes: int) -> list[tuple
 
 def _copies(state: State, files: Iterable[str]) -> list[dict[str, str] | None]:
     return [state.files[file].copies if file in state.files else None for file in files]
-
-
-def _stack(parts: Sequence[RowShard]) -> RowShard:
-    hashes, indptrs, indices, values = zip(*parts, strict=True)
-    indptr = offsets_of(np.concatenate([np.diff(each) for each in indptrs]))
-    return RowShard(np.concatenate(hashes), indptr, np.concatenate(indices), np.concatenate(values))

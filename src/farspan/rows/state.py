@@ -1,5 +1,7 @@
 """The row service's table in the site log. It holds no row key and no entry."""
 
+from collections.abc import Collection
+
 from msgspec import Struct
 
 from farspan.errors import Conflict, NotFound, Refused
@@ -7,6 +9,7 @@ from farspan.rows.api import BlockingRow, Dataset, Quarantine, Receipt
 from farspan.specs import Cut
 from farspan.steady import Instant, Moment
 
+KEPT_RECEIPTS = 100_000  # a dataset; a retry of an older batch would load it again
 KEPT_STAMPS = 2**16  # a dataset; beyond that, the older ones are thinned out
 
 
@@ -17,6 +20,10 @@ class File(Struct):
     size_bytes: int
     copies: dict[str, str]  # node -> the copy's file name there, which is never used again
     damaged: list[str] = []  # nodes whose copy is missing or corrupt
+
+    def intact_on(self, nodes: Collection[str]) -> list[str]:
+        """Those of the nodes that have a copy with no known fault."""
+        return [node for node in self.copies if node in nodes and node not in self.damaged]
 
 
 class Segment(Struct):
@@ -87,6 +94,7 @@ class Ledger(Struct):
     compacted: tuple[int, int] = (0, 0)  # the two fields above, as of the last full compaction
     generation: int = 0  # counts compaction steps
     stamps: list[Stamp] = []  # oldest first
+    resent: dict[str, str] = {}  # batch id -> a file that waits to stand in for a lost one
 
     def stamp(self, time_us: int, proposed: Instant | None = None) -> int:
         """The time of a new change: after every earlier change and cutoff."""

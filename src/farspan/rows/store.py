@@ -20,6 +20,7 @@ from farspan.rows import pages
 from farspan.rows.commands import Command, apply
 from farspan.rows.pages import Bytes, Span
 from farspan.rows.records import Words
+from farspan.rows.reserve import Reserves
 from farspan.rows.segment import digest_of
 from farspan.rows.state import File, State
 from farspan.sitelog.host import Host
@@ -36,6 +37,7 @@ Copy = Annotated[str, Meta(pattern=COPY_PATTERN)]
 class Write(Struct, array_like=True):
     copy: Copy
     content: np.ndarray
+    urgent: bool = False  # it may use the disk's reserve
 
 
 class Range(Struct, array_like=True, frozen=True):
@@ -60,6 +62,7 @@ class Whole(Struct, array_like=True):
 WRITE: Method[Write, None] = Method("rows.write", Write, type(None))
 READ_PAGES: Method[list[Range], Pages] = Method("rows.read_pages", list[Range], Pages)
 READ_WHOLE: Method[Whole, Bytes] = Method("rows.read_whole", Whole, np.ndarray)
+CHECK: Method[Whole, None] = Method("rows.check", Whole, type(None))
 
 
 class Store:
@@ -70,6 +73,8 @@ class Store:
         self.table = host.log.table("rows", State, Command, State(), apply)
         self.folder = host.config.data_dir / "rows"
         self.suspects: set[str] = set()  # copies here that a read found missing or damaged
+        self.reserves = Reserves(host)
+        host.rpc.serve(CHECK, self._check_here)
         host.rpc.serve(WRITE, self._write_here)
         host.rpc.serve(READ_PAGES, self._read_pages_here)
         host.rpc.serve(READ_WHOLE, self.read_own)
@@ -78,11 +83,13 @@ class Store:
     def state(self) -> State:
         return self.table.state
 
-    async def save(self, content: Bytes, digest: str) -> File:
+    async def save(self, content: Bytes, digest: str, urgent: bool = False) -> File:
         """Fsync the content on two nodes. It is garbage unless the log names it soon."""
-        return File(digest, len(content), await self.write(content, COPIES))
+        return File(digest, len(content), await self.write(content, COPIES, urgent=urgent))
 
-    async def write(self, content: Bytes, count: int, avoid: Sequence[str] = ()) -> dict[str, str]:
+    async def write(
+        self, content: Bytes, count: int, avoid: Sequence[str] = (), urgent: bool = False
+    ) -> dict[str, str]:
         """Fsync `count` new copies, passing over nodes that fail or are slow."""
         log = self.host.log
         if len(self.open_nodes()) < COPIES:
@@ -103,7 +110,7 @@ class Store:
                     )
                 while spare and len(copies) + len(writing) < count + slow:
                     node, copy = spare.pop(), f"{self.state.epoch}-{secrets.token_hex(12)}"
-                    call = self.ask(node, WRITE, Write(copy, content), CALL_TIMEOUT_S)
+                    call = self.ask(node, WRITE, Write(copy, content, urgent), CALL_TIMEOUT_S)
                     writing[asyncio.create_task(call)] = node, copy
                 done, _ = await asyncio.wait(
                     writing, timeout=_patience_s(len(content)), return_when="FIRST_COMPLETED"
@@ -160,10 +167,17 @@ class Store:
 
     async def read_whole(self, name: str) -> Bytes:
         """A checked file."""
+        return await self._ask_a_holder(name, READ_WHOLE)
+
+    async def check(self, name: str) -> None:
+        """Raise Unavailable unless some copy of a file reads back whole."""
+        await self._ask_a_holder(name, CHECK)
+
+    async def _ask_a_holder(self, name: str, method: Method[Whole, Answer]) -> Answer:
         (choices,), file = self._by_preference([name]), self.state.files[name]
         for (node, copy), timeout_s in zip(cycle(choices), _timeouts_s(file.size_bytes)):
             with suppress(Unavailable):
-                return await self.ask(node, READ_WHOLE, Whole(copy, file.digest), timeout_s)
+                return await self.ask(node, method, Whole(copy, file.digest), timeout_s)
         raise self._unreadable(choices)
 
     async def ask(
@@ -215,8 +229,12 @@ class Store:
         places = " and ".join(f"{copy} on node {node}" for node, copy in sorted(copies))
         return Unavailable(
             f"no intact copy of a file of rows can be read at site {self.host.config.site}; "
-            f"its copies are {places}"
+            f"its copies are {places}. If they are lost, `farspan dataset show` there says what "
+            "to load again"
         )
+
+    async def _check_here(self, whole: Whole) -> None:
+        await self.read_own(whole)
 
     async def _write_here(self, write: Write) -> None:
         if self.state.expired(write.copy):
@@ -225,6 +243,8 @@ class Store:
 
     def _write(self, write: Write) -> None:
         failpoint("rows.before_copy")
+        if not write.urgent:
+            self.reserves.keep()
         write_durably(self.folder / write.copy, write.content)
         failpoint("rows.after_copy")
 

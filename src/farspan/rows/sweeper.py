@@ -65,6 +65,7 @@ class Sweeper:
         garbage = {copy for copy in unnamed if copy in self._named or epoch_of(copy) < epoch - 1}
         await self._host.io(self._delete, garbage, bool(unconfirmed))
         self._named = set(mine)
+        await self._keep_reserve()
         waiting = unnamed - garbage
         suspects, store.suspects = store.suspects, set()
         trusted = {copy: name for copy, name in mine.items() if not self._marked(name)}
@@ -76,6 +77,14 @@ class Sweeper:
         if unconfirmed and all(epoch_of(copy) > max(unconfirmed) for copy in waiting):
             await store.table.propose(Swept(node, index))
         await self._age(epoch, bool(waiting))
+
+    async def _keep_reserve(self) -> None:
+        """A node that holds no row may still be a keeper, whose log an erasure needs."""
+        store, files = self._store, self._store.state.files
+        store.reserves.fit_to(sum(files[name].size_bytes for name in self._mine().values()))
+        if files:
+            with suppress(Unavailable):
+                await self._host.io(store.reserves.keep)
 
     async def _age(self, epoch: int, wanted: bool) -> None:
         """End the epoch once it has lasted long enough, if some copy waits to expire."""

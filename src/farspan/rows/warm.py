@@ -14,4 +14,6 @@ def compile_all() -> None:
     for value in (1.0, 0.1):  # float32 and float64
         words = segment.from_batch(Batch(["key"], [0, 1], [0], [value])).content.view(np.uint32)
         run = segment.Run(pages.head_words(1), len(words), 0, SLOTS, 1)
-        fingerprint(segment.snapshot(segment.Runs([words], [run]), 1, 1, ()))
+        parts = segment.rows_at(segment.Runs([words], [run]), 1)
+        segment.unpack(parts, shard := segment.shard_for(parts), 0, 1)
+        fingerprint(shard)

@@ -1,0 +1,82 @@
+"""Which batches, if they are sent again, make up for files that have no copy left."""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+from farspan.rows.api import Receipt
+from farspan.rows.state import KEPT_RECEIPTS, Ledger, State
+
+
+class Group(NamedTuple):
+    """Segments that compaction has made or begun on, and the batches that went into them."""
+
+    files: list[str]
+    receipts: list[Receipt] | None  # None if sending batches again cannot stand in for them
+
+
+def unreadable(state: State, files: Collection[str], live: Collection[str]) -> list[str]:
+    """Those of the files that have no intact copy on a live node."""
+    return [name for name in files if not state.files[name].intact_on(live)]
+
+
+def groups(state: State, ledger: Ledger, lost: Collection[str]) -> list[Group]:
+    """The groups that hold these files. No batch has rows both in a group and outside it."""
+    digests = {receipt.time_us: receipt.digest for receipt in ledger.receipts.values()}
+    whole = {
+        part.first_us: name
+        for name, part in ledger.segments.items()
+        if part.start == 0 and digests.get(part.first_us) == state.files[name].digest
+    }
+    merged = ledger.segments.keys() - whole.values()
+    return [
+        Group(files, _receipts(ledger, first_us, last_us, whole))
+        for first_us, last_us, files in _periods(ledger, merged)
+        if not set(lost).isdisjoint(files)
+    ]
+
+
+def batches_to_send(state: State, ledger: Ledger, lost: Collection[str]) -> list[str] | None:
+    """The ids of the batches that would repair these segments, or None if none would."""
+    digests = {(ledger.segments[name].first_us, state.files[name].digest): name for name in lost}
+    wanted = [r for r in ledger.receipts.values() if (r.time_us, r.digest) in digests]
+    merged = set(lost) - {digests[r.time_us, r.digest] for r in wanted}
+    for group in groups(state, ledger, merged):
+        if group.receipts is None:
+            return None
+        wanted += [r for r in group.receipts if r.batch_id not in ledger.resent]
+    return [receipt.batch_id for receipt in sorted(set(wanted), key=lambda r: r.index)]
+
+
+def _periods(ledger: Ledger, files: Collection[str]) -> list[tuple[int, int, list[str]]]:
+    """The times of the batches that these segments may depend on, joined where they overlap.
+
+    A fold leaves no trace of the earlier terms of a sum, nor of the erasures up to the horizon.
+    """
+    sums = len(ledger.receipts) >= KEPT_RECEIPTS or any(
+        r.op == "add" and r.time_us <= ledger.horizon_us for r in ledger.receipts.values()
+    )
+    periods: list[tuple[int, int, list[str]]] = []
+    for name in sorted(files, key=lambda name: (ledger.segments[name].first_us, name)):
+        part = ledger.segments[name]
+        first_us, last_us = part.first_us, max(part.last_us, ledger.horizon_us)
+        names: list[str] = []
+        if sums and first_us <= ledger.horizon_us:
+            first_us = 0
+        if periods and first_us <= periods[-1][1]:
+            first_us, before_us, names = periods.pop()
+            last_us = max(last_us, before_us)
+        names.append(name)
+        periods.append((first_us, last_us, names))
+    return periods
+
+
+def _receipts(
+    ledger: Ledger, first_us: int, last_us: int, whole: Collection[int]
+) -> list[Receipt] | None:
+    """None if some are forgotten, or if they would put erased rows back on the disks."""
+    receipts = list(ledger.receipts.values())
+    if len(receipts) >= KEPT_RECEIPTS and first_us < receipts[0].time_us:
+        return None
+    if any(purge.rewritten_index and purge.time_us >= first_us for purge in ledger.purges.values()):
+        return None
+    return [r for r in receipts if first_us <= r.time_us <= last_us and r.time_us not in whole]

@@ -1,0 +1,43 @@
+"""Keeps some of each disk for the erasure or deletion that comes when it is full."""
+
+import asyncio
+from contextlib import suppress
+
+from farspan.disk import Reserve
+from farspan.errors import Unavailable
+from farspan.sitelog.host import Host
+from farspan.transport.api import Method
+
+LEAST_BYTES, MOST_BYTES = 2 * 2**20, 2**30
+SHARE = 1 / 16  # of a node's rows
+TIMEOUT_S = 1.0
+
+RELEASE: Method[None, None] = Method("rows.release_reserve", None, type(None))
+
+
+class Reserves:
+    """A node that has given its reserve up takes no other rows until it has it back."""
+
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._own = Reserve(host.config.data_dir)
+        self._size_bytes = LEAST_BYTES
+        host.rpc.serve(RELEASE, lambda _: host.io(self._own.release_if_full))
+
+    def fit_to(self, stored_bytes: int) -> None:
+        self._size_bytes = min(LEAST_BYTES + int(SHARE * stored_bytes), MOST_BYTES)
+
+    def keep(self) -> None:
+        """Hold this node's reserve, or raise Unavailable. It blocks."""
+        self._own.keep(LEAST_BYTES, self._size_bytes)
+
+    async def release_where_full(self) -> None:
+        """The site log needs room too, and without it nobody knows which nodes are live."""
+        host = self._host
+
+        async def ask(node: str) -> None:
+            with suppress(Unavailable):
+                await host.rpc.call(node, RELEASE, None, TIMEOUT_S)
+
+        asked = {node: host.spawn(ask(node)) for node in host.log.members()}
+        await asyncio.gather(*(asked[node] for node in host.log.live() if node in asked))
