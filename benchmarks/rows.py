@@ -41,7 +41,7 @@ def checksum(indices, values) -> tuple[int, float]:
 
 
 def make_rows(options: argparse.Namespace) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    """One batch's CSR arrays. Row lengths are uneven, and with `--zipf` so are the items' counts."""
+    """One batch's CSR arrays. Rows are uneven in length, and with `--zipf` items in count."""
     rng, columns = np.random.default_rng(0), options.columns
     lengths = rng.gamma(4, 1, int(options.batch_entries // options.row_entries))
     row_of = np.repeat(
