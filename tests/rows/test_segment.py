@@ -4,7 +4,6 @@ import pytest
 from farspan.errors import BadInput, TooLarge, Unavailable
 from farspan.rows import pages, records, segment
 from farspan.rows.batch import MAX_BATCH_ROWS, Batch
-from farspan.rows.fingerprint import changed_rows, encode, fingerprint, item_sets
 from farspan.rows.records import SLOTS
 from farspan.rows.segment import FOREVER_US
 from farspan.rows.texts import Texts
@@ -176,29 +175,3 @@ def test_fuzzed_records_behind_a_valid_checksum_cannot_reach_a_kernel():
         assert np.all((shard.indices >= 0) & (shard.indices < COLUMNS))
         assert np.all(np.isfinite(shard.values) & (shard.values != 0))
     assert refused > 100
-
-
-@pytest.mark.parametrize("changed", [0, 1, 9, 10])
-def test_the_fingerprint_counts_changed_rows_that_are_not_empty(changed):
-    def sketch(*batches):
-        halves = [runs_of(batches, 0, SLOTS // 2), runs_of(batches, SLOTS // 2, SLOTS)]
-        return encode(sum(fingerprint(shard_at(h, FOREVER_US, 9)) for h in halves))
-
-    base = Batch(range(5000), range(5001), np.zeros(5000, int), np.ones(5000))
-    moved = Batch(range(changed), range(changed + 1), np.ones(changed, int), np.ones(changed))
-    empty = Batch(range(6000, 6020), np.zeros(21, int), [], [])
-    assert changed_rows(sketch(base, moved, empty), [sketch(base)]) == [changed]
-    renamed = Batch(range(9000, 14001), range(5002), np.zeros(5001, int), np.ones(5001))
-    assert changed_rows(sketch(renamed), [sketch(base)]) == [1]
-
-
-@pytest.mark.parametrize(("grown", "new_entries", "count"), [(9, 27, 10), (9, 28, 1), (0, 0, 0)])
-def test_item_sets_count_a_change_that_is_mostly_one_row_as_one(grown, new_entries, count):
-    def sketch(*batches):
-        return encode(item_sets(shard_at(runs_of(batches, 0, SLOTS), FOREVER_US, 99)))
-
-    base = Batch(range(500), range(501), np.zeros(500, int), np.ones(500))
-    doubled = Batch(range(50), range(51), np.zeros(50, int), np.ones(50), "add")
-    more = Batch(range(grown), range(grown + 1), np.ones(grown, int), np.ones(grown), "add")
-    new = Batch([900], [0, new_entries], range(new_entries), np.ones(new_entries))
-    assert changed_rows(sketch(base, doubled, more, new), [sketch(base)]) == [count]

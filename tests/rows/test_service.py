@@ -7,10 +7,9 @@ import pytest
 
 from farspan.client.connection import url
 from farspan.client.rows import RowsClient
-from farspan.errors import BadInput, Conflict, Forbidden, NotFound, Refused, TooLarge
+from farspan.errors import BadInput, Conflict, Forbidden, NotFound, TooLarge
 from farspan.rows.api import MAX_ITEMS, Receipt
 from farspan.rows.batch import Batch
-from farspan.rows.fingerprint import fingerprint
 from tests.rows.support import (
     COLUMNS,
     expected_rows,
@@ -148,38 +147,6 @@ def test_a_catalogue_grows_at_its_owner_and_reaches_other_sites(tmp_path):
                 with contextlib.suppress(BadInput, Conflict, Forbidden, TooLarge):
                     await other.adopt("a", bytes(changed))
             assert other.dataset("d") == owner.dataset("d")
-
-    asyncio.run(main())
-
-
-def test_a_snapshot_near_any_summarised_one_is_refused(tmp_path):
-    async def main():
-        async with Cluster(tmp_path, quick_service()) as cluster:
-            rows, numbers = cluster.site.services["n0"], iter(range(100))
-
-            async def summarise(batch, dataset="d"):
-                job = f"job{next(numbers)}"
-                await rows.catalogues.set_width(dataset, 3)
-                await rows.put(dataset, job, batch)
-                cut = await rows.cut(dataset, None, job)
-                await rows.clear_for_summary(cut, fingerprint(await rows.shard(cut, 0, 1)))
-                await rows.keep_cut(job)
-                return cut
-
-            await rows.catalogues.set_width("d", 3)
-            with pytest.raises(Refused, match="no previous cut"):
-                await rows.keep_previous_cut("d", "early")
-            await summarise(ones(range(100)))
-            unchanged = await summarise(ones(range(50)))
-            with pytest.raises(Refused, match="site a refuses: fewer than 10"):
-                await summarise(ones(range(9), column=1))
-            assert await rows.keep_previous_cut("d", "kept") == unchanged
-            await summarise(ones([9], column=1))
-            await summarise(ones(range(30), column=2))
-            with pytest.raises(Refused):  # far from the last snapshot, but one row from the first
-                await summarise(ones(range(1, 30)))
-            with pytest.raises(Refused):
-                await summarise(ones(range(101)), dataset="copy")
 
     asyncio.run(main())
 

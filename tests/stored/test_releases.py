@@ -12,7 +12,7 @@ import pytest
 import scipy.sparse as sp
 
 from farspan import Client
-from farspan.errors import Refused
+from farspan.errors import Conflict
 from farspan.jobs.api import JobRequest
 from farspan.report.accuracy import check
 from farspan.rows.batch import Batch
@@ -77,8 +77,6 @@ def test_everything_is_read_back_and_the_next_job_runs(archive, years, tmp_path)
         accuracy = check(rows, model.components_, model.explained_variance_, model.mean_)
         assert accuracy.passes, accuracy
 
-        # The guard still knows the snapshots that the old release summarised.
-        keys, row = ["listener 9"], rows[1][[0]]
-        client.rows.put(DATASET, "one-more", Batch.from_matrix(keys, row))
-        with pytest.raises(Refused, match="already summarised"):
-            run()
+        # Its receipts still tell a retry from other content.
+        with pytest.raises(Conflict):
+            client.rows.put(DATASET, "batch-0", Batch.from_matrix(["listener 9"], rows[1][[0]]))

@@ -7,7 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from farspan.errors import Conflict, Forbidden, NotFound, Refused, TooLarge, Unavailable
-from farspan.rows import fingerprint, losses
+from farspan.rows import losses
 from farspan.rows.api import BlockingRow, Dataset, Quarantine, Receipt
 from farspan.rows.batch import Op
 from farspan.rows.records import SLOTS
@@ -20,7 +20,6 @@ MAX_DATASETS = 1000
 MAX_QUARANTINES = 10_000
 KEPT_SEALS = 1000
 KEPT_PURGES = 1000  # finished ones
-KEPT_FINGERPRINTS = 2000
 KEPT_BLOCKING_ROWS = 100
 
 
@@ -195,10 +194,8 @@ class Keep(Change):
     job: str
 
     def apply(self, state: State, entry: Entry) -> None:
-        if (cut := state.pins.get(self.job)) and (ledger := state.ledgers.get(cut.dataset)):
-            previous_us = ledger.previous.cutoff_us if ledger.previous else 0
-            if cut.cutoff_us >= max(previous_us, ledger.erased_us):
-                ledger.previous = cut
+        if cut := state.pins.get(self.job):
+            state.keep(cut)
 
 
 class Release(Change):
@@ -209,50 +206,14 @@ class Release(Change):
 
 
 class Summarise(Change):
-    """The changed-rows guard. It runs in the log, so that two jobs cannot pass it side by side."""
+    """Only in the logs of 0.1.0, which kept a cut as the previous one when it was summarised."""
 
-    site: str
     cut: Cut
-    fingerprint: bytes
-    min_changed_rows: int
-    item_sets: bytes = b""  # a form that is left empty is not checked
-    scaled: bytes = b""
-    last: bool = True  # as 0.1.0 logged it; now only `Keep` sets the previous cut
+    last: bool = True
 
     def apply(self, state: State, entry: Entry) -> None:
-        state.check_readable(self.cut.dataset, self.cut.cutoff_us)
-        forms = [
-            (self.fingerprint, state.fingerprints, "differ"),
-            (
-                self.item_sets,
-                state.item_sets,
-                "differ in which items they have (or one makes up most of that difference, as a "
-                "heavy row that is new or erased does)",
-            ),
-            (self.scaled, state.scaled, "differ, once scaled by their lengths,"),
-        ]
-        fresh = [(new, kept) for new, kept, how in forms if new and self._is_new(new, kept, how)]
-        for new, kept in fresh:
-            kept.append(new)
-            del kept[:-KEPT_FINGERPRINTS]
-        ledger = state.ledger(self.cut.dataset)
-        if self.last and (not ledger.previous or ledger.previous.cutoff_us < self.cut.cutoff_us):
-            ledger.previous = self.cut
-
-    def _is_new(self, new: bytes, kept: list[bytes], how: str) -> bool:
-        """Whether no kept fingerprint equals it. Raises Refused if one nearly does."""
-        counts = fingerprint.changed_rows(new, kept)
-        if 0 in counts:
-            return False
-        if min(counts, default=self.min_changed_rows) < self.min_changed_rows:
-            raise Refused(
-                f"site {self.site} refuses: fewer than {self.min_changed_rows} non-empty rows of "
-                f"dataset {self.cut.dataset} {how} from a snapshot that it has already "
-                "summarised, so the two means would reveal them. Submit a new job that keeps its "
-                f"previous cut (--keep-previous-cut {self.site}), or load more changes there, or "
-                "have it lower min_changed_rows in its policy"
-            )
-        return True
+        if self.last:
+            state.keep(self.cut)
 
 
 class NoteBlocking(Change):

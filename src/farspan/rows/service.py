@@ -1,16 +1,13 @@
 """A site's rows, as the other services see them."""
 
 import asyncio
-from typing import Any
 
-import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from farspan.config import COPIES
 from farspan.errors import NotFound, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import commands, fingerprint, losses, pages, segment
+from farspan.rows import commands, losses, pages, segment
 from farspan.rows.api import (
     ERASE_WITHIN_S,
     BlockingRow,
@@ -173,23 +170,6 @@ class RowService:
     async def shard(self, cut: Cut, index: int, count: int) -> RowShard:
         """One of `count` (a power of two) ranges of key hashes: whole, or Unavailable."""
         return await self._shards.shard(cut, index, count)
-
-    async def clear_for_summary(
-        self,
-        cut: Cut,
-        raw: NDArray[np.integer[Any]] | None = None,
-        item_sets: NDArray[np.integer[Any]] | None = None,
-        scaled: NDArray[np.integer[Any]] | None = None,
-        last: bool = True,
-    ) -> None:
-        """Apply the changed-rows guard to a snapshot's fingerprints, and record them."""
-        config = self.host.config
-        encode, fewest = fingerprint.encode, config.policy.min_changed_rows
-        await self.store.table.propose(
-            commands.Summarise(
-                config.site, cut, encode(raw), fewest, encode(item_sets), encode(scaled), False
-            )
-        )
 
     async def note_blocking_row(self, job: str, cut: Cut, key_hash: int, reason: str) -> None:
         """Let this site's operator, and nobody else, find the row that stopped a job."""

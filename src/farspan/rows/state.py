@@ -144,9 +144,6 @@ class State(Struct):
     files: dict[str, File] = {}
     ledgers: dict[str, Ledger] = {}
     pins: dict[str, Cut] = {}  # by job
-    fingerprints: list[bytes] = []  # of the snapshots that this site has summarised
-    item_sets: list[bytes] = []  # the same without their values
-    scaled: list[bytes] = []  # and as a row norm left them
     blocking: list[BlockingRow] = []
     swept: dict[str, int] = {}  # node -> index of its last clean sweep
 
@@ -157,6 +154,13 @@ class State(Struct):
 
     def expired(self, copy: str) -> bool:
         return epoch_of(copy) < self.epoch - 1
+
+    def keep(self, cut: Cut) -> None:
+        """Make a cut the previous one, unless a later one is, or an erasure has overtaken it."""
+        if ledger := self.ledgers.get(cut.dataset):
+            previous_us = ledger.previous.cutoff_us if ledger.previous else 0
+            if cut.cutoff_us >= max(previous_us, ledger.erased_us):
+                ledger.previous = cut
 
     def fences(self, dataset: str) -> list[int]:
         """The cutoffs that compaction must keep readable."""

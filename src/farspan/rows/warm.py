@@ -4,7 +4,6 @@ import numpy as np
 
 from farspan.rows import pages, segment
 from farspan.rows.batch import Batch
-from farspan.rows.fingerprint import fingerprint
 from farspan.rows.records import SLOTS
 
 
@@ -15,5 +14,4 @@ def compile_all() -> None:
         words = segment.from_batch(Batch(["key"], [0, 1], [0], [value])).content.view(np.uint32)
         run = segment.Run(pages.head_words(1), len(words), 0, SLOTS, 1)
         parts = segment.rows_at(segment.Runs([words], [run]), 1)
-        segment.unpack(parts, shard := segment.shard_for(parts), 0, 1)
-        fingerprint(shard)
+        segment.unpack(parts, segment.shard_for(parts), 0, 1)
