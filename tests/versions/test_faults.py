@@ -117,6 +117,7 @@ def test_a_frozen_leader_does_not_hold_up_its_own_readers(federation):
     connection._in_order = lambda spread: sorted(
         everyone, key=lambda a: a not in connection.addresses
     )
+    assert client.rows.dataset("d").columns == COLUMNS
     assert client.model("m").version == client.versions.history("m")[-1].version == 1
 
 

@@ -17,7 +17,7 @@ from farspan.client.links import Exchange, Links, Reply, Request
 from farspan.config import Profile, read_file
 from farspan.errors import BadInput, FarspanError, Forbidden, Unavailable
 
-__all__ = ["PROFILE_VARIABLE", "Connection", "Reply", "url"]
+__all__ = ["HEDGED_ITEMS", "PROFILE_VARIABLE", "Connection", "Reply", "url"]
 
 PROFILE_VARIABLE = "FARSPAN_PROFILE"
 FIRST_PAUSE_S = 0.02
@@ -26,6 +26,7 @@ AVOID_BUSY_S = 1.0  # for how long a node that failed is tried last
 AVOID_SILENT_S = 30.0
 HEDGE_AFTER_S = 0.025  # and then some usual latencies, so that overload does not add requests
 HEDGE_LATENCIES = 3
+HEDGED_ITEMS = 512  # a lookup of no more takes milliseconds
 LATENCY_WEIGHT = 1 / 8  # of the newest, in the average
 
 T = TypeVar("T")

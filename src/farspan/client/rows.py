@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from farspan.client.connection import Connection, url
+from farspan.client.connection import HEDGED_ITEMS, Connection, url
 from farspan.errors import BadInput, Conflict
 from farspan.rows.api import (
     ERASE_WITHIN_S,
@@ -72,7 +72,7 @@ class RowsClient:
                     raise
 
     def dataset(self, name: str) -> Dataset:
-        return self._connection.call("GET", url("datasets", name), Dataset)
+        return self._connection.call("GET", url("datasets", name), Dataset, hedge=True)
 
     def datasets(self) -> list[Dataset]:
         return self._connection.call("GET", url("datasets"), list[Dataset])
@@ -161,7 +161,11 @@ class RowsClient:
         return now
 
     def _look_up(self, name: str, lookup: Lookup) -> Found:
-        return self._connection.call("POST", url("datasets", name, "lookup"), Found, json=lookup)
+        path, small = (
+            url("datasets", name, "lookup"),
+            len(lookup.names) + len(lookup.columns) <= HEDGED_ITEMS,
+        )
+        return self._connection.call("POST", path, Found, json=lookup, hedge=small)
 
 
 def _pages(first: int, texts: Texts) -> Iterator[Items]:

@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from farspan.client.connection import Connection, url
+from farspan.client.connection import HEDGED_ITEMS, Connection, url
 from farspan.errors import BadInput, FarspanError, NotFound, NotReady, Unavailable
 from farspan.versions.api import BINARY, MAX_LOOKUP_ITEMS, Lookup, Opened, Rollback, VersionSummary
 from farspan.versions.block import Block, Records, digest_of, intact, parse, record_words, split
@@ -21,7 +21,6 @@ CACHE_BYTES = 2**30
 _POLL_S = 5.0
 _BLOCKS_IN_FLIGHT = 4
 _WHOLE_BLOCK_SHARE = 0.125  # of a block's items; from here on, fetching all of it is faster
-_HEDGED_ITEMS = 512  # a lookup of no more takes milliseconds
 _MIN_RENEWAL_S = 0.1
 
 
@@ -128,7 +127,7 @@ class PinnedVersion:
             f"{self._path}/items",
             json=Lookup(items.tolist()),
             headers={"Accept": BINARY},
-            hedge=len(items) <= _HEDGED_ITEMS,
+            hedge=len(items) <= HEDGED_ITEMS,
         )
         if len(reply.body) == 4 * self._words * len(items):
             records = np.frombuffer(reply.body, "<u4").reshape(len(items), self._words)

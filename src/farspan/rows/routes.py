@@ -64,7 +64,9 @@ def add_routes(rows: "RowService") -> None:
         def register(endpoint: Endpoint) -> Endpoint:
             async def handle(request: web.Request) -> web.Response:
                 dataset = path_name(request, "dataset")
-                if verb == "GET":
+                if verb == "GET" and role == ANY_CLIENT:  # readers go on without a leader
+                    await host.log.sync_table(rows.store.table.name)
+                elif verb == "GET":
                     await host.log.sync()
                 return json_response(await endpoint(request, dataset))
 
@@ -110,7 +112,7 @@ def add_routes(rows: "RowService") -> None:
         with suppress(NotFound):
             if None not in (found := await find()).columns:
                 return found
-        await host.log.sync()
+        await host.log.sync_table(rows.store.table.name)
         return await find()
 
     @route("PUT", "/batches/{batch}", "loader")

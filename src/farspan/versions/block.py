@@ -7,6 +7,7 @@ record is the item's k loadings, its mean, its IDF if the model has one, and a c
 
 import hashlib
 import struct
+from functools import cache
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -102,7 +103,12 @@ def digest_of(payload: Payload) -> str:
 
 
 def _check_words(records: Records, positions: NDArray[Any]) -> Records:
-    # Odd factors are invertible modulo 2**32, so a change to any one word changes the sum.
-    factors = (2 * np.arange(records.shape[1] - 1, dtype=np.uint32) + 1) * np.uint32(0x9E3779B1)
-    total: Records = np.einsum("ij,j->i", records[:, :-1], factors)
-    return total + positions.astype(np.uint32) + np.uint32(1)
+    total: Records = np.einsum("ij,j->i", records[:, :-1], _factors(records.shape[1] - 1))
+    total += (positions + 1).astype(np.uint32)
+    return total
+
+
+@cache
+def _factors(words: int) -> NDArray[np.uint32]:
+    """Odd factors are invertible modulo 2**32, so a change to any one word changes the sum."""
+    return (2 * np.arange(words, dtype=np.uint32) + 1) * np.uint32(0x9E3779B1)

@@ -16,12 +16,14 @@ from farspan.config import COPIES
 from farspan.errors import Unavailable
 from farspan.sitelog.host import Host
 from farspan.transport.api import Answer, Method, Request
+from farspan.versions.api import Manifest
 from farspan.versions.block import digest_of, record_words
 from farspan.versions.state import Held
 from farspan.versions.store import BlockStore, Found, Wanted, file_name
 
 MISSES_BEFORE_COPY = 32  # about where lookups through a neighbour have cost as much as a copy
 _MAX_COUNTED_BLOCKS = 100_000
+_MAX_NAMED_VERSIONS = 256
 _BLOCK_TIMEOUT_S = 60.0
 _SILENT_NODE_TIMEOUT_S = 1.0
 _DISK_SEEK_S = 0.01
@@ -58,6 +60,7 @@ class Copies:
         self._store = store
         self._node = host.config.node
         self._misses: Counter[str] = Counter()
+        self._names: dict[str, tuple[Manifest, list[str]]] = {}  # by job
         self._popular: asyncio.Queue[_Pull] = asyncio.Queue(_CONCURRENT_COPIES)
         host.keep_running("versions.copy_popular", self._copy_popular)
         host.rpc.serve(_PUT, self._serve_put)
@@ -127,16 +130,25 @@ class Copies:
     async def records(self, held: Held, items: list[int]) -> bytes:
         """The records of `items`, in order."""
         manifest, width = held.manifest, held.manifest.solution.strip_width
-        blocks = [item // width for item in items]
-        names = {block: file_name(manifest.job, manifest.digests[block]) for block in set(blocks)}
+        names, blocks = self._files(held), [item // width for item in items]
         words = record_words(manifest.solution.k, manifest.model.weighting.idf)
         wanted = Wanted(words, [names[block] for block in blocks], [i % width for i in items])
-        if absent := [block for block, name in names.items() if name not in self._store.present]:
-            for block in absent:
-                self._count_miss(names[block], held.holders[block])
+        if not self._store.present.issuperset(wanted.files):
+            for block in set(blocks):
+                if names[block] not in self._store.present:
+                    self._count_miss(names[block], held.holders[block])
         elif not (found := await self._serve_records(wanted)).failed:
             return found.records
         return await self._gather(held, blocks, wanted)
+
+    def _files(self, held: Held) -> list[str]:
+        """`held.files()`, which would take longer than a lookup."""
+        manifest, names = self._names.get(held.manifest.job, (None, []))
+        if manifest is not held.manifest:
+            if len(self._names) >= _MAX_NAMED_VERSIONS:
+                self._names.clear()
+            _, names = self._names[held.manifest.job] = held.manifest, held.files()
+        return names
 
     async def _gather(self, held: Held, blocks: list[int], wanted: Wanted) -> bytes:
         """Ask few nodes. If one fails or is late, ask the next holder of each record's block."""
