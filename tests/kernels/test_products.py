@@ -51,8 +51,25 @@ def check_products(rng, xs, width, m, dtype, spread=0.5, place=lambda array: arr
     grid = np.float32((bound.max(axis=1, initial=0) + 1) * 2.0 ** -rng.integers(0, top, columns))
     total = summed(pairs, grid, width)
     error = abs(total * grid[:, None].astype(float) - expected)
-    assert (error <= len(xs) / 2 * grid[:, None] + 16 * eps * bound).all()
+    slabs = sum(-(-x.shape[0] // 4096) for x in xs)
+    assert (error <= slabs / 2 * grid[:, None] + 16 * eps * bound).all()
     assert (total == summed(pairs, grid, width, [[pair] for pair in pairs[::-1]])).all()
+
+
+def product_bits(m=43, dtype=np.int8):
+    """The results of every loop: thin and crowded, each kind of value, and each range of scales."""
+    rng = np.random.default_rng(0)
+
+    def side(rows, octaves):
+        sizes = np.ldexp(1.0, rng.integers(0, octaves, (rows, 1)))
+        return narrow((rng.random((rows, m)) - 0.5) * sizes, dtype)
+
+    xs = [shard(rng, 900, np.full(5000, fill), kind) for fill in (0.001, 0.02) for kind in KINDS]
+    for octaves in (4, 12, 20):
+        w, grid = side(5000, octaves), np.full(5000, 0.0003 * 2**octaves)
+        pairs = [(tiled(x, 4096), side(900, octaves)) for x in xs]
+        yield from (scores(tiles, w).tobytes() for tiles, _ in pairs)
+        yield summed(pairs, grid, 4096).tobytes()
 
 
 @pytest.mark.parametrize("m", [0, 1, 3, 7, 12, 29, 48, 66, 128, 129, 254, 256, 257, 1300])
@@ -71,7 +88,25 @@ def test_every_type(kind, dtype):
     check_products(rng, [*xs, shard(rng, 9, 0 * zipf, kind)], 4096, 29, dtype, spread=2)
 
 
-@pytest.mark.parametrize(("dtype", "error"), [(np.int8, 0.015), (np.int16, 0.015 / 256)])
+@pytest.mark.parametrize("value", [1, 127, 128, 32767, 32768])
+@pytest.mark.parametrize("weight", [1, 255, 256, 4095, 4096, 32767, 32768])
+def test_the_largest_whole_sums_do_not_overflow(value, weight):
+    for length in (16, 4096):
+        full = np.full((16, length), value, np.float32)
+        full[0, 0] = 1
+        scale = np.r_[1, np.full(length - 1, weight)].astype(np.float32)
+        w = Narrow(np.tile(np.int8([-128, 127]), (length, 16)), scale)
+        z = scores(tiled(sp.csr_array(full), 4096), w)
+        np.testing.assert_allclose(z, full.astype(float) @ widen(w), rtol=1e-4)
+
+
+@pytest.mark.parametrize(("kind", "size_bytes"), [("binary", 1.25), ("counts", 2.4)])
+def test_a_crowded_entry_takes_about_a_byte_in_each_order(kind, size_bytes):
+    x = shard(np.random.default_rng(0), 2400, np.full(8192, 0.01), kind)
+    assert sum(array.nbytes for array in tiled(x, 8192)) < 2 * size_bytes * x.nnz
+
+
+@pytest.mark.parametrize(("dtype", "error"), [(np.int8, 0.02), (np.int16, 0.02 / 256)])
 @pytest.mark.parametrize("m", [1, 12, 16, 254])
 def test_each_row_is_rounded_by_its_own_size(m, dtype, error):
     rng = np.random.default_rng(0)

@@ -9,7 +9,7 @@ import math
 import numpy as np
 
 from farspan.kernels.jit import Array, kernel
-from farspan.kernels.sketch import scramble
+from farspan.kernels.scramble import scramble
 
 _FADE = 0.3  # the first factor is this much stronger than the last
 _SIGNAL, _NOISE = 0.6, 0.55  # variances; the signal's is before fading

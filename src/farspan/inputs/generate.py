@@ -20,7 +20,7 @@ import scipy.sparse as sp
 from farspan.errors import BadInput
 from farspan.inputs.factors import factor_values
 from farspan.kernels.jit import Array, inlined, kernel
-from farspan.kernels.sketch import scramble
+from farspan.kernels.scramble import scramble
 from farspan.specs import MAX_COLUMNS
 
 PLANTED_ITEMS = 16

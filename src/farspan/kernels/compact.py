@@ -11,6 +11,10 @@ import numpy as np
 from farspan.kernels.jit import Array, check_output, frozen, inlined, kernel
 from farspan.kernels.lanes import LANES
 from farspan.kernels.vectors import (
+    INT8,
+    INT16,
+    INT32,
+    INT64,
     array_at,
     blank,
     converted,
@@ -23,7 +27,6 @@ from farspan.kernels.vectors import (
 )
 
 SLACK_BYTES = 8 * LANES
-_INT8, _INT16, _INT32, _INT64 = (np.zeros(1, f"i{size}") for size in (1, 2, 4, 8))
 
 
 def room(rows: int, m: int, dtype: type[np.integer]) -> Array:
@@ -33,7 +36,13 @@ def room(rows: int, m: int, dtype: type[np.integer]) -> Array:
 
 def finished(sizes: Array, payload: Array, end: int) -> list[Array]:
     payload[end : end + SLACK_BYTES] = 0
-    return [sizes, payload[: end + SLACK_BYTES].copy()]
+    payload.resize(end + SLACK_BYTES, refcheck=False)
+    return [sizes, payload]
+
+
+def of(rows: Array) -> list[Array]:
+    sizes, payload = np.empty(len(rows), np.uint8), room(len(rows), rows.shape[1], rows.dtype.type)
+    return finished(sizes, payload, append_all(rows, rows.shape[1], sizes, payload, 0))
 
 
 def add(total: Array, part: Sequence[Array]) -> None:
@@ -64,16 +73,25 @@ def append(rows: Array, start: int, m: int, payload: Array, end: int) -> int:
     if not bits:
         return 0
     if bits < 1 << 8:
-        _put(rows, start, m, array_at(to, _INT8))
+        _put(rows, start, m, array_at(to, INT8))
         return 1
     if bits < 1 << 16:
-        _put(rows, start, m, array_at(to, _INT16))
+        _put(rows, start, m, array_at(to, INT16))
         return 2
     if item_bytes(rows) == 4 or bits < 1 << 32:
-        _put(rows, start, m, array_at(to, _INT32))
+        _put(rows, start, m, array_at(to, INT32))
         return 4
-    _put(rows, start, m, array_at(to, _INT64))
+    _put(rows, start, m, array_at(to, INT64))
     return 8
+
+
+@kernel
+def append_all(rows: Array, m: int, sizes: Array, payload: Array, end: int) -> int:
+    """Append the first m values of each row. Returns the payload's new end."""
+    for row in range(len(rows)):
+        sizes[row] = size = append(rows, row * rows.shape[1], m, payload, end)
+        end += size * m
+    return end
 
 
 @inlined
@@ -92,13 +110,13 @@ def _add(sizes: Array, payload: Array, total: Array) -> bool:
     m, source = total.shape[1], np.int64(payload.ctypes.data)
     for row, size in enumerate(sizes):
         if size == 1:
-            _add_row(array_at(source, _INT8), total, row * m, m)
+            _add_row(array_at(source, INT8), total, row * m, m)
         elif size == 2:
-            _add_row(array_at(source, _INT16), total, row * m, m)
+            _add_row(array_at(source, INT16), total, row * m, m)
         elif size == 4:
-            _add_row(array_at(source, _INT32), total, row * m, m)
+            _add_row(array_at(source, INT32), total, row * m, m)
         elif size == item_bytes(total):
-            _add_row(array_at(source, _INT64), total, row * m, m)
+            _add_row(array_at(source, INT64), total, row * m, m)
         elif size:
             return False
         source += size * m

@@ -119,24 +119,6 @@ repeated = _unary(types.int32, _INTS, lambda builder, value, _: spread(builder, 
 
 
 @operation
-def nearest_integer(_: Any, vector: Any) -> Any:
-    """Round to integers of the same size. Clamping keeps an overflow the same on every CPU."""
-    bits = vector.dtype.bitwidth
-    result = Vector(types.Integer.from_bitwidth(bits), vector.lanes)
-    largest = 2.0 ** (bits - 1) * (1 - 2.0**-24)
-
-    def build(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
-        kind = arguments[0].type
-        value = call_llvm(builder, f"llvm.rint.{suffix(vector)}", kind, arguments[0])
-        for comparison, bound in (("<", largest), (">", -largest)):
-            bounds = ir.Constant(kind, [bound] * vector.lanes)
-            value = builder.select(builder.fcmp_ordered(comparison, value, bounds), value, bounds)
-        return builder.fptosi(value, context.get_value_type(result))
-
-    return result(vector), build
-
-
-@operation
 def gather(_: Any, table: Any, indices: Any) -> Any:
     """table[indices] for a table of 32-bit integers."""
 

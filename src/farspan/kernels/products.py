@@ -9,9 +9,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from farspan.kernels import compact, thin
+from farspan.kernels import compact, crowded, runs, thin
 from farspan.kernels.jit import Array, frozen
 from farspan.kernels.narrow import Narrow, checked, narrow, real_type, widen
+from farspan.kernels.values import shrink
 
 __all__ = ["Narrow", "Tiles", "add_loadings", "lay_out", "loadings", "narrow", "scores", "widen"]
 
@@ -35,18 +36,19 @@ def lay_out(indptr: Array, indices: Array, values: Array, columns: int, strip_wi
         raise ValueError(f"{len(indices)} indices came with {len(values)} {values.dtype} values")
     if indptr[0] or indptr[-1] != len(indices) or (indptr[1:] < indptr[:-1]).any():
         raise ValueError(f"indptr does not rise from 0 to the {len(indices)} entries")
-    if _all_equal(values):
-        values = values[:1].copy()
     shape = np.array([rows, columns, strip_width], np.int64)
-    return thin.lay_out(shape, frozen(indptr, np.int64), frozen(indices, np.int32), frozen(values))
+    layout = runs.lay_out if runs.suits(rows, columns, len(indices)) else thin.lay_out
+    return layout(shape, frozen(indptr, np.int64), frozen(indices, np.int32), shrink(values))
 
 
 def scores(tiles: Tiles, w: Narrow) -> Array:
     """X @ w (rows, m), for all columns at once, typed as `widen(w)` and as exact as that type."""
-    rows, columns, _ = tiles[0].tolist()
+    rows, columns, _ = tiles[0][:3].tolist()
     w = checked(w, columns)
     z = np.empty((rows, w.values.shape[1]), real_type(w.values))
-    if z.size:
+    if len(tiles) == runs.ARRAYS:
+        crowded.scores(runs.Crowded.of(tiles), w, z)
+    elif z.size:
         thin.scores(thin.Thin(*tiles), w, z)
     return z
 
@@ -60,28 +62,32 @@ def loadings(shards: Sequence[tuple[Tiles, Narrow]], strip: int, grid: Array) ->
     items without entries, and holds each row in the narrowest integers that fit it.
     """
     like = shards[0][1].values
-    pairs = []
+    thin_pairs, crowded_pairs = [], []
     for tiles, z in shards:
-        rows, columns, width = tiles[0].tolist()
+        rows, columns, width = tiles[0][:3].tolist()
         if strip < 0 or not 0 < len(grid) == min(width, columns - strip * width):
             raise ValueError(f"strip {strip} of {columns} columns does not have {len(grid)} items")
         if z.values.dtype != like.dtype or z.values.shape[1:] != like.shape[1:]:
             raise ValueError(f"scores {z.values.dtype} {z.values.shape} differ from the first's")
-        pairs.append((thin.Thin(*tiles), checked(z, rows)))
+        if len(tiles) == runs.ARRAYS:
+            crowded_pairs.append((runs.Crowded.of(tiles), checked(z, rows)))
+        else:
+            thin_pairs.append((thin.Thin(*tiles), checked(z, rows)))
     if not like.shape[1]:
         return compact.finished(np.zeros(len(grid), np.uint8), compact.room(0, 0, np.int32), 0)
     grid = grid.astype(real_type(like))
     inverse = np.divide(1, grid, out=np.zeros_like(grid), where=grid > 0)
-    return thin.loadings(pairs, strip, inverse, np.int64 if like.dtype.kind == "f" else np.int32)
+    fixed = np.int64 if like.dtype.kind == "f" else np.int32
+    parts = [thin.loadings(thin_pairs, strip, inverse, fixed)] if thin_pairs else []
+    parts += [crowded.loadings(crowded_pairs, strip, inverse, fixed)] if crowded_pairs else []
+    if len(parts) == 1:
+        return parts[0]
+    total = np.zeros((len(grid), like.shape[1]), fixed)
+    for part in parts:
+        compact.add(total, part)
+    return compact.of(total)
 
 
 def add_loadings(total: Array, part: Sequence[Array]) -> None:
     """Add a result of `loadings` to total (items, m), which is int32, or int64 if z was float."""
     compact.add(total, part)
-
-
-def _all_equal(values: Array) -> bool:
-    """Most shards that fail do so in their first few values."""
-    return not values.strides[0] or all(
-        part.min(initial=np.inf) >= part.max(initial=-np.inf) for part in (values[:64], values)
-    )

@@ -6,12 +6,6 @@ from numpy.typing import DTypeLike
 from farspan.kernels.jit import Array, element, frozen, kernel
 
 
-def marked_entries(indices: Array, marks: Array) -> Array:
-    """The positions of the entries whose column is set in `marks`, a little-endian bit table."""
-    found = np.empty(len(indices) + 1, np.int64)  # only the pages that it fills are touched
-    return found[: _marked_entries(frozen(indices, np.int32), frozen(marks), found)].copy()
-
-
 def rewrite(
     rows: tuple[Array, Array, Array],
     dropped: Array,
@@ -32,15 +26,6 @@ def rewrite(
     dropped = np.append(dropped, len(indices)).astype(np.int64)
     _rewrite(indptr, indices, values, dropped, full, frozen(means, np.float64), scale, *out)
     return out[0], out[1][: out[0][-1]], out[2][: out[0][-1]]
-
-
-@kernel
-def _marked_entries(indices: Array, marks: Array, found: Array) -> int:
-    count = 0
-    for entry, column in enumerate(indices):
-        found[np.uint64(count)] = entry
-        count += element(marks, column >> 3) >> (column & 7) & 1
-    return count
 
 
 @kernel

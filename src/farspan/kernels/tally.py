@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.kernels.jit import Array, check_output, element, frozen, kernel
-from farspan.kernels.layout import append
+from farspan.kernels.vectors import append
 
 
 class Tally(NamedTuple):

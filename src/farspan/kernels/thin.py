@@ -1,7 +1,7 @@
 """The products of a thin shard, whose entries each fetch a dense row that is in no near cache.
 
 Scores read the shard as CSR. Loadings read it by strip, as ascending keys that hold an entry's item
-above its row. If all values are equal, each order keeps just one.
+above its row.
 """
 
 from collections.abc import Sequence
@@ -23,7 +23,12 @@ from farspan.kernels.jit import (
     kernel,
 )
 from farspan.kernels.narrow import Narrow, real_type
+from farspan.kernels.values import Values, multiple_at, size_bytes
 from farspan.kernels.vectors import (
+    FLOAT32,
+    FLOAT64,
+    UINT32,
+    append,
     array_at,
     blank,
     converted,
@@ -43,15 +48,17 @@ _MERGED_ENTRIES = 1 << 15  # at a time, so that they stay in the L2 cache
 
 class Thin(NamedTuple):
     shape: Array  # rows, columns, strip width
+    unit: Array  # (1,) float64, by which all values are multiplied
     indptr: Array
     indices: Array
-    values: Array
+    values: Array  # `Values.multiples`
     starts: Array  # (strips + 1,) of each strip's keys
     keys: Array
     key_values: Array
 
 
-def lay_out(shape: Array, indptr: Array, indices: Array, values: Array) -> Thin:
+def lay_out(shape: Array, indptr: Array, indices: Array, shrunk: Values) -> Thin:
+    unit, values = np.array([shrunk.unit], np.float64), frozen(shrunk.multiples)
     _, columns, width = shape.tolist()
     bits = width.bit_length() - 1
     starts = np.zeros(-(-columns // width) + 1, np.int64)
@@ -60,18 +67,19 @@ def lay_out(shape: Array, indptr: Array, indices: Array, values: Array) -> Thin:
         raise ValueError(f"row {malformed} does not hold ascending indices below {columns}")
     most = int(starts.max())
     np.cumsum(starts, out=starts)
-    keys, key_values = np.empty(len(indices), np.uint32), values.copy()
+    keys, key_values = np.empty(len(indices), np.uint32), np.empty_like(values)
     _sort_by_strip(indptr, indices, values, bits, starts.copy(), keys, key_values)
     scratch = np.empty(width, np.uint32), np.empty(most, np.uint32), np.empty(most, values.dtype)
     _sort_by_item(starts, keys, key_values, *scratch)
-    return Thin(shape, indptr, indices, values, starts, keys, key_values)
+    return Thin(shape, unit, indptr, indices, values, starts, keys, key_values)
 
 
 def scores(shard: Thin, w: Narrow, z: Array) -> None:
     """z = X @ w."""
-    csr = frozen(shard.indptr), frozen(shard.indices), frozen(shard.values)
+    csr = frozen(shard.indptr), frozen(shard.indices)
+    values = address(shard.values), size_bytes(shard.values), float(shard.unit[0])
     half, spans = spans_of(z.shape[1])
-    _scores(half)(*csr, *w, spans, z)
+    _scores(half)(*csr, *values, *w, spans, z)
 
 
 def loadings(
@@ -111,13 +119,11 @@ def spans_of(m: int) -> tuple[int, Array]:
 def _places(shard: Thin, z: Narrow, strip: int) -> tuple[int, ...]:
     """A line of the table through which one call reads all shards."""
     start, stop = shard.starts[strip : strip + 2].tolist()
-    values = shard.key_values
-    sizes = values.itemsize, len(values) > 1
-    return start, stop, *map(address, (shard.keys, values, *z)), *sizes
+    arrays = shard.keys, shard.key_values, shard.unit, *z
+    return start, stop, *map(address, arrays), size_bytes(shard.key_values)
 
 
-_START, _STOP, _KEYS, _VALUES, _DENSE, _SCALE, _VALUE_BYTES, _VALUE_STEP = range(8)
-_UINT32, _FLOAT32, _FLOAT64 = (np.zeros(1, dtype) for dtype in (np.uint32, np.float32, np.float64))
+_START, _STOP, _KEYS, _VALUES, _UNIT, _DENSE, _SCALE, _VALUE_BYTES = range(8)
 
 
 @kernel
@@ -138,18 +144,15 @@ def _count_strips(indptr: Array, indices: Array, columns: int, bits: int, counts
 def _sort_by_strip(
     indptr: Array, indices: Array, values: Array, bits: int, places: Array, keys: Array, out: Array
 ) -> None:
-    """There are more streams than the CPU can follow, so each asks for its next cache line."""
     for row in range(len(indptr) - 1):
         for entry in range(np.uint64(indptr[row]), np.uint64(indptr[row + 1])):
             column = indices[entry]
             strip = np.uint32(column >> bits)
             place = places[strip]
             places[strip] = place + 1
-            keys[np.uint64(place)] = (column & (1 << bits) - 1) << ROW_BITS | row
-            prefetch_to_l2(keys, place + LINE_BYTES // 4)
-            if len(values) > 1:
-                out[np.uint64(place)] = values[entry]
-                prefetch_to_l2(out, place + LINE_BYTES // 4)
+            append(keys, place, (column & (1 << bits) - 1) << ROW_BITS | row)
+            if len(values):
+                append(out, place, values[entry])
 
 
 @kernel
@@ -162,7 +165,7 @@ def _sort_by_item(
         for entry in range(count):
             old_keys[entry] = key = element(keys, start + entry)
             places[np.uint32(key >> ROW_BITS)] += 1
-            if len(values) > 1:
+            if len(values):
                 old_values[entry] = element(values, start + entry)
         total = 0
         for item in range(len(places)):
@@ -172,7 +175,7 @@ def _sort_by_item(
             place = np.uint64(start + places[np.uint32(key >> ROW_BITS)])
             places[np.uint32(key >> ROW_BITS)] += 1
             keys[place] = key
-            if len(values) > 1:
+            if len(values):
                 values[place] = old_values[entry]
 
 
@@ -190,9 +193,17 @@ def _scores(half: int) -> Compiled:
 
     @kernel
     def run(
-        indptr: Array, indices: Array, values: Array, w: Array, scale: Array, spans: Array, z: Array
+        indptr: Array,
+        indices: Array,
+        values: int,
+        size: int,
+        unit: float,
+        w: Array,
+        scale: Array,
+        spans: Array,
+        z: Array,
     ) -> None:
-        m, step, last = z.shape[1], len(values) > 1, len(indices) - 1
+        m, last = z.shape[1], len(indices) - 1
         for row in range(len(z)):
             for span in range(len(spans) - 1):
                 low, count, total = spans[span], spans[span + 1] - spans[span], blank(z, lanes)
@@ -201,7 +212,7 @@ def _scores(half: int) -> Compiled:
                     _fetch(w, later * m + low, count, half)
                     prefetch_to_l2(scale, later)
                     column = element(indices, entry)
-                    factor = np.float64(element(values, entry * step)) * element(scale, column)
+                    factor = multiple_at(values, size, entry) * unit * element(scale, column)
                     dense = converted(load_span(w, column * m + low, count, half), z)
                     total = multiply_add(factor, dense, total)
                 store_span(z, row * m + low, count, total)
@@ -212,7 +223,7 @@ def _scores(half: int) -> Compiled:
 @kernel
 def _count_items(table: Array, counts: Array) -> None:
     for shard in range(len(table)):
-        keys = array_at(table[shard, _KEYS], _UINT32)
+        keys = array_at(table[shard, _KEYS], UINT32)
         for entry in range(table[shard, _START], table[shard, _STOP]):
             counts[np.uint32(element(keys, entry) >> ROW_BITS)] += 1
 
@@ -226,16 +237,15 @@ def _merge(
     A source is twice the address of a row of z, plus 1 if its shard has no more of that item.
     """
     for line in table:
-        entry, stop, step = line[_START], line[_STOP], line[_VALUE_STEP]
-        keys, scale = array_at(line[_KEYS], _UINT32), array_at(line[_SCALE], _FLOAT32)
-        singles, doubles = array_at(line[_VALUES], _FLOAT32), array_at(line[_VALUES], _FLOAT64)
-        dense, double = line[_DENSE], line[_VALUE_BYTES] == 8
+        entry, stop, dense = line[_START], line[_STOP], line[_DENSE]
+        keys, scale = array_at(line[_KEYS], UINT32), array_at(line[_SCALE], FLOAT32)
+        values, size, unit = line[_VALUES], line[_VALUE_BYTES], array_at(line[_UNIT], FLOAT64)[0]
         while entry < stop:
             key = element(keys, entry)
             item, row = (key >> ROW_BITS) - low, key & _ROW_MASK
             if item >= len(places):
                 break
-            value = element(doubles, entry * step) if double else element(singles, entry * step)
+            value = multiple_at(values, size, entry) * unit
             entry += 1
             last = entry == stop or (element(keys, entry) ^ key) > _ROW_MASK
             place = np.uint64(element(places, item))

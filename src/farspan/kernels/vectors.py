@@ -8,14 +8,18 @@ and nothing is bounds-checked.
 from collections.abc import Iterable
 from typing import Any
 
+import numpy as np
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic, models, register_model
 
-from farspan.kernels.jit import Compiled
+from farspan.kernels.jit import LINE_BYTES, Array, Compiled, inlined
 
 _I32 = ir.IntType(32)
+# Arrays that stand for their types.
+INT8, INT16, INT32, INT64 = (np.zeros(1, f"i{size}") for size in (1, 2, 4, 8))
+UINT8, UINT16, UINT32, FLOAT32, FLOAT64 = (np.zeros(1, t) for t in ("u1", "u2", "u4", "f4", "f8"))
 
 
 class Vector(types.Type):  # type: ignore[misc]
@@ -93,13 +97,6 @@ def load(_: Any, array: Any, offset: Any, size_bytes: Any) -> Any:
 def load_lanes(_: Any, array: Any, offset: Any, lanes: Any) -> Any:
     """Like `load`, with the size in lanes."""
     return _load(array, Vector(array.dtype, lanes.literal_value), lanes)
-
-
-@operation
-def zeros(_: Any, array: Any, size_bytes: Any) -> Any:
-    """What `load` would give if the array held only zeros."""
-    vector = _vector_of(array, size_bytes)
-    return vector(array, size_bytes), lambda context, *_: context.get_constant_null(vector)
 
 
 @operation
@@ -277,3 +274,21 @@ def lane_or(_: Any, vector: Any) -> Any:
         return call_llvm(builder, name, context.get_value_type(vector.dtype), arguments[0])
 
     return vector.dtype(vector), build
+
+
+@operation
+def word_at(_: Any, array: Any, offset: Any) -> Any:
+    """The four bytes at `offset`, as one number."""
+
+    def build(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        address = address_of(context, builder, array, *arguments)
+        return builder.load(builder.bitcast(address, _I32.as_pointer()), align=1)
+
+    return types.uint32(array, types.intp), build
+
+
+@inlined
+def append(array: Array, place: int, value: Any) -> None:
+    """Write to one of more streams than the CPU can follow, and ask for its next cache line."""
+    array[np.uint64(place)] = value
+    prefetch_to_l2(array, np.int64(place) + LINE_BYTES // item_bytes(array))
