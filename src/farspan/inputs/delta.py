@@ -41,7 +41,7 @@ def open_delta(folder: File, options: ReadOptions) -> Source:
             yield batch, min(1.0, seen / rows)
 
     with naming_faults():
-        table = DeltaTable(folder.path.as_uri() if folder.is_local else folder.name)
+        table = DeltaTable(folder.url)
     periods = list(filter(is_period, table.metadata().partition_columns))
     name = f"{folder} (version {table.version()})"
     schema = pa.schema(table.schema().to_arrow())

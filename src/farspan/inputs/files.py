@@ -5,6 +5,7 @@ import re
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path, PurePosixPath
+from urllib.parse import quote
 
 import pyarrow as pa
 import pyarrow.fs
@@ -38,6 +39,10 @@ class File:
     def compression(self) -> str | None:
         return COMPRESSIONS.get(self.path.suffix.lower())
 
+    @property
+    def url(self) -> str:
+        return self.path.as_uri() if self.is_local else _escape(self.name)
+
     def type(self) -> pyarrow.fs.FileType:
         return self.system.get_file_info(str(self.path)).type
 
@@ -67,10 +72,19 @@ def shown(place: str | os.PathLike[str]) -> str:
 def locate(place: str | os.PathLike[str]) -> File:
     """A path, or the URL of any file system that pyarrow has, such as `s3://bucket/key`."""
     text, name = os.fspath(place), shown(place)
-    if not URL.fullmatch(text):
+    if not (url := URL.fullmatch(text)):
         return File(pyarrow.fs.LocalFileSystem(), PurePosixPath(Path(text).absolute()), name)
+    start, stop = url.span("rest")
+    escaped = (
+        text if text.startswith("file:") else text[:start] + _escape(url["rest"]) + text[stop:]
+    )
     try:
-        system, path = pyarrow.fs.FileSystem.from_uri(text)
+        system, path = pyarrow.fs.FileSystem.from_uri(escaped)
     except (ValueError, ImportError, pa.ArrowException) as error:
-        raise BadInput(f"cannot open {name}: {str(error).replace(text, name)}") from None
+        raise BadInput(f"cannot open {name}: {str(error).replace(escaped, name)}") from None
     return File(system, PurePosixPath(path), name, url_has_settings=name != text)
+
+
+def _escape(text: str) -> str:
+    """A key is taken as it is written, as the stores' own tools take it."""
+    return quote(text, safe="/:@=")
