@@ -65,6 +65,7 @@ ALLOWED = {
         "GET /v1/datasets/{dataset}/blocking",
         "GET /v1/datasets/{dataset}/quarantines",
         "POST /v1/datasets/{dataset}/quarantines",
+        "POST /v1/datasets/{dataset}/extensions",
         "POST /v1/models/{model}/rollback",
         "GET /v1/audit/segments",
         "GET /v1/audit/segments/{segment}",

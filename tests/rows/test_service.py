@@ -116,7 +116,7 @@ def test_a_catalogue_grows_at_its_owner_and_reaches_other_sites(tmp_path):
         with pytest.raises(NotFound):
             client.names_of("d", [len(items) + 1])
         with pytest.raises(Forbidden, match="owner"):
-            client.add_items("d", ["mine"])
+            client.create_dataset("d", items=[*items, "new", "mine"])
 
     async def main():
         async with Cluster(tmp_path, quick_service(), sites="ab") as cluster:

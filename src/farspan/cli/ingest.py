@@ -5,9 +5,10 @@ from typing import Annotated, Literal
 import typer
 from typer import Argument, Option
 
-from farspan.cli.common import JsonOption, ProfileOption, connect, show
+from farspan.cli.common import JsonOption, ProfileOption, connect, note, show
 from farspan.cli.options import ReadingOptions, grouped
 from farspan.cli.progress import Steps
+from farspan.inputs.options import UnknownItems
 
 app = typer.Typer()
 
@@ -28,11 +29,17 @@ def ingest_files(
     seal: Annotated[
         str | None, Option(metavar="LABEL", help="Then tell jobs that this load is complete.")
     ] = None,
+    unknown_items: Annotated[
+        UnknownItems,
+        Option(
+            help="Skip the entries of items that the dataset lacks, or add those for all sites."
+        ),
+    ] = "refuse",
     reading: ReadingOptions,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Load Parquet, Arrow, CSV, TSV, svmlight, Matrix Market, npz or npy files.
+    """Load Parquet, Arrow, CSV, TSV, svmlight, Matrix Market, npz or npy files, or Delta tables.
 
     Everything is checked before anything is saved. After a crash, run the same command again.
     """
@@ -48,16 +55,26 @@ def ingest_files(
             load_id=load_id,
             key_prefix=key_prefix,
             options=reading,
+            unknown_items=unknown_items,
+            on_reading=note,
             on_progress=lambda stage, share: steps.show(stage, share, f"{int(share * 10)}0%"),
         )
         if seal is not None:
             RowsClient(connection).seal(dataset, seal)
     done = {"replace": "saved", "add": "added to", "erase": "erased"}[op]
     lines = [f"{dataset}: {done} {loaded.rows:,} rows with {loaded.entries:,} entries"]
+    if loaded.columns_added:
+        lines.append(f"added {loaded.columns_added:,} items to the dataset")
+    if left_out := loaded.left_out:
+        lines.append(
+            f"left out {sum(left_out.values()):,} entries of {len(left_out):,} unknown items, "
+            f"most of all {next(iter(left_out))!r}; --json lists them"
+        )
     if loaded.batches_found:
         lines.append(
             f"{loaded.batches_found} of {loaded.batches} batches were there from an earlier run, "
             "and were not loaded twice"
             + ("; to add the same content again, give it a new --id" if op == "add" else "")
+            + ("; they lack the items that were unknown then" if unknown_items == "skip" else "")
         )
     show(loaded, as_json, "\n".join(lines))

@@ -55,7 +55,10 @@ def extend(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Widen a dataset, or add the items that its catalogue lacks. Run it at the owner."""
+    """Widen a dataset, or add the items that its catalogue lacks.
+
+    At other sites than its owner, this takes an admin.
+    """
     client = _client(profile)
     client.dataset(name)
     if items and columns is None:

@@ -4,19 +4,21 @@ import re
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from typing import Any, Literal, TypeAlias
+from typing import Any, Literal, TypeAlias, get_args
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from farspan.client.connection import Connection
 from farspan.client.rows import RowsClient
 from farspan.errors import BadInput, Conflict
 from farspan.inputs.columns import Columns
-from farspan.inputs.options import ReadOptions
-from farspan.inputs.sources import open_sources
+from farspan.inputs.entries import Source
+from farspan.inputs.options import ReadOptions, UnknownItems
+from farspan.inputs.sources import open_sources, readings
 from farspan.inputs.staging import Staged
 from farspan.rows.api import Receipt
-from farspan.rows.batch import Op
+from farspan.rows.batch import Batch, Op
 
 SENDERS = 6
 MAX_RELOADS = 10_000
@@ -36,6 +38,9 @@ class Loaded(Struct, frozen=True):
     entries: int
     batches: int
     batches_found: int  # saved by an earlier run, and so not sent again
+    readings: list[str] = []  # how the sources were read, in words
+    left_out: dict[str, int] = {}  # by unknown item, its entries that were skipped
+    columns_added: int = 0
 
 
 def _silent(stage: str, share: float) -> None:
@@ -51,23 +56,54 @@ def ingest(
     load_id: str | None = None,
     key_prefix: str = "",
     options: ReadOptions = ReadOptions(),  # noqa: B008
+    unknown_items: UnknownItems = "refuse",
+    on_reading: Callable[[str], None] = lambda reading: None,
     on_progress: OnProgress = _silent,
 ) -> Loaded:
-    """Load `data`: a file, a folder, a matrix, an Arrow table or data frame, or a list of these.
+    """Load `data`: a path or URL, a matrix, an Arrow table or data frame, or a list of these.
 
     All of it is checked before any is sent. Calling again with the same content, and the same
     `load_id` if there is one, sends only the batches that the site lacks.
+
+    Items that the dataset lacks stop the load, unless `unknown_items` says to skip their entries,
+    or to add them to the dataset, which shows their names to every site.
     """
+    if unknown_items not in (choices := get_args(UnknownItems)):
+        raise BadInput(f"unknown_items is {unknown_items!r}; it must be one of {choices}")
     if load_id is not None and not LOAD_ID.fullmatch(load_id):
         raise BadInput(f"the load's id is {load_id!r}; it must match {LOAD_ID.pattern}")
     sources = open_sources(data, options)
+    for reading in (chosen := readings(sources)):
+        on_reading(reading)
     client = RowsClient(connection)
-    declared = client.dataset(dataset)
-    by_name = declared.catalogue_digest and any(source.kind == "table" for source in sources)
-    items = client.catalogue(dataset) if by_name and op != "erase" else None
-    columns = Columns(declared.columns, items, options.index_base)
-    staged = Staged(sources, columns, op, key_prefix, partial(on_progress, "reading"))
-    return save(client, dataset, staged, load_id, on_progress)
+
+    def columns(skip_unknown: bool) -> Columns:
+        declared = client.dataset(dataset)
+        by_name = declared.catalogue_digest and any(source.kind == "table" for source in sources)
+        items = client.catalogue(dataset) if by_name and op != "erase" else None
+        return Columns(declared.columns, items, options.index_base, skip_unknown)
+
+    added = 0
+    if unknown_items == "add" and op != "erase":
+        added = _add_unknown(client, dataset, sources, columns(True))
+    known = columns(unknown_items == "skip")
+    staged = Staged(sources, known, op, key_prefix, partial(on_progress, "reading"))
+    loaded = save(client, dataset, staged, load_id, on_progress)
+    left_out = dict(staged.left_out.most_common())
+    return replace(loaded, readings=chosen, left_out=left_out, columns_added=added)
+
+
+def _add_unknown(client: RowsClient, dataset: str, sources: list[Source], known: Columns) -> int:
+    """Columns can never be removed, so the whole load is checked first."""
+    unknown = list(Staged(sources, known).left_out)
+    if not unknown:
+        return 0
+    if known.items is not None:
+        client.add_items(dataset, sorted(unknown))
+        return len(unknown)
+    width = max(map(int, unknown)) + 1
+    client.widen(dataset, width)
+    return width - known.count
 
 
 def save(
@@ -82,6 +118,7 @@ def save(
     load_id = load_id or _own_id(client, dataset, staged)
     ids = _batch_ids(load_id, staged)
     earlier = _receipts(client, dataset, ids)
+    marker = f"{load_id}:{(staged.source_digest or '')[:32]}"  # the id of an empty batch
 
     def send(number: int) -> Receipt:
         return client.put(dataset, ids[number], staged.batch(number))
@@ -90,7 +127,14 @@ def save(
         found = [number for number, receipt in enumerate(earlier) if receipt]
         # The site checks a given id against the content, and takes back what it has lost.
         if found and (not own_id or client.holdings(dataset).unreadable):
-            list(pool.map(send, found))
+            try:
+                list(pool.map(send, found))
+            except Conflict:  # unless the only change is that some items are now known
+                same_sources = staged.source_digest and (own_id or client.receipt(dataset, marker))
+                if not same_sources or client.holdings(dataset).unreadable:
+                    raise
+        if staged.left_out and not own_id:
+            client.put(dataset, marker, Batch([], [0], [], [], "add"))
         receipts = [receipt for receipt in earlier if receipt]
         missing = [number for number, receipt in enumerate(earlier) if not receipt]
         for numbers in (missing[:-1], missing[-1:]):

@@ -7,13 +7,14 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from farspan.client.connection import HEDGED_ITEMS, Connection, url
-from farspan.errors import BadInput, Conflict
+from farspan.errors import BadInput, Conflict, Forbidden
 from farspan.rows.api import (
     ERASE_WITHIN_S,
     MAX_ITEM_BYTES,
     MAX_ITEMS,
     BlockingRow,
     Dataset,
+    Extension,
     Found,
     Holdings,
     Items,
@@ -27,6 +28,7 @@ from farspan.rows.api import (
 from farspan.rows.batch import Batch
 from farspan.rows.texts import Texts, TextsLike
 
+OWNER_S = 30.0  # a node stays silent while it asks another site
 SLOW_BYTES_PER_S = 1e6  # a node may stay silent for longer while it stores a large batch
 
 
@@ -48,16 +50,23 @@ class RowsClient:
         if items is not None and columns is None:
             return self._put_items(name, 0, Texts.of(items))
         if columns is not None and items is None:
-            return self.widen(name, columns)
+            return self._put_width(name, columns)
         raise BadInput("a dataset needs either a number of columns or a list of items")
 
     def widen(self, name: str, columns: int) -> Dataset:
-        """Give a dataset of integer columns at least this many."""
-        width = Width(columns=int(columns))
-        return self._connection.call("PUT", url("datasets", name), Dataset, json=width)
+        """Give a dataset of integer columns at least this many. See `add_items` for who may."""
+        try:
+            return self._put_width(name, columns)
+        except Forbidden:
+            if self.dataset(name).owner == self._connection.site:
+                raise
+        return self._ask_owner(name, Extension(columns=int(columns)))
 
     def add_items(self, name: str, items: TextsLike) -> Dataset:
-        """Append those of the items that the catalogue lacks, in order."""
+        """Append those of the items that the catalogue lacks, in order.
+
+        At another site than the dataset's owner this takes an admin, since the names leave it.
+        """
         names = list(dict.fromkeys(Texts.of(items)))
         while True:
             before = self.dataset(name)
@@ -65,6 +74,10 @@ class RowsClient:
             names = [item for item, column in zip(names, columns, strict=True) if column is None]
             if not names:
                 return self.dataset(name)
+            if before.owner != self._connection.site:
+                for page in _pages(0, Texts.of(names)):
+                    now = self._ask_owner(name, Extension(names=page.names))
+                return now
             try:
                 return self._put_items(name, before.columns, Texts.of(names))
             except Conflict:
@@ -151,6 +164,14 @@ class RowsClient:
     def quarantines(self, dataset: str) -> list[Quarantine]:
         path = url("datasets", dataset, "quarantines")
         return self._connection.call("GET", path, list[Quarantine])
+
+    def _put_width(self, name: str, columns: int) -> Dataset:
+        width = Width(columns=int(columns))
+        return self._connection.call("PUT", url("datasets", name), Dataset, json=width)
+
+    def _ask_owner(self, name: str, extension: Extension) -> Dataset:
+        path, timeout_s = url("datasets", name, "extensions"), self._connection.timeout_s + OWNER_S
+        return self._connection.call("POST", path, Dataset, json=extension, timeout_s=timeout_s)
 
     def _put_items(self, name: str, first: int, texts: Texts) -> Dataset:
         if not len(texts):

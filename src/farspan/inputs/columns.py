@@ -1,5 +1,6 @@
 """A dataset's columns: turning items into column numbers, and agreeing on them across files."""
 
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -15,19 +16,28 @@ from farspan.inputs.ids import as_texts, check_ids, distinct, hash_texts
 from farspan.specs import MAX_COLUMNS
 
 NUMBERS_HINT = "; here items are column numbers, since the columns have no names"
+HINT = "; to load the rest, pass --unknown-items skip, or add"
 PLAIN_INTEGER = r"^(0|[1-9]\d{0,17})$"
 MERGE_CHUNKS = 16
 
 
 class Columns:
-    """`count` columns. If they have `items`, tables name them; all else goes by number."""
+    """`count` columns. If they have `items`, tables name them; all else goes by number.
+
+    With `skip_unknown`, a new name gets the column -1, and a number may be past the last column.
+    """
 
     def __init__(
-        self, count: int, items: Sequence[str] | None = None, index_base: int | None = None
+        self,
+        count: int,
+        items: Sequence[str] | None = None,
+        index_base: int | None = None,
+        skip_unknown: bool = False,
     ) -> None:
         self.count = count
         self.items = items
         self.index_base = index_base
+        self.skip_unknown = skip_unknown
         self._names = pa.array(items or [], pa.large_string())
         hashes = hash_texts(as_texts(self._names))
         self._order = np.argsort(hashes)
@@ -44,8 +54,22 @@ class Columns:
             )
         base = 0 if source.kind == "matrix" else self.index_base or 0
         numbers = _numbers(entries)
-        check_position(numbers, base, self.count, "column", entries.where)
+        # A matrix's new columns have no names, so a catalogue could never take them.
+        may_skip = self.skip_unknown and self.items is None
+        check_position(
+            numbers, base, MAX_COLUMNS if may_skip else self.count, "column", entries.where
+        )
         return np.asarray(numbers - base if base else numbers, np.int32)
+
+    def lacks(self, columns: NDArray[np.int32]) -> NDArray[np.bool_]:
+        return (columns < 0) | (columns >= self.count)
+
+    def count_unknown(self, entries: Entries, columns: NDArray[np.int32]) -> Counter[str]:
+        """The entries of each name that the catalogue lacks, or of each column past the last."""
+        items = pa.array(columns) if self.items is None else entries.items
+        counts = items.filter(self.lacks(columns)).value_counts()
+        names = counts.field("values").cast(pa.large_string()).to_pylist()
+        return Counter(dict(zip(names, counts.field("counts").to_pylist(), strict=True)))
 
     def describe(self) -> str:
         if self.items is not None:
@@ -66,9 +90,9 @@ class Columns:
                 columns = pc.index_in(names, self._names).fill_null(-1).to_numpy()
         found: NDArray[np.int32] = columns[positions]
         reject(
-            found < 0,
+            (found < 0) & (not self.skip_unknown),
             entries.where,
-            lambda i: f"the item {texts[positions[i]]!r} is not in the dataset's catalogue",
+            lambda i: f"the item {texts[positions[i]]!r} is not in the dataset's catalogue{HINT}",
         )
         return found
 

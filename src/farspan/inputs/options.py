@@ -8,6 +8,7 @@ from farspan.specs import Spec
 
 Format = Literal["parquet", "arrow", "csv", "svmlight", "mtx", "npz", "npy"]
 Quoting = Literal["double", "backslash", "none"]
+UnknownItems = Literal["refuse", "skip", "add"]
 NO_COLUMN = "none"
 
 

@@ -9,7 +9,7 @@ import hashlib
 import mmap
 import tempfile
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from typing import Any, NamedTuple
 
@@ -42,10 +42,22 @@ class _Run(NamedTuple):
     values: NDArray[Any]  # none if all are 1
 
 
+class _Sorted(NamedTuple):
+    run: _Run
+    digest: bytes
+    row_bytes: NDArray[Any]
+    source_digest: bytes
+    left_out: Counter[str]
+
+
 class Staged:
     """A checked load. The same sources always give the same batches and the same digest.
 
     Rows that have no keys are numbered from 0, on through all sources. Every key gets `key_prefix`.
+
+    If `columns` skips unknown items, `left_out` counts the entries of each. The dataset may learn
+    some before a rerun, so `source_digest` and each batch's rows do not depend on what it knows.
+    Nor does the `digest` of an addition, which must never be applied twice.
     """
 
     def __init__(
@@ -58,19 +70,21 @@ class Staged:
     ) -> None:
         self.op = op
         self.entries = 0
+        self.left_out: Counter[str] = Counter()
         self._columns = columns
         self._key_prefix = key_prefix
-        digest = hashlib.sha256(op.encode())
+        digest, source_digest = hashlib.sha256(op.encode()), hashlib.sha256(op.encode())
         sizes = np.zeros(2**BUCKET_BITS, np.int64)
         layouts = []
         try:
             with tempfile.TemporaryFile() as file:  # it has no name, so a crash leaves no rows
-                for run, run_digest in map_ahead(self._sort, _numbered_on(sources, on_progress)):
-                    layouts.append([_append(file, array) for array in run])
-                    digest.update(run_digest)
-                    self.entries += len(run.indices)
-                    row_bytes = np.diff(run.indptr * ENTRY_BYTES + run.key_offsets) + ROW_BYTES
-                    np.add.at(sizes, run.buckets, row_bytes)
+                for chunk in map_ahead(self._sort, _numbered_on(sources, on_progress)):
+                    layouts.append([_append(file, array) for array in chunk.run])
+                    digest.update(chunk.digest + chunk.source_digest)
+                    source_digest.update(chunk.source_digest)
+                    self.entries += len(chunk.run.indices)
+                    self.left_out.update(chunk.left_out)
+                    np.add.at(sizes, chunk.run.buckets, chunk.row_bytes)
                 file.flush()
                 view = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) if layouts else b""
         except OSError as error:
@@ -79,7 +93,10 @@ class Staged:
                 f"set TMPDIR to a folder with up to {ENTRY_BYTES} free bytes for each entry"
             ) from error
         self._runs = [_Run(*(np.frombuffer(view, *at) for at in layout)) for layout in layouts]
-        self.digest = digest.hexdigest()
+        self.source_digest = (
+            source_digest.hexdigest() if columns.skip_unknown and op != "erase" else None
+        )
+        self.digest = (op == "add" and self.source_digest) or digest.hexdigest()
         used = np.flatnonzero(sizes)
         batch_of = (np.cumsum(sizes[used]) - sizes[used]) // BATCH_BYTES
         self._bounds = np.append(used[np.diff(batch_of, prepend=-1) > 0], len(sizes))
@@ -121,7 +138,7 @@ class Staged:
             key, entries = lengths.most_common(1)[0]
             raise TooLarge(f"the row {key!r} has {entries:,} entries, so {error}") from None
 
-    def _sort(self, chunk: tuple[Source, Entries]) -> tuple[_Run, bytes]:
+    def _sort(self, chunk: tuple[Source, Entries]) -> _Sorted:
         source, entries = chunk
         keys, indptr, order = entries.keys, entries.indptr, None
         if indptr is None:
@@ -141,15 +158,38 @@ class Staged:
             indices, values = np.zeros(0, np.int32), np.zeros(0, np.float32)
         else:
             indices, values = self._columns.of(source, entries), _checked_values(entries)
+        source_digest, left_out = b"", Counter[str]()
+        if self._columns.skip_unknown and self.op != "erase":
+            source_digest = _digest_as_given(entries, keys, indptr, order)
+            left_out = self._columns.count_unknown(entries, indices)
         buckets = (hash_texts(as_texts(keys)) >> np.uint64(64 - BUCKET_BITS)).astype(np.int32)
         row_order = _stable_order(buckets)
         texts = as_texts(keys.take(row_order))
         indptr, indices, values = _take_rows(indptr, row_order, order, indices, values)
+        row_bytes = np.diff(indptr * ENTRY_BYTES + texts.offsets) + ROW_BYTES
+        if left_out:
+            known = ~self._columns.lacks(indices)
+            indptr, indices, values = offsets_of(known)[indptr], indices[known], values[known]
         run = _Run(buckets[row_order], texts.offsets, texts.data, indptr, indices, values)
-        digest = hashlib.sha256()
-        for array in run:
-            digest.update(array.data)
-        return run._replace(values=_compact(values)), digest.digest()
+        compact = run._replace(values=_compact(values))
+        return _Sorted(compact, _digest(run), row_bytes, source_digest, left_out)
+
+
+def _digest(arrays: Iterable[NDArray[Any]]) -> bytes:
+    digest = hashlib.sha256()
+    for array in arrays:
+        digest.update(np.ascontiguousarray(array).data)
+    return digest.digest()
+
+
+def _digest_as_given(
+    entries: Entries, keys: pa.Array, indptr: NDArray[Any], order: NDArray[Any] | None
+) -> bytes:
+    """Of a chunk, with items in place of columns."""
+    users, items = as_texts(keys), as_texts(entries.items)
+    arrays: list[NDArray[Any]] = [users.offsets, users.data, indptr, items.offsets, items.data]
+    arrays.append(entries.values)
+    return _digest(arrays if order is None else [*arrays, order])
 
 
 def _take_rows(

@@ -16,6 +16,7 @@ from farspan.jobs.admission import Admission
 from farspan.jobs.api import MAX_WAIT_S, Finding, JobRequest, JobStatus, Model, Prediction, Why
 from farspan.jobs.catch_up import CatchingUp
 from farspan.jobs.declarations import Declarations
+from farspan.jobs.extension import Extensions
 from farspan.jobs.office import Office
 from farspan.jobs.protocol import CANCEL, SUBMIT, Submission
 from farspan.jobs.site import Engine, Site
@@ -60,6 +61,7 @@ class JobService:
         admission, inspector = Admission(site, office), Inspector(site, office)
         self._declarations = Declarations(site, office)
         self.sites = SiteRoutes(site)
+        Extensions(site, self._ask_leader)
         CatchingUp(site)
         repair.serve(site)
         versions.track_jobs(self._parents)

@@ -23,7 +23,7 @@ class Dataset(Struct, frozen=True):
     """A dataset's declaration, which is the same at every site."""
 
     name: Name
-    owner: Name  # the site that declared it, and alone may widen it
+    owner: Name  # the site that declared it, and orders its new columns
     columns: Annotated[int, Meta(ge=0, le=MAX_COLUMNS)]
     catalogue_digest: str | None = None  # None: the columns are integer ids, without names
 
@@ -114,6 +114,13 @@ class Items(Spec, frozen=True, kw_only=True):
 
     first: Annotated[int, Meta(ge=0, le=MAX_COLUMNS)] = 0
     names: list[str]
+
+
+class Extension(Spec, frozen=True, kw_only=True):
+    """Asks a dataset's owner to append those of the names that it lacks, or to widen it."""
+
+    names: Annotated[list[str], Meta(max_length=MAX_ITEMS)] = field(default_factory=list)
+    columns: Annotated[int, Meta(ge=1, le=MAX_COLUMNS)] | None = None
 
 
 class Lookup(Spec, frozen=True, kw_only=True):
