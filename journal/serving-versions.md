@@ -65,3 +65,41 @@ Exact PCA at k = 200, with two BLAS threads and a tolerance of 1e-4:
 
 The gain is smaller than expected. Blocks also find repeated eigenvalues, which one vector can
 miss. What saves real time is `Truth.save`: a check against a saved truth takes 0.3 s on Gowalla.
+
+## Reading while the leader dies
+
+With 300 readers, the slowest 1% took 927 ms and more when the leader was killed. Each request for "latest"
+waited for the election, and a frozen node held its own clients for their whole timeout of 15 s.
+
+| option | why not, or why |
+| --- | --- |
+| A lease on "latest" | It rests on clocks, and a publish must wait it out. |
+| Elect at once when the leader's connection resets | A machine that loses power resets nothing. |
+| Ask most keepers whether they hold a later entry of the table (chosen) | No clock and no leader. A death in the milliseconds of a change to versions still waits for the election. |
+
+A frozen node also needs its callers to leave. Short reads go to a second node after 25 ms and three usual
+latencies, so an overloaded site gets few extra requests. The loser ends on a thread and keeps its
+connection, since closing it would turn overload into handshakes. Lookups hedge between copies alike.
+
+## The cost of a lookup, again
+
+The 450 lookups a second above came from an oversubscribed machine. The same code gave 1,040 to 1,930 on a
+busy Zen 5, with 43% of its time in the 100 reads. They take 240 us through ctypes with argument types,
+150 without, and 65 from a compiled loop (chosen). What is left is flat: a quarter each in the reads, in
+TLS and the socket, and in aiohttp. A cache of hot records might save another quarter, and was not built.
+
+## Publishing
+
+Three nodes on one disk each stage 0.8 GB (`benchmarks/publish.py --blocks 122`), three alternating runs.
+Almost half of all CPU time went to the kernel clearing fresh pages for its cache, which is slow in a
+virtual machine. The hash, our first suspect, was about a fifth of the rest.
+
+| each GB that a node stages | seconds | CPU seconds |
+| --- | --- | --- |
+| through the cache | 2.9 to 3.5 | 7.9 to 10.4 |
+| `O_DIRECT` | 2.5 to 2.7 | 3.0 to 3.5 |
+| dropped from the cache once synced (chosen) | 2.2 to 2.6 | 3.6 to 4.0 |
+
+`O_DIRECT` also needs aligned copies, and some file systems refuse it. The wall time is now the shared disk's:
+six copies at 2.5 GB/s. The price is that a first read comes from disk, at 0.9 s a GB and not 0.3. So each node
+reads its blocks back after the version is published, which moves that work off the job's time.

@@ -52,7 +52,18 @@ TLS. So a changed, reordered, repeated or missing chunk fails.
 
 Pulling also bounds memory: a receiver has at most four transfers open from each node.
 
-## Cost
+## Small parcels
 
-A large call has about 1 ms of fixed cost, so 1 MiB arrays reach only 0.5 GB/s. Callers should send few
-arrays of 8 MiB or more. With one core for each node, the rate is 0.7 to 0.8 GB/s.
+On threads, a parcel cost 1.5 ms or more whatever its size, mostly in wake-ups. The same bytes on the same
+lanes can move on the event loop. Two alternating runs of `benchmarks/rpc.py --streams 4`, on a busy Zen 5:
+
+| MiB | threads: GB/s | CPU s per GB | loop: GB/s | CPU s per GB |
+| --- | --- | --- | --- | --- |
+| 0.15 | 0.10 | 13.5 | 0.38 | 2.6 |
+| 0.5 | 0.26 | 5.1 | 0.70 | 1.4 |
+| 1 | 0.75 | 2.4 | 0.96 | 1.0 |
+| 2 | 1.67 | 1.5 | 1.19 | 0.8 |
+| 4 | 2.33 | 1.3 | 1.12 | 0.8 |
+
+The loop is always cheaper, but cannot pass one core, and at 4 MiB it doubles the delay of small calls.
+So it takes parcels of up to 2 MiB.
