@@ -12,7 +12,7 @@ from numba import types
 from numba.core.registry import cpu_target
 
 from farspan.kernels.jit import Array, Compiled
-from farspan.kernels.vectors import Vector, call_llvm, operation, shuffled, spread
+from farspan.kernels.vectors import Vector, call_llvm, joined, operation, shuffled, split, spread
 
 HAS_QUADS = "+avx512vnni" in cpu_target.target_context.codegen().magic_tuple()[2].split(",")
 BIAS = 128  # that `for_pairs` adds to the low byte of each word
@@ -30,18 +30,6 @@ def _unpack(builder: Any, a: Any, b: Any, kind: Any) -> list[Any]:
     count = a.type.count * a.type.element.width // kind.width
     a, b = (builder.bitcast(value, ir.VectorType(kind, count)) for value in (a, b))
     return [shuffled(builder, a, b, _unpacked(count, kind.width // 8, high)) for high in (0, 1)]
-
-
-def _split(builder: Any, value: Any, lanes: int) -> list[Any]:
-    lows = range(0, value.type.count, lanes)
-    return [shuffled(builder, value, value, range(low, low + lanes)) for low in lows]
-
-
-def _joined(builder: Any, parts: list[Any]) -> Any:
-    while len(parts) > 1:
-        pairs = zip(parts[::2], parts[1::2], strict=True)
-        parts = [shuffled(builder, a, b, range(2 * a.type.count)) for a, b in pairs]
-    return parts[0]
 
 
 def _arranger(sources: Array, bias: int) -> Compiled:
@@ -75,15 +63,15 @@ def add_quad(_: Any, total: Any, a: Any, b: Any, c: Any, d: Any, weights: Any, m
         factors, marks = (builder.bitcast(spread(builder, v, 16), block) for v in arguments[5:])
         marked = builder.icmp_signed("==", marks, block([-1] * 64))
         factors = builder.bitcast(builder.select(marked, block(None), factors), words)
-        for a, b, c, d in zip(*(_split(builder, v, 64) for v in arguments[1:5]), strict=True):
+        for a, b, c, d in zip(*(split(builder, v, 64) for v in arguments[1:5]), strict=True):
             for pair in zip(_unpack(builder, a, b, _I8), _unpack(builder, c, d, _I8), strict=True):
                 terms += _unpack(builder, pair[0], pair[1], _I16)
         name = "llvm.x86.avx512.vpdpbusd.512"
-        sums = zip(_split(builder, arguments[0], 16), terms, strict=True)
+        sums = zip(split(builder, arguments[0], 16), terms, strict=True)
         parts = [
             call_llvm(builder, name, words, s, factors, builder.bitcast(t, words)) for s, t in sums
         ]
-        return _joined(builder, parts)
+        return joined(builder, parts)
 
     return total(total, a, b, c, d, types.uint32, types.uint32), build
 
@@ -99,13 +87,13 @@ def add_pair(_: Any, total: Any, a: Any, b: Any, weights: Any) -> Any:
         wide, words = ir.VectorType(_I32, 32), ir.VectorType(_I16, 32)
         factors = builder.sext(builder.bitcast(spread(builder, arguments[3], 16), words), wide)
         parts = []
-        for a, b in zip(*(_split(builder, v, 64) for v in arguments[1:3]), strict=True):
+        for a, b in zip(*(split(builder, v, 64) for v in arguments[1:3]), strict=True):
             pairs = _unpack(builder, a, b, _I16)
             for pair in (*pairs, *(builder.ashr(pair, words([8] * 32)) for pair in pairs)):
                 terms = builder.mul(builder.sext(pair, wide), factors)
                 even, odd = (shuffled(builder, terms, terms, range(low, 32, 2)) for low in (0, 1))
                 parts.append(builder.add(even, odd))
-        return builder.add(arguments[0], _joined(builder, parts))
+        return builder.add(arguments[0], joined(builder, parts))
 
     return total(total, a, b, types.uint32), build
 
@@ -115,10 +103,10 @@ def pair_sums(_: Any, total: Any, weight: Any) -> Any:
     """The true sums, from `add_pair`'s and the sum of all weights. What wrapped cancels."""
 
     def build(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
-        parts, bias = _split(builder, arguments[0], 32), builder.mul(arguments[1], _I32(BIAS))
+        parts, bias = split(builder, arguments[0], 32), builder.mul(arguments[1], _I32(BIAS))
         for low in range(0, len(parts), 2):
             high = builder.shl(parts[low + 1], parts[low].type([8] * 32))
             parts[low] = builder.sub(builder.sub(parts[low], high), spread(builder, bias, 32))
-        return _joined(builder, parts)
+        return joined(builder, parts)
 
     return Vector(types.int32, total.lanes)(total, types.int32), build

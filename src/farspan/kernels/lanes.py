@@ -12,7 +12,7 @@ from numba import types
 from numba.extending import lower_builtin, type_callable
 
 from farspan.kernels.jit import Compiled
-from farspan.kernels.vectors import Vector, call_llvm, operation, spread, suffix
+from farspan.kernels.vectors import Vector, call_llvm, in_one_piece, operation, spread, suffix
 
 LANES = 16
 
@@ -62,7 +62,7 @@ def _define(function: Any) -> None:
 
     type_callable(function)(lambda _: typer)
     for kinds in ((Vector, Vector), (Vector, types.Number), (types.Number, Vector)):
-        lower_builtin(function, *kinds)(build)
+        lower_builtin(function, *kinds)(in_one_piece(build))
 
 
 for _function in (*_INSTRUCTIONS, *_COMPARISONS):

@@ -6,6 +6,7 @@ and nothing is bounds-checked.
 """
 
 from collections.abc import Iterable
+from functools import wraps
 from typing import Any
 
 import numpy as np
@@ -33,13 +34,65 @@ class Vector(types.Type):  # type: ignore[misc]
 @register_model(Vector)
 class _VectorModel(models.PrimitiveModel):  # type: ignore[misc]
     def __init__(self, manager: Any, vector: Vector) -> None:
-        element = manager.lookup(vector.dtype).get_value_type()
-        super().__init__(manager, vector, ir.VectorType(element, vector.lanes))
+        lanes = vector.lanes & -vector.lanes
+        piece = ir.VectorType(manager.lookup(vector.dtype).get_value_type(), lanes)
+        pieces = piece if lanes == vector.lanes else ir.ArrayType(piece, vector.lanes // lanes)
+        super().__init__(manager, vector, pieces)
+
+
+def type_of(context: Any, vector: Vector) -> Any:
+    return ir.VectorType(context.get_value_type(vector.dtype), vector.lanes)
+
+
+def shuffled(builder: Any, first: Any, second: Any, order: Iterable[int]) -> Any:
+    lanes = [int(lane) for lane in order]
+    return builder.shuffle_vector(first, second, ir.VectorType(_I32, len(lanes))(lanes))
+
+
+def split(builder: Any, value: Any, lanes: int) -> list[Any]:
+    lows = range(0, value.type.count, lanes)
+    return [shuffled(builder, value, value, range(low, low + lanes)) for low in lows]
+
+
+def joined(builder: Any, parts: list[Any]) -> Any:
+    """Vectors of one type, end to end."""
+    lanes = len(parts) * parts[0].type.count
+    while len(parts) > 1:
+        pairs = zip(parts[::2], [*parts[1::2], parts[-1]], strict=False)
+        parts = [shuffled(builder, a, b, range(2 * a.type.count)) for a, b in pairs]
+    return shuffled(builder, parts[0], parts[0], range(lanes))
+
+
+def in_one_piece(build: Compiled) -> Compiled:
+    """Let a builder of code take and give whole vectors.
+
+    They are held in pieces of a power of two, as LLVM carries others round a loop lane by lane.
+    """
+
+    def outer(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        whole = [
+            joined(builder, cgutils.unpack_tuple(builder, value))
+            if isinstance(kind, Vector) and isinstance(value.type, ir.ArrayType)
+            else value
+            for kind, value in zip(signature.args, arguments, strict=True)
+        ]
+        result, kind = build(context, builder, signature, whole), signature.return_type
+        if isinstance(kind, Vector) and kind.lanes & kind.lanes - 1:
+            return cgutils.pack_array(builder, split(builder, result, kind.lanes & -kind.lanes))
+        return result
+
+    return outer
 
 
 def operation(typer: Compiled) -> Compiled:
     """Declare an operation: `typer` returns its signature and a builder of its code."""
-    declared: Compiled = intrinsic(prefer_literal=True)(typer)
+
+    @wraps(typer)
+    def typed(*arguments: Any) -> Any:
+        signature, build = typer(*arguments)
+        return signature, in_one_piece(build)
+
+    declared: Compiled = intrinsic(prefer_literal=True)(typed)
     return declared
 
 
@@ -81,7 +134,7 @@ def item_bytes(_: Any, array: Any) -> Any:
 def _load(array: Any, vector: Vector, size: Any) -> Any:
     def build(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
         address = address_of(context, builder, array, *arguments[:2])
-        pointer = builder.bitcast(address, context.get_value_type(vector).as_pointer())
+        pointer = builder.bitcast(address, type_of(context, vector).as_pointer())
         return builder.load(pointer, align=1)
 
     return vector(array, types.intp, size), build
@@ -114,7 +167,7 @@ def _load_first(array: Any, vector: Vector, size: Any) -> Any:
     def build(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
         address = address_of(context, builder, array, *arguments[:2])
         mask = _first_lanes(builder, arguments[3], vector.lanes)
-        zeros = ir.Constant(context.get_value_type(vector), None)
+        zeros = ir.Constant(type_of(context, vector), None)
         name = f"llvm.masked.load.{suffix(vector)}.p0"
         return call_llvm(builder, name, zeros.type, address, _I32(1), mask, zeros)
 
@@ -190,16 +243,11 @@ def array_at(_: Any, address: Any, like: Any) -> Any:
     return like(types.int64, like), build
 
 
-def shuffled(builder: Any, first: Any, second: Any, order: Iterable[int]) -> Any:
-    lanes = [int(lane) for lane in order]
-    return builder.shuffle_vector(first, second, ir.VectorType(_I32, len(lanes))(lanes))
-
-
 @operation
 def blank(_: Any, like: Any, lanes: Any) -> Any:
     """`lanes` (a constant) zeros of the type of the array `like`."""
     vector = Vector(like.dtype, lanes.literal_value)
-    return vector(like, lanes), lambda context, *_: context.get_constant_null(vector)
+    return vector(like, lanes), lambda context, *_: type_of(context, vector)(None)
 
 
 @operation
@@ -237,7 +285,7 @@ def _halves(context: Any, builder: Any, array: Any, vector: Vector, arguments: A
     half, count = vector.lanes // 2, arguments[2]
     first = address_of(context, builder, array, *arguments[:2])
     last = builder.gep(first, [builder.sub(count, count.type(half))])
-    pointer = context.get_value_type(Vector(array.dtype, half)).as_pointer()
+    pointer = type_of(context, Vector(array.dtype, half)).as_pointer()
     return [builder.bitcast(address, pointer) for address in (first, last)]
 
 
@@ -247,7 +295,7 @@ def converted(_: Any, vector: Any, like: Any) -> Any:
     source, result = vector.dtype, Vector(like.dtype, vector.lanes)
 
     def build(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
-        value, kind = arguments[0], context.get_value_type(result)
+        value, kind = arguments[0], type_of(context, result)
         wider = like.dtype.bitwidth > source.bitwidth
         if isinstance(like.dtype, types.Float):
             if isinstance(source, types.Integer):
@@ -256,9 +304,7 @@ def converted(_: Any, vector: Any, like: Any) -> Any:
         if isinstance(source, types.Float):
             whole = Vector(max(like.dtype, types.int32), vector.lanes)
             name = f"llvm.lrint.{suffix(whole)}.{suffix(vector)}"
-            return builder.trunc(
-                call_llvm(builder, name, context.get_value_type(whole), value), kind
-            )
+            return builder.trunc(call_llvm(builder, name, type_of(context, whole), value), kind)
         extend = builder.sext if source.signed else builder.zext
         return (extend if wider else builder.trunc)(value, kind)
 
