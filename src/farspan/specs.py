@@ -1,5 +1,6 @@
 """What users ask for and what they get back: the types that every layer shares."""
 
+from datetime import date
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -89,6 +90,7 @@ class Cut(Struct, frozen=True):
     index: int
     cutoff_us: int
     columns: int
+    first_day: date | None = None  # of its window, if the dataset has one
 
 
 class Quality(Struct, frozen=True, kw_only=True):

@@ -125,3 +125,21 @@ def shard_at(runs, cutoff_us, columns):
 
 def shard_of(batches, columns=COLUMNS):
     return shard_at(runs_of(batches), FOREVER_US, columns)
+
+
+def destroy(site, file, corrupt=False):
+    for node, copy in file.copies.items():
+        path = site.data_dir(node) / "rows" / copy
+        if corrupt:
+            path.write_bytes(path.read_bytes()[:-1] + b"?")
+        else:
+            path.unlink()
+
+
+def disks_with(site, text: bytes) -> set[str]:
+    return {
+        node
+        for node in site.nodes
+        for path in site.data_dir(node).rglob("*")
+        if path.is_file() and text in path.read_bytes()
+    }

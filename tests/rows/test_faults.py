@@ -18,6 +18,7 @@ from farspan.rows.batch import Batch
 from tests.rows.support import (
     COLUMNS,
     copies_on,
+    disks_with,
     expected_rows,
     healed,
     load,
@@ -41,15 +42,6 @@ def eager_compaction(monkeypatch):
     monkeypatch.setattr(compaction, "LEAST_NEW_BYTES", 1)
     monkeypatch.setattr(compaction, "SMALL_SEGMENTS", 3)
     monkeypatch.setattr(shards, "PART_BYTES", 16 * 1024)
-
-
-def disks_with(site, text: bytes) -> set[str]:
-    return {
-        node
-        for node in site.nodes
-        for path in site.data_dir(node).rglob("*")
-        if path.is_file() and text in path.read_bytes()
-    }
 
 
 def test_rows_outlive_the_loss_of_every_disk_in_turn(tmp_path):
@@ -306,7 +298,7 @@ def test_erasures_wait_for_their_time_and_share_a_rewrite(tmp_path):
             assert done() == [False, False, False]
             await set_hour(18.1)
             await eventually(lambda: done() == [True, True, False])
-            assert rows.store.state.ledger("d").generation == 1
+            assert rows.store.state.ledger("d").steps == 1
 
     asyncio.run(main())
 
@@ -356,7 +348,7 @@ def test_cuts_stay_exact_while_nodes_restart_under_load(tmp_path, eager_compacti
             for cut, found in checked:
                 included = [b for time_us, b in sorted(receipts) if time_us <= cut.cutoff_us]
                 assert found == expected_rows(included)
-            assert rows.store.state.ledger("d").generation > 0
+            assert rows.store.state.ledger("d").steps > 0
 
     asyncio.run(main())
 

@@ -16,18 +16,18 @@ from farspan.disk import Reserve
 from farspan.errors import Conflict, Unavailable
 from farspan.failpoints import Faults
 from farspan.rows import compaction, shards
+from farspan.rows.api import Items
 from farspan.rows.batch import Batch
-from tests.rows.support import COLUMNS, expected_rows, healed, load, quick_service, snapshot
+from tests.rows.support import (
+    COLUMNS,
+    destroy,
+    expected_rows,
+    healed,
+    load,
+    quick_service,
+    snapshot,
+)
 from tests.support.site import Cluster, eventually
-
-
-def destroy(site, file, corrupt=False):
-    for node, copy in file.copies.items():
-        path = site.data_dir(node) / "rows" / copy
-        if corrupt:
-            path.write_bytes(path.read_bytes()[:-1] + b"?")
-        else:
-            path.unlink()
 
 
 async def lose_a_merged_file(site, rows):
@@ -171,12 +171,27 @@ def test_a_receipt_of_0_1_0_still_answers_a_retry_and_repairs_its_file(tmp_path,
         async with Cluster(tmp_path, quick_service()) as cluster:
             site, rows = cluster.site, cluster.site.services["n0"]
             with monkeypatch.context() as patch:
-                patch.setattr(rows, "_build", partial(rows._build, version=1))
+                patch.setattr(rows._intake, "_build", partial(rows._intake._build, version=1))
                 batches = await load(rows, 2, op="add")
             destroy(site, next(iter(rows.store.state.files.values())))
             assert await rows.put("d", "0-0", batches[0]) == rows.receipt("d", "0-0")
             with pytest.raises(Conflict):
                 await rows.put("d", "0-0", batches[1])
             assert await current(rows) == expected_rows(batches)
+
+    asyncio.run(main())
+
+
+def test_declaring_the_items_again_repairs_a_lost_catalogue(tmp_path):
+    async def main():
+        async with Cluster(tmp_path, quick_service()) as cluster:
+            site, rows = cluster.site, cluster.site.services["n0"]
+            await rows.catalogues.add_items("d", Items(names=["a", "b"]))
+            await rows.catalogues.add_items("d", Items(first=2, names=["c"]))
+            for file in rows.store.state.files.values():
+                destroy(site, file)
+            await site.services["n1"].catalogues.add_items("d", Items(names=["a", "b", "c"]))
+            assert await site.services["n2"].catalogues.names_of("d", [2, 0]) == ["c", "a"]
+            await healed(site)
 
     asyncio.run(main())

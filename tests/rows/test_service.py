@@ -7,7 +7,7 @@ import pytest
 
 from farspan.client.connection import url
 from farspan.client.rows import RowsClient
-from farspan.errors import BadInput, Conflict, Forbidden, NotFound, TooLarge
+from farspan.errors import BadInput, Conflict, Forbidden, NotFound, TooLarge, Unavailable
 from farspan.rows.api import MAX_ITEMS, Receipt
 from farspan.rows.batch import Batch
 from tests.rows.support import (
@@ -144,7 +144,7 @@ def test_a_catalogue_grows_at_its_owner_and_reaches_other_sites(tmp_path):
             for at in range(len(step)):
                 changed = bytearray(step)
                 changed[at] = rng.integers(256)
-                with contextlib.suppress(BadInput, Conflict, Forbidden, TooLarge):
+                with contextlib.suppress(BadInput, Conflict, Forbidden, TooLarge, Unavailable):
                     await other.adopt("a", bytes(changed))
             assert other.dataset("d") == owner.dataset("d")
 

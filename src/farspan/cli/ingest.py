@@ -22,6 +22,13 @@ def ingest_files(
     op: Annotated[
         Literal["replace", "add", "erase"], Option(help="What to do to each row in the files.")
     ] = "replace",
+    day: Annotated[
+        str | None,
+        Option(metavar="YYYY-MM-DD", help="The day that it is of, if the dataset has a window."),
+    ] = None,
+    full: Annotated[
+        bool, Option("--full", help="Then drop the rows that it lacks (from that day, if given).")
+    ] = False,
     load_id: Annotated[
         str | None, Option("--id", help="Names this load. Default: a digest of its content.")
     ] = None,
@@ -52,6 +59,8 @@ def ingest_files(
             dataset,
             files,
             op=op,
+            day=day,
+            full=full,
             load_id=load_id,
             key_prefix=key_prefix,
             options=reading,
@@ -63,6 +72,8 @@ def ingest_files(
             RowsClient(connection).seal(dataset, seal)
     done = {"replace": "saved", "add": "added to", "erase": "erased"}[op]
     lines = [f"{dataset}: {done} {loaded.rows:,} rows with {loaded.entries:,} entries"]
+    if full:
+        lines.append(f"all other rows{f' of {day}' if day else ''} are gone from later snapshots")
     if loaded.columns_added:
         lines.append(f"added {loaded.columns_added:,} items to the dataset")
     if left_out := loaded.left_out:

@@ -35,12 +35,17 @@ def create(
     name: str,
     columns: ColumnsOption = None,
     items: ItemsOption = None,
+    window_days: Annotated[
+        int | None,
+        typer.Option(help="Keep today and this many days before it. Each load then has a --day."),
+    ] = None,
     wait: WaitOption = True,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Declare a dataset to all sites. This site becomes its owner."""
-    dataset = _client(profile).create_dataset(name, columns, _items(items) if items else None)
+    names = _lines(items) if items else None
+    dataset = _client(profile).create_dataset(name, columns, names, window_days)
     if wait:
         JobsClient(connect(profile)).wait_dataset_declared(name)
     show(dataset, as_json, _describe(dataset))
@@ -88,6 +93,7 @@ def show_dataset(name: str, profile: ProfileOption = None, as_json: JsonOption =
         _describe(held.dataset),
         f"{held.batches:,} batches in {held.segments:,} files, {held.stored_bytes / 1e6:,.1f} MB",
         f"{held.short_of_copies} files short of a copy, {held.unreadable} with none reachable",
+        *([f"{len(held.days)} days, from {held.days[0]} to {held.days[-1]}"] if held.days else []),
         *([_way_on(held)] if held.unreadable else []),
         f"{sum(not erasure.done for erasure in held.erasures)} erasures under way",
         *(f"last sealed: {seal.label} at {_when(seal.time_us)}" for seal in held.seals[-1:]),
@@ -229,15 +235,21 @@ def _describe(dataset: "Dataset") -> str:
     return (
         f"dataset {dataset.name}: {dataset.columns:,} columns ({_kind(dataset)}), "
         f"owned by site {dataset.owner}"
+        + (f", with a window of {dataset.window_days} days" if dataset.window_days else "")
     )
 
 
 def _way_on(held: "Holdings") -> str:
-    advice = "start the nodes that are down, or put the files back from a backup"
+    ways = ["start the nodes that are down, or put the files back from a backup"]
     if ids := held.batches_to_send:
         more = f" and {len(ids) - IDS_SHOWN} more (see --json)" if len(ids) > IDS_SHOWN else ""
-        advice += f", or send these batches again: {', '.join(ids[:IDS_SHOWN])}{more}"
-    return advice
+        ways.append(f"send these batches again: {', '.join(ids[:IDS_SHOWN])}{more}")
+    if ids != []:
+        days = ", ".join(map(str, held.unreadable_days or held.days))
+        ways.append("run `farspan ingest --full` with all rows" + (f" of {days}" if days else ""))
+    else:
+        ways.append("run `farspan dataset create` here with the same --items")
+    return "\nor ".join(ways)
 
 
 def _progress(erasure: "Erasure") -> str:

@@ -3,6 +3,7 @@
 import itertools
 import secrets
 from collections.abc import Iterator, Sequence
+from datetime import date
 
 import numpy as np
 
@@ -40,17 +41,22 @@ class RowsClient:
         self._turns = itertools.count()
 
     def create_dataset(
-        self, name: str, columns: int | None = None, items: TextsLike | None = None
+        self,
+        name: str,
+        columns: int | None = None,
+        items: TextsLike | None = None,
+        window_days: int | None = None,
     ) -> Dataset:
         """Declare a dataset with integer columns, or with a catalogue of item names.
 
         This site becomes its owner. Declaring it again with more columns, or with a longer list
-        that starts with the same items, extends it.
+        that starts with the same items, extends it. With `window_days`, each load has a day, and a
+        job sees its own day (in UTC) and that many before it. The window cannot be changed later.
         """
         if items is not None and columns is None:
-            return self._put_items(name, 0, Texts.of(items))
+            return self._put_items(name, 0, Texts.of(items), window_days)
         if columns is not None and items is None:
-            return self._put_width(name, columns)
+            return self._put_width(name, columns, window_days)
         raise BadInput("a dataset needs either a number of columns or a list of items")
 
     def widen(self, name: str, columns: int) -> Dataset:
@@ -114,16 +120,28 @@ class RowsClient:
         return [item for lookup in lookups for item in self._look_up(name, lookup).names]
 
     def put(
-        self, dataset: str, batch_id: str, batch: Batch, erase_within_s: float | None = None
+        self,
+        dataset: str,
+        batch_id: str,
+        batch: Batch,
+        erase_within_s: float | None = None,
+        *,
+        day: date | str | None = None,
+        full_from: str | None = None,
     ) -> Receipt:
-        """Save a batch on two nodes. The same id and rows get the same receipt, and load once."""
+        """Save a batch on two nodes. The same id and rows get the same receipt, and load once.
+
+        In a dataset with a window, `day` says which day's part of each row the batch is.
+        `full_from` makes this batch the end of a full load, and is the id of that load's first
+        batch, which may be this one. What was loaded (for that day) before that batch is gone.
+        """
         body = batch.encode()
         return self._connection.call(
             "PUT",
             url("datasets", dataset, "batches", batch_id),
             Receipt,
             body=body,
-            query={"erase_within_s": erase_within_s},
+            query={"erase_within_s": erase_within_s, "day": day, "full_from": full_from},
             timeout_s=self._connection.timeout_s + len(body) / SLOW_BYTES_PER_S,
             spread=next(self._turns) if batch.entries > 2**16 else 0,
         )
@@ -165,20 +183,23 @@ class RowsClient:
         path = url("datasets", dataset, "quarantines")
         return self._connection.call("GET", path, list[Quarantine])
 
-    def _put_width(self, name: str, columns: int) -> Dataset:
-        width = Width(columns=int(columns))
-        return self._connection.call("PUT", url("datasets", name), Dataset, json=width)
+    def _put_width(self, name: str, columns: int, window_days: int | None = None) -> Dataset:
+        width, query = Width(columns=int(columns)), {"window_days": window_days}
+        return self._connection.call("PUT", url("datasets", name), Dataset, json=width, query=query)
 
     def _ask_owner(self, name: str, extension: Extension) -> Dataset:
         path, timeout_s = url("datasets", name, "extensions"), self._connection.timeout_s + OWNER_S
         return self._connection.call("POST", path, Dataset, json=extension, timeout_s=timeout_s)
 
-    def _put_items(self, name: str, first: int, texts: Texts) -> Dataset:
+    def _put_items(
+        self, name: str, first: int, texts: Texts, window_days: int | None = None
+    ) -> Dataset:
         if not len(texts):
             raise BadInput("a catalogue needs at least one item")
         texts.check("item name")
+        path, query = url("datasets", name, "items"), {"window_days": window_days}
         for page in _pages(first, texts):
-            now = self._connection.call("PUT", url("datasets", name, "items"), Dataset, json=page)
+            now = self._connection.call("PUT", path, Dataset, json=page, query=query)
         return now
 
     def _look_up(self, name: str, lookup: Lookup) -> Found:

@@ -1,11 +1,13 @@
 """What clients and other services send to the row service, and what they get back."""
 
+from datetime import date
 from typing import Annotated, Any, NamedTuple
 
 import numpy as np
 from msgspec import Meta, Struct, field
 from numpy.typing import NDArray
 
+from farspan.errors import BadInput
 from farspan.rows.batch import Op
 from farspan.specs import MAX_COLUMNS, Name, Spec
 
@@ -15,6 +17,7 @@ MAX_ITEMS = 2**17  # names in one request
 MAX_ITEM_BYTES = 4 * 2**20
 
 BatchId = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.:@=+-]{0,199}\Z")]
+WindowDays = Annotated[int, Meta(ge=1, le=3660)]
 RowId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{16}\Z")]
 """A row key's hash, which stands for the key wherever a record outlives the row."""
 
@@ -26,6 +29,23 @@ class Dataset(Struct, frozen=True):
     owner: Name  # the site that declared it, and orders its new columns
     columns: Annotated[int, Meta(ge=0, le=MAX_COLUMNS)]
     catalogue_digest: str | None = None  # None: the columns are integer ids, without names
+    window_days: WindowDays | None = None  # a job sees its own day, and this many before it
+    generation: Annotated[int, Meta(ge=0)] = 0  # how often the name was deleted before
+
+    def check_day(self, day: date | None, op: Op) -> None:
+        """Raise BadInput unless a load has a day just if it needs one."""
+        if day and op == "erase":
+            raise BadInput("an erasure removes its rows from every day, so it has none")
+        if day and not self.window_days:
+            raise BadInput(
+                f"dataset {self.name} was declared without a window (--window-days), "
+                "so its loads have no day"
+            )
+        if self.window_days and not day and op != "erase":
+            raise BadInput(
+                f"dataset {self.name} keeps the last {self.window_days} days, "
+                "so each load must say which day it is of (--day YYYY-MM-DD)"
+            )
 
 
 class Receipt(Struct, frozen=True):
@@ -40,6 +60,8 @@ class Receipt(Struct, frozen=True):
     entries: int  # after summing duplicates and dropping zeros
     digest: str
     erased_by_us: int | None = None  # for an erasure, its deadline
+    day: date | None = None
+    full_since_us: int | None = None  # if it ends a full load, when that began
 
 
 class Seal(Struct, frozen=True):
@@ -79,6 +101,8 @@ class Holdings(Struct, frozen=True):
     erasures: list[Erasure]
     # The batches to send again for the unreadable files; None if that cannot repair them.
     batches_to_send: list[str] | None = field(default_factory=list)
+    days: list[date] = field(default_factory=list)  # that have rows here, if there is a window
+    unreadable_days: list[date] = field(default_factory=list)
 
 
 class BlockingRow(Struct, frozen=True):

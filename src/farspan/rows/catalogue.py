@@ -7,12 +7,14 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from farspan.codec import exact
 from farspan.errors import BadInput, Conflict, Forbidden, NotFound, TooLarge
 from farspan.rows.api import MAX_ITEM_BYTES, MAX_ITEMS, Dataset, Items
-from farspan.rows.commands import Declare, Yield
+from farspan.rows.commands import Declare, Yield, check_generation, check_window
 from farspan.rows.pages import Bytes
+from farspan.rows.resending import restore
 from farspan.rows.segment import digest_of, hash_keys
 from farspan.rows.state import Ledger, Piece
 from farspan.rows.store import Store
@@ -21,7 +23,7 @@ from farspan.specs import MAX_COLUMNS
 
 CACHED_S = 300.0  # how long names stay in memory after their last use
 
-_VERSION = 1
+_VERSION = 2
 
 
 class Declaration(Struct, array_like=True):
@@ -68,24 +70,24 @@ class Catalogues:
         self._expiry: asyncio.TimerHandle | None = None
         self._loading = asyncio.Lock()
 
-    async def set_width(self, name: str, columns: int) -> Dataset:
+    async def set_width(self, name: str, columns: int, window_days: int | None = None) -> Dataset:
         """Declare a dataset of integer columns, or widen it. It never narrows."""
-        return await self._store.table.propose(
-            Declare(Dataset(name, self._host.config.site, columns)), Dataset
-        )
+        old = (await self._ledger_or_new(name, window_days)).dataset
+        new = replace(old, owner=self._host.config.site, columns=columns, catalogue_digest=None)
+        return await self._store.table.propose(Declare(new), Dataset)
 
-    async def add_items(self, name: str, items: Items) -> Dataset:
+    async def add_items(self, name: str, items: Items, window_days: int | None = None) -> Dataset:
         """Name the columns from `items.first` on. Names that are already there must agree."""
         site = self._host.config.site
         texts = await self._host.compute(Texts.of, items.names)
         await self._host.compute(_check, texts)
-        await self._host.log.sync()
-        ledger = self._store.state.ledgers.get(name) or Ledger(Dataset(name, site, 0, ""))
+        ledger = await self._ledger_or_new(name, window_days)
         old, pieces = ledger.dataset, list(ledger.pieces)
         if old.catalogue_digest is None:
             raise Conflict(f"dataset {name} is already declared, with integer ids for columns")
         if items.first > old.columns:
             raise Conflict(f"dataset {name} has {old.columns} items, so none can be {items.first}")
+        await self._restore(pieces, items.first, texts)
         known = min(old.columns - items.first, len(texts))
         if await self._slice(pieces, items.first, items.first + known) != texts.slice(0, known):
             raise Conflict(f"dataset {name} already has other names for items from {items.first}")
@@ -99,7 +101,9 @@ class Catalogues:
         await self._host.compute(_check_distinct, new, await self._load(pieces))
         packed = await self._host.compute(_pack, new)
         digest = _chain(old.catalogue_digest, new)
-        return await self._append(Dataset(name, site, old.columns + len(new), digest), old, packed)
+        return await self._append(
+            replace(old, columns=old.columns + len(new), catalogue_digest=digest), old, packed
+        )
 
     async def export(self, name: str, known_columns: int) -> bytes:
         """The next step of the declaration, for a site that has this many columns of it."""
@@ -107,7 +111,7 @@ class Catalogues:
         if not ledger.pieces:
             return msgspec.msgpack.encode(Declaration(_VERSION, ledger.dataset, 0, b""))
         piece = ledger.pieces[_piece_at(ledger.pieces, known_columns)]
-        dataset = Dataset(name, ledger.dataset.owner, piece.stop, piece.digest)
+        dataset = replace(ledger.dataset, columns=piece.stop, catalogue_digest=piece.digest)
         packed = await self._store.read_whole(piece.file)
         return msgspec.msgpack.encode(Declaration(_VERSION, dataset, piece.first, packed.tobytes()))
 
@@ -123,6 +127,7 @@ class Catalogues:
         if new.owner != site:
             raise Forbidden(f"site {site} cannot declare a dataset for site {new.owner}")
         await self._host.log.sync()
+        check_generation(self._store.state, new)
         ledger = self._store.state.ledgers.get(new.name)
         old = ledger.dataset if ledger else Dataset(new.name, site, 0, "")
         if new.catalogue_digest is None or new.columns <= old.columns:
@@ -171,6 +176,26 @@ class Catalogues:
             return columns
 
         return await self._host.io(find)  # a reader must not queue behind a job's arithmetic
+
+    async def _ledger_or_new(self, name: str, window_days: int | None) -> Ledger:
+        """A window that is given must be the dataset's."""
+        await self._host.log.sync()
+        state, site = self._store.state, self._host.config.site
+        new = Dataset(name, site, 0, "", window_days, state.first_generation(name))
+        ledger = state.ledgers.get(name) or Ledger(new)
+        if window_days:
+            check_window(ledger.dataset, window_days)
+        return ledger
+
+    async def _restore(self, pieces: Sequence[Piece], first: int, texts: Texts) -> None:
+        """Store again the lost pieces that lie wholly in these names."""
+        for piece in pieces:
+            if first <= piece.first and piece.stop <= first + len(texts):
+                names = texts.slice(piece.first - first, piece.stop - first)
+                packed = await self._host.compute(_pack, names)
+                file = self._store.state.files.get(piece.file)
+                if file and file.digest == digest_of(packed):
+                    await restore(self._store, piece.file, np.frombuffer(packed, np.uint8))
 
     def _pieces(self, name: str) -> list[Piece]:
         pieces = self._store.state.ledger(name).pieces

@@ -1,17 +1,18 @@
 """The changes to the row service's table. Each is deterministic, and safe to apply twice."""
 
+from datetime import date
 from itertools import islice
 from typing import Any
 
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from farspan.errors import Conflict, Forbidden, NotFound, Refused, TooLarge, Unavailable
-from farspan.rows import losses
+from farspan.rows import losses, retention
 from farspan.rows.api import BlockingRow, Dataset, Quarantine, Receipt
 from farspan.rows.batch import Op
 from farspan.rows.records import SLOTS
-from farspan.rows.state import KEPT_RECEIPTS, File, Ledger, Piece, Purge, Segment, State
+from farspan.rows.state import KEPT_RECEIPTS, Deletion, File, Ledger, Piece, Purge, Segment, State
 from farspan.sitelog.table import Entry
 from farspan.specs import Cut
 from farspan.steady import Instant
@@ -38,11 +39,12 @@ class Declare(Change):
     def apply(self, state: State, entry: Entry) -> Dataset:
         new = self.dataset
         ledger = state.ledgers.get(new.name)
+        check_generation(state, new)
         if ledger is None and len(state.ledgers) >= MAX_DATASETS:
             raise TooLarge(f"this site has {MAX_DATASETS} datasets, which is the limit")
         if ledger is not None and not self._is_news(ledger):
             return ledger.dataset
-        ledger = ledger or Ledger(replace(new, columns=0))
+        ledger = ledger or self._new_ledger(state)
         if new.catalogue_digest is not None:
             if self.file is None or self.first != ledger.dataset.columns:
                 raise Conflict(
@@ -56,11 +58,20 @@ class Declare(Change):
         state.ledgers[new.name] = ledger
         return new
 
+    def _new_ledger(self, state: State) -> Ledger:
+        """No cut of a deleted dataset of the same name is readable in it."""
+        deletion = state.deletions.get(self.dataset.name)
+        start_us = deletion.clock_us + 1 if deletion else 0
+        ledger = Ledger(replace(self.dataset, columns=0), compacted=(start_us, start_us))
+        ledger.clock_us = ledger.horizon_us = ledger.erased_us = start_us
+        return ledger
+
     def _is_news(self, ledger: Ledger) -> bool:
         old, new = ledger.dataset, self.dataset
         if (old.catalogue_digest is None) != (new.catalogue_digest is None):
             kind = "integer ids" if old.catalogue_digest is None else "a catalogue of names"
             raise Conflict(f"dataset {old.name} is already declared, with {kind} for columns")
+        check_window(old, new.window_days)
         if new.columns > old.columns:
             if new.owner != old.owner:
                 raise Forbidden(f"only its owner, site {old.owner}, can widen dataset {old.name}")
@@ -82,6 +93,30 @@ class Yield(Change):
         return ledger.dataset
 
 
+class Delete(Change):
+    """Drop all that this site has of a dataset's earlier generations."""
+
+    dataset: str
+    first_generation: int
+
+    def apply(self, state: State, entry: Entry) -> None:
+        name, ledger = self.dataset, state.ledgers.get(self.dataset)
+        deletion = state.deletions.get(name, Deletion(0, 0))
+        if ledger and ledger.dataset.generation < self.first_generation:
+            for file in [
+                *ledger.segments,
+                *ledger.resent.values(),
+                *(p.file for p in ledger.pieces),
+            ]:
+                del state.files[file]
+            del state.ledgers[name]
+            state.pins = {job: cut for job, cut in state.pins.items() if cut.dataset != name}
+            state.blocking = [row for row in state.blocking if row.dataset != name]
+            deletion = replace(deletion, clock_us=ledger.clock_us)
+        first_generation = max(deletion.first_generation, self.first_generation)
+        state.deletions[name] = replace(deletion, first_generation=first_generation)
+
+
 class Record(Change):
     """Give a batch its receipt."""
 
@@ -94,12 +129,19 @@ class Record(Change):
     asked_us: int  # by a wall clock, since stamps may run ahead of it
     erase_within_us: int
     proposed: Instant | None = None
+    generation: int = 0  # of the dataset that the batch was checked against
+    day: date | None = None
+    full_from: str | None = None  # the first batch of the full load that this one ends
+    after_loss: bool = False  # files are lost, so what that load replaces should go at once
 
     def apply(self, state: State, entry: Entry) -> Receipt:
         ledger = state.ledger(self.dataset)
-        if receipt := ledger.receipt_for(self.batch_id, self.file.digest):
+        if ledger.dataset.generation != self.generation:
+            raise Unavailable(f"dataset {self.dataset} was declared anew meanwhile; try again")
+        if receipt := ledger.receipt_for(self.batch_id, self.file.digest, self.day, self.full_from):
             return receipt
         _check_fresh(state, self.file)
+        since_us = self._since_us(ledger)
         now = ledger.stamp(entry.time_us, self.proposed)
         purge = Purge(now, self.rows, self.asked_us, self.erase_within_us)
         if self.op == "erase":
@@ -114,10 +156,35 @@ class Record(Change):
             entries=self.entries,
             digest=self.file.digest,
             erased_by_us=purge.deadline_us if self.op == "erase" else None,
+            day=self.day,
+            full_since_us=(since_us or now) if self.full_from else None,
         )
         ledger.segments[_add_file(state, self.file)] = _segment_of(receipt)
         _keep_newest(ledger.receipts, KEPT_RECEIPTS)
+        if self.full_from:
+            ledger.full_loads.append(receipt)
+        if self.after_loss:
+            Forget(self.dataset, now, now).apply(state, entry)
+            Drop(self.dataset).apply(state, entry)
         return receipt
+
+    def _since_us(self, ledger: Ledger) -> int | None:
+        """When the full load began, if that was before this batch."""
+        if self.full_from is None or self.full_from == self.batch_id:
+            return None
+        first = ledger.receipts.get(self.full_from)
+        if first is None or first.day != self.day:
+            raise NotFound(
+                f"the full load cannot start at batch {self.full_from}: dataset {self.dataset} "
+                f"has no such batch{f' of {self.day}' if self.day else ''}"
+            )
+        adds = (r for r in ledger.receipts.values() if (r.op, r.day) == ("add", self.day))
+        if any(first.time_us <= add.time_us <= ledger.horizon_us for add in adds):
+            raise Conflict(
+                f"entries that were added since batch {self.full_from} are already summed with "
+                "older rows; send the full load again, under new ids"
+            )
+        return first.time_us
 
 
 class Resent(Change):
@@ -139,9 +206,7 @@ class Resent(Change):
             if all(receipt.batch_id in ledger.resent for receipt in receipts):
                 for receipt in receipts:
                     ledger.segments[ledger.resent.pop(receipt.batch_id)] = _segment_of(receipt)
-                for name in files:
-                    del ledger.segments[name], state.files[name]
-                ledger.generation += 1
+                state.drop(ledger, files)
 
 
 class SetSeal(Change):
@@ -163,12 +228,13 @@ class Pin(Change):
     dataset: str
     cutoff_us: int | None
     keep_previous: bool
+    today: date | None = None  # the job's, where its window ends
 
     def apply(self, state: State, entry: Entry) -> Cut:
         if self.job not in state.pins:
             ledger = state.ledger(self.dataset)
             cut = self._previous(ledger) if self.keep_previous else self._new(ledger, entry)
-            state.check_readable(self.dataset, cut.cutoff_us)
+            state.check_readable(cut)
             ledger.clock_us = max(ledger.clock_us, cut.cutoff_us)
             state.pins[self.job] = cut
         return state.pins[self.job]
@@ -177,7 +243,7 @@ class Pin(Change):
         if ledger.previous is None:
             raise Refused(
                 f"there is no previous cut of dataset {self.dataset} to keep: no job on it has "
-                "committed, or an erasure has removed that cut; submit the job without keeping it"
+                "committed, or some of its rows are gone; submit the job without keeping it"
             )
         return ledger.previous
 
@@ -185,7 +251,8 @@ class Pin(Change):
         now_us = max(entry.time_us, ledger.clock_us)
         cutoff_us = now_us if self.cutoff_us is None else self.cutoff_us
         included = (r.index for r in reversed(ledger.receipts.values()) if r.time_us <= cutoff_us)
-        return Cut(self.dataset, next(included, 0), cutoff_us, ledger.dataset.columns)
+        first_day = ledger.first_day(self.today) if self.today else None
+        return Cut(self.dataset, next(included, 0), cutoff_us, ledger.dataset.columns, first_day)
 
 
 class Keep(Change):
@@ -268,23 +335,42 @@ class Forget(Change):
             ledger.previous = None
 
 
+class Drop(Change):
+    """Drop the days up to `expired`, and the segments that no readable cut needs."""
+
+    dataset: str
+    expired: date | None = None
+
+    def apply(self, state: State, entry: Entry) -> None:
+        ledger = state.ledger(self.dataset)
+        if self.expired:
+            ledger.expired = max(self.expired, ledger.expired or self.expired)
+            days = {day for day in ledger.days() if day and day <= self.expired}
+            state.drop(ledger, [file for file, s in ledger.segments.items() if s.day in days])
+        if ledger.previous and ledger.has_expired(ledger.previous.first_day):
+            ledger.previous = None
+        state.drop(ledger, retention.unused(state, ledger))
+        ledger.full_loads = retention.unfinished(ledger)
+
+
 class Swap(Change):
     """One step of compaction: `outputs` take over the slots of `inputs` that are below `stop`."""
 
     dataset: str
-    generation: int
+    steps: int = field(name="generation")  # the ledger's, when this one was planned
     inputs: list[str]
     stop: int
     outputs: list[tuple[File, Segment]]
     compacted: tuple[int, int] | None  # on the last step of a full compaction
+    generation: int = field(default=0, name="dataset_generation")
 
     def apply(self, state: State, entry: Entry) -> None:
         ledger = state.ledger(self.dataset)
-        if ledger.generation != self.generation:
+        if (ledger.steps, ledger.dataset.generation) != (self.steps, self.generation):
             raise Unavailable(f"another compaction of dataset {self.dataset} came first")
         for file, _ in self.outputs:
             _check_fresh(state, file)
-        ledger.generation += 1
+        ledger.steps += 1
         for name in self.inputs:
             segment = ledger.segments[name]
             segment.start = max(segment.start, self.stop)
@@ -353,6 +439,7 @@ class Swept(Change):
 Command = (
     Declare
     | Yield
+    | Delete
     | Record
     | Resent
     | SetSeal
@@ -363,6 +450,7 @@ Command = (
     | NoteBlocking
     | SetQuarantine
     | Forget
+    | Drop
     | Swap
     | Mark
     | Recopied
@@ -375,9 +463,25 @@ def apply(state: State, command: Command, entry: Entry) -> Any:
     return command.apply(state, entry)
 
 
+def check_generation(state: State, new: Dataset) -> None:
+    """Raise an error unless a declaration is of the generation that this site is at."""
+    ledger = state.ledgers.get(new.name)
+    held = ledger.dataset.generation if ledger else new.generation
+    if new.generation < max(held, state.first_generation(new.name)):
+        raise Conflict(f"that declaration of dataset {new.name} has been deleted")
+    if new.generation > held:
+        raise Unavailable(f"this site has yet to hear that dataset {new.name} was deleted")
+
+
+def check_window(old: Dataset, window_days: int | None) -> None:
+    if window_days != old.window_days:
+        window = f"a window of {old.window_days} days" if old.window_days else "no window"
+        raise Conflict(f"dataset {old.name} is already declared, with {window}")
+
+
 def _segment_of(receipt: Receipt) -> Segment:
     time_us = receipt.time_us
-    return Segment(0, SLOTS, SLOTS, time_us, time_us, receipt.rows, receipt.entries)
+    return Segment(0, SLOTS, SLOTS, time_us, time_us, receipt.rows, receipt.entries, receipt.day)
 
 
 def _check_fresh(state: State, file: File) -> None:

@@ -4,18 +4,21 @@ import asyncio
 import logging
 import random
 from copy import copy
+from datetime import date
 from itertools import islice
 
-from msgspec import Struct
+from msgspec import Struct, field
+from msgspec.structs import replace
 
 from farspan.concurrency import together
-from farspan.errors import Refused, Unavailable
+from farspan.errors import NotFound, Refused, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import segment
-from farspan.rows.commands import Forget, Swap
+from farspan.rows import losses, retention, segment
+from farspan.rows.commands import Drop, Forget, Swap
+from farspan.rows.expiry import Expiry
 from farspan.rows.records import SLOTS
 from farspan.rows.shards import Shards, overlapping, split, stored_bytes
-from farspan.rows.state import File, Ledger, Segment
+from farspan.rows.state import FOREVER_US, File, Ledger, Segment
 from farspan.rows.store import Store
 from farspan.rows.timing import Timing
 from farspan.transport.api import Method
@@ -39,8 +42,10 @@ class Merge(Struct):
     files: dict[str, Segment]
     start: int
     stop: int
-    fences: list[int]
-    horizon_us: int
+    day: date | None
+    fences: list[int] = []
+    horizon_us: int = -1
+    periods: list[retention.Period] = field(default_factory=lambda: [(0, FOREVER_US)])  # to keep
 
 
 Output = tuple[File, Segment]
@@ -51,7 +56,8 @@ class Compactor:
     """The leader plans, and any node merges. Every step leaves each cut in use as it was.
 
     A *join* packs small segments together and keeps every version. A *full compaction* walks up
-    the slots and folds the versions up to the horizon, one committed step at a time.
+    the slots and folds the versions up to the horizon, one committed step at a time. Days
+    stay in separate files, so that one leaves without a rewrite.
     """
 
     def __init__(self, store: Store, shards: Shards, timing: Timing) -> None:
@@ -59,6 +65,7 @@ class Compactor:
         self._host = store.host
         self._shards = shards
         self._timing = timing
+        self._expiry = Expiry(store.host)
         self._host.rpc.serve(MERGE, self._merge_here)
 
     async def run(self) -> None:
@@ -69,7 +76,7 @@ class Compactor:
             for dataset in list(self._store.state.ledgers):
                 try:
                     await self._tend(dataset)
-                except (Unavailable, Refused) as error:
+                except (Unavailable, Refused, NotFound) as error:
                     logger.warning("compaction of dataset %s must wait: %s", dataset, error)
                     failed = True
             ticks = min(2 * ticks, LONGEST_BACKOFF_TICKS) if failed else 1
@@ -78,14 +85,21 @@ class Compactor:
         store = self._store
         if forget := self._history_to_forget(store.state.ledger(dataset)):
             await store.table.propose(forget)
+        expired = await self._expiry.last_day(store.state, store.state.ledger(dataset))
+        ledger = store.state.ledger(dataset)
+        finished = retention.unfinished(ledger) != ledger.full_loads
+        if expired or finished or retention.unused(store.state, ledger):
+            await store.reserves.release_where_full()
+            await store.table.propose(Drop(dataset, expired))
         ledger = store.state.ledger(dataset)
         if ledger.compacted != (ledger.horizon_us, ledger.erased_us):
-            await self._compact(dataset)
-        while small := self._small_segments(store.state.ledger(dataset)):
-            await self._join(dataset, small)
+            await self._compact(ledger)
+        for day in store.state.ledger(dataset).days():
+            while small := self._small_segments(store.state.ledger(dataset), day):
+                await self._join(store.state.ledger(dataset), small, day)
 
     def _history_to_forget(self, ledger: Ledger) -> Forget | None:
-        """Fold when an erasure is due, or when old loads have grown by half since the last time."""
+        """Fold when an erasure is due, a full load is old, or old loads have grown by half."""
         state, now_us = self._store.state, self._host.now_us()
         erased_us = ledger.erased_us
         pending = [purge for purge in ledger.purges.values() if purge.time_us > erased_us]
@@ -97,50 +111,77 @@ class Compactor:
         new = {file: s for file, s in old.items() if s.last_us > ledger.horizon_us}
         new_bytes, old_bytes = (stored_bytes(state, files, 0, SLOTS) for files in (new, old))
         grown = new_bytes >= max(LEAST_NEW_BYTES, old_bytes // 3)
-        if erased_us == ledger.erased_us and not grown:
+        ends_us = [load.time_us for load in retention.unfinished(ledger)]
+        ends_us = [end_us for end_us in ends_us if ledger.horizon_us < end_us <= until_us]
+        if erased_us == ledger.erased_us and not grown and not ends_us:
             return None
-        horizon_us = max((s.last_us for s in old.values()), default=0)
+        horizon_us = max([0, *ends_us, *(s.last_us for s in old.values())])
         return Forget(ledger.dataset.name, horizon_us, erased_us)
 
-    async def _compact(self, dataset: str) -> None:
-        store = self._store
-        ledger = store.state.ledger(dataset)
-        generation, goal = ledger.generation, (ledger.horizon_us, ledger.erased_us)
-        fences = store.state.fences(dataset)
-        inputs = overlapping(store.state, dataset, 0, SLOTS, goal[0])
-        inputs = {file: copy(part) for file, part in inputs.items()}
-        size_bytes = stored_bytes(store.state, inputs, 0, SLOTS)
-        ranges = split(0, SLOTS, size_bytes, self._shards.part_bytes)
-        while ranges:
-            nodes = self._workers()
-            step, ranges = ranges[: len(nodes)], ranges[len(nodes) :]
-            merges = [Merge(_within(inputs, *slots), *slots, fences, goal[0]) for slots in step]
-            outputs = await together(map(self._merge_on, nodes, merges))
-            used = sorted({file for merge in merges for file in merge.files})
-            made = [output for output in outputs if output]
-            await self._swap(
-                Swap(dataset, generation, used, step[-1][1], made, None if ranges else goal)
+    async def _compact(self, ledger: Ledger) -> None:
+        """Each day's merges read the erasures, which have no day. So those are folded last."""
+        state, dataset = self._store.state, ledger.dataset
+        steps, goal = ledger.steps, (ledger.horizon_us, ledger.erased_us)
+        inputs = {file: copy(s) for file, s in ledger.segments.items() if s.first_us <= goal[0]}
+        plans = []
+        for day in [*sorted({s.day for s in inputs.values() if s.day}), None]:
+            files = {file: s for file, s in inputs.items() if s.day in (day, None)}
+            starts = [load.full_since_us or 0 for load in ledger.full_loads if load.day == day]
+            fences = [*state.fences(dataset.name), *(start_us - 1 for start_us in starts)]
+            whole = Merge(
+                files, 0, SLOTS, day, fences, goal[0], retention.periods_in_use(state, ledger, day)
             )
-            generation += 1
-        logger.info("compacted %d bytes of dataset %s", size_bytes, dataset)
+            size_bytes = stored_bytes(state, files, 0, SLOTS)
+            plans.append((whole, split(0, SLOTS, size_bytes, self._shards.part_bytes)))
+        for whole, ranges in plans:
+            while ranges:
+                nodes = self._workers()
+                step, ranges = ranges[: len(nodes)], ranges[len(nodes) :]
+                merges = [
+                    replace(
+                        whole, files=overlapping(whole.files, *slots), start=slots[0], stop=slots[1]
+                    )
+                    for slots in step
+                ]
+                made = list(filter(None, await together(map(self._merge_on, nodes, merges))))
+                used = {file for m in merges for file, s in m.files.items() if s.day == whole.day}
+                done = None if ranges or whole.day else goal
+                await self._swap(
+                    Swap(
+                        dataset.name,
+                        steps,
+                        sorted(used),
+                        step[-1][1],
+                        made,
+                        done,
+                        dataset.generation,
+                    )
+                )
+                steps += 1
+        logger.info("compacted %d files of dataset %s", len(inputs), dataset.name)
 
-    def _small_segments(self, ledger: Ledger) -> dict[str, Segment]:
-        """Small segments, if there are enough to join, and no more than fit in one part."""
-        files, room_bytes = self._store.state.files, self._shards.part_bytes
+    def _small_segments(self, ledger: Ledger, day: date | None) -> dict[str, Segment]:
+        """A day's small segments, if there are enough to join, and no more than fit in one part."""
+        state, room_bytes = self._store.state, self._shards.part_bytes
         limit_bytes = room_bytes // SMALL_SEGMENTS
         small = {}
         for file, part in ledger.segments.items():
-            size_bytes = files[file].size_bytes
-            if part.stop - part.start == SLOTS and size_bytes <= min(limit_bytes, room_bytes):
-                small[file] = copy(part)
-                room_bytes -= size_bytes
+            if part.day == day and part.stop - part.start == SLOTS:
+                size_bytes = state.files[file].size_bytes
+                if size_bytes <= min(limit_bytes, room_bytes):
+                    small[file] = copy(part)
+                    room_bytes -= size_bytes
+        for file in losses.unreadable(state, small, self._host.log.live()):
+            del small[file]
         return dict(islice(small.items(), MAX_JOINED)) if len(small) >= SMALL_SEGMENTS else {}
 
-    async def _join(self, dataset: str, small: dict[str, Segment]) -> None:
-        generation = self._store.state.ledger(dataset).generation
-        output = await self._merge_on(self._workers()[0], Merge(small, 0, SLOTS, [], -1))
+    async def _join(self, ledger: Ledger, small: dict[str, Segment], day: date | None) -> None:
+        dataset, steps = ledger.dataset, ledger.steps
+        output = await self._merge_on(self._workers()[0], Merge(small, 0, SLOTS, day))
         made = [output] if output else []
-        await self._swap(Swap(dataset, generation, list(small), SLOTS, made, None))
+        await self._swap(
+            Swap(dataset.name, steps, list(small), SLOTS, made, None, dataset.generation)
+        )
 
     async def _swap(self, swap: Swap) -> None:
         failpoint("rows.before_swap")
@@ -161,15 +202,13 @@ class Compactor:
             merge.files,
             start,
             stop,
-            lambda runs: segment.merge(runs, start, stop, merge.fences, merge.horizon_us),
+            lambda runs: segment.merge(
+                runs, start, stop, merge.fences, merge.horizon_us, merge.periods
+            ),
         )
         if not built.rows:
             return None
         digest = await self._host.io(segment.digest_of, built.content)
         stamps = built.first_us, built.last_us
-        part = Segment(start, stop, stop - start, *stamps, built.rows, built.entries)
+        part = Segment(start, stop, stop - start, *stamps, built.rows, built.entries, merge.day)
         return await self._store.save(built.content, digest), part
-
-
-def _within(files: dict[str, Segment], start: int, stop: int) -> dict[str, Segment]:
-    return {file: part for file, part in files.items() if part.overlaps(start, stop)}

@@ -76,6 +76,17 @@ def fold(
         yield words, part[:count]
 
 
+def keep_days_apart(words: Words, records: Offsets, begins: Offsets, days: Offsets) -> Offsets:
+    """The records that count if a `replace` ends only its own day's versions. They become `add`s.
+
+    The records from each of `begins` to the next are of one of `days`.
+    """
+    _order_versions(words, records)
+    distinct, numbers = np.unique(days, return_inverse=True)
+    numbers = numbers[begins.searchsorted(records, "right") - 1]
+    return records[_keep_days_apart(words, records, numbers, np.full(len(distinct), -1)) :]
+
+
 def slices(hashes: NDArray[np.uint64], entries: NDArray[np.integer]) -> list[slice]:
     """One or more runs of about SLICE_ENTRIES. They keep equal hashes together, which ascend."""
     ends = np.cumsum(entries + HEAD, dtype=np.int64)
@@ -91,6 +102,24 @@ def check_room(entries: int, entry_bytes: int, spare_bytes: float) -> None:
             f"a row of about {entries:,} entries needs {entries * entry_bytes:,} bytes to be "
             f"stored, and this node can spare {spare_bytes:,.0f}; send it in several `add` batches"
         )
+
+
+@kernel
+def _keep_days_apart(words: Words, records: Offsets, days: Offsets, replaced_in: Offsets) -> int:
+    """Move the records that count to the end, newest last, and return where they start."""
+    kept, row, erased = len(records), np.int64(-1), False  # a row goes by its newest record
+    for i in range(len(records) - 1, -1, -1):
+        record = records[i]
+        if row < 0 or _compare_keys(words, record, row):
+            row, erased = record, False
+        erased |= words[record + FLAGS] & ERASE != 0
+        if not erased and replaced_in[days[i]] != row:
+            if not words[record + FLAGS] & ADD:
+                replaced_in[days[i]] = row
+            words[record + FLAGS] |= ADD
+            kept -= 1
+            records[kept] = record
+    return kept
 
 
 @kernel

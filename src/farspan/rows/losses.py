@@ -3,6 +3,7 @@
 from collections.abc import Collection
 from typing import NamedTuple
 
+from farspan.rows import retention
 from farspan.rows.api import Receipt
 from farspan.rows.state import KEPT_RECEIPTS, Ledger, State
 
@@ -79,4 +80,5 @@ def _receipts(
         return None
     if any(purge.rewritten_index and purge.time_us >= first_us for purge in ledger.purges.values()):
         return None
-    return [r for r in receipts if first_us <= r.time_us <= last_us and r.time_us not in whole]
+    merged = (r for r in receipts if first_us <= r.time_us <= last_us and r.time_us not in whole)
+    return retention.not_dropped(ledger, merged)

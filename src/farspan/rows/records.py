@@ -151,17 +151,18 @@ def write_rows(
 def scan(words: Words, runs: Offsets, cutoff_us: int, records: Offsets) -> int:
     """List the records up to a cutoff. Return their number, or -1 if one is malformed.
 
-    Each row of `runs` is (begin, end, first slot, slot past the last, stamp for the unstamped).
+    Each row of `runs` is a `segment.Run`.
     """
     found = 0
     for run in range(len(runs)):
-        at, end, first_slot, stop_slot, stamp = runs[run]
+        at, end, first_slot, stop_slot, stamp, since_us, _ = runs[run]
         while at < end:
             if not _is_whole(words, at, end):
                 return -1
             if stamp_of(words, at) == 0:
                 set_long(words, at + STAMP, np.uint64(stamp))
-            if first_slot <= words[at + SLOT] < stop_slot and stamp_of(words, at) <= cutoff_us:
+            in_time = since_us <= stamp_of(words, at) <= cutoff_us
+            if in_time and first_slot <= words[at + SLOT] < stop_slot:
                 records[found] = at
                 found += 1
             at = end_of(words, at)

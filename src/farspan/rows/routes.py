@@ -2,6 +2,7 @@
 
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from datetime import date
 from typing import TYPE_CHECKING, Annotated
 
 from aiohttp import web
@@ -19,6 +20,7 @@ from farspan.rows.api import (
     Lookup,
     QuarantineRequest,
     Width,
+    WindowDays,
 )
 from farspan.rows.batch import MAX_BATCH_BYTES, Batch
 from farspan.rows.texts import MAX_TEXT_BYTES
@@ -47,6 +49,12 @@ Endpoint = Callable[[web.Request, str], Awaitable[object]]
 
 class _PutQuery(Spec, frozen=True, kw_only=True):
     erase_within_s: Annotated[float, Meta(ge=0, le=MAX_ERASE_WITHIN_S)] = ERASE_WITHIN_S
+    day: date | None = None
+    full_from: BatchId | None = None
+
+
+class _DeclareQuery(Spec, frozen=True, kw_only=True):
+    window_days: WindowDays | None = None
 
 
 class _PageQuery(Spec, frozen=True, kw_only=True):
@@ -87,12 +95,13 @@ def add_routes(rows: "RowService") -> None:
 
     @route("PUT", "", "loader")
     async def set_width(request: web.Request, dataset: str) -> object:
-        return await catalogues.set_width(dataset, (await read_json(request, Width)).columns)
+        width, options = await read_json(request, Width), query(request, _DeclareQuery)
+        return await catalogues.set_width(dataset, width.columns, options.window_days)
 
     @route("PUT", "/items", "loader")
     async def add_items(request: web.Request, dataset: str) -> object:
         items = await read_json(request, Items, MAX_NAMES_JSON_BYTES)
-        return await catalogues.add_items(dataset, items)
+        return await catalogues.add_items(dataset, items, query(request, _DeclareQuery).window_days)
 
     @route("GET", "/items", ANY_CLIENT)
     async def list_items(request: web.Request, dataset: str) -> object:
@@ -127,7 +136,9 @@ def add_routes(rows: "RowService") -> None:
             body = await read_body(request, MAX_BATCH_BYTES)
             await reserve(request, Batch.footprint(body))
             batch = await host.io(Batch.decode, body)
-        return await rows.put(dataset, batch_id, batch, options.erase_within_s)
+        return await rows.put(
+            dataset, batch_id, batch, options.erase_within_s, options.day, options.full_from
+        )
 
     @route("GET", "/batches/{batch}", "loader")
     async def get_receipt(request: web.Request, dataset: str) -> object:

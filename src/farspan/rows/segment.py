@@ -13,12 +13,11 @@ from farspan.kernels.jit import frozen
 from farspan.rows import packing, pages, records
 from farspan.rows.api import RowShard
 from farspan.rows.batch import Batch
-from farspan.rows.fold import Rules, check_room, fold, slices
+from farspan.rows.fold import Rules, check_room, fold, keep_days_apart, slices
 from farspan.rows.pages import Bytes
 from farspan.rows.records import ENTRIES, FLAGS, HEAD, SLOT, SLOTS, Offsets, Words, longs
+from farspan.rows.state import FOREVER_US
 from farspan.rows.texts import Texts, offsets_of
-
-FOREVER_US = 2**62
 
 _OP_FLAGS = {"replace": 0, "add": records.ADD, "erase": records.ERASE}
 _PLAIN_BYTES = 32  # of memory for each entry of a row that is being packed
@@ -42,6 +41,8 @@ class Run(NamedTuple):
     start: int
     stop: int
     stamp_us: int  # for records that have none
+    since_us: int = 0  # earlier records do not count
+    day: int = 0  # as an ordinal, if its rows have one
 
 
 class Runs(NamedTuple):
@@ -96,10 +97,20 @@ def from_batch(batch: Batch, version: int = pages.VERSION, spare_bytes: float = 
     return _build(parts, 0, SLOTS, version)
 
 
-def merge(runs: Runs, start: int, stop: int, fences: Sequence[int], horizon_us: int) -> Built:
-    """One segment for the slots from `start` to `stop`, folded as `Rules` describes."""
+def merge(
+    runs: Runs,
+    start: int,
+    stop: int,
+    fences: Sequence[int],
+    horizon_us: int,
+    periods: Sequence[tuple[int, int]] = ((0, FOREVER_US),),
+) -> Built:
+    """One segment of the versions stamped in these periods, folded as `Rules` describes."""
+    words, found = _scan(runs, FOREVER_US)
+    stamps = longs(words, found + records.STAMP)
+    found = found[np.any([(first <= stamps) & (stamps <= last) for first, last in periods], axis=0)]
     rules = Rules(horizon_us, np.array(sorted(fences), np.int64))
-    return _build(_gather(fold(*_scan(runs, FOREVER_US), rules)), start, stop, pages.VERSION)
+    return _build(_gather(fold(words, found, rules)), start, stop, pages.VERSION)
 
 
 def rows_at(runs: Runs, cutoff_us: int, without: Sequence[int] = ()) -> list[Slice]:
@@ -107,6 +118,9 @@ def rows_at(runs: Runs, cutoff_us: int, without: Sequence[int] = ()) -> list[Sli
     words, found = _scan(runs, cutoff_us)
     if without:
         found = found[~np.isin(longs(words, found), np.array(without, np.uint64))]
+    if len({run.day for run in runs.runs} - {0}) > 1:
+        places = sorted((run.begin, run.day) for run in runs.runs if run.end > run.begin)
+        found = keep_days_apart(words, found, *np.array(places, np.int64).reshape(-1, 2).T)
     return _gather(fold(words, found, Rules(FOREVER_US, rounded=True)))
 
 
@@ -146,7 +160,7 @@ def key_of(runs: Runs, key_hash: int) -> str | None:
 
 def _scan(runs: Runs, cutoff_us: int) -> tuple[Words, Offsets]:
     """The runs' words, and their records up to the cutoff, in hash order."""
-    table = np.array(sorted(runs.runs, key=lambda run: run.stamp_us), np.int64).reshape(-1, 5)
+    table = np.array(sorted(runs.runs, key=lambda run: run.stamp_us), np.int64).reshape(-1, 7)
     end = sum(map(len, runs.buffers))
     begins, ends = table[:, 0], table[:, 1]
     if np.any((begins < 0) | (ends < begins) | (ends > end)) or np.sum(ends - begins) > end:

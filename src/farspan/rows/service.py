@@ -1,13 +1,13 @@
 """A site's rows, as the other services see them."""
 
-import asyncio
+from datetime import date
 
 from msgspec.structs import replace
 
 from farspan.config import COPIES
 from farspan.errors import NotFound, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import commands, losses, pages, segment
+from farspan.rows import commands, losses, retention, segment
 from farspan.rows.api import (
     ERASE_WITHIN_S,
     BlockingRow,
@@ -20,16 +20,15 @@ from farspan.rows.api import (
     RowShard,
     Seal,
 )
-from farspan.rows.batch import MAX_BATCH_BYTES, Batch
+from farspan.rows.batch import Batch
 from farspan.rows.catalogue import Catalogues
 from farspan.rows.compaction import Compactor
-from farspan.rows.records import SLOTS
+from farspan.rows.expiry import day_of
+from farspan.rows.intake import Intake
 from farspan.rows.repair import Repairer
-from farspan.rows.resending import take_again
 from farspan.rows.routes import add_routes
-from farspan.rows.segment import Built
-from farspan.rows.shards import Shards, overlapping
-from farspan.rows.state import Ledger
+from farspan.rows.shards import Shards
+from farspan.rows.state import FOREVER_US, Ledger
 from farspan.rows.store import Store
 from farspan.rows.sweeper import Sweeper
 from farspan.rows.texts import Texts
@@ -37,8 +36,6 @@ from farspan.rows.timing import Timing
 from farspan.sitelog.host import Host
 from farspan.specs import Cut
 from farspan.steady import Moment
-
-BATCHES_IN_MEMORY_BUDGET = 8  # a batch needs about four times its size while it is stored
 
 
 class RowService:
@@ -50,8 +47,7 @@ class RowService:
         self.store = store = Store(host)
         self.catalogues = Catalogues(store)
         self._shards = Shards(store)
-        batches = host.config.memory_bytes // (BATCHES_IN_MEMORY_BUDGET * MAX_BATCH_BYTES)
-        self._room = asyncio.Semaphore(max(2, min(batches, 2 * host.config.threads + 2)))
+        self._intake = Intake(store)
         host.log.while_leader("rows.compact", Compactor(store, self._shards, timing).run)
         host.log.while_leader("rows.repair", Repairer(store, timing).run)
         host.keep_running("rows.sweep", Sweeper(store, timing).run)
@@ -71,36 +67,26 @@ class RowService:
         """Take in what `site` exported. It should go on from the answer's `columns`."""
         return await self.catalogues.adopt(site, payload)
 
+    async def delete(self, name: str, first_generation: int) -> None:
+        """Drop this site's rows and declaration of a dataset, if it is of an earlier generation."""
+        await self.store.reserves.release_where_full()
+        await self.store.table.propose(commands.Delete(name, first_generation))
+
+    def first_generations(self) -> dict[str, int]:
+        """Of the names whose datasets were deleted. They only grow."""
+        return {name: each.first_generation for name, each in self.store.state.deletions.items()}
+
     async def put(
-        self, dataset: str, batch_id: str, batch: Batch, erase_within_s: float = ERASE_WITHIN_S
+        self,
+        dataset: str,
+        batch_id: str,
+        batch: Batch,
+        erase_within_s: float = ERASE_WITHIN_S,
+        day: date | None = None,
+        full_from: str | None = None,
     ) -> Receipt:
         """Fsync a batch on two nodes, then enter it in the site log."""
-        host, store = self.host, self.store
-        if erasing := batch.op == "erase":
-            await store.reserves.release_where_full()
-        needed = await host.io(lambda: int(batch.indices.max(initial=-1)) + 1)
-        ledger = store.state.ledgers.get(dataset)
-        if not host.log.caught_up or ledger is None or ledger.dataset.columns < needed:
-            await host.log.sync()
-            await host.io(batch.check_width, self.dataset(dataset).columns)
-        async with self._room:
-            built, digest = await self._build(batch)
-            receipt = self.receipt(dataset, batch_id)
-            if receipt and receipt.digest != digest:  # 0.1.0 may have given it
-                built, digest = await self._build(batch, version=1)
-            receipt = self._ledger(dataset).receipt_for(batch_id, digest)
-            await take_again(store, dataset, batch_id, built.content, digest)
-            if receipt:
-                return receipt
-            file = await store.save(built.content, digest, urgent=erasing)
-        sizes, times_us = (built.rows, built.entries), (host.now_us(), int(erase_within_s * 1e6))
-        record = commands.Record(
-            dataset, batch_id, batch.op, file, *sizes, *times_us, host.steady()
-        )
-        failpoint("rows.before_receipt")
-        receipt = await store.table.propose(record, Receipt)
-        failpoint("rows.after_receipt")
-        return receipt
+        return await self._intake.put(dataset, batch_id, batch, erase_within_s, day, full_from)
 
     def receipt(self, dataset: str, batch_id: str) -> Receipt | None:
         return self._ledger(dataset).receipts.get(batch_id)
@@ -116,13 +102,17 @@ class RowService:
             return None
         return Seal(dataset, label, ledger.seals[label])
 
-    async def cut(self, dataset: str, cutoff_us: int | None, job: str) -> Cut:
+    async def cut(
+        self, dataset: str, cutoff_us: int | None, job: str, as_of_us: int | None = None
+    ) -> Cut:
         """Make the job's cut, once, and keep it readable until `release`.
 
         A cutoff of None takes every receipt so far. Later receipts carry later times than the
         cutoff, whatever the clocks say. Raises Refused if the cutoff's rows are no longer kept.
+        A window ends on the day of `as_of_us`, which should be the same at every site.
         """
-        return await self._pin(commands.Pin(job, dataset, cutoff_us, keep_previous=False))
+        today = day_of(self.host.now_us() if as_of_us is None else as_of_us)
+        return await self._pin(commands.Pin(job, dataset, cutoff_us, False, today))
 
     def cutoff_at(self, dataset: str, moment: Moment, wall_us: int) -> int:
         """A cutoff, near `wall_us`, for all that was acknowledged before a moment.
@@ -148,7 +138,7 @@ class RowService:
 
     def check_cut(self, cut: Cut) -> None:
         """Raise Refused if an erasure that has fallen due has made the cut unreadable."""
-        self.store.state.check_readable(cut.dataset, cut.cutoff_us)
+        self.store.state.check_readable(cut)
 
     def pinned_jobs(self) -> list[str]:
         return list(self.store.state.pins)
@@ -161,10 +151,10 @@ class RowService:
 
         They depend on batching and compaction, so a job's arithmetic must not.
         """
-        name, until_us = (
-            (cut, segment.FOREVER_US) if isinstance(cut, str) else (cut.dataset, cut.cutoff_us)
-        )
-        parts = overlapping(self.store.state, name, 0, SLOTS, until_us).values()
+        ledger = self.store.state.ledger(cut if isinstance(cut, str) else cut.dataset)
+        if isinstance(cut, str):
+            cut = Cut(cut, 0, FOREVER_US, 0, ledger.first_day(day_of(self.host.now_us())))
+        parts = retention.segments_of(ledger, cut).values()
         return sum(part.rows for part in parts), sum(part.entries for part in parts)
 
     async def shard(self, cut: Cut, index: int, count: int) -> RowShard:
@@ -234,12 +224,9 @@ class RowService:
             seals=[Seal(dataset, *seal) for seal in ledger.seals.items()],
             erasures=erasures,
             batches_to_send=losses.batches_to_send(state, ledger, lost) if lost else [],
+            days=sorted(filter(None, ledger.days())),
+            unreadable_days=sorted(filter(None, {ledger.segments[file].day for file in lost})),
         )
-
-    async def _build(self, batch: Batch, version: int = pages.VERSION) -> tuple[Built, str]:
-        spare_bytes = self.host.config.memory_bytes // 4
-        built = await self.host.compute(segment.from_batch, batch, version, spare_bytes)
-        return built, await self.host.io(segment.digest_of, built.content)
 
     async def _pin(self, pin: commands.Pin) -> Cut:
         failpoint("rows.before_cut")

@@ -1,17 +1,17 @@
 """Builds shards from the segments that overlap them, in parts of bounded size."""
 
 import asyncio
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from itertools import accumulate, chain, pairwise
 from typing import TypeVar
 
 from farspan.concurrency import together
 from farspan.errors import BadInput, Unavailable
-from farspan.rows import segment
-from farspan.rows.api import RowShard
+from farspan.rows import retention, segment
+from farspan.rows.api import Receipt, RowShard
 from farspan.rows.records import SLOTS
 from farspan.rows.segment import Run, Runs, Slice
-from farspan.rows.state import Segment, State
+from farspan.rows.state import FOREVER_US, Segment, State
 from farspan.rows.store import Range, Store
 from farspan.specs import Cut
 
@@ -41,7 +41,9 @@ class Shards:
         if cut not in store.state.pins.values():
             await store.host.log.sync()
         start, stop = SLOTS * index // count, SLOTS * (index + 1) // count
-        files = overlapping(store.state, cut.dataset, start, stop, cut.cutoff_us)
+        files = overlapping(
+            retention.segments_of(store.state.ledger(cut.dataset), cut), start, stop
+        )
         size_bytes = stored_bytes(store.state, files, start, stop)
         without = store.state.ledger(cut.dataset).quarantined(cut.cutoff_us)
 
@@ -49,7 +51,7 @@ class Shards:
             return segment.rows_at(runs, cut.cutoff_us, without)
 
         parts = await together(
-            self._latest(cut.dataset, *slots, cut.cutoff_us, fold)
+            self._read(cut, *slots, fold)
             for slots in split(start, stop, size_bytes, self.part_bytes)
         )
         shard = await store.host.compute(segment.shard_for, list(chain(*parts)))
@@ -62,40 +64,45 @@ class Shards:
 
     async def key_of(self, dataset: str, key_hash: int) -> str | None:
         """The key behind a hash, unless that row is erased."""
-        slot = key_hash >> 32
-        return await self._latest(
-            dataset, slot, slot + 1, segment.FOREVER_US, lambda runs: segment.key_of(runs, key_hash)
-        )
+        slot, now = key_hash >> 32, Cut(dataset, 0, FOREVER_US, 0)
+        return await self._read(now, slot, slot + 1, lambda runs: segment.key_of(runs, key_hash))
 
     async def process(
-        self, files: dict[str, Segment], start: int, stop: int, work: Callable[[Runs], Result]
+        self,
+        files: dict[str, Segment],
+        start: int,
+        stop: int,
+        work: Callable[[Runs], Result],
+        full_loads: Sequence[Receipt] = (),
     ) -> Result:
-        """Fetch these segments' records in a range of slots, and run `work` on them."""
+        """Run `work` on these segments' records in a range of slots, less what full loads ended."""
+        days = {part.day for part in files.values()}
+        by_day = {
+            day: (retention.since_us(full_loads, day, FOREVER_US), day.toordinal() if day else 0)
+            for day in days
+        }
         store = self._store
         ranges = [Range(file, max(start, s.start), min(stop, s.stop)) for file, s in files.items()]
         async with self._room:
             buffers, spans = await store.read_pages(ranges, self.part_bytes)
             runs = [
-                Run(*span, each.start, each.stop, files[each.name].first_us)
-                for each, span in zip(ranges, spans, strict=True)
+                Run(*span, each.start, each.stop, part.first_us, *by_day[part.day])
+                for each, span, part in zip(ranges, spans, files.values(), strict=True)
             ]
             return await store.host.compute(work, Runs(buffers, runs))
 
-    async def _latest(
-        self,
-        dataset: str,
-        start: int,
-        stop: int,
-        until_us: int,
-        work: Callable[[Runs], Result],
+    async def _read(
+        self, cut: Cut, start: int, stop: int, work: Callable[[Runs], Result]
     ) -> Result:
         store, attempts = self._store, READ_ATTEMPTS
         while True:
-            store.state.check_readable(dataset, until_us)
-            files = overlapping(store.state, dataset, start, stop, until_us)
+            store.state.check_readable(cut)
+            ledger = store.state.ledger(cut.dataset)
+            files = overlapping(retention.segments_of(ledger, cut), start, stop)
+            full_loads = [load for load in ledger.full_loads if load.time_us <= cut.cutoff_us]
             before = _copies(store.state, files)
             try:
-                return await self.process(files, start, stop, work)
+                return await self.process(files, start, stop, work, full_loads)
             except Unavailable:
                 attempts -= 1
                 await store.host.log.sync()
@@ -103,15 +110,8 @@ class Shards:
                     raise
 
 
-def overlapping(
-    state: State, dataset: str, start: int, stop: int, until_us: int
-) -> dict[str, Segment]:
-    """The segments that may have versions up to `until_us` in these slots, by file."""
-    return {
-        file: part
-        for file, part in state.ledger(dataset).segments.items()
-        if part.first_us <= until_us and part.overlaps(start, stop)
-    }
+def overlapping(files: dict[str, Segment], start: int, stop: int) -> dict[str, Segment]:
+    return {file: part for file, part in files.items() if part.overlaps(start, stop)}
 
 
 def stored_bytes(state: State, files: dict[str, Segment], start: int, stop: int) -> int:

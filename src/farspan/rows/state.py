@@ -1,14 +1,16 @@
 """The row service's table in the site log. It holds no row key and no entry."""
 
 from collections.abc import Collection
+from datetime import date, timedelta
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from farspan.errors import Conflict, NotFound, Refused
 from farspan.rows.api import BlockingRow, Dataset, Quarantine, Receipt
 from farspan.specs import Cut
 from farspan.steady import Instant, Moment
 
+FOREVER_US = 2**62
 KEPT_RECEIPTS = 100_000  # a dataset; a retry of an older batch would load it again
 KEPT_STAMPS = 2**16  # a dataset; beyond that, the older ones are thinned out
 
@@ -36,9 +38,13 @@ class Segment(Struct):
     last_us: int
     rows: int
     entries: int
+    day: date | None = None  # of all its rows, in a dataset with a window; erasures have none
 
     def overlaps(self, start: int, stop: int) -> bool:
         return self.start < stop and start < self.stop
+
+    def has_stamps(self, first_us: int, last_us: int) -> bool:
+        return self.first_us <= last_us and first_us <= self.last_us
 
 
 class Piece(Struct, frozen=True):
@@ -90,11 +96,24 @@ class Ledger(Struct):
     previous: Cut | None = None  # the latest cut of a job that committed
     clock_us: int = 0  # every later change is stamped after this
     horizon_us: int = 0  # versions up to here may be folded, except across fences
-    erased_us: int = 0  # no cut before this erasure is readable
+    erased_us: int = 0  # no cut before this erasure, loss or deletion is readable
     compacted: tuple[int, int] = (0, 0)  # the two fields above, as of the last full compaction
-    generation: int = 0  # counts compaction steps
+    steps: int = field(default=0, name="generation")  # that have replaced or dropped segments
     stamps: list[Stamp] = []  # oldest first
     resent: dict[str, str] = {}  # batch id -> a file that waits to stand in for a lost one
+    full_loads: list[Receipt] = []  # of their last batches, while older versions are stored
+    expired: date | None = None  # the latest day whose rows were dropped
+
+    def days(self) -> set[date | None]:
+        return {part.day for part in self.segments.values()}
+
+    def first_day(self, today: date) -> date | None:
+        """Of the window, if there is one."""
+        days = self.dataset.window_days
+        return today - timedelta(days) if days else None
+
+    def has_expired(self, day: date | None) -> bool:
+        return bool(day and self.expired and day <= self.expired)
 
     def stamp(self, time_us: int, proposed: Instant | None = None) -> int:
         """The time of a new change: after every earlier change and cutoff."""
@@ -116,13 +135,18 @@ class Ledger(Struct):
             return max(self.clock_us, wall_us)
         return max(first.before_us, min(wall_us, max(first.time_us - 1, self.horizon_us)))
 
-    def receipt_for(self, batch_id: str, digest: str) -> Receipt | None:
+    def receipt_for(
+        self, batch_id: str, digest: str, day: date | None, full_from: str | None
+    ) -> Receipt | None:
         """The receipt that a retry gets, if the batch is already saved."""
         receipt = self.receipts.get(batch_id)
+        taken = f"batch id {batch_id} of dataset {self.dataset.name} is taken by"
         if receipt and receipt.digest != digest:
-            raise Conflict(
-                f"batch id {batch_id} of dataset {self.dataset.name} is taken by other content"
-            )
+            raise Conflict(f"{taken} other content")
+        if receipt and receipt.day != day:
+            raise Conflict(f"{taken} a batch of {receipt.day}")
+        if receipt and full_from and not receipt.full_since_us:
+            raise Conflict(f"{taken} a batch that ended no full load")
         return receipt
 
     def quarantined(self, cutoff_us: int) -> list[int]:
@@ -132,6 +156,13 @@ class Ledger(Struct):
             for record in self.quarantines
             if record.from_us <= cutoff_us < (record.until_us or cutoff_us + 1)
         ]
+
+
+class Deletion(Struct, frozen=True):
+    """What is left of a deleted dataset."""
+
+    first_generation: int  # that the name may have from now on
+    clock_us: int  # no cut of it had a later cutoff
 
 
 class State(Struct):
@@ -146,6 +177,16 @@ class State(Struct):
     pins: dict[str, Cut] = {}  # by job
     blocking: list[BlockingRow] = []
     swept: dict[str, int] = {}  # node -> index of its last clean sweep
+    deletions: dict[str, Deletion] = {}  # by dataset
+
+    def first_generation(self, dataset: str) -> int:
+        return self.deletions[dataset].first_generation if dataset in self.deletions else 0
+
+    def drop(self, ledger: Ledger, segments: Collection[str]) -> None:
+        """Take segments out of a dataset, which leaves their files to the sweepers."""
+        for name in segments:
+            del ledger.segments[name], self.files[name]
+        ledger.steps += bool(segments)
 
     def ledger(self, dataset: str) -> Ledger:
         if dataset not in self.ledgers:
@@ -156,10 +197,11 @@ class State(Struct):
         return epoch_of(copy) < self.epoch - 1
 
     def keep(self, cut: Cut) -> None:
-        """Make a cut the previous one, unless a later one is, or an erasure has overtaken it."""
+        """Make a cut the previous one, unless a later one is, or it has become unreadable."""
         if ledger := self.ledgers.get(cut.dataset):
             previous_us = ledger.previous.cutoff_us if ledger.previous else 0
-            if cut.cutoff_us >= max(previous_us, ledger.erased_us):
+            whole = not ledger.has_expired(cut.first_day)
+            if whole and cut.cutoff_us >= max(previous_us, ledger.erased_us):
                 ledger.previous = cut
 
     def fences(self, dataset: str) -> list[int]:
@@ -169,13 +211,18 @@ class State(Struct):
         cutoffs = {cut.cutoff_us for cut in cuts if cut.dataset == dataset}
         return sorted(cutoff for cutoff in cutoffs if cutoff >= ledger.erased_us)
 
-    def check_readable(self, dataset: str, cutoff_us: int) -> None:
-        """Raise Refused unless the rows at this cutoff can still be rebuilt exactly."""
-        ledger = self.ledger(dataset)
+    def check_readable(self, cut: Cut) -> None:
+        """Raise Refused unless the rows of this cut can still be rebuilt exactly."""
+        dataset, cutoff_us, ledger = cut.dataset, cut.cutoff_us, self.ledger(cut.dataset)
         if cutoff_us < ledger.erased_us:
             raise Refused(
                 f"the cut of dataset {dataset} at {cutoff_us} us is older than an erasure that "
-                f"is due, from {ledger.erased_us} us; submit a new job"
+                f"is due, or a reload of lost rows, from {ledger.erased_us} us; submit a new job"
+            )
+        if ledger.has_expired(cut.first_day):
+            raise Refused(
+                f"the job's window of dataset {dataset} starts on {cut.first_day}, but the days up "
+                f"to {ledger.expired} have expired here; check the clocks, and submit a new job"
             )
         if cutoff_us < ledger.horizon_us and cutoff_us not in self.fences(dataset):
             raise Refused(

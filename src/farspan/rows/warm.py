@@ -12,6 +12,7 @@ def compile_all() -> None:
     pages.read([("", 0, SLOTS)])
     for value in (1.0, 0.1):  # float32 and float64
         words = segment.from_batch(Batch(["key"], [0, 1], [0], [value])).content.view(np.uint32)
-        run = segment.Run(pages.head_words(1), len(words), 0, SLOTS, 1)
-        parts = segment.rows_at(segment.Runs([words], [run]), 1)
+        run = segment.Run(pages.head_words(1), len(words), 0, SLOTS, 1, day=1)
+        empty = segment.Run(0, 0, 0, SLOTS, 2, day=2)
+        parts = segment.rows_at(segment.Runs([words], [run, empty]), 1)
         segment.unpack(parts, segment.shard_for(parts), 0, 1)

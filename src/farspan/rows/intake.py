@@ -1,0 +1,101 @@
+"""Takes a batch in: checks it, stores it on two nodes, and gets its receipt."""
+
+import asyncio
+from datetime import date, timedelta
+
+from farspan.errors import BadInput
+from farspan.failpoints import failpoint
+from farspan.rows import losses, pages, segment
+from farspan.rows.api import Dataset, Receipt
+from farspan.rows.batch import MAX_BATCH_BYTES, Batch
+from farspan.rows.commands import Record
+from farspan.rows.expiry import day_of
+from farspan.rows.resending import take_again
+from farspan.rows.segment import Built
+from farspan.rows.store import Store
+
+BATCHES_IN_MEMORY_BUDGET = 8  # a batch needs up to four times its size while it is stored
+ROW_IN_MEMORY_BUDGET = 4  # for one very long row
+
+
+class Intake:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._host = host = store.host
+        batches = host.config.memory_bytes // (BATCHES_IN_MEMORY_BUDGET * MAX_BATCH_BYTES)
+        self._room = asyncio.Semaphore(max(2, min(batches, 2 * host.config.threads + 2)))
+
+    async def put(
+        self,
+        dataset: str,
+        batch_id: str,
+        batch: Batch,
+        erase_within_s: float,
+        day: date | None,
+        full_from: str | None,
+    ) -> Receipt:
+        host, store, erasing = self._host, self._store, batch.op == "erase"
+        if erasing:
+            await store.reserves.release_where_full()
+        declared = await self._check(dataset, batch_id, batch, day, full_from)
+        async with self._room:
+            built, digest = await self._build(batch)
+            receipt = store.state.ledger(dataset).receipts.get(batch_id)
+            if receipt and receipt.digest != digest:  # 0.1.0 may have given it
+                built, digest = await self._build(batch, version=1)
+            receipt = store.state.ledger(dataset).receipt_for(batch_id, digest, day, full_from)
+            await take_again(store, dataset, batch_id, built.content, digest)
+            if receipt:
+                return receipt
+            file = await store.save(built.content, digest, urgent=erasing)
+        segments = store.state.ledger(dataset).segments if full_from else {}
+        record = Record(
+            dataset,
+            batch_id,
+            batch.op,
+            file,
+            built.rows,
+            built.entries,
+            asked_us=host.now_us(),
+            erase_within_us=int(erase_within_s * 1e6),
+            proposed=host.steady(),
+            generation=declared.generation,
+            day=day,
+            full_from=full_from,
+            after_loss=bool(losses.unreadable(store.state, segments, host.log.live())),
+        )
+        failpoint("rows.before_receipt")
+        receipt = await store.table.propose(record, Receipt)
+        failpoint("rows.after_receipt")
+        return receipt
+
+    async def _check(
+        self, dataset: str, batch_id: str, batch: Batch, day: date | None, full_from: str | None
+    ) -> Dataset:
+        """The declaration that the batch fits. This node's log may lag, so only a yes counts."""
+        host, store = self._host, self._store
+        needed = await host.io(lambda: int(batch.indices.max(initial=-1)) + 1)
+        ledger = store.state.ledgers.get(dataset)
+        if (
+            not host.log.caught_up
+            or ledger is None
+            or ledger.dataset.columns < needed
+            or bool(ledger.dataset.window_days) != bool(day)
+            or batch_id in ledger.receipts  # the dataset may have been deleted since
+        ):
+            await host.log.sync()
+            ledger = store.state.ledger(dataset)
+            if ledger.dataset.columns < needed:
+                await host.io(batch.check_width, ledger.dataset.columns)
+        ledger.dataset.check_day(day, batch.op)
+        today = day_of(host.now_us())
+        if day and day > today + timedelta(1):  # it is tomorrow in some time zones
+            raise BadInput(f"the load's day is {day}, but today is {today} (UTC)")
+        if full_from and batch.op == "erase":
+            raise BadInput("an erasure cannot end a full load")
+        return ledger.dataset
+
+    async def _build(self, batch: Batch, version: int = pages.VERSION) -> tuple[Built, str]:
+        spare_bytes = self._host.config.memory_bytes // ROW_IN_MEMORY_BUDGET
+        built = await self._host.compute(segment.from_batch, batch, version, spare_bytes)
+        return built, await self._host.io(segment.digest_of, built.content)

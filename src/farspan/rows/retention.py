@@ -1,0 +1,73 @@
+"""Which stored versions a cut reads, after full loads and in a window, and which none does."""
+
+from collections.abc import Iterable
+from datetime import date
+
+from farspan.rows.api import Receipt
+from farspan.rows.state import FOREVER_US, Ledger, Segment, State
+from farspan.specs import Cut
+
+Period = tuple[int, int]  # the stamps from the first to the last
+
+
+def since_us(full_loads: Iterable[Receipt], day: date | None, cutoff_us: int) -> int:
+    """The first stamp that counts at a cutoff: the start of the day's latest full load."""
+    ended = (load for load in full_loads if load.day == day and load.time_us <= cutoff_us)
+    return max((load.full_since_us or 0 for load in ended), default=0)
+
+
+def segments_of(ledger: Ledger, cut: Cut) -> dict[str, Segment]:
+    """The segments that may have versions in a cut, by file."""
+    days = {day for day in ledger.days() if not (day and cut.first_day and day < cut.first_day)}
+    starts_us = {day: since_us(ledger.full_loads, day, cut.cutoff_us) for day in days}
+    return {
+        file: part
+        for file, part in ledger.segments.items()
+        if part.day in days and part.has_stamps(starts_us[part.day], cut.cutoff_us)
+    }
+
+
+def periods_in_use(state: State, ledger: Ledger, day: date | None) -> list[Period]:
+    """The stamps of a day that some readable cut takes in."""
+    loads, fences = ledger.full_loads, state.fences(ledger.dataset.name)
+    pinned = [(since_us(loads, day, fence), fence) for fence in fences]
+    return [*pinned, (since_us(loads, day, ledger.horizon_us), FOREVER_US)]
+
+
+def unused(state: State, ledger: Ledger) -> list[str]:
+    """The segments that no readable cut needs."""
+    periods = {day: periods_in_use(state, ledger, day) for day in ledger.days()}
+    used = {
+        file: part
+        for file, part in ledger.segments.items()
+        if any(part.has_stamps(*period) for period in periods[part.day])
+    }
+    if ledger.dataset.window_days:  # those without a day are erasures, of older rows only
+        oldest_us = min((part.first_us for part in used.values() if part.day), default=FOREVER_US)
+        used = {file: part for file, part in used.items() if part.last_us >= oldest_us}
+    return [file for file in ledger.segments if file not in used]
+
+
+def unfinished(ledger: Ledger) -> list[Receipt]:
+    """The full loads that some stored version is older than."""
+    oldest_us: dict[date | None, int] = {}
+    for part in ledger.segments.values() if ledger.full_loads else ():
+        oldest_us[part.day] = min(part.first_us, oldest_us.get(part.day, FOREVER_US))
+    return [
+        load
+        for load in ledger.full_loads
+        if oldest_us.get(load.day, FOREVER_US) < (load.full_since_us or 0)
+    ]
+
+
+def not_dropped(ledger: Ledger, receipts: Iterable[Receipt]) -> list[Receipt]:
+    """Those of the batches that the window and finished full loads have left in the dataset."""
+    starts_us: dict[date | None, int] = {}
+    for load in ledger.receipts.values():
+        if load.full_since_us and load not in ledger.full_loads:
+            starts_us[load.day] = max(load.full_since_us, starts_us.get(load.day, 0))
+    return [
+        each
+        for each in receipts
+        if each.time_us >= starts_us.get(each.day, 0) and not ledger.has_expired(each.day)
+    ]
