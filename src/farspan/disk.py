@@ -89,7 +89,10 @@ def make_folder(folder: Path) -> None:
 
 def sync_path(path: Path) -> None:
     """Make a file's content durable, or a folder's new names and removals."""
-    descriptor = os.open(path, os.O_RDONLY)
+    windows = os.name == "nt"  # where a reader may save a model; it syncs only writable files
+    if windows and path.is_dir():
+        return
+    descriptor = os.open(path, os.O_RDWR if windows else os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:

@@ -89,6 +89,9 @@ def grouped(lines):
 def test_a_long_table_has_a_row_for_each_user(form):
     assert LongTable(form(LINES)).users == ["z", "a"]
     check(model(list("abc")).transform(form(LINES)))
+    counted = {"user_id": ["z", "z"], "item": ["c", "c"], "seen": np.zeros(2, "M8[s]")}
+    for plain in (pa.table, pd.DataFrame):
+        check(model(list("abc")).transform(plain(counted)), np.array([[0, 0, 2]]))
     for items in ([2, 1, 0, 1, 2], list("21012"), [2.0, 1, 0, 1, 2]):
         check(model().transform(form(LINES | {"item": items})))
     check(model(list("201")).transform(form(LINES | {"item": [1, 0, 2, 0, 1]})))

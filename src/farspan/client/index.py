@@ -8,6 +8,7 @@ values are then computed exactly. So the index can miss an item, but never shows
 import math
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -31,7 +32,7 @@ _STANDARD_ERRORS = 3  # by which the sample's recall must clear the target
 _FEWEST_TAIL_ITEMS = 8192  # enough to train on
 _TRAINING_ITEMS_PER_LIST = 40
 _ITEMS_AT_ONCE = 2**16
-_VALUES_AT_ONCE = 2**20
+_VALUES_AT_ONCE = 2**24
 _ROUNDING = 1e-5
 
 
@@ -93,22 +94,34 @@ class Index:
         if self.probes is None:
             yield self.model.best_items(matrix, self.n)
             return
-        runs = list(_runs(np.diff(matrix.indptr) + len(self._head)))
-        with ThreadPoolExecutor(usable_cores()) as pool:
-            yield from pool.map(lambda run: self._search(matrix[run]), runs)
+        cores = usable_cores()
+        with ThreadPoolExecutor(cores) as pool:
+            for run in _runs(np.diff(matrix.indptr) + len(self._head)):
+                cuts = np.unique(np.linspace(run.start, run.stop, 4 * cores + 1, dtype=int))
+                parts = [matrix[start:stop] for start, stop in pairwise(cuts)]
+                scores = np.vstack(list(pool.map(self._scores, parts)))
+                # BLAS has threads of its own, and halves the rate if it is called from the pool.
+                queries = self._tail.queries(scores) if self._tail else scores
+                arrays = (scores, queries, scores @ self._head_loadings.T)
+                split = (np.split(array, cuts[1:-1] - run.start) for array in arrays)
+                yield from pool.map(self._search, parts, *split)
 
-    def _search(self, matrix: Any) -> Best:
+    def _scores(self, matrix: Any) -> Floats:
         whole, weighted = self._whole, matrix.astype(np.float32)
         weighting = self.model.manifest.model.weighting
         weighted.data[:] = weigh(matrix.indptr, matrix.indices, matrix.data, weighting, whole.idf)
-        scores = weighted @ whole.components - self._mean_scores
-        values = scores @ self._head_loadings.T
+        scores: Floats = weighted @ whole.components - self._mean_scores
+        return scores
+
+    def _search(self, matrix: Any, scores: Floats, queries: Floats, values: Floats) -> Best:
+        """`values` starts as the products of the scores with the head's loadings."""
+        whole = self._whole
         values += whole.mean[self._head]
         values[matrix[:, self._head].tocoo().coords] = -np.inf
         columns, values = _highest(np.broadcast_to(self._head, values.shape), values, self.n)
         if self._tail and self.probes:
             count = self.n * (2 + self.probes.bit_length() // 2) + 40
-            more = self._tail.unseen(matrix, scores, self.probes, count)
+            more = self._tail.unseen(matrix, queries, self.probes, count)
             both = np.hstack([values, _values(whole, scores, more)])
             columns, values = _highest(np.hstack([columns, more]), both, self.n)
         best = Best(len(scores), self.n)
@@ -156,11 +169,14 @@ class _Tail:
         lists = self._index.nlist
         return [*(p for step in range(4, 40) if (p := round(2 ** (step / 2))) < lists), lists]
 
-    def unseen(self, matrix: Any, scores: Floats, probes: int, count: int) -> NDArray[np.int64]:
+    def queries(self, scores: Floats) -> Floats:
+        result: Floats = scores @ self._to_query + self._mean_axis
+        return result
+
+    def unseen(self, matrix: Any, queries: Floats, probes: int, count: int) -> NDArray[np.int64]:
         """For each row, about the `count` best columns that it lacks, filled up with -1."""
         _faiss().omp_set_num_threads(1)  # of this thread, which is one of a pool
         parameters = _faiss().SearchParametersIVF(nprobe=probes)
-        queries = scores @ self._to_query + self._mean_axis
         wanted = count + int(np.diff(matrix.indptr).max())
         found = self._index.search(queries, wanted, params=parameters)[1]
         rows = np.repeat(np.arange(len(found)), wanted)

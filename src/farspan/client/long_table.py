@@ -1,5 +1,6 @@
 """Reads a table with a user, an item and perhaps a value on each line, with numpy alone."""
 
+from datetime import date
 from typing import Any
 from uuid import UUID
 
@@ -8,7 +9,7 @@ from numpy.typing import NDArray
 
 from farspan.errors import BadInput
 from farspan.inputs.options import ReadOptions
-from farspan.inputs.roles import choose_columns, role_of
+from farspan.inputs.roles import Layout, choose_columns, role_of
 
 
 class LongTable:
@@ -31,9 +32,11 @@ class LongTable:
         table = _with_named_index(table)
         if (labels := column_labels(table)) is None:
             raise BadInput(f"a long table must be a data frame or Arrow table, not {type(table)}")
-        chosen = [labels[i] for i in choose_columns("the table", [*map(str, labels)], options)]
-        if twice := [label for label in chosen if labels.count(label) > 1]:
+        if twice := [label for label in labels if labels.count(label) > 1]:
             raise BadInput(f"the table has several columns named {twice[0]!r}")
+        times = [at for at, label in enumerate(labels) if _holds_times(table[label])]
+        positions = choose_columns("the table", [*map(str, labels)], options, Layout(idle=times))
+        chosen = [labels[at] for at in positions]
         users, items, *values = (column_values(table[label]) for label in chosen)
         self.users, self.rows = _distinct(users, "user")
         """The user of each row of a result, in order of first appearance; and each line's row."""
@@ -61,6 +64,11 @@ def usual_roles(table: Any) -> dict[str, str]:
     labels = [*_index_names(table), *(column_labels(table) or [])]
     roles = {label: role_of(label) for label in labels if isinstance(label, str)}
     return {label: role for label, role in roles.items() if role and role != "value"}
+
+
+def _holds_times(column: Any) -> bool:
+    first = column_values(column[:1])
+    return first.dtype.kind == "M" or any(isinstance(value, date) for value in first)
 
 
 def _index_names(table: Any) -> list[Any]:
