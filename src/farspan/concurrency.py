@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from time import monotonic
 from typing import Any, TypeVar, cast
 
 T = TypeVar("T")
@@ -73,6 +75,26 @@ async def wait_at_most(work: Awaitable[object], timeout_s: float | None) -> None
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(timeout_s):
             await work
+
+
+class Backoff:
+    """Spaces out tries that cost something: each makes the pause after it half as long again."""
+
+    def __init__(self, first_s: float, longest_s: float = 300.0) -> None:
+        self._pause_s = first_s
+        self._longest_s = longest_s
+        self._due_at = -math.inf
+
+    def note_try(self) -> None:
+        self._due_at = monotonic() + self._pause_s
+        self._pause_s = min(1.5 * self._pause_s, self._longest_s)
+
+    @property
+    def due(self) -> bool:
+        return monotonic() >= self._due_at
+
+    async def wait(self, at_least_s: float) -> None:
+        await asyncio.sleep(max(at_least_s, self._due_at - monotonic()))
 
 
 class Wakeup:

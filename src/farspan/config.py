@@ -36,6 +36,7 @@ class Limits(Spec, frozen=True, kw_only=True):
     max_buffered_bytes: Positive = 1024 * MIB  # for open requests, if the budget allows it
     max_connections: Positive = 4096
     max_queued_jobs: Positive = 64
+    max_background_bytes_per_day: Positive = 32 * 1024 * MIB  # to other sites, outside jobs
 
 
 class NodeEntry(Spec, frozen=True, kw_only=True):

@@ -7,8 +7,8 @@ import pytest
 import uvloop
 
 from farspan import failpoints
-from farspan.border import link, shelf, store
-from farspan.border.accounts import Books, Holding, Lease, Settle, apply, sent_bytes
+from farspan.border import index, link, store
+from farspan.border.accounts import BorderState, Holding, Lease, Settle, apply, sent_bytes
 from farspan.border.api import RESERVE_BYTES
 from farspan.errors import Refused, Unavailable
 from farspan.sim.wan import Wan
@@ -104,6 +104,21 @@ def test_damage_falls_back_on_the_copy_and_then_asks_for_the_message_again(tmp_p
     uvloop.run(scenario())
 
 
+def test_a_message_that_is_made_again_before_its_loss_is_mended_gets_two_copies(tmp_path):
+    async def scenario():
+        async with world(tmp_path) as w:
+            a, site, (name,) = await w.exchange("a"), w.cluster["a"], names("a", 1)
+            await a.put(name, b"again")
+            await eventually(lambda: len(a._index._holders.get(name, ())) == 2)
+            a._index._holders[name].clear()  # as when its holders die while the copier is busy
+            await a.put(name, b"again")
+            a._index._check(name)
+            await eventually(lambda: len(packs(site)) == 4)
+            assert not any(host.supervisor.trouble() for host in site.hosts.values())
+
+    uvloop.run(scenario())
+
+
 def test_a_gateway_with_a_full_disk_stores_on_its_neighbours(tmp_path, monkeypatch):
     full, write = set(), store.write_atomically
 
@@ -113,7 +128,7 @@ def test_a_gateway_with_a_full_disk_stores_on_its_neighbours(tmp_path, monkeypat
         write(path, *buffers)
 
     monkeypatch.setattr(store, "write_atomically", write_unless_full)
-    monkeypatch.setattr(shelf, "UNWRITTEN_BYTES", 10_000)
+    monkeypatch.setattr(index, "UNWRITTEN_BYTES", 10_000)
 
     async def scenario():
         async with world(tmp_path) as w:
@@ -231,23 +246,23 @@ def test_the_links_never_carry_more_than_the_cap_through_crashes_and_cuts(tmp_pa
 @pytest.mark.parametrize("seed", range(20))
 def test_leases_never_add_up_to_more_than_the_cap(seed):
     """Old gateways wake, and commands are repeated and come late."""
-    rng, books, commands = random.Random(seed), Books(), []
+    rng, state, commands = random.Random(seed), BorderState(), []
     spent = dict.fromkeys("pqrs", 0)
     settled = set()
     allowance = 1000
-    for index in range(300):
+    for step in range(300):
         holder = rng.choice(list(spent))
         allowance += rng.choice([0, 0, 0, 50])
         holding = Holding(spent[holder] + rng.randrange(400), {"b": spent[holder]})
         fields = {"submitter": "ana", "allowance_bytes": allowance, "reserve_bytes": 100}
         commands.append(Lease(job="j", holder=holder, holding=holding, **fields))
         lease = rng.choice(commands[-8:])
-        granted = apply(books, lease, Entry(index, index))
+        granted = apply(state, lease, Entry(step, step))
         if lease.holder not in settled:
             spent[lease.holder] = rng.randint(spent[lease.holder], granted)
         if rng.random() < 0.01:
             settled.add(holder)
             final = Holding(spent[holder], {"b": spent[holder]})
-            apply(books, Settle("j", holder, final), Entry(index, index))
-        metered = sum(sent_bytes(books.accounts["j"], ["b", "c"]).values())
+            apply(state, Settle("j", holder, final), Entry(step, step))
+        metered = sum(sent_bytes(state.accounts["j"], ["b", "c"]).values())
         assert sum(spent.values()) <= metered <= allowance + 100

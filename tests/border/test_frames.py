@@ -9,7 +9,6 @@ import pytest
 import uvloop
 
 from farspan.border import frames
-from farspan.border.dial import PATH
 from farspan.border.frames import (
     BODY_BYTES,
     BULK,
@@ -19,6 +18,7 @@ from farspan.border.frames import (
     Assembler,
     Call,
     Data,
+    Dropped,
     Forget,
     Ping,
     Pong,
@@ -29,6 +29,7 @@ from farspan.border.frames import (
     split,
     wire_bytes,
 )
+from farspan.border.handshake import upgrade_request
 from farspan.border.messages import CROSSING_KINDS, MAX_NUMBER
 from farspan.border.store import _hashed, _read_message, read_index, write_pack
 from farspan.config import split_address
@@ -41,6 +42,7 @@ REQUESTS = [
     Call(3, ECHO.name, "j", 5.0),
     Call(4, ECHO.name, None, None),
     Ping(),
+    Dropped([1, 2]),
 ]
 REPLIES = [Data(9), Answer(3, False), Pong(10**15)]
 
@@ -145,14 +147,14 @@ def test_a_gateway_outlives_a_peer_that_sends_rubbish(tmp_path, caplog):
         reader, writer = await asyncio.open_connection(
             *split_address(address), ssl=context, server_hostname=""
         )
-        writer.write(f"GET {PATH} HTTP/1.1\r\nHost: a\r\nUpgrade: {protocol}\r\n\r\n".encode())
+        writer.write(upgrade_request("a", 1, 0).replace(PROTOCOL.encode(), protocol.encode()))
         return reader, writer, await reader.readuntil(b"\r\n\r\n")
 
     async def scenario():
         rng = random.Random(0)
         async with world(tmp_path) as w:
-            reader, writer, status = await connect(w, "farspan-border/2")
-            assert b" 400 " in status and b"speaks farspan-border/1" in await reader.read(999)
+            reader, writer, status = await connect(w, "farspan-border/1")
+            assert b" 400 " in status and b"speaks farspan-border/2" in await reader.read(999)
             writer.close()
             for _ in range(60):
                 reader, writer, status = await connect(w)

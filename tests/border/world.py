@@ -93,9 +93,9 @@ class World:
 
 @contextlib.asynccontextmanager
 async def world(
-    folder: Path, sites: Sequence[str] = "ab", wan: Wan | None = None, build=build
+    folder: Path, sites: Sequence[str] = "ab", wan: Wan | None = None, build=build, **site_fields
 ) -> AsyncIterator[World]:
-    cluster = Cluster(folder, build, sites)
+    cluster = Cluster(folder, build, sites, **site_fields)
     layout = cluster.layout
     with contextlib.closing(Links(sites, wan)) as links:
         routes: dict = {site: {} for site in sites}

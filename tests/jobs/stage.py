@@ -39,6 +39,7 @@ class Script:
         self.orders = defaultdict(list)
         self.kept = {}
         self.rounds = 2
+        self.strip_width = 64
         self.padding_bytes = 0
         self.bias = defaultdict(float)
 
@@ -83,7 +84,7 @@ class Adder:
         block = Block(np.eye(order.columns, order.model.k, dtype=np.float32), mean)
         staged = await self.versions.stage(order.job, 0, block)
         await self._pass("end")
-        return _solution(order, int(total[-1])), [staged]
+        return _solution(order, int(total[-1]), script.strip_width), [staged]
 
     def keep_only(self, jobs):
         self.script.kept[self.config.site, self.config.node] = set(jobs)
@@ -93,14 +94,14 @@ class Adder:
             await hook()
 
 
-def _solution(order, rows):
+def _solution(order, rows, strip_width):
     return Solution(
         rows=rows,
         entries=rows,
         columns=order.columns,
         k=order.model.k,
         rounds=1,
-        strip_width=64,
+        strip_width=strip_width,
         explained_variance=[1.0] * order.model.k,
         total_variance=9.0,
         quality=Quality(

@@ -21,7 +21,7 @@ def test_calls_that_were_held_up_do_not_move_the_submission(delays_s, late_s):
     world = SimpleNamespace(us=5 * SECOND_US)
     delays_us, placed = [int(delay_s * SECOND_US) for delay_s in delays_s], []
 
-    async def call(peer, method, request, name):
+    async def call(peer, method, request, name, backoff):
         world.us += delays_us.pop(0)
         heard = Instant(2, 700 * SECOND_US + world.us)
         placed.append(_placed(request[1], heard, request[1].sent_us))

@@ -210,6 +210,7 @@ def test_the_home_shows_a_version_only_once_a_second_site_has_the_decision(world
     world.fed.resume(HOME, leader)
     world.finding(status, "site", HOME, at=NEAR)
     world.unpublished(status)
+    world.fed.cut(FAR)  # or it would hear through a relay
     world.fed.heal(HOME, NEAR)
     early = world.at[HOME].jobs.wait(status.job, PATIENCE_S, linger_s=0)
     assert early.seconds is None and world.manifest(early).digests == list(world.twin)

@@ -9,10 +9,11 @@ import pytest
 
 from farspan import failpoints, steady
 from farspan.border import store
-from farspan.border.meter import Purpose
+from farspan.border.api import Purpose
+from farspan.client.audit import AuditClient
 from farspan.config import Limits
 from farspan.errors import BadInput, Conflict, FarspanError, NotFound, NotReady, Refused
-from farspan.jobs import admission, chair, part, repair, state
+from farspan.jobs import admission, chair, office, part, repair, state
 from farspan.jobs.api import JobRequest, Resume
 from farspan.specs import ModelSpec, SolverSettings
 from tests.jobs.stage import COLUMNS, SITES, staged
@@ -435,12 +436,82 @@ async def test_a_job_ends_when_a_site_cannot_pay_even_for_an_answer(stage, monke
     meter = site.services[await site.leader()].border._gateway.meter("j")
     for size_bytes in (2**power for power in range(40, -1, -1)):
         if meter.affords(size_bytes, Purpose.CALLS):
-            meter.adjust("a", size_bytes)
+            meter.adjust(["a"], size_bytes)
     for at in SITES:
         with pytest.raises(Refused, match=r"at site b .* higher cap"):
             await stage.jobs[at].wait("j", timeout_s=20)
     await eventually(lambda: not any(stage.services(s).jobs._site.state.open for s in SITES))
     await stage.tidy()
+
+
+@pytest.mark.parametrize(
+    ("step", "error", "times", "ending"),
+    [
+        ("outcome", MemoryError(), 1, "committed"),
+        ("outcome", MemoryError(), 5, "committed"),
+        ("outcome", Conflict("a passing mood"), 2, "committed"),
+        ("account", KeyError(), 4, "committed"),
+        ("charter", MemoryError(), 1, "committed"),
+        ("charter", MemoryError(), 4, "refused"),
+    ],
+)
+@on_stage()
+async def test_errors_while_a_site_takes_a_directive_strand_nothing(
+    stage, monkeypatch, step, error, times, ending
+):
+    errors, follow = [error] * times, office.Follow
+
+    def failing(site, directive, *rest):
+        if site == "c" and getattr(directive, step) and errors:
+            raise errors.pop()
+        return follow(site, directive, *rest)
+
+    monkeypatch.setattr(office, "Follow", failing)
+    await stage.submit()
+    tables = [stage.services(site).jobs._site for site in SITES]
+    await eventually(lambda: all("j" in table.state.closed for table in tables))
+    assert not errors and {table.state.job("j").outcome.ending for table in tables} == {ending}
+    assert stage.latest() == [1 if ending == "committed" else None] * 3
+    await stage.tidy()
+
+
+@on_stage()
+async def test_the_ending_of_a_job_that_has_spent_its_reserve_counts_against_its_cap(stage):
+    reached, _ = stage.script.gate("b", "start")
+    await stage.submit()
+    await reached.wait()
+    border = stage.cluster["a"].services[await stage.cluster["a"].leader()].border
+    meter = border._gateway.meter("j")
+    await stage.jobs["a"].cancel("j")
+    for size_bytes in (2**power for power in range(40, -1, -1)):
+        if meter.affords(size_bytes, Purpose.CALLS):
+            meter.adjust(["b"], size_bytes)
+    await eventually(lambda: not any(stage.services(s).jobs._site.state.open for s in SITES))
+    audit = AuditClient(stage.cluster["a"].connect())
+    told = [c for c in await asyncio.to_thread(list, audit.crossings()) if "jobs.direct" in c.kind]
+    assert {crossing.job for crossing in told} == {"j"}
+
+
+@on_stage()
+async def test_a_job_pays_for_copying_its_parent_or_is_refused_before(stage):
+    columns, tight_bytes = 100_000, 8_000_000  # the version has 5.8 MB
+    await stage.rows["a"].create_dataset("wide", columns=columns)
+    await stage.jobs["a"].create_model(ModelSpec(name="w", dataset="wide", k=12))
+    await stage.jobs["a"].wait_declared("w")
+    stage.script.rounds, stage.script.strip_width = 1, columns
+
+    async def run(job, **fields):
+        await stage.jobs["a"].submit(JobRequest(model="w", **fields), job)
+        return await stage.jobs["a"].wait(job, timeout_s=60, linger_s=60)
+
+    alone_bytes = (await run("first")).wan_bytes
+    site = stage.cluster["c"]
+    for services in site.services.values():
+        del services.versions._table.state.models["w"]
+    with pytest.raises(Refused, match=r"site c lacks version 1.*byte cap of 8,000,000"):
+        await run("tight", cap_bytes=tight_bytes)
+    assert (await run("roomy", cap_bytes=13_000_000)).wan_bytes > alone_bytes + 5_600_000
+    assert stage.services("c").versions.published("w", 1)
 
 
 @pytest.mark.parametrize("cancelled", [False, True])

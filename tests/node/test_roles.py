@@ -182,7 +182,10 @@ def test_a_node_that_has_not_caught_up_serves_only_its_operator(tmp_path):
         node = Node(layout.config("a", "n0"))
         await node.start(layout.listener("a", "n0"))
         try:
-            assert await asyncio.to_thread(ask_everything, layout) == RESCUE_PATHS - {"/v1/recover"}
+            assert await asyncio.to_thread(ask_everything, layout) == RESCUE_PATHS - {
+                "/v1/recover",
+                "/v1/border",
+            }
         finally:
             await node.stop()
 

@@ -98,7 +98,7 @@ class Simulation:
     def _accept_empty_disks(self) -> None:
         """A disk that never got an entry looks wiped, and with a wiped one needs the operator."""
         for node in self.nodes.values():
-            if node.core and node.core.campaign and node.core.campaign.lost_disks():
+            if node.core and node.core.election and node.core.election.lost_disks():
                 node.core.force()
 
     def calm(self) -> None:

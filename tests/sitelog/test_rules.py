@@ -2,8 +2,8 @@
 
 from random import Random
 
-from farspan.sitelog.campaign import Campaign
 from farspan.sitelog.core import Core
+from farspan.sitelog.election import Election
 from farspan.sitelog.journal import Journal, origin
 from farspan.sitelog.keepers import first_roster
 from farspan.sitelog.leadership import INSTALL_RETRY_S, Leadership
@@ -42,10 +42,10 @@ def lead(journal: Journal) -> Leadership:
     return leadership
 
 
-def poll(journal: Journal, incarnations: dict[str, int]) -> Campaign:
-    campaign = Campaign(journal, 0, 0.0)
-    campaign.replies = {n: PollReply(n, i, 2, 0, "yes", False) for n, i in incarnations.items()}
-    return campaign
+def poll(journal: Journal, incarnations: dict[str, int]) -> Election:
+    election = Election(journal, 0, 0.0)
+    election.replies = {n: PollReply(n, i, 2, 0, "yes", False) for n, i in incarnations.items()}
+    return election
 
 
 def test_an_entry_of_an_earlier_term_commits_only_with_one_of_this_term():
@@ -80,12 +80,12 @@ def test_a_restart_waits_for_a_keeper_whose_removal_may_not_have_committed():
 
 
 def test_a_restart_counts_only_the_incarnations_that_answered_its_poll():
-    campaign = poll(journal_of("abc"), {"a": 2, "b": 2, "c": 2})
-    campaign.plan_restart()
-    campaign.votes = {"a": 2, "b": 2, "c": 3}
-    assert not campaign.won()
-    campaign.votes["c"] = 2
-    assert campaign.won()
+    election = poll(journal_of("abc"), {"a": 2, "b": 2, "c": 2})
+    election.plan_restart()
+    election.votes = {"a": 2, "b": 2, "c": 3}
+    assert not election.won()
+    election.votes["c"] = 2
+    assert election.won()
 
 
 def test_a_vote_waits_for_its_term_to_reach_the_disk():

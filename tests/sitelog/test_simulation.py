@@ -4,8 +4,8 @@ from collections import Counter
 
 import pytest
 
-from farspan.sitelog.campaign import Campaign
 from farspan.sitelog.core import Core
+from farspan.sitelog.election import Election
 from farspan.sitelog.journal import origin
 from farspan.sitelog.keepers import first_roster
 from farspan.sitelog.leadership import Leadership
@@ -67,8 +67,8 @@ BREAKAGES = {
     "a majority of disks restarts the site": (
         "one history",
         [
-            (Campaign, "needed", _a_majority_restarts_the_site),
-            (Campaign, "plan_restart", _restart_with_whoever_answered),
+            (Election, "needed", _a_majority_restarts_the_site),
+            (Election, "plan_restart", _restart_with_whoever_answered),
         ],
     ),
     "entries are acknowledged before the disk": (

@@ -1,11 +1,19 @@
 """Each job's byte account in the site log. A lease counts as spent from when it is granted."""
 
+from collections import Counter
+
 from msgspec import Struct, field
 
 from farspan.border.api import RESERVE_BYTES
 from farspan.sitelog.table import Entry
 
-KEEP_ENDED_US = 7 * 86_400 * 10**6
+DAY_US = 86_400 * 10**6
+KEEP_ENDED_US = 7 * DAY_US
+
+
+def account_name(job: str | None, now_us: int) -> str:
+    """Traffic outside jobs has one account for each day of UTC. No job can have such a name."""
+    return job or f"~{now_us // DAY_US}"
 
 
 class Holding(Struct):
@@ -27,7 +35,7 @@ class Account(Struct):
         return sum(h.granted_bytes for name, h in self.holdings.items() if name != holder)
 
 
-class Books(Struct):
+class BorderState(Struct):
     """The border's table."""
 
     accounts: dict[str, Account] = field(default_factory=dict)
@@ -68,20 +76,20 @@ class SetTap(Struct, frozen=True, tag=True):
 Command = Lease | Settle | Tidy | SetTap
 
 
-def apply(books: Books, command: Command, entry: Entry) -> int:
+def apply(state: BorderState, command: Command, entry: Entry) -> int:
     match command:
         case Lease():
-            return _grant(books.accounts.setdefault(command.job, Account()), command, entry)
-        case Settle(job, holder, holding) if job in books.accounts:
-            books.accounts[job].holdings[holder] = holding
+            return _grant(state.accounts.setdefault(command.job, Account()), command, entry)
+        case Settle(job, holder, holding) if job in state.accounts:
+            state.accounts[job].holdings[holder] = holding
         case Tidy(jobs, bytes_per_s):
-            books.bytes_per_s.update(bytes_per_s)
-            for job, account in list(books.accounts.items()):
+            state.bytes_per_s.update(bytes_per_s)
+            for job, account in list(state.accounts.items()):
                 ended = jobs is not None and job not in jobs
                 if ended and account.used_us < entry.time_us - KEEP_ENDED_US:
-                    del books.accounts[job]
+                    del state.accounts[job]
         case SetTap(on):
-            books.tap = on
+            state.tap = on
     return 0
 
 
@@ -100,8 +108,11 @@ def _grant(account: Account, lease: Lease, entry: Entry) -> int:
 
 
 def sent_bytes(account: Account, peers: list[str], but_holder: str | None = None) -> dict[str, int]:
-    """An upper bound on the bytes sent. Leases not accounted for are spread over the peers."""
+    """An upper bound on the bytes of each hop. Leases not accounted for are spread over peers."""
     holdings = [h for name, h in account.holdings.items() if name != but_holder]
-    totals = {peer: sum(h.sent_bytes.get(peer, 0) for h in holdings) for peer in peers}
-    unknown = sum(h.granted_bytes for h in holdings) - sum(totals.values())
-    return {peer: totals[peer] + (unknown + i) // len(peers) for i, peer in enumerate(peers)}
+    totals = Counter[str]()
+    for holding in holdings:
+        totals.update(holding.sent_bytes)
+    unknown = sum(h.granted_bytes for h in holdings) - totals.total()
+    totals.update({peer: (unknown + i) // len(peers) for i, peer in enumerate(peers)})
+    return dict(totals)

@@ -19,6 +19,8 @@ JOIN_IN_THREAD_FRAMES = 16
 
 RATE_MIN_BYTES = 192 * 2**10
 RATE_MEMORY_BYTES = 8 * 2**20
+WINDOW_S = 0.4  # of receiving without a break
+WINDOWS = 3  # one stall of either process spoils only one
 
 Refund = Callable[[int], None]
 
@@ -29,11 +31,27 @@ class Rate:
     def __init__(self) -> None:
         self._bytes = 0.0
         self._seconds = 0.0
+        self.restart()
+
+    def restart(self) -> None:
+        """Forget the sustained speed, which was that of an earlier connection."""
+        self._windows: deque[float] = deque(maxlen=WINDOWS)
+        self._window_bytes, self._window_s = 0, 0.0
 
     def add(self, size_bytes: int, seconds: float) -> None:
         keep = 1 - size_bytes / RATE_MEMORY_BYTES
         self._bytes = keep * self._bytes + size_bytes
         self._seconds = keep * self._seconds + seconds
+        self._window_bytes += size_bytes
+        self._window_s += seconds
+        if self._window_s >= WINDOW_S:
+            self._windows.append(self._window_bytes / self._window_s)
+            self._window_bytes, self._window_s = 0, 0.0
+
+    @property
+    def sustained_bytes_per_s(self) -> float | None:
+        """The best speed of the last few windows."""
+        return max(self._windows) if len(self._windows) == WINDOWS else None
 
     @property
     def bytes_per_s(self) -> float | None:

@@ -1,193 +1,176 @@
-"""Finds another site's gateway and connects to it, paying for both directions."""
+"""Finds another site's gateway, at a cost that grows only with the logarithm of the wait."""
 
 import asyncio
-import contextlib
-import http.client
-import io
-import socket
-import struct
-import sys
+import math
 from collections import deque
 from collections.abc import Callable
-from typing import NamedTuple
+from time import monotonic
+from typing import Protocol
 
-from farspan.border.channel import READ_BUFFER_BYTES
-from farspan.border.customs import Customs
-from farspan.border.frames import PROTOCOL
-from farspan.border.meter import Meter, Purpose
-from farspan.concurrency import wait_at_most
-from farspan.errors import FarspanError, Unavailable
+from farspan.border.handshake import FAILURES, HANDSHAKE_BYTES, Connected, Handshake
+from farspan.border.meter import Payer
+from farspan.border.sender import Sender
+from farspan.concurrency import Tasks
 from farspan.sitelog.host import Host
 from farspan.transport import sockets
 
-PATH = "/v1/border"
-GATEWAY_HEADER = "Farspan-Gateway"
-
-HANDSHAKE_BYTES = 6 * 2**10  # an upper bound, paid first; what is not used is given back
-GOODBYE_BYTES = 64  # a TLS alert that may follow a failed attempt
 STAGGER_S = 2.0  # an attempt gets this long before the next node is tried beside it
-MAX_ATTEMPTS = 3
-FULL_STAGGER_S = 15.0  # with all attempts hanging, the oldest makes way after this long
-HANDSHAKE_TIMEOUT_S = 60.0  # long, because waiting is free and trying again is not
+FIRST_ATTEMPTS = 3  # go without a pause
 MIN_PAUSE_S = 0.1
 MAX_PAUSE_S = 3.0
 
-_TCP_INFO_BYTES = struct.Struct("=120xQQ")  # Linux's tcpi_bytes_acked and tcpi_bytes_received
+# Once a payer has spent FREE_BYTES on one outage, each DOUBLING_BYTES more doubles its wait.
+FREE_BYTES = 24 * 2**10
+DOUBLING_BYTES = 3 * 2**10
+FIRST_WAIT_S = 5.0
+LONGEST_JOB_WAIT_S = 600.0
+LONGEST_BACKGROUND_WAIT_S = 30.0
+STABLE_S = 10.0  # a connection that lasts this long ends the outage
+INVITATION_GAP_S = 5.0  # so that two sites whose connections fail do not spur each other on
 
 
-class Connected(NamedTuple):
-    node: str
-    certificate: bytes
-    reader: asyncio.StreamReader
-    writer: asyncio.StreamWriter
+class Owner(Protocol):
+    """The link that a dialler works for."""
+
+    def payer(self, size_bytes: int, *, urgent: bool = False) -> Payer | None: ...
+
+    def handshake(self, sender: Sender) -> Handshake: ...
+
+    def adopt(self, found: Connected) -> None: ...
+
+    def wake(self) -> None: ...
+
+
+class _Spending:
+    """One payer's attempts during one outage."""
+
+    def __init__(self, longest_wait_s: float) -> None:
+        self.handshakes: list[Handshake] = []
+        self.first_at = self.last_at = monotonic()
+        self._longest_wait_s = longest_wait_s
+
+    @property
+    def paid_bytes(self) -> int:
+        return sum(handshake.paid_bytes for handshake in self.handshakes)
+
+    def allows_at(self) -> float:
+        doublings = min((self.paid_bytes - FREE_BYTES) / DOUBLING_BYTES, 32)
+        by_cost = self.first_at + FIRST_WAIT_S * (2**doublings - 1)
+        return min(by_cost, self.last_at + self._longest_wait_s)
 
 
 class Dialler:
-    """`payer` names the meter that an attempt is charged to."""
+    """Tries the site's nodes in turn, and follows their word on who leads.
 
-    def __init__(self, host: Host, customs: Customs, payer: Callable[[], Meter]) -> None:
+    An attempt that hangs is kept, since it costs nothing more. A node whose site has no leader
+    holds its answer back until there is one, and a cut link lets the attempt go on once it heals.
+    """
+
+    def __init__(self, host: Host, sender: Sender, owner: Owner) -> None:
         self.problem: str | None = None
-        self._host = host
-        self._customs = customs
-        self._payer = payer
-        self._peer = customs.peer
-        self._addresses = host.config.peers[customs.peer]
+        self.answered_at = -math.inf  # when a node last answered
+        self._sender = sender
+        self._owner = owner
+        self._addresses = host.config.peers[sender.peer]
         self._nodes = deque(self._addresses)  # in the order to try them
         self._known = False  # whether the gateway has ever been known
-        self._attempts: dict[asyncio.Task[Connected | str | None], str] = {}
-        self._news = asyncio.Event()
+        self._tasks = Tasks()
+        self._attempts: dict[str, asyncio.Task[None]] = {}
+        self._waiting: set[str] = set()  # nodes that will answer once their site has a leader
+        self._spending: dict[str | None, _Spending] = {}
+        self._failures = 0
+        self._due_at = -math.inf
+        self._invited = False
+        self._invited_at = -math.inf
+        self._resting_since: float | None = None
 
-    def prefer(self, node: str) -> None:
-        """Try this node next, and at once."""
-        self._move(node, self._nodes.appendleft)
-        self._known = True
-        if node not in self._attempts.values():
-            self._news.set()
+    @property
+    def site_is_electing(self) -> bool:
+        return bool(self._waiting)
 
-    async def dial(self, avoid: str | None) -> Connected:
-        """Try the site's nodes in turn, and follow their word on who leads, until one accepts."""
-        self._move(avoid, self._nodes.append)
-        # With no clue and no cap to mind, asking several at once saves three round trips.
-        for _ in range(1 if self._known or self._payer().job else MAX_ATTEMPTS):
-            self._start_attempt()
-        failures, grace_s = 0, 0.0
-        try:
-            while True:
-                full = len(self._attempts) >= MAX_ATTEMPTS
-                await self._wait(FULL_STAGGER_S if full else STAGGER_S)
-                ended = [task for task in self._attempts if task.done()]
-                for task in ended:
-                    del self._attempts[task]
-                    if isinstance(outcome := task.result(), Connected):
-                        self.problem, grace_s = None, STAGGER_S
-                        self.prefer(outcome.node)
-                        return outcome
-                    self._move(outcome, self._nodes.appendleft)
-                    failures += 1
-                if ended and self._nodes[0] in self._attempts.values():
-                    continue
-                if ended and failures > MAX_ATTEMPTS:
-                    await self._wait(min(MAX_PAUSE_S, MIN_PAUSE_S * (failures - MAX_ATTEMPTS)))
-                if not any(task.done() for task in self._attempts):
-                    self._start_attempt()
-        finally:
-            # An attempt that ends by itself is metered exactly, and a cancelled one at its bound.
-            for task in self._attempts:
-                asyncio.get_running_loop().call_later(grace_s, task.cancel)
-                task.add_done_callback(_discard)
-            self._attempts = {}
+    def invite(self, node: str) -> None:
+        """The site's gateway has connected to us, so try it next, and at once."""
+        self._invited |= node != self._nodes[0] or monotonic() > self._invited_at + INVITATION_GAP_S
+        self._invited_at = monotonic()
+        self._prefer(node)
 
-    async def _wait(self, timeout_s: float) -> None:
-        """Wait for an attempt to end, or for word of the gateway."""
-        if not any(task.done() for task in self._attempts):
-            self._news.clear()
-            await wait_at_most(self._news.wait(), timeout_s)
-
-    def _start_attempt(self) -> None:
-        node = next((node for node in self._nodes if node not in self._attempts.values()), None)
-        if node is None:
+    def advance(self, silent: str | None) -> None:
+        """Start an attempt if one is due. `silent` is a gateway that has stopped answering."""
+        now = monotonic()
+        if self._resting_since is not None:
+            if now > self._resting_since + STABLE_S:
+                self._spending.clear()
+            self._move(silent, self._nodes.append)
+            self._resting_since, self._failures = None, 0
+        if self._invited and self._nodes[0] in self._attempts:
+            self._invited = False
+        if (now < self._due_at and not self._invited) or len(self._attempts) == len(self._nodes):
             return
-        if len(self._attempts) >= MAX_ATTEMPTS:
-            oldest = next(iter(self._attempts))
-            oldest.cancel()
-            del self._attempts[oldest]
-        self._move(node, self._nodes.append)
-        task = asyncio.create_task(self._attempt(node))
-        task.add_done_callback(lambda _: self._news.set() if task in self._attempts else None)
-        self._attempts[task] = node
+        if (payer := self._owner.payer(HANDSHAKE_BYTES, urgent=True)) is None:
+            return
+        longest_s = LONGEST_JOB_WAIT_S if payer.meter.job else LONGEST_BACKGROUND_WAIT_S
+        spending = self._spending.setdefault(payer.meter.job, _Spending(longest_s))
+        if spending.paid_bytes and not self._invited:  # a blind retry leaves the calls' reserve
+            payer = self._owner.payer(HANDSHAKE_BYTES)
+            if payer is None or now < spending.allows_at():
+                return
+        # With no clue and no cap to mind, asking several at once saves three round trips.
+        count = 1 if self._known or self._failures or payer.meter.job else FIRST_ATTEMPTS
+        for node in [node for node in self._nodes if node not in self._attempts][:count]:
+            self._move(node, self._nodes.append)
+            self._attempts[node] = self._tasks.start(self._attempt(node, payer, spending))
+        self._invited, self._due_at, spending.last_at = False, now + STAGGER_S, now
+
+    def rest(self) -> None:
+        """The link works. An attempt that ends by itself is metered exactly, so each gets time."""
+        self._invited = False
+        if self._resting_since is None:
+            self._resting_since, self._due_at, self.problem = monotonic(), -math.inf, None
+            for task in self._attempts.values():
+                asyncio.get_running_loop().call_later(STAGGER_S, task.cancel)
+
+    def close(self) -> None:
+        self._tasks.cancel()
+
+    def _prefer(self, node: str | None) -> None:
+        self._move(node, self._nodes.appendleft)
+        self._known |= node is not None
 
     def _move(self, node: str | None, place: Callable[[str], None]) -> None:
         if node is not None and node in self._nodes:
             self._nodes.remove(node)
             place(node)
 
-    async def _attempt(self, node: str) -> Connected | str | None:
-        """A connection, or else the node that this one takes for the gateway."""
+    async def _attempt(self, node: str, payer: Payer, spending: _Spending) -> None:
+        def wait() -> None:
+            self._waiting.add(node)
+            self.problem = f"node {node}: the site has no gateway now"
+
         try:
             with await sockets.connect(self._addresses[node]) as sock:
-                return await self._pay_and_greet(node, sock)
-        except (OSError, EOFError, ValueError, http.client.HTTPException, FarspanError) as error:
-            self.problem = f"node {node}: {str(error) or type(error).__name__}"
-            return None
-
-    async def _pay_and_greet(self, node: str, sock: socket.socket) -> Connected | str | None:
-        meter = self._payer()
-        await meter.spend(self._peer, HANDSHAKE_BYTES, Purpose.UPKEEP)
-        used_bytes = HANDSHAKE_BYTES  # stands if the attempt is abandoned with bytes in flight
-        try:
-            async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-                try:
-                    outcome = await self._greet(node, sock)
-                except (OSError, EOFError):
-                    used_bytes = _carried_bytes(sock) + GOODBYE_BYTES
-                    raise
-            used_bytes = _carried_bytes(sock) + GOODBYE_BYTES
-            return outcome
+                spending.handshakes.append(handshake := self._owner.handshake(self._sender))
+                handshake.on_waiting = wait
+                outcome = await handshake.run(sock, payer)
+        except FAILURES as error:
+            self._fail(f"node {node}: {str(error) or type(error).__name__}", None)
+        else:
+            self.answered_at = monotonic()
+            if isinstance(outcome, Connected):
+                self._prefer(outcome.node)
+                self._owner.adopt(outcome)
+            else:
+                self._fail(f"node {node}: {outcome.cause}", outcome.gateway or None)
         finally:
-            meter.adjust(self._peer, used_bytes - HANDSHAKE_BYTES)
-            self._customs.note_upkeep(meter, "handshake", used_bytes)
+            del self._attempts[node]
+            self._waiting.discard(node)
+            self._owner.wake()
 
-    async def _greet(self, node: str, sock: socket.socket) -> Connected | str | None:
-        identity = self._host.rpc.identity
-        reader, writer = await asyncio.open_connection(
-            sock=sock.dup(),
-            ssl=identity.client_context(self._peer),
-            server_hostname="",
-            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
-            limit=READ_BUFFER_BYTES,
-        )
-        with contextlib.ExitStack() as on_failure:
-            on_failure.callback(writer.transport.abort)
-            tls = writer.get_extra_info("ssl_object")
-            certificate = tls and tls.getpeercert(binary_form=True)
-            who = identity.caller(certificate)
-            if who.site != self._peer or "peer" not in who.roles:
-                raise Unavailable(f"{who.name} of site {who.site} answered")
-            request = f"GET {PATH} HTTP/1.1\r\nHost: {self._peer}\r\nUpgrade: {PROTOCOL}\r\n\r\n"
-            writer.write(request.encode())
-            try:
-                status, _, rest = (await reader.readuntil(b"\r\n\r\n")).partition(b"\r\n")
-            except asyncio.LimitOverrunError as error:
-                raise Unavailable("its answer is not HTTP") from error
-            if status.startswith(b"HTTP/1.1 101 "):
-                on_failure.pop_all()
-                return Connected(who.name, certificate, reader, writer)
-            headers = http.client.parse_headers(io.BytesIO(rest))
-            size = min(int(headers.get("Content-Length", 0)), HANDSHAKE_BYTES)
-            body = (await reader.readexactly(size)).decode(errors="replace")
-            self.problem = f"node {node}: {body or status.decode(errors='replace')}"
-            return headers.get(GATEWAY_HEADER)
-
-
-def _discard(attempt: asyncio.Task[Connected | str | None]) -> None:
-    if not attempt.cancelled() and isinstance(spare := attempt.result(), Connected):
-        spare.writer.transport.abort()
-
-
-def _carried_bytes(sock: socket.socket) -> int:
-    """What the connection has carried both ways, or the bound where the kernel does not tell."""
-    if sys.platform == "linux":
-        with contextlib.suppress(OSError, struct.error):
-            info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_BYTES.size)
-            return sum(_TCP_INFO_BYTES.unpack(info)) or HANDSHAKE_BYTES
-    return HANDSHAKE_BYTES
+    def _fail(self, problem: str, gateway: str | None) -> None:
+        if self._resting_since is not None:
+            return
+        self.problem = problem
+        self._failures += 1
+        self._prefer(gateway)
+        if gateway not in self._attempts:
+            pause_s = min(MAX_PAUSE_S, MIN_PAUSE_S * (self._failures - FIRST_ATTEMPTS))
+            self._due_at = monotonic() + pause_s

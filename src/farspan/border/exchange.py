@@ -5,10 +5,10 @@ import logging
 from collections.abc import Callable, Mapping, Sequence
 from time import monotonic
 
+from farspan.border.index import MessageIndex
 from farspan.border.link import Link
 from farspan.border.messages import CROSSING_KINDS, MessageName, check_size
 from farspan.border.meter import Meter
-from farspan.border.shelf import Shelf
 from farspan.border.store import Message, Store, hashed
 from farspan.concurrency import Tasks
 from farspan.errors import BadInput, FarspanError, Refused, Unavailable
@@ -47,25 +47,25 @@ class Exchange:
         self._site = host.config.site
         self._links = links
         self._on_offer = on_offer
-        self._shelf = Shelf(host, store, self.job, self._on_loss)
+        self._index = MessageIndex(host, store, self.job, self._on_loss)
         self._offers: dict[MessageName, frozenset[str]] = {}
         self._pending: dict[MessageName, _Pending] = {}
         self._delivered_at: dict[str, float] = {}
         self._damaged = asyncio.Event()
         self._closed = False
         self._tasks = Tasks()
-        self._tasks.start(self._shelf.run())
+        self._tasks.start(self._index.run())
 
     async def has(self, name: MessageName) -> bool:
         """Whether a live node of this site holds the message."""
         self._check_open()
-        return await self._shelf.has(name)
+        return await self._index.has(name)
 
     async def put(self, name: MessageName, payload: bytes) -> None:
         """Store a message. Other bytes under a name already used raise `Refused`."""
         self._check_open()
         check_size(name, len(payload))
-        await self._shelf.put(name, await hashed(self._host, payload))
+        await self._index.put(name, await hashed(self._host, payload))
         self._end(name)
 
     def offer(self, name: MessageName, to: Sequence[str]) -> None:
@@ -110,7 +110,7 @@ class Exchange:
 
     async def read_message(self, name: MessageName) -> Message:
         self._check_open()
-        message = await self._shelf.read(name)
+        message = await self._index.read(name)
         if message is None:
             raise Unavailable(f"site {self._site} has no intact copy of {name} of job {self.job}")
         return message
@@ -124,7 +124,7 @@ class Exchange:
         return waits
 
     def sent_bytes(self) -> dict[str, int]:
-        """Never less than what left for each site, under this gateway and earlier ones."""
+        """Never less than what each hop carried, under this gateway and earlier ones."""
         return self.meter.sent_bytes()
 
     def received_bytes(self) -> dict[str, int]:
@@ -156,7 +156,7 @@ class Exchange:
         self._delivered_at[name.site] = monotonic()
         while not self._closed:
             try:
-                await self._shelf.put(name, message)
+                await self._index.put(name, message)
                 self._end(name)
                 return
             except Refused as error:

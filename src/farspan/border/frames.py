@@ -11,11 +11,12 @@ from typing import Annotated, Any, Generic, NamedTuple, TypeVar
 import msgspec
 from msgspec import Meta, Struct
 
+from farspan.border.api import Purpose
 from farspan.border.messages import CROSSING_KINDS, MAX_MESSAGE_BYTES, Number
 from farspan.errors import BadInput
 from farspan.specs import Name
 
-PROTOCOL = "farspan-border/1"
+PROTOCOL = "farspan-border/2"
 
 HEADER = struct.Struct("<BHH")  # flags, bytes of the head, bytes of the whole body
 BULK = 1  # the lane
@@ -63,6 +64,7 @@ class Call(Packet, frozen=True, tag=2):
     method: Text
     job: Name | None
     timeout_s: Annotated[float, Meta(ge=0, le=1e9)] | None
+    purpose: Purpose = Purpose.CALLS  # of the answer
 
 
 class Ping(Packet, frozen=True, tag=3):
@@ -84,7 +86,13 @@ class Pong(Packet, frozen=True, tag=6):
     now_us: Annotated[int, Meta(ge=0, lt=2**62)]
 
 
-Request = Want | Forget | Call | Ping
+class Dropped(Packet, frozen=True, tag=7):
+    """These connections of mine are closed, though a cut link may hide that from you."""
+
+    numbers: list[Count]
+
+
+Request = Want | Forget | Call | Ping | Dropped
 Reply = Data | Answer | Pong
 
 _encode = msgspec.msgpack.Encoder().encode

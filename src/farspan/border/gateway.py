@@ -4,19 +4,20 @@ import asyncio
 import contextlib
 from collections.abc import Callable
 from time import monotonic
+from typing import NamedTuple
 
-from farspan.border.accounts import Books, Command, Tidy
+from farspan.border.accounts import BorderState, Command, Tidy, account_name
 from farspan.border.channel import Channel
-from farspan.border.customs import Customs
 from farspan.border.exchange import Exchange
-from farspan.border.frames import Call, Request
+from farspan.border.frames import Call, Dropped, Request
 from farspan.border.ledger import Ledger
 from farspan.border.link import Link
 from farspan.border.messages import MessageName
-from farspan.border.meter import Meter
+from farspan.border.meter import BackgroundMeter, Meter
+from farspan.border.responder import Handlers, Responder
+from farspan.border.sender import Sender
 from farspan.border.store import Store
 from farspan.border.tap import Tap
-from farspan.border.visitor import Handlers, Visitor
 from farspan.errors import Unavailable
 from farspan.sitelog.host import Host
 from farspan.sitelog.table import Table
@@ -24,28 +25,34 @@ from farspan.transport.api import Caller
 
 TIDY_S = 10.0
 IDLE_METER_S = 60.0
+MAX_CONNECTIONS = 16  # from one site; the oldest makes way
+
+
+class Origin(NamedTuple):
+    """Which connection of another site's gateway this is."""
+
+    term: int  # of that gateway's leadership
+    number: int
+    via: str | None
 
 
 class Gateway:
     """Links to the other sites, their connections to us, and each job's meter and exchange."""
 
     def __init__(
-        self, host: Host, table: Table[Books, Command], store: Store, ledger: Ledger, tap: Tap
+        self, host: Host, table: Table[BorderState, Command], store: Store, ledger: Ledger, tap: Tap
     ) -> None:
         self.exchanges: dict[str, Exchange] = {}
-        self.meters: dict[str | None, Meter] = {}
-        self.links = {
-            peer: Link(
-                host, Customs(host, ledger, tap, peer), self.meter, lambda: list(self.exchanges)
-            )
-            for peer in host.config.peers
-        }
+        self.meters: dict[str, Meter] = {}  # by account
+        self.links: dict[str, Link] = {}
+        for peer in host.config.peers:
+            self.links[peer] = Link(host, Sender(host, ledger, tap, peer), self.links, self.meter)
         self.unended_jobs: list[str] | None = None
         self._host = host
         self._table = table
         self._store = store
-        self._visitors: dict[str, Visitor] = {}
-        self._used_at: dict[str | None, float] = {}
+        self._responders: dict[str, dict[Origin, Responder]] = {p: {} for p in self.links}
+        self._used_at: dict[str, float] = {}
         self._closed = False
 
     async def run(self) -> None:
@@ -58,18 +65,20 @@ class Gateway:
             for job in list(self.exchanges):
                 self.close_exchange(job)
             self._closed = True
-            for visitor in self._visitors.values():
-                visitor.close()
+            for responders in self._responders.values():
+                for responder in responders.values():
+                    responder.close()
             for meter in self.meters.values():
                 self._host.spawn(meter.settle())
 
     def meter(self, job: str | None) -> Meter:
         if self._closed:
             raise Unavailable(f"node {self._host.config.node} is no longer the gateway")
-        if job not in self.meters:
-            self.meters[job] = Meter(self._host, self._table, job)
-        self._used_at[job] = monotonic()
-        return self.meters[job]
+        name = account_name(job, self._host.now_us())
+        if name not in self.meters:
+            self.meters[name] = (Meter if job else BackgroundMeter)(self._host, self._table, name)
+        self._used_at[name] = monotonic()
+        return self.meters[name]
 
     def warm(self, job: str | None) -> None:
         for link in self.links.values():
@@ -77,6 +86,7 @@ class Gateway:
 
     def open_exchange(self, job: str) -> Exchange:
         if job not in self.exchanges:
+            self.meter(job).open()
             self.exchanges[job] = Exchange(
                 self._host, self._store, self.links, self.meter(job), self._offered
             )
@@ -91,32 +101,40 @@ class Gateway:
     async def admit(
         self,
         caller: Callable[[], Caller],
+        origin: Origin,
         channel: Channel[Request],
         handlers: Handlers,
     ) -> None:
         """Serve another site's connection. `caller` raises once its certificate is not trusted."""
         who = caller()
-        link = self.links[who.site]
-        visitor = Visitor(self._host, link.customs, channel, self.exchanges, self.meter, handlers)
+        link, responders = self.links[who.site], self._responders[who.site]
+        sender = link.sender.through(origin.via)
+        responder = Responder(self._host, sender, channel, self.exchanges, self.meter, handlers)
+
+        def close_others(ended: Callable[[Origin], bool]) -> None:
+            for other in [other for other in responders if ended(other)]:
+                responders.pop(other).close()
 
         def on_packet(packet: Request) -> None:
             caller()
             if isinstance(packet, Call):
                 self.warm(packet.job)
+            elif isinstance(packet, Dropped):
+                close_others(lambda other: other.number in packet.numbers)
 
-        link.heard_from(who.name)
-        if who.site in self._visitors:  # the site has given that one up, and will ask again
-            self._visitors[who.site].close()
-        self._visitors[who.site] = visitor
+        link.heard_from(who.name, origin.via)
+        surplus = list(responders)[: 1 - MAX_CONNECTIONS]
+        close_others(lambda other: other.term != origin.term or other in (origin, *surplus))
+        responders[origin] = responder
         try:
-            await visitor.run(on_packet)
+            await responder.run(on_packet)
         finally:
-            if self._visitors.get(who.site) is visitor:
-                del self._visitors[who.site]
+            if responders.get(origin) is responder:
+                del responders[origin]
 
     def _offered(self, site: str, job: str, name: MessageName) -> None:
-        if site in self._visitors:
-            self._visitors[site].offered(job, name)
+        for responder in self._responders[site].values():
+            responder.offered(job, name)
 
     async def _tidy_for_ever(self) -> None:
         """Give back the leases of ended jobs, and keep link speeds for the next gateway."""
@@ -131,6 +149,6 @@ class Gateway:
                 del self._used_at[job]
                 self._host.spawn(self.meters.pop(job).settle())
             rates = {p: rate for p, link in self.links.items() if (rate := link.rate.bytes_per_s)}
-            if any(idle) or rates.items() - self._table.state.bytes_per_s.items():
+            if idle or rates.items() - self._table.state.bytes_per_s.items():
                 with contextlib.suppress(Unavailable):
                     await self._table.propose(Tidy(self.unended_jobs, rates))

@@ -1,204 +1,385 @@
-"""The gateway's way to one other site: connected while there is demand, and silent otherwise."""
+"""The gateway's way to one other site: connected while there is demand, and silent otherwise.
+
+It has one direct connection. While that is cut or thin, it has one through each of several third
+sites instead, and deals its requests among them so that no other link carries much more.
+"""
 
 import asyncio
-import contextlib
-from collections.abc import Callable, Iterator
+import itertools
+import logging
+import math
+import statistics
+from collections import Counter
+from collections.abc import Callable, Mapping
 from time import monotonic
+from typing import cast
 
-from farspan.border.api import LinkState
+import msgspec
+
+from farspan.border.api import LinkState, Purpose
 from farspan.border.channel import Rate
-from farspan.border.customs import Customs
-from farspan.border.dial import HANDSHAKE_BYTES, Connected, Dialler
+from farspan.border.demand import Demand
+from farspan.border.dial import Dialler
+from farspan.border.frames import decode
+from farspan.border.handshake import HANDSHAKE_BYTES, Connected, Handshake
 from farspan.border.messages import MessageName
-from farspan.border.meter import Meter, Purpose
-from farspan.border.session import Receiver, Sample, Session
-from farspan.border.store import Message
-from farspan.concurrency import wait_at_most
-from farspan.errors import FarspanError
+from farspan.border.meter import Meter, Payer
+from farspan.border.relay import RELAY, RelayOffer, RelayRequest
+from farspan.border.relay_dial import Candidate, RelayDialler
+from farspan.border.requester import PING_BYTES, Receiver, Requester, Sample
+from farspan.border.sender import Sender
+from farspan.border.store import Message, hashed
+from farspan.concurrency import Backoff, Wakeup, wait_at_most
+from farspan.errors import Unavailable
 from farspan.sitelog.host import Host
 
-PING_AFTER_S = 1.5  # of silence, while something is awaited
-SUSPECT_AFTER_S = 3.0  # of no answer to a ping, beyond the round trips
+TICK_S = 0.1
+PING_AFTER_S = 0.5  # of silence, while something is awaited
+PING_IDLE_SHARE = 1 / 8  # in a long wait, the gap between pings is this share of it
+LONGEST_PING_GAP_S = 300.0
+OVERDUE_AFTER_S = 0.25  # of no answer to a ping, beyond 1.5 round trips: relays are asked
+SUSPECT_AFTER_S = 3.0  # the same, beyond two round trips: the connection is replaced
+UNANSWERED_S = 1.2  # of dialling with no answer from any node: relays are asked
 STALE_AFTER_S = 30.0
-WARM_S = 10.0  # how long a link with no other demand tries to connect
-LINGER_S = 5.0  # the same after a call gave up, since its caller is likely to try again
-TICK_S = 0.25
+FRESH_S = 0.25  # a sign of life this recent shows that the link works now
+
+MAX_RELAYS = 4
+THIN_SHARE = 1 / 4  # of the other links' speed
+GATHER_S = 1.0  # how long a relay that is still connecting keeps its share of the requests
+FIRST_HOLD_S = 120.0  # how long a direct link that is thin, or keeps failing, is left alone
+LONGEST_HOLD_S = 3600.0
+
+logger = logging.getLogger(__name__)
 
 
 class Link:
-    """`meter_of` gives a job's present meter, and `open_jobs` those that can pay for warming."""
+    """`links` are all the gateway's links, and `meter_of` gives a job's present meter."""
 
     def __init__(
         self,
         host: Host,
-        customs: Customs,
+        sender: Sender,
+        links: Mapping[str, "Link"],
         meter_of: Callable[[str | None], Meter],
-        open_jobs: Callable[[], list[str]],
     ) -> None:
-        self.customs = customs
-        self.rate = Rate()
+        self.sender = sender
+        self.rate = Rate()  # of the direct link
         self._host = host
+        self._term = host.log.term
+        self._links = links
         self._meter_of = meter_of
-        self._open_jobs = open_jobs
-        self._dialler = Dialler(host, customs, self._payer)
-        self._session: Session | None = None
+        self._demand = Demand(meter_of)
+        self._dialler = Dialler(host, sender, self)
+        self._relays = RelayDialler(sender, self)
+        self._numbers = itertools.count()
+        self._connections: dict[str | None, Requester] = {}  # by relay; None is the direct one
+        self._dropped: list[int] = []  # connections whose end the other site may not know of
+        self._turns: Counter[tuple[str, int]] = Counter()  # requests dealt, by kind and round
+        self._undealt = False  # whether some wanted message may be asked for on no connection
+        self._gather_until = 0.0
         self._gateway: str | None = None  # the best guess
         self._sample: Sample | None = None
-        self._wanted: dict[Receiver, dict[MessageName, None]] = {}  # ordered sets
-        self._callers: list[str | None] = []  # the job of each open call
-        self._warming: tuple[str | None, float] = (None, 0.0)  # a job, and until when
-        self._must_ping = False
         self._down_since: float | None = None
+        self._doubted_at = -math.inf  # when the other site last reached us through a relay
+        self._given_up_at = -math.inf
+        self._hold = Backoff(FIRST_HOLD_S, LONGEST_HOLD_S)
         self._wake = asyncio.Event()
-        self._up = asyncio.Event()
-        self._measured = asyncio.Event()
+        self._stepped = Wakeup()
 
     def state(self) -> LinkState:
-        session, down_since = self._session, self._down_since
+        working, down_since = self._working(), self._down_since
         down_s = 0.0 if down_since is None else monotonic() - down_since
-        failing = self._dialler.problem is not None or down_s > SUSPECT_AFTER_S
+        failing = self._connections or self._dialler.problem or down_s > SUSPECT_AFTER_S
+        silences_s = [each.silent_s() for each in self._connections.values()]
         return LinkState(
-            reachable=True if self._healthy() else False if session or failing else None,
+            reachable=True if working else False if failing else None,
             gateway=self._gateway,
+            via=sorted(filter(None, (each.sender.via for each in working))),
             round_trip_s=self._sample and self._sample.round_trip_s,
             clock_offset_s=self._sample and self._sample.clock_offset_s,
             bytes_per_s=self.rate.bytes_per_s,
-            silent_s=session.silent_s() if session else down_s,
-            problem=None if self._healthy() else self._dialler.problem,
+            silent_s=min(silences_s, default=down_s),
+            problem=None if working else self._dialler.problem,
         )
 
     def warm(self, job: str | None) -> None:
         """Connect ahead of need, or check a connection that may have died while it was idle."""
-        session = self._session
-        if session is None or monotonic() - session.channel.heard_at > STALE_AFTER_S:
-            self._must_ping = True
-            self._warming = (job, monotonic() + WARM_S)
-            self._wake.set()
+        self._demand.warm(job)
+        for connection in self._connections.values():
+            connection.must_ping |= monotonic() > connection.channel.heard_at + STALE_AFTER_S
+        self.wake()
 
     async def measured(self) -> None:
-        await self._measured.wait()
+        await self._stepped.until(lambda: self._sample)
 
-    def heard_from(self, node: str) -> None:
-        """The site's gateway has just connected to us, so our own connection may be stale."""
-        self._must_ping = self._session is not None
+    async def confirm(self, job: str | None) -> str:
+        """Wait for a sign that the direct link works now, and return the site's gateway."""
+        since = monotonic() - FRESH_S
+        self.warm(job)
+        while not ((direct := self._direct()) and direct.channel.heard_at > since):
+            if direct and direct.pinged_at is None:
+                direct.must_ping = True
+            await self._stepped.wait()
+        return direct.node
+
+    def heard_from(self, node: str, via: str | None) -> None:
+        """The site's gateway has just connected to us, so our own connections may be stale."""
+        for connection in self._connections.values():
+            connection.must_ping = True
         self._gateway = node
-        self._dialler.prefer(node)
-        self._wake.set()
+        if via is not None:
+            self._doubted_at = monotonic()
+        self._dialler.invite(node)
+        self.wake()
 
     async def call(
-        self, method: str, request: Message, job: str | None, timeout_s: float | None
+        self,
+        method: str,
+        request: Message,
+        job: str | None,
+        purpose: Purpose,
+        timeout_s: float | None,
+        on_sent: Callable[[], None],
     ) -> bytes:
-        with self._calling(job):
-            while self._session is None or not self._healthy():
-                if not (meter := self._meter_of(job)).affords(HANDSHAKE_BYTES, Purpose.UPKEEP):
+        """The request and any dialling draw on the reserve. `purpose` is that of the answer."""
+        asking = max(purpose, Purpose.CALLS)
+        with self._demand.calling(job, asking):
+            self.wake()
+            while not (usable := self._usable()):
+                if not (meter := self._meter_of(job)).affords(HANDSHAKE_BYTES, asking):
                     raise meter.refusal(HANDSHAKE_BYTES)
-                self._up.clear()
-                await self._up.wait()
-            return await self._session.call(method, request, self._meter_of(job), timeout_s)
+                await self._stepped.wait()
+            payer = Payer(self._meter_of(job), asking)
+            return await usable[0].call(method, request, payer, purpose, timeout_s, on_sent)
 
     def want(self, receiver: Receiver, name: MessageName) -> None:
-        """Ask for a message on this connection and every later one, until it is `received`."""
-        names = self._wanted.setdefault(receiver, {})
+        """Ask for a message, again on another connection if need be, until it is `received`."""
+        names = self._demand.wanted.setdefault(receiver, {})
         if not names:
-            self._wake.set()
+            self.wake()
         names[name] = None
-        if self._session is not None:
-            self._session.want(receiver, name)
+        self._demand.moved_at = monotonic()
+        if usable := self._usable():
+            self._ask(usable[self._next_turn(name) % len(usable)], receiver, name)
+        else:
+            self._undealt = True
 
     def received(self, receiver: Receiver, name: MessageName) -> None:
-        self._wanted.get(receiver, {}).pop(name, None)
+        self._demand.wanted.get(receiver, {}).pop(name, None)
+        self._demand.moved_at = monotonic()
 
     def forget(self, receiver: Receiver) -> None:
-        if self._wanted.pop(receiver, None) and self._session is not None:
-            self._session.forget(receiver, self._meter_of(receiver.job))
-        if self._warming[0] == receiver.job:
-            self._warming = (None, 0.0)
+        if self._demand.wanted.pop(receiver, None):
+            for connection in self._connections.values():
+                connection.forget(receiver)
+        self._demand.cool(receiver.job)
+        self._turns.clear()
 
     async def run(self) -> None:
         try:
             while True:
                 self._wake.clear()
-                if self._session is not None and self._session.channel.closed:
-                    self._session = None
-                if self._healthy():
-                    await self._tend()
-                elif self._demand():
-                    await self._reconnect()
-                    continue
-                await wait_at_most(self._wake.wait(), TICK_S if self._demand() else None)
+                self._drop_unwanted()
+                self._deal()
+                self._tend()
+                self._dial()
+                self._stepped.fire()
+                await wait_at_most(self._wake.wait(), TICK_S if self._demand.expected() else None)
         finally:
-            if self._session is not None:
-                self._session.close()
+            self._dialler.close()
+            self._relays.close()
+            for connection in self._connections.values():
+                connection.close()
 
-    @contextlib.contextmanager
-    def _calling(self, job: str | None) -> Iterator[None]:
-        self._callers.append(job)
+    # What the diallers use
+
+    def wake(self) -> None:
         self._wake.set()
-        try:
-            yield
-        finally:
-            self._callers.remove(job)
-            self._warming = (job, max(self._warming[1], monotonic() + LINGER_S))
 
-    def _demand(self) -> list[str | None]:
-        """The jobs that wait on this link."""
-        jobs = [receiver.job for receiver, names in self._wanted.items() if names] + self._callers
-        job, until = self._warming
-        pinging = self._must_ping or (self._session and self._session.pinged_at is not None)
-        if monotonic() < until and (pinging or not self._healthy()):
-            return [*jobs, job]
-        return jobs
+    def payer(self, size_bytes: int, *, urgent: bool = False) -> Payer | None:
+        return self._demand.payer(size_bytes, urgent)
 
-    def _payer(self) -> Meter:
-        """A job that waits, else any open one. Without a job only if a call has none."""
-        demand = self._demand()
-        jobs: list[str | None] = [*filter(None, demand), *self._open_jobs()]
-        if None in demand or not jobs:
-            jobs.append(None)
-        meters = [self._meter_of(job) for job in jobs]
-        return next((m for m in meters if m.affords(HANDSHAKE_BYTES, Purpose.UPKEEP)), meters[0])
+    def handshake(self, sender: Sender) -> Handshake:
+        return Handshake(self._host.rpc.identity, sender, self._term, next(self._numbers))
 
-    def _healthy(self) -> bool:
-        session = self._session
-        if session is None or session.channel.closed or session.node != self._gateway:
-            return False
-        round_trip_s = self._sample.round_trip_s if self._sample else 1.0
-        return session.silent_s() < SUSPECT_AFTER_S + 2 * round_trip_s
-
-    async def _tend(self) -> None:
-        session = self._session
-        assert session is not None
-        self._down_since = None
-        self._up.set()
-        if session.samples:
-            self._sample = min(session.samples)
-            self._measured.set()
-        quiet = monotonic() - session.channel.heard_at > PING_AFTER_S
-        if session.pinged_at is None and (self._must_ping or (quiet and self._demand())):
-            with contextlib.suppress(FarspanError):  # out of bytes: the job is about to end
-                await session.ping(self._payer())
-            self._must_ping = False
-
-    async def _reconnect(self) -> None:
-        """Dial. A silent connection is kept meanwhile: if it revives, nothing is sent twice."""
-        self._down_since = self._down_since or monotonic()
-        silent = self._session is not None and self._session.node == self._gateway
-        dialling = asyncio.create_task(self._dialler.dial(avoid=self._gateway if silent else None))
-        dialling.add_done_callback(lambda _: self._wake.set())
-        try:
-            while self._demand() and not (dialling.done() or self._healthy()):
-                self._wake.clear()
-                await wait_at_most(self._wake.wait(), TICK_S)
-        finally:
-            if not dialling.cancel():
-                self._adopt(dialling.result())
-
-    def _adopt(self, found: Connected) -> None:
-        if self._session is not None:
-            self._session.close()
-        self._session = Session(self._host, self.customs, found, self.rate, self._wake)
+    def adopt(self, found: Connected) -> None:
+        via = found.sender.via
+        if (old := self._connections.get(via)) and self._works(old) and old.node == found.node:
+            found.writer.transport.abort()  # the old one has revived, so nothing is sent twice
+            return
+        if old:
+            self._drop(old)
+        if via is None:
+            self.rate.restart()
+        elif not self._relayed():
+            self._gather_until = monotonic() + GATHER_S
+        self._connections[via] = Requester(
+            self._host, found, Rate() if via else self.rate, self.wake
+        )
         self._gateway = found.node
-        self._must_ping = True
-        for receiver, names in self._wanted.items():
-            for name in names:
-                self._session.want(receiver, name)
+        self._drop_unwanted()
+        self._deal(self._connections.get(via))
+
+    # The connections
+
+    def _works(self, connection: Requester) -> bool:
+        if connection.channel.closed or connection.node != self._gateway:
+            return False
+        return connection.silent_s() < SUSPECT_AFTER_S + 2 * connection.round_trip_s
+
+    def _working(self) -> list[Requester]:
+        return [each for each in self._connections.values() if self._works(each)]
+
+    def _direct(self) -> Requester | None:
+        direct = self._connections.get(None)
+        return direct if direct and self._works(direct) else None
+
+    def _relayed(self) -> list[Requester]:
+        return [each for each in self._working() if each.sender.via]
+
+    def _usable(self) -> list[Requester]:
+        """Where new requests go, the nearest first."""
+        if direct := self._direct():
+            return [direct]
+        relayed, far = self._relayed(), self._relays.far_bytes_per_s
+        rates = [far[cast(str, each.sender.via)] for each in relayed]
+        floor = THIN_SHARE * max(filter(None, rates), default=0)
+        fast = [each for each, rate in zip(relayed, rates, strict=True) if (rate or floor) >= floor]
+        return sorted(fast, key=lambda each: each.round_trip_s)
+
+    def _thin_bytes_per_s(self) -> float | None:
+        """The direct link's speed, if it has lately been far below that of the others."""
+        others = [link.rate.bytes_per_s for link in self._links.values() if link is not self]
+        usual = statistics.median_high(list(filter(None, others)) or [0])
+        lately = self.rate.sustained_bytes_per_s
+        return lately if lately and lately < THIN_SHARE * usual else None
+
+    def _silent_gateway(self) -> str | None:
+        """The gateway, if the direct connection to it is open but no longer answers."""
+        direct = self._connections.get(None)
+        return (
+            direct.node if direct and direct.node == self._gateway and not self._direct() else None
+        )
+
+    def _seems_cut(self) -> bool:
+        if direct := self._direct():
+            overdue = direct.silent_s() > OVERDUE_AFTER_S + 1.5 * direct.round_trip_s
+            return overdue or direct.channel.heard_at < self._doubted_at
+        if self._silent_gateway() or self._relayed():
+            return True
+        since, answered_at = self._down_since or monotonic(), self._dialler.answered_at
+        unanswered = monotonic() > max(since, answered_at) + UNANSWERED_S
+        return (unanswered or answered_at < self._doubted_at) and not self._dialler.site_is_electing
+
+    def _drop_unwanted(self) -> None:
+        """A silent connection is kept while there is no other: it may revive."""
+        working, direct = self._working(), self._direct()
+        for connection in list(self._connections.values()):
+            if connection.channel.closed or (working and connection not in working):
+                self._drop(connection)
+        if not (direct and (relayed := self._relayed())):
+            return
+        if (thin := self._thin_bytes_per_s()) or self._seems_cut():
+            if thin or monotonic() < self._given_up_at + FIRST_HOLD_S:
+                self._hold.note_try()
+            self._given_up_at = monotonic()
+            logger.warning("the link to site %s is %s", self.sender.peer, "thin" if thin else "cut")
+            self._drop(direct)
+        else:
+            for connection in filter(Requester.idle, relayed):
+                self._drop(connection)
+
+    def _drop(self, connection: Requester) -> None:
+        connection.close()
+        del self._connections[connection.sender.via]
+        self._dropped.append(connection.number)
+        for names in self._demand.wanted.values():
+            names.update({name: None for name, asked_on in names.items() if asked_on is connection})
+        self._undealt = True
+
+    def _deal(self, newcomer: Requester | None = None) -> None:
+        """Ask for the messages that no connection has been asked for.
+
+        While relays are connecting, each that is ready takes only its share.
+        """
+        if not (self._undealt and (usable := self._usable())):
+            return
+        gathering = not self._direct() and monotonic() < self._gather_until
+        pending = self._relays.pending - (newcomer is not None) if gathering else 0
+        takers: list[Requester | None] = [*usable]
+        if pending > 0:
+            if newcomer not in usable:
+                return
+            takers = [newcomer, *[None] * pending]
+        self._undealt = pending > 0
+        self._turns.clear()
+        for receiver, names in self._demand.wanted.items():
+            for name in [name for name, asked_on in names.items() if asked_on is None]:
+                if taker := takers[self._next_turn(name) % len(takers)]:
+                    self._ask(taker, receiver, name)
+
+    def _next_turn(self, name: MessageName) -> int:
+        """A round's only message of a kind, which all wait for, so takes the nearest way."""
+        self._turns[name.kind, name.round] += 1
+        return self._turns[name.kind, name.round] - 1
+
+    def _ask(self, connection: Requester, receiver: Receiver, name: MessageName) -> None:
+        self._demand.wanted[receiver][name] = connection
+        connection.want(receiver, name)
+
+    def _tend(self) -> None:
+        if not (working := self._working()):
+            return
+        self._down_since = None
+        if samples := [min(each.samples) for each in self._usable() if each.samples]:
+            self._sample = min(samples)
+        idle_s, awaited = self._demand.idle_s(), self._demand.awaited()
+        gap_s = min(max(PING_AFTER_S, PING_IDLE_SHARE * idle_s), LONGEST_PING_GAP_S)
+        for each in working:
+            due = each.must_ping or (awaited and monotonic() > each.channel.heard_at + gap_s)
+            if due and each.may_ping and (payer := self.payer(2 * PING_BYTES)):
+                each.ping(payer.meter)
+        if self._dropped and (payer := self.payer(2 * PING_BYTES)):
+            working[0].announce_dropped(self._dropped, payer.meter)
+            self._dropped = []
+
+    def _dial(self) -> None:
+        expected, direct = self._demand.expected(), self._direct()
+        if direct:
+            self._dialler.rest()
+        elif expected and (self._hold.due or not self._relayed()):
+            if not self._working():
+                self._down_since = self._down_since or monotonic()
+            self._dialler.advance(self._silent_gateway())
+        thin = None if self._seems_cut() else direct and self._thin_bytes_per_s()
+        if expected and (thin or self._seems_cut()):
+            self._relays.advance(self._candidates(), (thin or 0) / THIN_SHARE)
+        else:
+            self._relays.rest()
+
+    # Relays
+
+    def _candidates(self) -> list[Candidate]:
+        """The nearest third sites that are not yet in use."""
+        used = [each.sender.via for each in self._relayed()]
+        reached = [
+            (direct.round_trip_s, site, direct.node, link)
+            for site, link in self._links.items()
+            if link is not self and (direct := link._direct())
+            if not (link._seems_cut() or link._thin_bytes_per_s())
+        ]
+        peers = self._host.config.peers
+        return [
+            Candidate(site, peers[site][node], link._ask_to_relay)
+            for _, site, node, link in sorted(reached)
+            if site not in used and node in peers[site]
+        ][: max(0, MAX_RELAYS - len(used))]
+
+    async def _ask_to_relay(
+        self, request: RelayRequest, payer: Payer, timeout_s: float
+    ) -> RelayOffer:
+        message = await hashed(self._host, msgspec.msgpack.encode(request))
+        if (direct := self._direct()) is None:
+            raise Unavailable(f"site {self.sender.peer} does not answer")
+        answer = await direct.call(RELAY.name, message, payer, payer.purpose, timeout_s)
+        return cast(RelayOffer, decode(answer, RelayOffer))

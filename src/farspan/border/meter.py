@@ -2,14 +2,16 @@
 
 import asyncio
 import contextlib
-import enum
 import secrets
 from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
 
 from farspan.border import accounts
-from farspan.border.accounts import Account, Books, Command, Holding, Lease, Settle
+from farspan.border.accounts import Account, BorderState, Command, Holding, Lease, Settle
+from farspan.border.api import RESERVE_BYTES, Purpose
 from farspan.concurrency import Wakeup
-from farspan.errors import Refused, Unavailable
+from farspan.errors import FarspanError, Refused, Unavailable
 from farspan.failpoints import failpoint
 from farspan.sitelog.host import Host
 from farspan.sitelog.table import Table
@@ -20,21 +22,15 @@ MIN_LEASE_BYTES = 256 * 2**10
 MAX_LEASE_BYTES = 32 * 2**20
 RESERVE_LEASE_BYTES = 4 * 2**10
 RETRY_S = 0.2
-
-
-class Purpose(enum.Enum):
-    """What bytes are for. The value is the share of the reserve that they may draw on."""
-
-    MESSAGES = 0.0
-    UPKEEP = 0.5
-    CALLS = 1.0
+BACKGROUND_BULK_SHARE = 15 / 16  # so that copying versions cannot starve the small calls
 
 
 class Meter:
-    """One gateway's share of a job's account. With no job, it has no limit."""
+    """One gateway's share of a job's account."""
 
-    def __init__(self, host: Host, table: Table[Books, Command], job: str | None) -> None:
-        self.job = job
+    def __init__(self, host: Host, table: Table[BorderState, Command], name: str) -> None:
+        self.job: str | None = name
+        self._name = name
         self._host = host
         self._table = table
         self._holder = f"{host.config.node}.{secrets.token_hex(4)}"
@@ -53,9 +49,11 @@ class Meter:
         self._closed = False
         self._settled = False
 
-    def open(self, submitter: str, reserve_bytes: int) -> None:
+    def describe(self, submitter: str, reserve_bytes: int) -> None:
         self.submitter = submitter
         self._reserve_bytes = reserve_bytes
+
+    def open(self) -> None:
         self._closed = False
 
     def close(self) -> None:
@@ -70,37 +68,38 @@ class Meter:
         self._top_up()
 
     def affords(self, size_bytes: int, purpose: Purpose) -> bool:
-        limit = self._allowance_bytes + purpose.value * self._reserve_bytes
-        return self.job is None or self._used_bytes() + size_bytes <= limit
+        return self._used_bytes() + size_bytes <= self._limit_bytes(purpose)
 
-    def refusal(self, size_bytes: int) -> Refused:
+    def refusal(self, size_bytes: int) -> FarspanError:
         return Refused(
             f"job {self.job} has used {self._used_bytes()} bytes at site {self._host.config.site} "
             f"and needs {size_bytes} more; its share of the byte cap is {self._allowance_bytes} "
             f"and a reserve of {self._reserve_bytes}. Submit it again with a higher cap"
         )
 
-    async def spend(self, peer: str, size_bytes: int, purpose: Purpose) -> None:
-        """Pay before a send. Past their limit messages wait, and all else raises `Refused`."""
-        while self.job is not None:
+    async def spend(self, hops: Sequence[str], hop_bytes: int, purpose: Purpose) -> None:
+        """Pay before a send. Past their limit a job's messages wait, and all else is refused."""
+        size_bytes = len(hops) * hop_bytes
+        while True:
             if self._settled or (self._closed and purpose is Purpose.MESSAGES):
-                raise Unavailable(f"node {self._host.config.node} no longer meters {self.job}")
+                raise Unavailable(f"node {self._host.config.node} no longer meters {self._name}")
             if not self.affords(size_bytes, purpose):
-                if purpose is not Purpose.MESSAGES:
+                if purpose is not Purpose.MESSAGES or self.job is None:
                     raise self.refusal(size_bytes)
                 await self._wait_for_allowance(size_bytes)
             elif self._spent_bytes + size_bytes > self._granted_bytes:
                 await self._wait_for_lease(size_bytes)
             else:
                 break
-        self.adjust(peer, size_bytes)
+        self.adjust(hops, hop_bytes)
         self._top_up()
 
-    def adjust(self, peer: str, size_bytes: int) -> None:
+    def adjust(self, hops: Sequence[str], hop_bytes: int) -> None:
         """Correct a payment: it was an upper bound, or the bytes never left."""
-        self._sent[peer] += size_bytes
-        self._spent_bytes += size_bytes
-        if size_bytes < 0:
+        for hop in hops:
+            self._sent[hop] += hop_bytes
+            self._spent_bytes += hop_bytes
+        if hop_bytes < 0:
             self._changed.fire()
 
     def receive(self, peer: str, size_bytes: int) -> None:
@@ -114,7 +113,7 @@ class Meter:
 
     def sent_bytes(self) -> dict[str, int]:
         earlier = accounts.sent_bytes(self._account(), list(self._host.config.peers), self._holder)
-        return {peer: size + self._sent[peer] for peer, size in earlier.items()}
+        return {hop: earlier.get(hop, 0) + self._sent[hop] for hop in earlier | self._sent}
 
     def received_bytes(self) -> dict[str, int]:
         earlier = [h for name, h in self._account().holdings.items() if name != self._holder]
@@ -127,14 +126,18 @@ class Meter:
         """Stop spending and give back the rest of the lease. If that fails, it stays spent."""
         self._settled = True
         self.close()
-        if self.job is not None and self._leasing is not None:
+        if self._leasing is not None:
             await self._leasing
             with contextlib.suppress(Unavailable):
                 holding = self._holding(self._spent_bytes)
-                await self._table.propose(Settle(self.job, self._holder, holding))
+                await self._table.propose(Settle(self._name, self._holder, holding))
 
     def _account(self) -> Account:
-        return self._table.state.accounts.get(self.job or "") or Account()
+        return self._table.state.accounts.get(self._name) or Account()
+
+    def _limit_bytes(self, purpose: Purpose) -> int:
+        for_calls = min(self._reserve_bytes, RESERVE_BYTES)
+        return self._allowance_bytes + (0, for_calls // 2, for_calls, self._reserve_bytes)[purpose]
 
     def _used_bytes(self) -> int:
         return self._account().granted_to_others(self._holder) + self._spent_bytes
@@ -176,12 +179,12 @@ class Meter:
 
     def _top_up(self) -> None:
         idle = self._leasing is None or self._leasing.done()
-        if self.job and idle and not self._settled and (wanted := self._next_lease_bytes()):
-            self._leasing = self._host.spawn(self._lease(self.job, wanted))
+        if idle and not self._settled and (wanted := self._next_lease_bytes()):
+            self._leasing = self._host.spawn(self._lease(wanted))
 
-    async def _lease(self, job: str, wanted_bytes: int) -> None:
+    async def _lease(self, wanted_bytes: int) -> None:
         lease = Lease(
-            job=job,
+            job=self._name,
             holder=self._holder,
             holding=self._holding(wanted_bytes),
             submitter=self.submitter,
@@ -197,3 +200,29 @@ class Meter:
             await asyncio.sleep(RETRY_S)
         finally:
             self._changed.fire()
+
+
+class BackgroundMeter(Meter):
+    """One gateway's share of the day's account for all that belongs to no job."""
+
+    def __init__(self, host: Host, table: Table[BorderState, Command], name: str) -> None:
+        super().__init__(host, table, name)
+        self.job = None
+        self._allowance_bytes = host.config.limits.max_background_bytes_per_day
+        self.describe("", 0)
+
+    def refusal(self, size_bytes: int) -> FarspanError:
+        return Unavailable(
+            f"site {self._host.config.site} has sent {self._used_bytes():,} bytes outside jobs "
+            f"today, and its limit is {self._allowance_bytes:,}; wait for midnight UTC, or raise "
+            "max_background_bytes_per_day"
+        )
+
+    def _limit_bytes(self, purpose: Purpose) -> int:
+        share = BACKGROUND_BULK_SHARE if purpose is Purpose.MESSAGES else 1
+        return int(share * self._allowance_bytes)
+
+
+class Payer(NamedTuple):
+    meter: Meter
+    purpose: Purpose

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import re
 from collections.abc import Awaitable, Callable, Collection
 from typing import cast
 
@@ -10,27 +11,30 @@ import msgspec
 from aiohttp import web
 
 from farspan.border import accounts
-from farspan.border.accounts import Account, Books, Command
-from farspan.border.api import RESERVE_BYTES, LinkState
+from farspan.border.accounts import Account, BorderState, Command, account_name
+from farspan.border.api import RESERVE_BYTES, LinkState, Purpose
 from farspan.border.audit import add_audit_routes
 from farspan.border.channel import READ_BUFFER_BYTES, Channel
-from farspan.border.dial import GATEWAY_HEADER, PATH
 from farspan.border.exchange import Exchange
 from farspan.border.frames import PROTOCOL, decode
 from farspan.border.frames import Request as RequestPacket
-from farspan.border.gateway import Gateway
+from farspan.border.gateway import Gateway, Origin
+from farspan.border.handshake import ACCEPTED, CONNECTION_HEADER, GATEWAY_HEADER, PATH, WAITING
 from farspan.border.ledger import Ledger
 from farspan.border.messages import check_size
+from farspan.border.relay import RELAY, Relay, RelayOffer, RelayRequest
+from farspan.border.responder import ServedMethod
 from farspan.border.segments import Segments
 from farspan.border.store import Store, hashed
 from farspan.border.tap import Tap
-from farspan.border.visitor import Listed
+from farspan.concurrency import Backoff, Wakeup
 from farspan.errors import BadInput, FarspanError, Unavailable
 from farspan.sitelog.host import Host
 from farspan.transport.api import Answer, Method, Request
 
 CALL_TIMEOUT_S = 30.0
 WARM_TIMEOUT_S = 5.0
+LEADERLESS_S = 0.3  # after this long without a leader, a site that dials is told so
 PROBE_BYTES = 512 * 2**10
 
 PROBE = Method[None, bytes]("border.probe", None, bytes)
@@ -41,13 +45,16 @@ class Border:
 
     def __init__(self, host: Host) -> None:
         self._host = host
-        self._table = host.log.table("border", Books, Command, Books(), accounts.apply)
+        self._table = host.log.table("border", BorderState, Command, BorderState(), accounts.apply)
         self._store = Store(host)
         self._ledger = Ledger(host)
         self._tap = Tap(host, self._table)
-        self._handlers: dict[str, Listed] = {}
+        self._handlers: dict[str, ServedMethod] = {}
         self._gateway: Gateway | None = None
+        self._relay = Relay(host, self._ledger)
+        self._changed = Wakeup()
         self.serve(PROBE, _probe)
+        self.serve(RELAY, self._offer_relay)
         add_audit_routes(host, Segments(host), self._ledger, self._tap)
         host.api.route("GET", PATH, "peer", self._admit)
         host.log.while_leader("border.gateway", self._lead)
@@ -63,11 +70,11 @@ class Border:
 
         The text of a `FarspanError` that it raises crosses the border. The handler is cancelled
         at the caller's timeout, or when the connection ends. A call whose job cannot pay for the
-        answer gets none, but with `last_word` it gets a `Refused` that no job pays for.
+        answer gets none, but with `last_word` it gets a `Refused`, from the bytes for ending it.
         """
         if method.name in self._handlers:
             raise ValueError(f"method {method.name} is served twice")
-        self._handlers[method.name] = Listed(method, handler, last_word)
+        self._handlers[method.name] = ServedMethod(method, handler, last_word)
 
     async def call(
         self,
@@ -77,11 +84,16 @@ class Border:
         *,
         job: str | None = None,
         timeout_s: float | None = CALL_TIMEOUT_S,
+        purpose: Purpose = Purpose.CALLS,
+        backoff: Backoff | None = None,
     ) -> Answer:
         """Call a site's gateway. After `Unavailable` the handler may or may not have run.
 
         Nothing is sent into a link that is known to be dead. A job pays for its calls and their
         answers, and gets `Refused` once its reserve is gone too. This site is called directly.
+
+        With the purpose `MESSAGES` the answer is bulk, and waits for a higher allowance as a
+        message does. `backoff` notes a try only if the request leaves, and so costs bytes.
         """
         gateway = self._leading()
         try:
@@ -94,7 +106,9 @@ class Border:
                 check_size(f"the request of {method.name}", len(payload))
                 gateway.warm(job)
                 message = await hashed(self._host, payload)
-                answer = await gateway.links[site].call(method.name, message, job, timeout_s)
+                on_sent = backoff.note_try if backoff else lambda: None
+                link = gateway.links[site]
+                answer = await link.call(method.name, message, job, purpose, timeout_s, on_sent)
         except TimeoutError:
             problem = site in gateway.links and gateway.links[site].state().problem
             raise Unavailable(
@@ -103,19 +117,24 @@ class Border:
             ) from None
         return cast(Answer, decode(answer, method.answer_type))
 
-    def exchange(
+    def allow(
         self, job: str, submitter: str, allowance_bytes: int, reserve_bytes: int = RESERVE_BYTES
-    ) -> Exchange:
-        """Open a job's exchange, or return the open one with its allowance raised.
+    ) -> None:
+        """Set or raise a job's limits.
 
         Over all its gateways, the site sends at most `allowance_bytes` for the job's messages,
         and at most `reserve_bytes` more for calls and upkeep.
         """
-        gateway = self._leading()
-        gateway.meter(job).open(submitter, reserve_bytes)
-        exchange = gateway.open_exchange(job)
-        exchange.allow(allowance_bytes)
-        return exchange
+        meter = self._leading().meter(job)
+        meter.describe(submitter, reserve_bytes)
+        meter.allow(allowance_bytes)
+
+    def exchange(
+        self, job: str, submitter: str, allowance_bytes: int, reserve_bytes: int = RESERVE_BYTES
+    ) -> Exchange:
+        """`allow`, and then open the job's exchange, or return the open one."""
+        self.allow(job, submitter, allowance_bytes, reserve_bytes)
+        return self._leading().open_exchange(job)
 
     def close(self, job: str) -> None:
         """End a job's offers and requests. Its calls and its meter go on."""
@@ -130,11 +149,12 @@ class Border:
                 self._gateway.close_exchange(job)
         self._store.keep_only(jobs)
 
-    def sent_bytes(self, job: str) -> dict[str, int]:
-        """A job's bytes to each site. Off the gateway, its unspent lease counts too."""
-        if self._gateway is not None and job in self._gateway.meters:
-            return self._gateway.meters[job].sent_bytes()
-        account = self._table.state.accounts.get(job) or Account()
+    def sent_bytes(self, job: str | None) -> dict[str, int]:
+        """A job's bytes by hop, or today's outside jobs. Off the gateway, a lease counts whole."""
+        name = account_name(job, self._host.now_us())
+        if self._gateway is not None and name in self._gateway.meters:
+            return self._gateway.meters[name].sent_bytes()
+        account = self._table.state.accounts.get(name) or Account()
         return accounts.sent_bytes(account, list(self._host.config.peers))
 
     def links(self) -> dict[str, LinkState]:
@@ -171,6 +191,7 @@ class Border:
 
     async def _lead(self) -> None:
         self._gateway = Gateway(self._host, self._table, self._store, self._ledger, self._tap)
+        self._changed.fire()
         try:
             await self._gateway.run()
         finally:
@@ -180,26 +201,65 @@ class Border:
         """Take the connection over from HTTP, or name the node that would."""
         if (asked := request.headers.get("Upgrade", "")) != PROTOCOL:
             raise BadInput(f"this border speaks {PROTOCOL}, not {asked[:64]!r}")
-        transport, gateway = request.transport, self._gateway
-        if gateway is None or transport is None:
-            leader = self._host.log.leader
-            text = f"the gateway is {leader}" if leader else "the site has no gateway now"
-            return web.Response(status=421, text=text, headers={GATEWAY_HEADER: leader or ""})
+        origin, transport = self._origin(request), request.transport
+        if transport is None:
+            raise Unavailable("the connection closed")
+        identity = self._host.rpc.identity
         certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+        leader = await self._await_gateway(lambda: transport.write(WAITING))
+        identity.caller(certificate)  # only now is this node sure to know of every revocation
+        if (gateway := self._gateway) is None:
+            text = f"the gateway is {leader}"
+            return web.Response(status=421, text=text, headers={GATEWAY_HEADER: leader})
         reader = asyncio.StreamReader(READ_BUFFER_BYTES)
         protocol = asyncio.StreamReaderProtocol(reader)
         transport.set_protocol(protocol)
         protocol.connection_made(transport)
         writer = asyncio.StreamWriter(transport, protocol, reader, asyncio.get_running_loop())
-        writer.write(b"HTTP/1.1 101 Switching Protocols\r\n\r\n")
+        writer.write(ACCEPTED)
         channel = Channel[RequestPacket](reader, writer, RequestPacket)
         try:
-            identity = self._host.rpc.identity
-            await gateway.admit(lambda: identity.caller(certificate), channel, self._handlers)
+            await gateway.admit(
+                lambda: identity.caller(certificate), origin, channel, self._handlers
+            )
         finally:
             channel.close()
             request.protocol.connection_lost(None)
         return web.Response()
+
+    def _origin(self, request: web.Request) -> Origin:
+        text = request.headers.get(CONNECTION_HEADER, "")
+        found = re.fullmatch(r"([0-9]{1,20}) ([0-9]{1,20})(?: (.+))?", text.strip())
+        if not found or found[3] not in (None, *self._host.config.peers):
+            raise BadInput(f"{CONNECTION_HEADER} is {text[:64]!r}, not a term, a number and a site")
+        return Origin(int(found[1]), int(found[2]), found[3])
+
+    async def _await_gateway(self, on_leaderless: Callable[[], None]) -> str:
+        """A node that is known to lead. Waiting here spares the caller a handshake for each try."""
+        log, node = self._host.log, self._host.config.node
+        telling = asyncio.get_running_loop().call_later(LEADERLESS_S, on_leaderless)
+        try:
+            while self._gateway is None:
+                with contextlib.suppress(Unavailable):
+                    await log.sync()
+                    if log.leader not in (None, node) and log.caught_up:
+                        return log.leader
+                if self._gateway is None:
+                    await self._changed.wait(LEADERLESS_S / 3)
+            return node
+        finally:
+            telling.cancel()
+
+    async def _offer_relay(self, source: str, request: RelayRequest) -> RelayOffer:
+        """Answer once this site reaches the target."""
+        links = self._leading().links
+        if request.target == source or request.target not in links:
+            raise BadInput(f"site {self._host.config.site} cannot relay to {request.target}")
+        link = links[request.target]
+        node = await link.confirm(request.job)
+        if node not in self._host.config.peers[request.target]:
+            raise Unavailable(f"site {self._host.config.site} has no address of node {node}")
+        return RelayOffer(self._relay.issue(source, request.target, node), link.rate.bytes_per_s)
 
 
 async def _probe(site: str, request: None) -> bytes:

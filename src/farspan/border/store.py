@@ -118,7 +118,7 @@ class Store:
         for where in [where for where in self._cache if where.job not in jobs]:
             self._forget(where)
         self._indexes = {job: index for job, index in self._indexes.items() if job in jobs}
-        # Listed now, so that a job which starts before the thread does is left alone.
+        # ServedMethod now, so that a job which starts before the thread does is left alone.
         with contextlib.suppress(FileNotFoundError):
             ended = [folder for folder in self._folder.iterdir() if folder.name not in jobs]
             for folder in ended:

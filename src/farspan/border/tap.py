@@ -8,7 +8,7 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from farspan.border.accounts import Books, Command, SetTap
+from farspan.border.accounts import BorderState, Command, SetTap
 from farspan.border.store import Message
 from farspan.disk import write_atomically
 from farspan.errors import NotFound, Unavailable
@@ -25,7 +25,7 @@ READ = Method[str, bytes | None]("audit.payload", Sha256, bytes | None)
 class Tap:
     """The payloads stay on the gateway that sent them, until the tap is turned off."""
 
-    def __init__(self, host: Host, table: Table[Books, Command]) -> None:
+    def __init__(self, host: Host, table: Table[BorderState, Command]) -> None:
         self._host = host
         self._table = table
         self._folder = host.config.data_dir / "tap"

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 
 import msgspec
 
-from farspan.border.api import LEDGER_HEADER, Crossing, TapSetting, Total
+from farspan.border.api import LEDGER_HEADER, READABLE_LEDGER_HEADERS, Crossing, TapSetting, Total
 from farspan.client.connection import Connection, url
 from farspan.errors import BadInput
 
@@ -42,7 +42,7 @@ class AuditClient:
 
     def _segment(self, segment: str) -> list[Crossing]:
         text = self._connection.request("GET", url("audit", "segments", segment)).body
-        if not text.startswith(LEDGER_HEADER):
+        if not text.startswith(READABLE_LEDGER_HEADERS):
             raise BadInput(
                 f"ledger segment {segment} begins with {text[: len(LEDGER_HEADER)]!r}; "
                 f"this release reads {LEDGER_HEADER!r}"

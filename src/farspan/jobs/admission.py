@@ -51,7 +51,9 @@ class Admission:
         else:
             timeout_s = CALL_TIMEOUT_S + JOIN_WAIT_S
             try:
-                await site.border.call(home, SUBMIT, submission, job=None, timeout_s=timeout_s)
+                await site.border.call(
+                    home, SUBMIT, submission, job=submission.job, timeout_s=timeout_s
+                )
             except Unavailable as error:
                 raise Unavailable(f"the model's home, site {home}, is away: {error}") from error
             if not await site.until(lambda: site.state.find(submission.job), JOIN_WAIT_S):

@@ -3,7 +3,7 @@
 from farspan.border.api import RESERVE_BYTES
 from farspan.errors import Refused
 
-LAST_WORD_BYTES = 32 * 2**10  # for each site, to end the job once even its reserve is spent
+LAST_WORD_BYTES = 32 * 2**10  # for each site, to end the job once even its calls' reserve is spent
 DEFAULT_CAP_TIMES = 10
 DEFAULT_CAP_EXTRA_BYTES = 256 * 10**6
 
@@ -16,6 +16,11 @@ def default_cap(estimate_bytes: int) -> int:
 def spendable(cap_bytes: int, sites: int) -> int:
     """What is left for allowances, once enough is kept back to commit or refuse the job."""
     return cap_bytes - sites * (RESERVE_BYTES + LAST_WORD_BYTES)
+
+
+def reserve(sites: int, at_home: bool) -> int:
+    """A site's part of what is kept back. The home tells every site of the end, so it gets more."""
+    return RESERVE_BYTES + LAST_WORD_BYTES // 2 * (1 + sites if at_home else 1)
 
 
 def admit(cap_bytes: int, estimate_bytes: int, sites: int) -> None:

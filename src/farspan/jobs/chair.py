@@ -1,10 +1,12 @@
 """The home's conduct of a job: it keeps every site told, hears their reports, and rules."""
 
 import asyncio
+import logging
 
-from farspan.errors import FarspanError, Refused, Unavailable
+from farspan.concurrency import Backoff
+from farspan.errors import FarspanError, NotReady, Refused, Unavailable
 from farspan.failpoints import failpoint
-from farspan.jobs.part import Part
+from farspan.jobs.part import MAX_SURPRISES, Part
 from farspan.jobs.protocol import DELAY_US, DIRECT, Directive, Outcome, Report, Stage, Timing
 from farspan.jobs.ruling import behind, merged, next_ruling
 from farspan.jobs.site import RETRY_S, Site
@@ -12,8 +14,10 @@ from farspan.jobs.state import Command, Decide, Job
 from farspan.steady import Instant
 
 FIRST_REMINDER_S = 5.0
-LONGEST_REMINDER_S = 60.0
+LONGEST_REMINDER_S = 1800.0  # each costs the job a kilobyte or two
 CLOCK_CHECK_S = 0.25
+
+logger = logging.getLogger(__name__)
 
 
 class Chair:
@@ -85,25 +89,36 @@ class Chair:
                 reminder_s = min(2 * reminder_s, LONGEST_REMINDER_S)
 
     async def _tell(self, peer: str, accepted: Instant) -> Directive | None:
-        """Deliver the current directive. None means that the site will have no part in the job.
+        """Deliver the current directive. None means that the site has no part in the job.
 
         A late site cuts the job's age ago, so too great an age would leave out saved rows.
         """
-        site = self._site
-        submitted, doubts = None, 0
+        site, backoff = self._site, Backoff(RETRY_S)
+        submitted, doubts, surprises = None, 0, 0
         while True:
             directive, asked_us = self._job.directive(peer), site.host.steady().us
             timing = Timing(max(0, asked_us - accepted.us), site.host.now_us(), submitted)
             try:
-                answer = await site.call(peer, DIRECT, (directive, timing), self._name)
-            except Unavailable:
-                await asyncio.sleep(RETRY_S)
+                answer = await site.call(peer, DIRECT, (directive, timing), self._name, backoff)
+            except (Unavailable, NotReady):
+                await backoff.wait(RETRY_S)
             except Refused as error:
                 await site.propose(Decide(self._name, Outcome("refused", str(error))))
+                await backoff.wait(RETRY_S if directive.outcome else 0)
             except FarspanError as error:
+                logger.warning(
+                    "job %s: site %s did not take a directive: %s", self._name, peer, error
+                )
+                surprise = type(error) is FarspanError
+                surprises += surprise
                 outcome = Outcome("refused", f"site {peer} rejects the job: {error}")
-                self.hear(peer, Report(job=self._name, stage=Stage.ENDED, outcome=outcome))
-                return None
+                if directive.outcome and not (surprise or self._job.committed):
+                    self.hear(peer, Report(job=self._name, stage=Stage.ENDED, outcome=outcome))
+                    return None
+                # It may have joined before, and then keeps its cut and version until it hears.
+                if not surprise or surprises >= MAX_SURPRISES:
+                    await site.propose(Decide(self._name, outcome))
+                await backoff.wait(RETRY_S)
             else:
                 if answer.report:
                     self.hear(peer, answer.report)

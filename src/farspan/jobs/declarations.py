@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections.abc import Iterator
 
-from farspan.concurrency import race
+from farspan.concurrency import Backoff, race
 from farspan.errors import FarspanError, Forbidden, Unavailable
 from farspan.jobs.api import Model, ModelStatus, Spread
 from farspan.jobs.office import Office
@@ -74,20 +74,24 @@ class Declarations:
                 tasks.create_task(self._spread_to(peer))
 
     async def _spread_to(self, peer: str) -> None:
+        backoff = Backoff(RETRY_S)
         while True:
             await self._site.host.log.until(lambda: any(self._due(peer)))
             try:
                 for kind, name in list(self._due(peer)):
-                    delivery = await self._deliver(kind, name, peer)
+                    delivery = await self._deliver(kind, name, peer, backoff)
                     await self._site.propose(Delivered(topic(kind, name), peer, delivery))
+                    backoff = Backoff(RETRY_S)
             except Unavailable:
-                await asyncio.sleep(RETRY_S)
+                await backoff.wait(RETRY_S)
 
-    async def _deliver(self, kind: str, name: str, peer: str) -> Delivery:
+    async def _deliver(self, kind: str, name: str, peer: str, backoff: Backoff) -> Delivery:
         site, call = self._site, self._site.border.call
         try:
             if kind == "model":
-                capacity = await call(peer, MODEL, site.state.model(name), timeout_s=CALL_TIMEOUT_S)
+                capacity = await call(
+                    peer, MODEL, site.state.model(name), timeout_s=CALL_TIMEOUT_S, backoff=backoff
+                )
                 if capacity:
                     await site.propose(Measured({peer: capacity}))
                 return Delivery(0)
@@ -95,11 +99,13 @@ class Declarations:
             piece = await site.rows.export(name, had.size if had else 0)
             await site.host.log.sync()  # a job may have been accepted just behind the widening
             await site.until(lambda: not self._would_outgrow_a_plan(name, peer))
-            columns = await call(peer, DATASET, piece, timeout_s=PIECE_TIMEOUT_S)
+            columns = await call(peer, DATASET, piece, timeout_s=PIECE_TIMEOUT_S, backoff=backoff)
             return Delivery(columns)
         except Unavailable:
             raise
         except FarspanError as error:
+            if type(error) is FarspanError:  # an unexpected error there is no verdict
+                raise Unavailable(str(error)) from error
             logger.warning("site %s rejects %s %s: %s", peer, kind, name, error)
             return Delivery(0, str(error))
 

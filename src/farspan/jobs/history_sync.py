@@ -5,7 +5,7 @@ import contextlib
 import logging
 import time
 
-from farspan.concurrency import together, wait_at_most
+from farspan.concurrency import Backoff, together, wait_at_most
 from farspan.errors import FarspanError, Unavailable
 from farspan.failpoints import failpoint
 from farspan.jobs.history import Remembered, Told
@@ -41,10 +41,11 @@ class HistorySync:
         """At a job's expense: return once every site remembers this site's log as it is now."""
 
         async def persist(peer: str) -> None:
+            backoff = Backoff(RETRY_S)
             while True:
                 with contextlib.suppress(Unavailable):
-                    return await self._tell(peer, job)
-                await asyncio.sleep(RETRY_S)
+                    return await self._tell(peer, job, backoff)
+                await backoff.wait(RETRY_S)
 
         await together(map(persist, self._site.peers))
 
@@ -87,7 +88,7 @@ class HistorySync:
         state = self._site.state
         return state.history.heard_from(peer), dict(state.numbers)
 
-    async def _tell(self, peer: str, job: str | None) -> None:
+    async def _tell(self, peer: str, job: str | None, backoff: Backoff | None = None) -> None:
         site = self._site
         since_us = site.host.log.applied_time_us
         while (told := site.state.history.told_to(peer)).confirmed.time_us <= since_us:
@@ -97,7 +98,7 @@ class HistorySync:
             request = (told, site.state.history.losses)
             failpoint("jobs.before_tell_history")
             answer = await site.border.call(
-                peer, HISTORY, request, job=job, timeout_s=CALL_TIMEOUT_S
+                peer, HISTORY, request, job=job, timeout_s=CALL_TIMEOUT_S, backoff=backoff
             )
             failpoint("jobs.after_tell_history")
             await site.propose(CheckMark(site.name, peer, answer, site.peers))

@@ -14,10 +14,10 @@ import msgspec
 from msgspec.structs import replace
 
 from farspan.border.exchange import Exchange
-from farspan.concurrency import race
+from farspan.concurrency import Backoff, race
 from farspan.errors import FarspanError, NotFound, NotReady, Refused, Unavailable
 from farspan.failpoints import failpoint
-from farspan.jobs import repair
+from farspan.jobs import budget, repair
 from farspan.jobs.api import Finding, Plan
 from farspan.jobs.history_sync import HistorySync
 from farspan.jobs.planning import worth_measuring
@@ -93,7 +93,7 @@ class Part:
 
     async def run(self) -> None:
         """Return once the job has ended here, and its version carries its account."""
-        await race(self._live(), self._keep_reporting())
+        await race(self._keep_allowed(), self._live(), self._keep_reporting())
 
     async def _live(self) -> None:
         site = self._site
@@ -110,6 +110,19 @@ class Part:
                 seconds=account.seconds, wan_bytes=account.wan_bytes, link_bytes=account.link_bytes
             )
 
+    def _limits(self) -> tuple[str, int, int]:
+        """The submitter, the allowance and the reserve, as the border takes them."""
+        job, sites = self._job, len(self._site.host.config.sites)
+        allowance = job.allowances[self._site.name]
+        return job.charter.submitter, allowance, budget.reserve(sites, self._at_home)
+
+    async def _keep_allowed(self) -> None:
+        """Pass each grant on to the meter, whatever the job is doing."""
+        while True:
+            limits = self._limits()
+            self._site.border.allow(self._name, *limits)
+            await self._site.until(lambda: self._limits() != limits)  # noqa: B023
+
     async def _keep_reporting(self) -> None:
         """Tell the home of each change at once. It also asks now and then, in case one is lost."""
         site = self._site
@@ -122,18 +135,19 @@ class Part:
             return self.stage, self._objection, self.needs_bytes, epoch()
 
         told: object = (Stage.JOINED, None, 0, epoch())
+        backoff = Backoff(RETRY_S)
         while True:
             await site.until(lambda: not self._at_home and news() != told)  # noqa: B023
             telling = news()
             try:
-                if await site.call(home, REPORT, self.report(), self._name) is False:
+                if await site.call(home, REPORT, self.report(), self._name, backoff) is False:
                     await self._recall()
-                told = telling
-            except (Unavailable, NotReady):
-                await asyncio.sleep(RETRY_S)
+                told, backoff = telling, Backoff(RETRY_S)
             except FarspanError as error:
-                logger.warning("job %s: the home did not take a report: %s", self._name, error)
-                told = telling
+                if not isinstance(error, Unavailable | NotReady):
+                    logger.warning("job %s: the home did not take a report: %s", self._name, error)
+                    backoff.note_try()
+                await backoff.wait(RETRY_S)
 
     async def _recall(self) -> None:
         """The home has closed the job, or lost it. Either way, it knows how the job ends."""
@@ -197,8 +211,11 @@ class Part:
                 f"site {site.name} has arithmetic {arithmetic}, and the job was submitted under "
                 f"{charter.arithmetic}; install the same release at every site, and submit again"
             )
-        allowance = self._job.allowances[site.name]
-        exchange = self.exchange = site.border.exchange(self._name, charter.submitter, allowance)
+        exchange = self.exchange = site.border.exchange(self._name, *self._limits())
+        await race(self._cut_and_compute(exchange), self._watch_bytes(exchange))
+
+    async def _cut_and_compute(self, exchange: Exchange) -> None:
+        site = self._site
         cut = self._cut = await self._make_cut()
         self._check_reloaded(cut)
         if self._job.plan is None:
@@ -209,7 +226,6 @@ class Part:
         await race(
             self._compute(exchange, cut),
             exchange.damaged(),  # a site waits for that message, and starting over makes it again
-            self._watch_bytes(exchange),
             self._watch_cut(cut),
             self._tell_history(),
         )

@@ -173,6 +173,7 @@ class Inspection(Struct, frozen=True, kw_only=True):
     links: dict[str, Link]
     unreachable: dict[str, str]  # by site, with the cause
     sent_bytes: Count
+    relayed: dict[str, list[str]] = {}  # by site, with the relays
     took_s: float = 0.0  # to make this account
 
 

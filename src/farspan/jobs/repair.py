@@ -1,19 +1,22 @@
 """Copies a version, or the blocks of it that are lost, from another site.
 
-These bytes are in the audit ledger, but belong to no job and count against no cap.
+A job that starts from the version pays for the copy. Otherwise it is background traffic.
 """
 
 import asyncio
-import contextlib
 import logging
 
-from farspan.errors import FarspanError, NotFound, Unavailable
+from farspan.border.api import Purpose
+from farspan.concurrency import Backoff
+from farspan.errors import FarspanError, NotFound, Refused, Unavailable
+from farspan.jobs import budget
 from farspan.jobs.protocol import Charter
-from farspan.jobs.site import Site
+from farspan.jobs.site import RETRY_S, Site
 from farspan.jobs.state import Job, Shelter
 from farspan.specs import Name
 from farspan.transport.api import Answer, Method, Request
 from farspan.versions.api import Manifest, StagedBlock
+from farspan.versions.block import record_words
 
 LOST_AFTER_S = 10.0  # nodes that are only restarting come back sooner
 BLOCK_TIMEOUT_S = 120.0
@@ -53,21 +56,45 @@ async def obtain(site: Site, charter: Charter, number: int) -> None:
     if site.versions.manifest(model, number):
         await _publish_copied_parent(site, site.state.job(charter.job))
         return
-    manifest = await _from_any(site, MANIFEST, (model, number), MANIFEST_TIMEOUT_S)
+    manifest = await _fetch_manifest(site, model, number)
+    if number == charter.parent:
+        _check_affordable(site, charter, manifest)
     await site.propose(Shelter(charter.job, manifest.job))
     await _copy_whole(site, manifest)
 
 
 async def copy_version(site: Site, model: str, number: int) -> None:
     """Outside any job: copy a version that the jobs table wants, and so keeps the blocks of."""
-    await _copy_whole(site, await _from_any(site, MANIFEST, (model, number), MANIFEST_TIMEOUT_S))
+    await _copy_whole(site, await _fetch_manifest(site, model, number))
+
+
+def _check_affordable(site: Site, charter: Charter, manifest: Manifest) -> None:
+    solution, copied = manifest.solution, len(site.copying[_key(manifest)].blocks)
+    columns = max(0, solution.columns - copied * solution.strip_width)
+    size_bytes = 4 * columns * record_words(solution.k, has_idf=True)
+    room_bytes = budget.spendable(charter.cap_bytes, len(site.host.config.sites))
+    if size_bytes + charter.estimate_bytes > room_bytes:
+        raise Refused(
+            f"site {site.name} lacks version {manifest.version}, which the job starts from, and "
+            f"copying its {size_bytes:,} bytes would pass the byte cap of {charter.cap_bytes:,}; "
+            "raise the cap, or submit with `--parent none`"
+        )
+
+
+def _key(manifest: Manifest) -> tuple[str, int]:
+    return manifest.model.name, manifest.version
 
 
 async def _copy_whole(site: Site, manifest: Manifest) -> None:
-    blocks = [await _copy(site, manifest, index) for index in range(len(manifest.digests))]
-    await site.versions.hold(manifest, blocks)
-    await site.versions.amend(manifest)  # a restored site may hold it, without the job's account
-    await site.versions.publish(manifest.model.name, manifest.version)
+    copying = site.copying[key := _key(manifest)]
+    async with copying.lock:
+        if not site.versions.published(*key):
+            while len(copying.blocks) < len(manifest.digests):
+                copying.blocks.append(await _copy(site, manifest, len(copying.blocks)))
+            blocks, copying.blocks = copying.blocks, []  # if the hold fails, some are lost
+            await site.versions.hold(manifest, blocks)
+        await site.versions.amend(manifest)  # a restored site may hold it, without the account
+        await site.versions.publish(*key)
 
 
 async def _publish_copied_parent(site: Site, job: Job) -> None:
@@ -97,22 +124,49 @@ async def _keep_repaired(site: Site) -> None:
                 logger.warning("cannot repair the version of job %s: %s", manifest.job, error)
 
 
+async def _fetch_manifest(site: Site, model: str, number: int) -> Manifest:
+    return await _from_any(site, (model, number), MANIFEST, (model, number), Purpose.CALLS)
+
+
 async def _copy(site: Site, manifest: Manifest, index: int) -> StagedBlock:
-    request = (manifest.model.name, manifest.version, index)
-    payload = await _from_any(site, BLOCK, request, BLOCK_TIMEOUT_S)
+    key = _key(manifest)
+    payload = await _from_any(site, key, BLOCK, (*key, index), Purpose.MESSAGES)
     return await site.versions.import_block(manifest.job, payload, manifest.digests[index])
 
 
+def _payer(site: Site, version: tuple[str, int]) -> str | None:
+    """A job that starts from the version, if there is one."""
+    charters = (job.charter for job in site.state.undecided())
+    return next((c.job for c in charters if (c.model.spec.name, c.parent) == version), None)
+
+
 async def _from_any(
-    site: Site, method: Method[Request, Answer], request: Request, timeout_s: float
+    site: Site,
+    version: tuple[str, int],
+    method: Method[Request, Answer],
+    request: Request,
+    purpose: Purpose,
 ) -> Answer:
     """Ask the sites in turn, nearest first."""
+    copying = site.copying[version]
+    await copying.backoff.wait(0)
     links, away = site.links(), site.unreachable()
 
     def distance(peer: str) -> tuple[bool, float]:
         return peer in away, links[peer].round_trip_s or 1.0
 
+    timeout_s = BLOCK_TIMEOUT_S if purpose is Purpose.MESSAGES else MANIFEST_TIMEOUT_S
+    cause = "there is no other site"
     for peer in sorted(site.peers, key=distance):
-        with contextlib.suppress(FarspanError):
-            return await site.border.call(peer, method, request, job=None, timeout_s=timeout_s)
-    raise Unavailable(f"site {site.name} has lost a version, and no site can supply {request}")
+        try:
+            job = _payer(site, version)
+            answer = await site.border.call(
+                peer, method, request, job=job, timeout_s=timeout_s, purpose=purpose
+            )
+        except FarspanError as error:
+            cause = str(error)
+        else:
+            copying.backoff = Backoff(RETRY_S)
+            return answer
+    copying.backoff.note_try()
+    raise Unavailable(f"site {site.name} has lost a version, and cannot copy {request}: {cause}")

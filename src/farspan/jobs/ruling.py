@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
+from farspan.border.api import ends_of_hop
 from farspan.errors import Refused
 from farspan.jobs import budget
 from farspan.jobs.api import Account
@@ -133,7 +134,12 @@ def _capacities(reports: dict[str, Report]) -> dict[str, Capacity]:
 
 def _account(job: Job, reports: dict[str, Report], now_us: int) -> Account:
     home = job.charter.home
-    links = {site: dict(report.sent_bytes) for site, report in sorted(reports.items())}
+    links: dict[str, dict[str, int]] = {site: {} for site in sorted(reports)}
+    for site, report in reports.items():
+        for hop, size_bytes in report.sent_bytes.items():
+            sender, receiver = ends_of_hop(site, hop)
+            sent = links.setdefault(sender, {})
+            sent[receiver] = sent.get(receiver, 0) + size_bytes
     closing_bytes = CLOSING_BYTES + CLOSING_BYTES_PER_LINK * len(links) ** 2
     for site in links.keys() - {home}:
         for sender, receiver in ((home, site), (site, home)):

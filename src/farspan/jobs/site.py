@@ -1,13 +1,17 @@
 """The services of one site, as the parts of this package share them."""
 
+import asyncio
 import math
 import statistics
+from collections import defaultdict
 from collections.abc import Callable, Collection
+from functools import partial
 from typing import Protocol
 
+from farspan.border.api import Purpose
 from farspan.border.exchange import Exchange
 from farspan.border.service import Border
-from farspan.concurrency import Wakeup, wait_at_most
+from farspan.concurrency import Backoff, Wakeup, wait_at_most
 from farspan.errors import Refused, Unavailable
 from farspan.jobs.clocks import Clocks
 from farspan.jobs.protocol import Capacity, Link
@@ -35,6 +39,15 @@ class Engine(Protocol):
     def keep_only(self, jobs: Collection[str], /) -> None: ...
 
 
+class Copying:
+    """How far the copy of a version from another site has got, so that no block crosses twice."""
+
+    def __init__(self) -> None:
+        self.lock = asyncio.Lock()
+        self.blocks: list[StagedBlock] = []
+        self.backoff = Backoff(RETRY_S)
+
+
 class Site:
     """This site, seen from one of its nodes."""
 
@@ -50,6 +63,7 @@ class Site:
         self.peers = [site for site in host.config.sites if site != self.name]
         self._table = host.log.table("jobs", Jobs, Command, Jobs(), apply)
         self.clocks = Clocks(host)
+        self.copying: defaultdict[tuple[str, int], Copying] = defaultdict(Copying)
         self.news = Wakeup()
         """Fired on the leader for each change of its log, or of what it keeps in memory."""
 
@@ -71,18 +85,23 @@ class Site:
         method: Method[Request, Answer],
         request: Request,
         job: str,
-        timeout_s: float = CALL_TIMEOUT_S,
+        backoff: Backoff | None = None,
     ) -> Answer:
         """Call another site at a job's expense.
 
-        A job that has spent even its reserve may still be ended, on bytes kept back for that.
+        A job that has ended draws on the bytes kept back for saying so. Should those run out too,
+        the background pays, since a site that never hears of a commit would be stranded.
         """
+        ended = self.state.job(job).outcome is not None
+        call = partial(
+            self.border.call, site, method, request, timeout_s=CALL_TIMEOUT_S, backoff=backoff
+        )
         try:
-            return await self.border.call(site, method, request, job=job, timeout_s=timeout_s)
+            return await call(job=job, purpose=Purpose.ENDING if ended else Purpose.CALLS)
         except Refused:
-            if self.state.job(job).outcome is None:
+            if not ended:
                 raise
-            return await self.border.call(site, method, request, job=None, timeout_s=timeout_s)
+            return await call(job=None)
 
     def links(self) -> dict[str, Link]:
         return {
@@ -97,6 +116,10 @@ class Site:
             for site, link in self.border.links().items()
             if link.reachable is False or link.silent_s > 1
         }
+
+    def relayed(self) -> dict[str, list[str]]:
+        """The sites that are reached only through others, and through which."""
+        return {site: link.via for site, link in self.border.links().items() if link.via}
 
     def capacity(self, cut: Cut | str) -> Capacity:
         """With the size of a cut, or of a dataset as it is now."""

@@ -83,7 +83,9 @@ class Inspector:
         try:
             while len(trips_s) < 2 and min(trips_s, default=math.inf) > LONG_TRIP_S:
                 started_s = time.monotonic()
-                seen = await site.call(peer, INSPECT, name, name, INSPECT_TIMEOUT_S)
+                seen = await site.border.call(
+                    peer, INSPECT, name, job=name, timeout_s=INSPECT_TIMEOUT_S
+                )
                 trips_s.append(time.monotonic() - started_s - seen.took_s)
         except FarspanError:
             return None
@@ -111,6 +113,7 @@ class Inspector:
             waiting_for=part.waiting_for() if part else {},
             links=site.links(),
             unreachable=site.unreachable() if part else {},
+            relayed=site.relayed() if part else {},
             sent_bytes=sum(site.border.sent_bytes(name).values()),
             took_s=time.monotonic() - started_s,
         )
@@ -194,7 +197,7 @@ def explain(
     findings = [finding for each in seen.values() for finding in each.findings]
     findings += _absences(asker, seen, silent)
     if not status.ended:
-        findings += _slow_links(seen)
+        findings += [*_relayed_links(seen), *_slow_links(seen)]
     if status.reason:
         advice = "Nothing was published. Mend the cause, and submit a job with a new id."
         findings.append(Finding("ending", status.home, status.reason, advice))
@@ -238,6 +241,18 @@ def _absences(asker: str, seen: dict[str, Inspection], silent: list[str]) -> Ite
         if a < b or (b, a) not in cut:
             advice = f"Check the route and the firewalls between them. {_GOES_ON}"
             yield Finding("link", f"{a}->{b}", f"site {a} cannot reach site {b} ({cause})", advice)
+
+
+def _relayed_links(seen: dict[str, Inspection]) -> Iterator[Finding]:
+    advice = "The job goes on, and both hops count against its cap. Check the route between them."
+    relayed = {(a, b): via for a, each in seen.items() for b, via in each.relayed.items()}
+    for (a, b), via in sorted(relayed.items()):
+        if a < b or (b, a) not in relayed:
+            cause = (
+                f"site {a} cannot reach site {b} directly, or only slowly, "
+                f"and goes through {', '.join(via)}"
+            )
+            yield Finding("link", f"{a}->{b}", cause, advice)
 
 
 def _slow_links(seen: dict[str, Inspection]) -> Iterator[Finding]:

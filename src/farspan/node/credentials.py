@@ -25,6 +25,7 @@ RESCUE_PATHS = {
     "/v1/recover",
     "/v1/restart",
     "/v1/faults",
+    "/v1/border",  # waits until the node has caught up, and then checks its caller again
 }
 
 logger = logging.getLogger(__name__)

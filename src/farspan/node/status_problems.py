@@ -69,6 +69,9 @@ def _of_links(status: SiteStatus) -> Iterator[Problem]:
             cause = f"site {peer} is unreachable ({link.problem or 'no answer'})"
             advice = "Jobs wait for it. Run `farspan status` there, and check the route."
             yield Problem("critical" if working else "warning", subject, cause, advice)
+        elif link.via:
+            cause = f"the link to site {peer} is cut or thin, so {', '.join(link.via)} relay it"
+            yield Problem("warning", subject, cause, "Jobs send more bytes. Check the route.")
         elif link.clock_offset_s and abs(link.clock_offset_s) > CLOCK_NOTICE_S:
             cause = f"the clock of site {peer} is {link.clock_offset_s:+.0f} s from this site's"
             yield Problem("warning", subject, cause, "Check NTP: cutoffs are times of day.")

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from random import Random
 from typing import Literal
 
-from farspan.sitelog.campaign import Campaign
+from farspan.sitelog.election import Election
 from farspan.sitelog.journal import Journal
 from farspan.sitelog.leadership import HEARTBEAT_S, Leadership
 from farspan.sitelog.messages import (
@@ -54,7 +54,7 @@ class Core:
         self.leader: str | None = None
         self.live: dict[str, int] = {}  # as the leader last saw it: node -> incarnation
         self.leadership: Leadership | None = None
-        self.campaign: Campaign | None = None
+        self.election: Election | None = None
         self.leaving = False  # the process is about to stop
         self.unfit = False  # it cannot do a leader's work
         self._random = random
@@ -101,14 +101,14 @@ class Core:
         """The operator allows an election without the keepers that do not answer."""
         if self.leader is None and not self._forced:
             self._forced_until_s = self._now_s + FORCE_EXPIRY_S
-            self.campaign, self._stand_at_s = None, self._now_s
+            self.election, self._stand_at_s = None, self._now_s
 
     def receive(self, message: AnyMessage) -> None:
         if isinstance(message, Poll):
             self._send(message.sender, self._poll_reply(message))
         elif isinstance(message, PollReply):
-            if self.campaign and not self.campaign.voting and message.nonce == self.campaign.nonce:
-                self.campaign.replies[message.sender] = message
+            if self.election and not self.election.voting and message.nonce == self.election.nonce:
+                self.election.replies[message.sender] = message
         elif message.term < self.term:
             if isinstance(message, Append):
                 self._send(message.sender, Ack(*self._header, 0, 0))  # deposes it
@@ -160,7 +160,7 @@ class Core:
 
     def _enter(self, term: int) -> None:
         self.journal.term = term
-        self.leader = self.leadership = self.campaign = self._vote_owed_to = None
+        self.leader = self.leadership = self.election = self._vote_owed_to = None
         self._matched = self._acked = self._beat = 0
         self._diverged = False
         self._wait_for_leader()
@@ -172,14 +172,14 @@ class Core:
             elif self.leader is None:
                 self._stand_at_s = self._now_s
         elif isinstance(message, Vote):
-            if self.campaign and self.campaign.voting:
-                self.campaign.votes[message.sender] = message.incarnation
+            if self.election and self.election.voting:
+                self.election.votes[message.sender] = message.incarnation
         elif isinstance(message, Ack):
             if self.leadership:
                 self.leadership.acknowledge(message, self._now_s)
         elif isinstance(message, TakeOver):
             if not self._reluctant:
-                self._call_vote(self._new_campaign(), self.term)
+                self._call_vote(self._new_election(), self.term)
         elif isinstance(message, Append | Install):
             self._follow(message)
 
@@ -189,7 +189,7 @@ class Core:
         if self._beat:
             self._note_delay(self._now_s - self._heard_s)
         self.leader, self._heard_s = message.sender, self._now_s
-        self.campaign = self._restartable_s = None
+        self.election = self._restartable_s = None
         self._forced_until_s = 0.0
         self._beat = max(self._beat, message.beat)
         self._wait_for_leader()
@@ -256,66 +256,66 @@ class Core:
                 self.force()
         return PollReply(*self._header, poll.nonce, verdict, self.journal.wiped)
 
-    def _new_campaign(self) -> Campaign:
-        self.campaign = Campaign(self.journal, self._random.getrandbits(48), self._now_s)
-        return self.campaign
+    def _new_election(self) -> Election:
+        self.election = Election(self.journal, self._random.getrandbits(48), self._now_s)
+        return self.election
 
     def _stand(self) -> None:
-        campaign = self.campaign
-        if campaign is None or self._now_s - campaign.began_s > 2 * self.patience_s:
-            campaign = self._new_campaign()
+        election = self.election
+        if election is None or self._now_s - election.began_s > 2 * self.patience_s:
+            election = self._new_election()
             if self.leader:
                 self.live = {n: i for n, i in self.live.items() if n != self.leader}
                 self.leader = None
-        if not campaign.voting:
-            self._weigh_poll(campaign)
-        if campaign.voting and campaign.won():
-            self.leader, self.campaign, self._restartable_s = self.node, None, None
+        if not election.voting:
+            self._weigh_poll(election)
+        if election.voting and election.won():
+            self.leader, self.election, self._restartable_s = self.node, None, None
             self._forced_until_s = 0.0
-            live = self.live | campaign.supporters() | campaign.votes
+            live = self.live | election.supporters() | election.votes
             self.leadership = Leadership(
                 self.node, self.incarnation, self.journal, live, self._now_s
             )
-            self.leadership.append(self._now_us(), roster=campaign.roster)
-        elif self._now_s >= campaign.ask_at_s:
-            campaign.ask_at_s = self._now_s + max(0.05, (self._now_s - campaign.began_s) / 4)
-            self._canvass(campaign)
+            self.leadership.append(self._now_us(), roster=election.roster)
+        elif self._now_s >= election.ask_at_s:
+            election.ask_at_s = self._now_s + max(0.05, (self._now_s - election.began_s) / 4)
+            self._canvass(election)
 
-    def _canvass(self, campaign: Campaign) -> None:
+    def _canvass(self, election: Election) -> None:
         message: AnyMessage
-        if campaign.voting:
-            nodes = campaign.voters() - campaign.votes.keys()
+        if election.voting:
+            nodes = election.voters() - election.votes.keys()
             message = AskVote(*self._header, self.journal.position)
         else:
-            everyone = {self.node, *self.journal.roster.addresses, *campaign.needed()}
-            nodes = everyone - campaign.supporters().keys()
-            message = Poll(*self._header, campaign.nonce, self.journal.position, self._forced)
+            everyone = {self.node, *self.journal.roster.addresses, *election.needed()}
+            nodes = everyone - election.supporters().keys()
+            message = Poll(*self._header, election.nonce, self.journal.position, self._forced)
         for node in sorted(nodes):
             self._send(node, message)
 
-    def _weigh_poll(self, campaign: Campaign) -> None:
-        term = max([self.term, *(reply.term for reply in campaign.replies.values())])
-        if campaign.has_majority(campaign.supporters()):
-            self._call_vote(campaign, term)
-        elif campaign.can_restart():
+    def _weigh_poll(self, election: Election) -> None:
+        term = max([self.term, *(reply.term for reply in election.replies.values())])
+        if election.has_majority(election.supporters()):
+            self._call_vote(election, term)
+        elif election.can_restart():
             if self._restartable_s is None:
                 self._restartable_s = self._now_s
-            everyone = self.journal.roster.addresses.keys() <= campaign.replies.keys()
+            everyone = self.journal.roster.addresses.keys() <= election.replies.keys()
             if everyone or self._now_s - self._restartable_s >= self.members_grace_s:
-                campaign.plan_restart()
-                self._call_vote(campaign, term)
+                election.plan_restart()
+                self._call_vote(election, term)
         elif (
-            self._forced and self._now_s - campaign.began_s >= FORCE_WAIT_S and campaign.can_force()
+            self._forced and self._now_s - election.began_s >= FORCE_WAIT_S and election.can_force()
         ):
-            campaign.plan_force()
-            self._call_vote(campaign, term + (FORCED_TERM_JUMP << TERM_TAG_BITS))
+            election.plan_force()
+            self._call_vote(election, term + (FORCED_TERM_JUMP << TERM_TAG_BITS))
 
-    def _call_vote(self, campaign: Campaign, above_term: int) -> None:
+    def _call_vote(self, election: Election, above_term: int) -> None:
         count = (above_term >> TERM_TAG_BITS) + 1
         self._enter(count << TERM_TAG_BITS | self._random.getrandbits(TERM_TAG_BITS))
-        self.campaign = campaign
-        campaign.voting = True
-        campaign.began_s = campaign.ask_at_s = self._stand_at_s = self._now_s
+        self.election = election
+        election.voting = True
+        election.began_s = election.ask_at_s = self._stand_at_s = self._now_s
 
     # Leading
 

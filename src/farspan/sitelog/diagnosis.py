@@ -11,22 +11,22 @@ def diagnose(core: Core, disk_error: str | None) -> str | None:
         return f"node {core.node} {disk_error}; free some space or replace the disk"
     if core.leader is not None:
         return f"node {core.node} is about to become a keeper" if _awaited(core) else None
-    campaign = core.campaign
-    if campaign is None or campaign.voting:
+    election = core.election
+    if election is None or election.voting:
         return "the site is electing a leader"
-    if any(reply.verdict == "have_leader" for reply in campaign.replies.values()):
+    if any(reply.verdict == "have_leader" for reply in election.replies.values()):
         return (
             f"the site has a leader, but it does not reach node {core.node}; check the network "
             "between them, and that the node is a member (`farspan node add`)"
         )
-    if missing := ", ".join(sorted(campaign.needed() - campaign.replies.keys())):
+    if missing := ", ".join(sorted(election.needed() - election.replies.keys())):
         if core.journal.last == 0:
             return f"node {core.node} has an empty log and waits for {missing} to start"
         return (
             f"the site has no leader and waits for {missing}; start them, or if they are gone "
             f"for good, run {RECOVER}"
         )
-    if lost := ", ".join(campaign.lost_disks()):
+    if lost := ", ".join(election.lost_disks()):
         return (
             f"keepers {lost} have all lost their disks, so the latest entries may be gone; "
             f"put a disk back, or accept that with {RECOVER}"

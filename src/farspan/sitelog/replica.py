@@ -15,7 +15,7 @@ from farspan.sitelog.journal import Journal, origin
 from farspan.sitelog.keepers import first_roster
 from farspan.sitelog.machine import Machine
 from farspan.sitelog.messages import AnyMessage
-from farspan.sitelog.post import Post
+from farspan.sitelog.network import Network
 from farspan.sitelog.store import Store
 from farspan.sitelog.table import Outcome, Unreadable
 from farspan.supervisor import Supervisor
@@ -54,14 +54,14 @@ class Replica:
         self._now_us = now_us
         self._store = Store(config.data_dir / "sitelog" / "log.sqlite", config.site)
         self._disk = ThreadPoolExecutor(1, "sitelog")
-        self._post = Post(rpc, self._receive)
+        self._network = Network(rpc, self._receive)
         self._dirty = asyncio.Event()
         self._tasks: list[asyncio.Task[None]] = []
         self._stepped_s = 0.0
         self._step_due = False
         self._seen: tuple[object, ...] = ()
         self._roster = self.core.journal.roster
-        self._office: tuple[str | None, int] = (None, 0)
+        self._leader_and_term: tuple[str | None, int] = (None, 0)
 
     async def start(self) -> None:
         loop = asyncio.get_running_loop()
@@ -79,7 +79,7 @@ class Replica:
         tasks, self._tasks = self._tasks, []
         for task in tasks:
             task.cancel()
-        await asyncio.gather(*tasks, self._post.close(), return_exceptions=True)
+        await asyncio.gather(*tasks, self._network.close(), return_exceptions=True)
         await asyncio.get_running_loop().run_in_executor(self._disk, self._store.close)
         self._disk.shutdown()
 
@@ -104,7 +104,7 @@ class Replica:
             core.receive(message)
         outgoing = core.flush()
         self._note_changes()
-        self._post.send(outgoing)
+        self._network.send(outgoing)
         if core.journal.dirty:
             self._dirty.set()
         self._apply(now_s + APPLY_SLICE_S)
@@ -134,8 +134,8 @@ class Replica:
 
     def _note_changes(self) -> None:
         core, roster = self.core, self.core.journal.roster
-        if (core.leader, core.term) != self._office:
-            self._office = (core.leader, core.term)
+        if (core.leader, core.term) != self._leader_and_term:
+            self._leader_and_term = (core.leader, core.term)
             self.on_new_leader()
             logger.info("leader: %s, term %d", core.leader or "none", core.term >> TERM_TAG_BITS)
         if roster is not self._roster:

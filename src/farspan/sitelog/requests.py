@@ -112,7 +112,7 @@ class Requests:
     def _deposed(self) -> Unavailable:
         return Unavailable(f"node {self._replica.core.node} no longer leads")
 
-    def _office(self, term: int) -> Leadership:
+    def _leadership(self, term: int) -> Leadership:
         core = self._replica.core
         if core.leadership is None or core.term != term:
             raise self._deposed()
@@ -124,7 +124,7 @@ class Requests:
         if core.journal.last - core.journal.commit >= MAX_UNCOMMITTED:
             raise Unavailable(f"{MAX_UNCOMMITTED} entries are waiting for the keepers' disks")
         await self._replica.stepped.until(lambda: not core.handing_over)
-        index = self._office(term).append(self._now_us(), table, command)
+        index = self._leadership(term).append(self._now_us(), table, command)
         waiter = self._outcomes[term, index] = asyncio.get_running_loop().create_future()
         self._replica.step_soon()
         try:
@@ -136,10 +136,10 @@ class Requests:
 
     async def _serve_read(self, request: tuple[int, None]) -> Done:
         term, replica = request[0], self._replica
-        await replica.changed.until(lambda: self._office(term).established)
-        index, beat = replica.core.journal.commit, self._office(term).begin_read()
+        await replica.changed.until(lambda: self._leadership(term).established)
+        index, beat = replica.core.journal.commit, self._leadership(term).begin_read()
         replica.step_soon()
-        await replica.stepped.until(lambda: self._office(term).confirmed_beat() >= beat)
+        await replica.stepped.until(lambda: self._leadership(term).confirmed_beat() >= beat)
         return Done(index)
 
     async def _serve_change(self, request: tuple[int, Change]) -> Done:
@@ -147,7 +147,7 @@ class Requests:
         replica, core = self._replica, self._replica.core
         while True:
             await replica.stepped.until(
-                lambda: self._office(term).established and core.journal.settled
+                lambda: self._leadership(term).established and core.journal.settled
             )
             roster = changed_roster(core.journal.roster, change, core.live)
             if roster is core.journal.roster:
@@ -155,6 +155,6 @@ class Requests:
             if change == RemoveNode(core.node):  # it drains, and its successor removes it
                 roster = changed_roster(core.journal.roster, DrainNode(core.node, True), core.live)
             if roster is not core.journal.roster:
-                self._office(term).append(self._now_us(), roster=roster)
+                self._leadership(term).append(self._now_us(), roster=roster)
                 replica.step_soon()
             await replica.stepped.wait()

@@ -38,6 +38,8 @@ class Rpc:
         self.addresses = dict(config.nodes)
         self.identity = identity
         self.bulk = Bulk(config.address)
+        self.raw_handlers: dict[bytes, Callable[[socket.socket], Awaitable[None]]] = {}
+        """By greeting: other protocols on the node's port, which check their callers themselves."""
         self.calls: Counter[str] = Counter()  # served, by method
         self.sent_bytes: Counter[str] = Counter()  # by method
         self._handlers: dict[str, tuple[Method[Any, Any], Callable[[Any], Awaitable[Any]]]] = {}

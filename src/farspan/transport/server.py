@@ -105,5 +105,7 @@ class Server:
             await self.rpc.accept(socket.socket(fileno=sock.detach()))
         elif greeting == sockets.BULK_GREETING:
             await self.rpc.bulk.serve(sock, HANDSHAKE_TIMEOUT_S)
+        elif greeting in self.rpc.raw_handlers:
+            await self.rpc.raw_handlers[greeting](sock)
         elif greeting[:4] == sockets.RPC_GREETING[:4]:
             logger.error("a node greeted with %r, a version that this release lacks", greeting)

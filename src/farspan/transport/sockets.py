@@ -1,4 +1,4 @@
-"""Opening TCP sockets, and the greetings that let three protocols share a node's one port."""
+"""Opening TCP sockets, and the greetings that let several protocols share a node's one port."""
 
 import asyncio
 import socket
@@ -34,7 +34,7 @@ def tune(sock: socket.socket) -> None:
 
 
 def keep_alive(sock: socket.socket) -> None:
-    """Probe an idle connection. Not for links between sites, where every byte is metered."""
+    """Probe an idle connection. The probes carry no payload, so no meter counts them."""
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     if hasattr(socket, "TCP_KEEPIDLE"):
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, DEAD_PEER_S // 2)

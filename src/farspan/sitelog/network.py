@@ -21,7 +21,7 @@ EXCHANGE: Method[list[AnyMessage], list[AnyMessage]] = Method(
 logger = logging.getLogger(__name__)
 
 
-class Post:
+class Network:
     def __init__(self, rpc: Rpc, deliver: Callable[[list[AnyMessage]], None]) -> None:
         self._rpc = rpc
         self._deliver = deliver

@@ -15,7 +15,7 @@ from farspan.sitelog.keepers import MIN_KEEPERS, keepers_wanted
 from farspan.sitelog.messages import PollReply, Roster
 
 
-class Campaign:
+class Election:
     def __init__(self, journal: Journal, nonce: int, now_s: float) -> None:
         self._journal = journal
         self.nonce = nonce

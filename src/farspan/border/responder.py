@@ -8,13 +8,14 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from farspan.border.api import Purpose
 from farspan.border.channel import Channel
-from farspan.border.customs import Customs, Parcel
 from farspan.border.exchange import Exchange
-from farspan.border.frames import Answer, Call, Data, Ping, Pong, Request, Want, decode
+from farspan.border.frames import Answer, Call, Data, Forget, Ping, Pong, Request, Want, decode
 from farspan.border.messages import CROSSING_KINDS, MAX_MESSAGE_BYTES, MessageName, check_size
-from farspan.border.meter import Meter, Purpose
-from farspan.border.session import MAX_OPEN_CALLS
+from farspan.border.meter import Meter
+from farspan.border.requester import MAX_OPEN_CALLS
+from farspan.border.sender import Sender, Transfer
 from farspan.border.store import hashed
 from farspan.concurrency import Tasks
 from farspan.errors import BadInput, FarspanError, Forbidden, Refused, Unavailable
@@ -31,7 +32,7 @@ GATHER_S = 0.005  # after a small batch, so that a trickle of messages does not 
 logger = logging.getLogger(__name__)
 
 
-class Listed(NamedTuple):
+class ServedMethod(NamedTuple):
     """A method that other sites may call. See `Border.serve`."""
 
     method: Method[Any, Any]
@@ -39,24 +40,24 @@ class Listed(NamedTuple):
     last_word: bool
 
 
-Handlers = Mapping[str, Listed]
+Handlers = Mapping[str, ServedMethod]
 
 
-class Visitor:
+class Responder:
     """What another site has asked for on one connection."""
 
     def __init__(
         self,
         host: Host,
-        customs: Customs,
+        sender: Sender,
         channel: Channel[Request],
         exchanges: Mapping[str, Exchange],
         meter_of: Callable[[str | None], Meter],
         handlers: Handlers,
     ) -> None:
         self._host = host
-        self._customs = customs
-        self._peer = customs.peer
+        self._sender = sender
+        self._peer = sender.peer
         self._channel = channel
         self._exchanges = exchanges
         self._meter_of = meter_of
@@ -79,7 +80,7 @@ class Visitor:
                 elif isinstance(head, Ping):
                     await self._channel.room()
                     self._channel.send(Pong(self._host.now_us()))  # the ping paid for it
-                else:
+                elif isinstance(head, Forget):
                     self._wants.pop(head.job, None)
                     self._ready.get(head.job, deque()).clear()
         except (BadInput, Forbidden) as error:
@@ -131,9 +132,9 @@ class Visitor:
         try:
             while ready:
                 await self._channel.room()
-                if parcels := await self._next_batch(exchange, ready):
-                    await self._customs.send(
-                        self._channel, exchange.meter, Purpose.MESSAGES, parcels
+                if transfers := await self._next_batch(exchange, ready):
+                    await self._sender.send(
+                        self._channel, exchange.meter, Purpose.MESSAGES, transfers
                     )
                 if not ready:
                     await asyncio.sleep(GATHER_S)
@@ -146,19 +147,19 @@ class Visitor:
 
     async def _next_batch(
         self, exchange: Exchange, ready: deque[tuple[MessageName, int]]
-    ) -> list[Parcel]:
-        parcels: list[Parcel] = []
+    ) -> list[Transfer]:
+        transfers: list[Transfer] = []
         size_bytes = 0
-        while ready and size_bytes < BATCH_BYTES and len(parcels) < BATCH_MESSAGES:
+        while ready and size_bytes < BATCH_BYTES and len(transfers) < BATCH_MESSAGES:
             name, ticket = ready.popleft()
             try:
                 message = await exchange.read_message(name)
             except Unavailable:  # lost: the want stands until it is offered again
                 self._wants.setdefault(exchange.job, {})[name] = ticket
                 continue
-            parcels.append(Parcel(Data(ticket), message, name))
+            transfers.append(Transfer(Data(ticket), message, name))
             size_bytes += len(message.payload)
-        return parcels
+        return transfers
 
     def _on_call(self, call: Call, payload: bytes) -> None:
         if call.ticket in self._calls:
@@ -174,12 +175,12 @@ class Visitor:
 
     async def _answer(self, call: Call, payload: bytes) -> None:
         method = call.method if call.method in self._handlers else "unlisted"
-        request = Parcel(call, await hashed(self._host, payload), f"call:{method}")
-        self._customs.note_arrival(self._meter_of(call.job), request)
+        request = Transfer(call, await hashed(self._host, payload), f"call:{method}")
+        self._sender.note_arrival(self._meter_of(call.job), request)
         try:
             try:
                 answer = await self._handle(call, payload)
-                await self._reply(call, method, False, answer, call.job)
+                await self._reply(call, method, False, answer, call.job, call.purpose)
             except FarspanError as error:
                 await self._fail(call, method, msgspec.msgpack.encode(Failure.of(error)))
         except (FarspanError, OSError) as error:
@@ -190,19 +191,27 @@ class Visitor:
             del self._calls[call.ticket]
 
     async def _fail(self, call: Call, method: str, failure: bytes) -> None:
+        last_word = method in self._handlers and self._handlers[method].last_word
+        purpose = Purpose.ENDING if last_word else max(call.purpose, Purpose.CALLS)
         try:
-            await self._reply(call, method, True, failure, call.job)
+            await self._reply(call, method, True, failure, call.job, purpose)
         except Refused:
-            if method not in self._handlers or not self._handlers[method].last_word:
+            if not last_word:
                 raise
-            await self._reply(call, method, True, failure, None)
+            await self._reply(call, method, True, failure, None, Purpose.CALLS)
 
     async def _reply(
-        self, call: Call, method: str, failed: bool, payload: bytes, payer: str | None
+        self,
+        call: Call,
+        method: str,
+        failed: bool,
+        payload: bytes,
+        payer: str | None,
+        purpose: Purpose,
     ) -> None:
         message = await hashed(self._host, payload)
-        parcel = Parcel(Answer(call.ticket, failed), message, f"answer:{method}")
-        await self._customs.send(self._channel, self._meter_of(payer), Purpose.CALLS, [parcel])
+        transfer = Transfer(Answer(call.ticket, failed), message, f"answer:{method}")
+        await self._sender.send(self._channel, self._meter_of(payer), purpose, [transfer])
 
     async def _handle(self, call: Call, payload: bytes) -> bytes:
         site = self._host.config.site

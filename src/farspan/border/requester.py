@@ -5,18 +5,20 @@ import contextlib
 import itertools
 import logging
 from collections import defaultdict, deque
+from collections.abc import Callable
 from time import monotonic
 from typing import NamedTuple, Protocol
 
+from farspan.border.api import Purpose
 from farspan.border.channel import Channel, Rate
-from farspan.border.customs import Customs, Parcel
-from farspan.border.dial import Connected
 from farspan.border.frames import (
     MAX_NAMES_PER_WANT,
     Answer,
     Call,
     Data,
+    Dropped,
     Forget,
+    Packet,
     Ping,
     Pong,
     Reply,
@@ -25,8 +27,10 @@ from farspan.border.frames import (
     decode,
     wire_bytes,
 )
+from farspan.border.handshake import Connected
 from farspan.border.messages import CROSSING_KINDS, MessageName
-from farspan.border.meter import Meter, Purpose
+from farspan.border.meter import Meter, Payer
+from farspan.border.sender import Transfer
 from farspan.border.store import Message, hashed
 from farspan.concurrency import Tasks
 from farspan.errors import BadInput, FarspanError, Forbidden, Unavailable
@@ -34,6 +38,8 @@ from farspan.sitelog.host import Host
 from farspan.transport.api import Failure
 
 PONG_BYTES = wire_bytes(Pong(2**60))
+PING_BYTES = wire_bytes(Ping()) + PONG_BYTES
+ASSUMED_ROUND_TRIP_S = 1.0
 MAX_OPEN_CALLS = 1024
 STORING_BYTES = 16 * 2**20  # past this much that waits for the disk, reading stops
 STORING_MESSAGES = 64
@@ -62,20 +68,23 @@ class _OpenCall(NamedTuple):
     answer: asyncio.Future[tuple[bool, bytes] | None]  # None: the connection was lost
 
 
-class Session:
-    """`changed` is set when the connection ends, or shows life while a ping is open."""
+class Requester:
+    """`on_change` is called when the connection ends, or shows life while a ping is open."""
 
     def __init__(
-        self, host: Host, customs: Customs, found: Connected, rate: Rate, changed: asyncio.Event
+        self, host: Host, found: Connected, rate: Rate, on_change: Callable[[], None]
     ) -> None:
         self.node = found.node
+        self.number = found.number
+        self.sender = found.sender
         self.channel = Channel[Reply](found.reader, found.writer, Reply, rate)
         self.samples: deque[Sample] = deque(maxlen=CLOCK_SAMPLES)
         self.pinged_at: float | None = None
+        self.must_ping = True
+        self.may_ping = True  # no ping is open
         self._host = host
         self._certificate = found.certificate
-        self._customs = customs
-        self._changed = changed
+        self._on_change = on_change
         self._tasks = Tasks(on_failure=self.close)
         self._next_ticket = 0
         self._calls: dict[int, _OpenCall] = {}
@@ -83,8 +92,16 @@ class Session:
         self._unasked: dict[Receiver, deque[MessageName]] = {}
         self._storing: dict[asyncio.Task[None], int] = {}
         self._held_up = False
-        self.channel.on_frame = lambda: None if self.pinged_at is None else changed.set()
+        self.channel.on_frame = lambda: None if self.pinged_at is None else on_change()
         self._tasks.start(self._read_all())
+
+    @property
+    def round_trip_s(self) -> float:
+        return min(self.samples).round_trip_s if self.samples else ASSUMED_ROUND_TRIP_S
+
+    def idle(self) -> bool:
+        """Whether no reply is due."""
+        return not (self._calls or self._wants or self._unasked or self._storing)
 
     def silent_s(self) -> float:
         """How long a ping has gone without any sign of life."""
@@ -92,28 +109,40 @@ class Session:
             return 0.0
         return monotonic() - max(self.pinged_at, self.channel.heard_at)
 
-    async def ping(self, meter: Meter) -> None:
-        await self._customs.send_upkeep(self.channel, meter, Purpose.UPKEEP, Ping(), PONG_BYTES)
-        self.pinged_at = monotonic()
+    def ping(self, meter: Meter) -> None:
+        self.must_ping = self.may_ping = False
+        self._tasks.start(self._ping(meter))
+
+    def announce_dropped(self, numbers: list[int], meter: Meter) -> None:
+        self._tasks.start(self._send_upkeep(Dropped(numbers[-MAX_NAMES_PER_WANT:]), meter))
 
     async def call(
-        self, method: str, request: Message, meter: Meter, timeout_s: float | None
+        self,
+        method: str,
+        request: Message,
+        payer: Payer,
+        answer_purpose: Purpose,
+        timeout_s: float | None,
+        on_sent: Callable[[], None] = lambda: None,
     ) -> bytes:
+        meter = payer.meter
         if len(self._calls) >= MAX_OPEN_CALLS:
-            raise Unavailable(f"{MAX_OPEN_CALLS} calls to site {self._customs.peer} are open")
+            raise Unavailable(f"{MAX_OPEN_CALLS} calls to site {self.sender.peer} are open")
         ticket = self._tickets(1)
         answer = asyncio.get_running_loop().create_future()
         self._calls[ticket] = _OpenCall(method, meter, answer)
-        parcel = Parcel(Call(ticket, method, meter.job, timeout_s), request, f"call:{method}")
+        call = Call(ticket, method, meter.job, timeout_s, answer_purpose)
+        transfer = Transfer(call, request, f"call:{method}")
         try:
             await self.channel.room()
-            await self._customs.send(self.channel, meter, Purpose.CALLS, [parcel])
+            await self.sender.send(self.channel, meter, payer.purpose, [transfer])
         except BaseException:
             self._calls.pop(ticket, None)
             raise
+        on_sent()
         outcome = None if self.channel.closed else await answer
         if outcome is None:
-            raise Unavailable(f"the connection to site {self._customs.peer} closed in {method}")
+            raise Unavailable(f"the connection to site {self.sender.peer} closed in {method}")
         failed, payload = outcome
         if failed:
             raise decode(payload, Failure).rebuild()
@@ -125,13 +154,13 @@ class Session:
             self._tasks.start(self._ask(receiver))
         self._unasked[receiver].append(name)
 
-    def forget(self, receiver: Receiver, payer: Meter) -> None:
+    def forget(self, receiver: Receiver) -> None:
         """Drop a job's wants, here and at the other site."""
         self._unasked.get(receiver, deque()).clear()
         kept = {ticket: want for ticket, want in self._wants.items() if want[0] is not receiver}
         if len(kept) < len(self._wants):
             self._wants = kept
-            self._tasks.start(self._send_forget(receiver.job, payer))
+            self._tasks.start(self._send_upkeep(Forget(receiver.job), receiver.meter))
 
     def close(self) -> None:
         self.channel.close()
@@ -139,15 +168,24 @@ class Session:
         for call in self._calls.values():
             if not call.answer.done():
                 call.answer.set_result(None)
-        self._changed.set()
+        self._on_change()
 
     def _tickets(self, count: int) -> int:
         self._next_ticket += count
         return self._next_ticket - count
 
-    async def _send_forget(self, job: str, payer: Meter) -> None:
-        with contextlib.suppress(FarspanError):  # then they go with the connection
-            await self._customs.send_upkeep(self.channel, payer, Purpose.UPKEEP, Forget(job))
+    async def _send_upkeep(self, packet: Packet, meter: Meter, reply_bytes: int = 0) -> bool:
+        """False if the job cannot pay. None of these packets is needed for a right result."""
+        with contextlib.suppress(FarspanError):
+            await self.sender.send_upkeep(self.channel, meter, Purpose.UPKEEP, packet, reply_bytes)
+            return True
+        return False
+
+    async def _ping(self, meter: Meter) -> None:
+        if await self._send_upkeep(Ping(), meter, PONG_BYTES):
+            self.pinged_at = monotonic()
+        else:
+            self.may_ping = True
 
     async def _ask(self, receiver: Receiver) -> None:
         names = self._unasked[receiver]
@@ -165,9 +203,7 @@ class Session:
                     for (kind, round_), group in groups.items()
                 ]
                 want = Want(first, receiver.job, runs)
-                await self._customs.send_upkeep(
-                    self.channel, receiver.meter, Purpose.MESSAGES, want
-                )
+                await self.sender.send_upkeep(self.channel, receiver.meter, Purpose.MESSAGES, want)
         del self._unasked[receiver]
 
     async def _read_all(self) -> None:
@@ -182,7 +218,7 @@ class Session:
                 else:
                     await self._on_data(head, payload)
         except (BadInput, Forbidden) as error:
-            logger.error("dropping the connection to site %s: %s", self._customs.peer, error)
+            logger.error("dropping the connection to site %s: %s", self.sender.peer, error)
         except Unavailable:
             pass
         finally:
@@ -194,15 +230,15 @@ class Session:
         round_trip_s = monotonic() - self.pinged_at
         offset_s = (pong.now_us - self._host.now_us()) / 1e6 + round_trip_s / 2
         self.samples.append(Sample(round_trip_s, offset_s))
-        self.pinged_at = None
-        self._changed.set()
+        self.pinged_at, self.may_ping = None, True
+        self._on_change()
 
     async def _on_answer(self, head: Answer, payload: bytes) -> None:
         if head.ticket not in self._calls:
             raise BadInput(f"an answer came for call {head.ticket}, which is not open")
         message = await hashed(self._host, payload)
         if (call := self._calls.pop(head.ticket, None)) is not None:
-            self._customs.note_arrival(call.meter, Parcel(head, message, f"answer:{call.method}"))
+            self.sender.note_arrival(call.meter, Transfer(head, message, f"answer:{call.method}"))
             if not call.answer.done():
                 call.answer.set_result((head.failed, payload))
 
@@ -223,5 +259,5 @@ class Session:
         self, receiver: Receiver, name: MessageName, head: Data, payload: bytes
     ) -> None:
         message = await hashed(self._host, payload)
-        self._customs.note_arrival(receiver.meter, Parcel(head, message, name))
+        self.sender.note_arrival(receiver.meter, Transfer(head, message, name))
         await receiver.accept(name, message)

@@ -3,19 +3,19 @@
 from collections.abc import Sequence
 from typing import Any, Literal, NamedTuple
 
-from farspan.border.api import Crossing
+from farspan.border.api import Crossing, Purpose, second_hop
 from farspan.border.channel import Channel
 from farspan.border.frames import Packet, wire_bytes
 from farspan.border.ledger import Ledger
 from farspan.border.messages import MessageName
-from farspan.border.meter import Meter, Purpose
+from farspan.border.meter import Meter
 from farspan.border.store import Message
 from farspan.border.tap import Tap
 from farspan.failpoints import failpoint
 from farspan.sitelog.host import Host
 
 
-class Parcel(NamedTuple):
+class Transfer(NamedTuple):
     """A packet with a payload. `label` is a message's name, or the ledger's kind for a call."""
 
     packet: Packet
@@ -27,33 +27,42 @@ class Parcel(NamedTuple):
         return wire_bytes(self.packet, len(self.message.payload))
 
 
-class Customs:
-    """Clears the traffic with one other site."""
+class Sender:
+    """Meters and records the traffic with one other site, directly or through the site `via`."""
 
-    def __init__(self, host: Host, ledger: Ledger, tap: Tap, peer: str) -> None:
+    def __init__(
+        self, host: Host, ledger: Ledger, tap: Tap, peer: str, via: str | None = None
+    ) -> None:
         self.peer = peer
+        self.via = via
+        self.hops = (via, second_hop(via, peer)) if via else (peer,)
         self._host = host
         self._ledger = ledger
         self._tap = tap
 
+    def through(self, via: str | None) -> "Sender":
+        return Sender(self._host, self._ledger, self._tap, self.peer, via)
+
     async def send(
-        self, channel: Channel[Any], meter: Meter, purpose: Purpose, parcels: Sequence[Parcel]
+        self, channel: Channel[Any], meter: Meter, purpose: Purpose, transfers: Sequence[Transfer]
     ) -> None:
         def refund(size_bytes: int) -> None:
-            meter.adjust(self.peer, -size_bytes)
+            meter.adjust(self.hops, -size_bytes)
             self.note_upkeep(meter, "unsent", -size_bytes)
 
-        size_bytes = sum(parcel.wire_bytes for parcel in parcels)
-        await meter.spend(self.peer, size_bytes, purpose)
+        size_bytes = sum(transfer.wire_bytes for transfer in transfers)
+        await meter.spend(self.hops, size_bytes, purpose)
         try:
-            await self._ledger.record([self._line(meter, "out", parcel) for parcel in parcels])
-            await self._tap.keep([parcel.message for parcel in parcels])
+            await self._ledger.record(
+                [self._line(meter, "out", transfer) for transfer in transfers]
+            )
+            await self._tap.keep([transfer.message for transfer in transfers])
             failpoint("border.before_send")
         except BaseException:
             refund(size_bytes)
             raise
         in_turn = purpose is Purpose.MESSAGES
-        for packet, message, _ in parcels:
+        for packet, message, _ in transfers:
             channel.send(packet, message.payload, in_turn=in_turn, refund=refund)
         failpoint("border.after_send")
 
@@ -62,31 +71,35 @@ class Customs:
     ) -> None:
         """Send a packet with no payload, and pay `extra` bytes for its reply."""
         size_bytes = wire_bytes(packet) + extra
-        await meter.spend(self.peer, size_bytes, purpose)
+        await meter.spend(self.hops, size_bytes, purpose)
         self.note_upkeep(meter, type(packet).__name__.lower(), size_bytes)
         channel.send(packet)
 
     def note_upkeep(self, meter: Meter, kind: str, size_bytes: int) -> None:
-        self._ledger.note(self._crossing(meter, "out", kind=kind, bytes=size_bytes))
+        self._ledger.note(self._crossing(meter, "out", size_bytes, kind=kind))
 
-    def note_arrival(self, meter: Meter, parcel: Parcel) -> None:
-        meter.receive(self.peer, parcel.wire_bytes)
-        self._ledger.note(self._line(meter, "in", parcel))
+    def note_arrival(self, meter: Meter, transfer: Transfer) -> None:
+        meter.receive(self.peer, transfer.wire_bytes)
+        self._ledger.note(self._line(meter, "in", transfer))
 
-    def _line(self, meter: Meter, direction: Literal["out", "in"], parcel: Parcel) -> Crossing:
-        label = parcel.label
-        what: dict[str, Any] = {"bytes": parcel.wire_bytes, "sha256": parcel.message.digest.hex()}
+    def _line(self, meter: Meter, direction: Literal["out", "in"], transfer: Transfer) -> Crossing:
+        label = transfer.label
+        what: dict[str, Any] = {"sha256": transfer.message.digest.hex()}
         if isinstance(label, str):
-            return self._crossing(meter, direction, kind=label, **what)
+            return self._crossing(meter, direction, transfer.wire_bytes, kind=label, **what)
         what |= {"kind": label.kind, "round": label.round, "part": label.part}
-        return self._crossing(meter, direction, **what)
+        return self._crossing(meter, direction, transfer.wire_bytes, **what)
 
-    def _crossing(self, meter: Meter, direction: Literal["out", "in"], **what: Any) -> Crossing:
+    def _crossing(
+        self, meter: Meter, direction: Literal["out", "in"], hop_bytes: int, **what: Any
+    ) -> Crossing:
         return Crossing(
             time_us=self._host.now_us(),
             direction=direction,
             peer=self.peer,
             job=meter.job,
-            submitter=meter.submitter,
+            submitter=meter.submitter or None,
+            bytes=hop_bytes * (len(self.hops) if direction == "out" else 1),
+            via=self.via,
             **what,
         )

@@ -24,7 +24,7 @@ GATHER_S = 0.05
 RETRY_S = 0.5
 
 
-class Shelf:
+class MessageIndex:
     """`on_loss` hears of a message whose last copy turns out to be gone."""
 
     def __init__(

@@ -1,0 +1,122 @@
+"""What waiting for another site costs, and the limit on traffic outside jobs."""
+
+import asyncio
+
+import pytest
+import uvloop
+
+from farspan import failpoints
+from farspan.border import dial, link
+from farspan.border.api import Purpose
+from farspan.border.handshake import HANDSHAKE_BYTES
+from farspan.config import Limits
+from farspan.errors import Unavailable
+from farspan.failpoints import Faults
+from tests.border.world import ECHO, collect, names, publish, world
+from tests.support.site import eventually
+
+
+@pytest.fixture
+def hurried(monkeypatch):
+    """A second of waiting then holds as many tries as minutes would."""
+    monkeypatch.setattr(link, "TICK_S", 0.005)
+    monkeypatch.setattr(link, "PING_AFTER_S", 0.005)
+    for name in ("STAGGER_S", "MAX_PAUSE_S", "FIRST_WAIT_S"):
+        monkeypatch.setattr(dial, name, 0.02)
+
+
+@pytest.mark.parametrize("outage", ["leaderless", "cut", "slow to offer"])
+def test_waiting_costs_a_handshake_for_each_node_and_ends_with_the_outage(
+    tmp_path, hurried, outage
+):
+    async def scenario():
+        async with world(tmp_path) as w:
+            site, which = w.cluster["b"], names("b", 1)
+            leader = await site.leader()
+            down = [leader, next(node for node in site.nodes if node != leader)]
+            if outage == "leaderless":
+                await asyncio.gather(*map(site.stop, down))
+            elif outage == "cut":
+                w.links.change([("a", "b"), ("b", "a")], cut=True)
+            a = await w.exchange("a")
+            collecting = asyncio.create_task(collect(a, which, 10))
+            await asyncio.sleep(3)
+            assert w.carried() <= 3 * HANDSHAKE_BYTES
+            assert a.sent_bytes()["b"] <= dial.FREE_BYTES + 9 * dial.DOUBLING_BYTES
+            if outage == "leaderless":
+                assert (await w.border("a")).links()["b"].reachable is False
+                await site.restart(*down)
+            w.links.restore([("a", "b"), ("b", "a")])
+            await publish(await w.exchange("b"), which, 10, "a")
+            await asyncio.wait_for(collecting, 10)
+
+    uvloop.run(scenario())
+
+
+def test_a_node_that_has_not_caught_up_lets_nobody_in_until_it_has(tmp_path):
+    async def scenario():
+        async with world(tmp_path) as w:
+            site, a = w.cluster["b"], await w.border("a")
+            await asyncio.gather(*map(site.stop, site.nodes))
+            host = await site.start("n0")
+            calling = asyncio.create_task(a.call("b", ECHO, b"", timeout_s=60))
+            await eventually(lambda: a._gateway.links["b"]._dialler.site_is_electing)
+            assert not calling.done() and not host.log.caught_up
+            await site.restart("n1", "n2")
+            assert await calling == ("a", b"")
+
+    uvloop.run(scenario())
+
+
+def test_a_site_that_turns_every_handshake_down_is_tried_ever_more_rarely(tmp_path, hurried):
+    async def scenario():
+        async with world(tmp_path) as w:
+            for host in w.cluster["b"].hosts.values():
+                host.rpc.identity.is_revoked = lambda caller: caller.site == "a"
+            a = await w.exchange("a")
+            fetching = asyncio.create_task(a.fetch(names("b", 1)[0]))
+            await asyncio.sleep(3)  # 150 pauses, which are 8 doublings
+            assert dial.FREE_BYTES < w.carried() < dial.FREE_BYTES + 11 * dial.DOUBLING_BYTES
+            fetching.cancel()
+
+    uvloop.run(scenario())
+
+
+def test_traffic_outside_jobs_stops_at_the_days_limit_under_any_gateway(tmp_path):
+    limit = 1_000_000
+
+    async def scenario():
+        async with world(tmp_path, limits=Limits(max_background_bytes_per_day=limit)) as w:
+            a, site = await w.border("a"), w.cluster["a"]
+            for _ in range(4):
+                await a.call("b", ECHO, bytes(100_000))
+            await site.restart(await site.leader())
+            a = await w.border("a")
+            with pytest.raises(Unavailable, match=r"outside jobs today.*max_background_bytes"):
+                for _ in range(7):
+                    await a.call("b", ECHO, bytes(100_000), purpose=Purpose.MESSAGES)
+            assert 800_000 < w.links.sent_bytes()["a", "b"] < sum(a.sent_bytes(None).values())
+            assert sum(a.sent_bytes(None).values()) <= limit
+            await a.call("b", ECHO, bytes(100_000), job="j")
+            failpoints.arm(Faults(levels={"clock.offset_s": 86_400}))
+            await a.call("b", ECHO, bytes(200_000))
+
+    try:
+        uvloop.run(scenario())
+    finally:
+        failpoints.reset()
+
+
+def test_a_bulk_answer_waits_for_the_allowance(tmp_path):
+    async def scenario():
+        async with world(tmp_path) as w:
+            a, b = await w.border("a"), await w.exchange("b", allowance=20_000)
+            asked = a.call("b", ECHO, bytes(50_000), job="j", purpose=Purpose.MESSAGES)
+            calling = asyncio.create_task(asked)
+            needed = await b.exhausted()
+            assert w.links.sent_bytes()["b", "a"] < 20_000 and not calling.done()
+            b.allow(needed + HANDSHAKE_BYTES)
+            await eventually(calling.done)
+            assert calling.result() == ("a", bytes(50_000))
+
+    uvloop.run(scenario())
