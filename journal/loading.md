@@ -65,3 +65,31 @@ What it costs: a space-separated file, and a value column with an unusual name, 
   That promises no order, and a rerun recognises its batches by their content. With one partition the order
   repeats, which a test checks from a second process.
 - pyarrow's listing of a local folder silently leaves out a link that leads nowhere.
+
+## New items, and reruns
+
+Leaving out unknown items makes a load's content depend on the catalogue, which another site may extend
+between a crash and the rerun. With ids from content, the rerun of an `add` would then count every row twice.
+So such a load's ids and batch boundaries follow from the items as written, before any is left out. Under a
+chosen id, an empty batch records that digest, so that a grown catalogue is told apart from other content.
+
+Letting each site append by itself would need consensus on the columns' order. Asking the owner needs none,
+and costs only that the owner must be reachable. `skip` needs no other site.
+
+## Rows of 80,000 entries
+
+CPU nanoseconds an entry to read and sort 80M binary entries, one run each on a busy machine:
+
+| source | before | after |
+| --- | --- | --- |
+| CSR in memory | 46 | 17 |
+| npz | 60 | 18 |
+| Parquet, in order of user | 47 | 23 |
+
+The gain is from copying whole rows instead of sorting entries by their keys, and from storing no ones.
+Batches of 10M entries instead of 2M loaded about 10% faster. They were left out: other boundaries need other
+ids, and a rerun across the upgrade would then add its rows twice.
+
+The generator made 56M entries a second at this length, and under Zipf popularity half of its picks were
+repeats. A sorted stream from geometric gaps would need no sort, but tastes would need a merge. Dropping
+repeats without a branch was enough: 119M a second, or 90M with Zipf, whose flat head now grows with the row.

@@ -10,6 +10,7 @@ from farspan.errors import BadInput
 from farspan.inputs import delimited, lines
 from tests.inputs.support import read, write
 
+BY_POSITION = {"user_column": "2", "item_column": "3", "value_column": "none"}
 ONE_OF_TWO = {"u1": {"a": 5}, "u2": {}}
 EXPECTED = {"007": {"NA": 1.5, "null": 2}, "7": {"NA": 1200}}
 
@@ -73,6 +74,7 @@ def test_without_values_lines_are_counted(tmp_path, text):
         ('user\titem\nu\t"a\nb"\nu\t"cut sho', "line 4: a field starts with a quote"),
         ("u1,Film a,5\nu2,Film b,3\nu4,Film 1,000,4\n", "line 3: expected 3 fields"),
         ("u1;a;1,5\nu2;b;2,5\nu4;c;d;3,5\n", "line 3: expected 3 fields"),
+        ("user,item\nu1,a\nitem,user\nb,u2\n", "line 3: the header changes here"),
         ("u1,a\nuser,item\nu2,b\n", "line 1: 'u1,a' may be data"),
         ("user,item,date\nu,a,1\n,,2\n", "line 3: the item is missing"),
         ("u1\ta\t5\n\\N\ta\t1\n", "line 2: the user is missing (\\N)"),
@@ -128,6 +130,8 @@ def test_errors_name_the_file_and_line(tmp_path, text, message):
         ("Plays, May\nuser,item\nu,a\n", "--skip-lines 1", {"skip_lines": 1}, {"u": {"a": 1}}),
         ("u0;a;5\nu1,a,5\nu2,a,0\nu2,b,0\n", "--skip-lines 1", {"skip_lines": 1}, ONE_OF_TWO),
         ("u1,a,1700000005\n", "may be times", {"value_column": "none"}, {"u1": {"a": 1}}),
+        ("2027-01-05,u1,7\n", "may be times", BY_POSITION, {"u1": {"7": 1}}),
+        ("0,u,7\n1,u,7\n2,u,7\n3,u,7\n", "line numbers", BY_POSITION, {"u": {"7": 4}}),
         ("id1,id2\nu1,a\n", "--header", {"header": True}, {"u1": {"a": 1}}),
         ("user:item\nu:a\n", "--delimiter", {"delimiter": ":"}, {"u": {"a": 1}}),
     ],

@@ -149,3 +149,8 @@ def test_another_process_reads_a_delta_table_in_the_same_order(tmp_path):
     other = subprocess.check_output([sys.executable, "-c", program, tmp_path], text=True)
     own = [e.items.to_pylist() for e in open_sources(tmp_path, ReadOptions())[0].read()]
     assert json.loads(other) == own
+
+
+def test_a_partition_gives_the_value_to_lines_without_a_header(tmp_path):
+    put(tmp_path / "rating=4/0.csv", "u1,a\n")
+    assert read(tmp_path) == {"u1": {"a": 4}}

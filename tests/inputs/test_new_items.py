@@ -7,15 +7,19 @@ import pytest
 
 from farspan import Client
 from farspan.cli import main
-from farspan.errors import Forbidden
+from farspan.client.connection import Connection
+from farspan.errors import Forbidden, Unavailable
 from farspan.inputs.options import ReadOptions
+from farspan.jobs.api import JobRequest
 from farspan.sim.federation import Federation
+from farspan.sim.wan import Wan
+from farspan.specs import ModelSpec
 from tests.inputs.support import write
 
 
 @pytest.fixture(scope="module")
 def federation(tmp_path_factory):
-    with Federation(tmp_path_factory.mktemp("sim"), sites=["a", "b", "c"], wan=None) as federation:
+    with Federation(tmp_path_factory.mktemp("sim"), sites=["a", "b", "c"], wan=Wan(50, False, 2, 4), policy="open", threads=1) as federation:
         yield federation
 
 
@@ -67,3 +71,20 @@ def test_only_an_admin_sends_names_to_the_owner(federation, tmp_path, capsys):
         main(["dataset", "extend", "guarded", f"--items={names}", f"--profile={profile}", "--json"])
     assert json.loads(capsys.readouterr().out)["columns"] == 2
     assert owner.rows.catalogue("guarded") == ["old", "new"]
+
+
+def test_a_cut_off_site_loads_the_rest_and_its_item_reaches_a_later_model(federation, tmp_path):
+    owner = declare(federation, "cut", items=["old", "other"])
+    path = write(tmp_path, "a.csv", "user,item,value\nu,old,1\nv,other,1\nw,new,9\n")
+    other = Client(Connection(federation.profile("b", "admin"), retry_s=0))
+    federation.cut("b")
+    try:
+        with pytest.raises(Unavailable, match="site a"):
+            other.ingest("cut", path, unknown_items="add")
+        assert other.ingest("cut", path, unknown_items="skip").left_out == {"new": 1}
+    finally:
+        federation.heal()
+    assert Client(federation.connect("b")).ingest("cut", path, unknown_items="add").entries == 3
+    owner.jobs.create_model(ModelSpec(name="cut", dataset="cut", k=1))
+    owner.jobs.wait(owner.jobs.submit(JobRequest(model="cut")).job)
+    assert owner.model("cut").mean_.tolist() == pytest.approx([1 / 3, 1 / 3, 3])

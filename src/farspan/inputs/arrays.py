@@ -40,6 +40,10 @@ def open_matrix(matrix: Any, name: str = "the matrix") -> Source:
         raise BadInput(f"{name} has masked entries; give them a value, as with .filled(0)")
     if not hasattr(matrix, "tocoo"):
         array = np.asarray(matrix)
+        if not array.ndim:
+            raise BadInput(
+                f"cannot load a {type(matrix).__name__}; give a path, a matrix or a data frame"
+            )
         return _open_dense(name, array.shape, lambda start, stop: array[start:stop])
     if matrix.format not in LAYOUTS:
         matrix = matrix.tocoo()

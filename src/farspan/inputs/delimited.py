@@ -15,11 +15,11 @@ from farspan.errors import BadInput
 from farspan.inputs.choice import Choice, choose
 from farspan.inputs.decimals import Numbers
 from farspan.inputs.dialect import Dialect, sniff
-from farspan.inputs.entries import Entries, Source, Where
+from farspan.inputs.entries import Entries, Source, Where, reject
 from farspan.inputs.files import File
 from farspan.inputs.lines import Block, read_blocks
-from farspan.inputs.options import ReadOptions
-from farspan.inputs.roles import ROLES
+from farspan.inputs.options import NO_COLUMN, ReadOptions
+from farspan.inputs.roles import ROLES, asked_columns
 from farspan.inputs.spelling import Spelling
 from farspan.inputs.tables import table_entries
 from farspan.inputs.threads import map_ahead
@@ -27,7 +27,8 @@ from farspan.inputs.threads import map_ahead
 HEAD_CHARACTERS = 2**17
 TITLE_LINES = 10
 PADDING = " \t\xa0\ufeff"
-UNIX_TIME = r"1\d{9}(\d{3})?"
+DATE = r"\d{4}-\d\d-\d\d([ T].*)?"
+NUMERIC_TIME = r"1\d{9}(\.\d+|(\d{3})*)|(19|20)\d\d[01]\d[0-3]\d"  # since 1970, or as 20270105
 
 
 def open_delimited(file: File, options: ReadOptions) -> Source:
@@ -56,14 +57,29 @@ def _choose(file: File, dialect: Dialect, options: ReadOptions) -> Choice:
     unnamed = [at for at, name in enumerate(names) if (not name if dialect.has_header else at > 2)]
     blank = [at for at in unnamed if not any(fields[at] for fields in sample)]
     choice = choose(file.name, names, options, file.partitions, dialect.has_header, idle=blank)
-    by_order = not dialect.has_header and options.value_column is None
-    third = [fields[2] for fields in sample] if by_order and choice.positions[2:] == [2] else []
-    if third and all(re.fullmatch(UNIX_TIME, text) for text in third):
-        raise BadInput(
-            f"{file} has no header, and its third column holds what may be times, such as "
-            f"{third[0]}; pass --value-column none to count lines, or --value-column 3"
-        )
+    if not dialect.has_header:
+        for role, at in zip(ROLES, choice.positions, strict=False):
+            if at in choice.stored and asked_columns(options)[role] is None:
+                _check_could_be(
+                    role,
+                    f"{file} has no header, and its column {at + 1}",
+                    [fields[at] for fields in sample],
+                )
     return choice
+
+
+def _check_could_be(role: str, column: str, texts: list[str]) -> None:
+    """Order gives no role to a column that holds times or line numbers."""
+    if all(re.fullmatch(NUMERIC_TIME if role == "value" else DATE, text) for text in texts):
+        held = f"times, such as {texts[0]}"
+    elif role == "user" and len(texts) > 3 and texts == [*map(str, range(len(texts)))]:
+        held = "pandas' line numbers"
+    else:
+        return
+    raise BadInput(
+        f"{column} holds what may be {held}; give positions with --user-column, --item-column and "
+        f"--value-column, or count lines with --value-column {NO_COLUMN}"
+    )
 
 
 def _parse(
@@ -91,6 +107,9 @@ def _parse(
         found = islice(syntax.records(block), int(kept[entry]), None)
         return block.place(next(found)[0])
 
+    if dialect.has_header and len(columns) == 2:  # else a header's value would not be a number
+        swapped = _all_equal(columns, [dialect.names[i] for i in reversed(positions)])
+        reject(swapped.to_numpy(zero_copy_only=False), where, lambda _: "the header changes here")
     columns = choice.columns(columns, len(kept))
     for spelling, ids in zip(spellings, columns, strict=False):
         spelling.check(ids, where)

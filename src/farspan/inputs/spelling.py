@@ -24,6 +24,8 @@ AMONG_NUMBERS = {  # among words, these are words too
     GAP: MISSING,
     r"^[+-]?(\d+[.,]0*|\d{1,3}([, ']\d{3})+)$": REWRITTEN,
 }
+SUSPECT = "|".join([*ANYWHERE, *AMONG_NUMBERS, r"[^\x00-\x{2ff}]"])  # Latin letters are composed
+TWIN_SAMPLE = 10_000  # ids of each block
 
 logger = logging.getLogger(__name__)
 
@@ -39,8 +41,8 @@ class Spelling:
         """Raise BadInput for the first id that stands for a gap, or for another id."""
         if not pc.ascii_is_decimal(ids).false_count:
             return
-        distinct = ids.unique()
-        if damaged := _damaged(distinct):
+        suspect = pc.match_substring_regex(ids, SUSPECT).true_count
+        if suspect and (damaged := _damaged(ids.unique())):
             first = pc.index(pc.is_in(ids, pa.array(list(damaged), ids.type)), True).as_py()
             text = ids[first].as_py()
             cause = damaged[text]
@@ -49,7 +51,7 @@ class Spelling:
                 f"{where(first)}: the {self._role} {what}; correct the export, or take ids as they "
                 "are written with --verbatim-ids"
             )
-        if not self._warned and (twins := _twins(distinct)):
+        if not self._warned and (twins := _twins(ids[:TWIN_SAMPLE].unique())):
             self._warned = True
             logger.warning(
                 "%s: warning: %.80r and %.80r differ only in case, width or a final period, "
