@@ -19,7 +19,13 @@ from tests.inputs.support import write
 
 @pytest.fixture(scope="module")
 def federation(tmp_path_factory):
-    with Federation(tmp_path_factory.mktemp("sim"), sites=["a", "b", "c"], wan=Wan(50, False, 2, 4), policy="open", threads=1) as federation:
+    with Federation(
+        tmp_path_factory.mktemp("sim"),
+        sites=["a", "b", "c"],
+        wan=Wan(min_round_trip_ms=2, max_round_trip_ms=4),
+        policy="open",
+        threads=1,
+    ) as federation:
         yield federation
 
 

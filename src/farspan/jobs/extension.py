@@ -7,7 +7,7 @@ from typing import TypeAlias
 from aiohttp import web
 from msgspec import Struct
 
-from farspan.concurrency import wait_at_most
+from farspan.concurrency import first_of, wait_at_most
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.jobs.site import Site
 from farspan.rows.api import Dataset, Extension, Items
@@ -17,6 +17,7 @@ from farspan.transport.api import Method
 from farspan.transport.http import json_response, path_name, read_json
 
 OWNER_TIMEOUT_S = 20.0
+LINK_CHECK_S = 3.0
 ARRIVAL_WAIT_S = 5.0
 
 
@@ -62,7 +63,15 @@ class Extensions:
         site = self._site
         await site.host.log.sync()
         owner = site.rows.dataset(request.dataset).owner
-        return await site.border.call(owner, EXTEND, request, timeout_s=OWNER_TIMEOUT_S)
+
+        async def cut_off() -> None:
+            while True:
+                await asyncio.sleep(LINK_CHECK_S)
+                if problem := site.unreachable().get(owner):
+                    raise Unavailable(f"site {owner} orders new items, but is cut off: {problem}")
+
+        call = site.border.call(owner, EXTEND, request, timeout_s=OWNER_TIMEOUT_S)
+        return await first_of(call, cut_off())
 
     async def _extend(self, _peer: str, request: _Request) -> int:
         await self._site.host.log.sync()
