@@ -41,7 +41,7 @@ class File:
 
     @property
     def url(self) -> str:
-        return self.path.as_uri() if self.is_local else _escape(self.name)
+        return Path(self.path).as_uri() if self.is_local else _escape(self.name)
 
     def type(self) -> pyarrow.fs.FileType:
         return self.system.get_file_info(str(self.path)).type
