@@ -20,6 +20,7 @@ from tests.rows.support import (
     copies_on,
     disks_with,
     expected_rows,
+    hash_of,
     healed,
     load,
     quick_service,
@@ -383,3 +384,36 @@ def test_a_segment_of_an_unknown_format_is_refused_and_left_as_it_is(tmp_path):
             assert paths[1].read_bytes() == new
 
     asyncio.run(scenario())
+
+
+def test_long_rows_in_many_files_are_joined_repaired_and_erased(tmp_path, monkeypatch):
+    monkeypatch.setattr(compaction, "MANY_SEGMENTS", 10)
+    monkeypatch.setattr(shards, "PART_BYTES", 2**21)
+    monkeypatch.setattr(shards, "SLICES_A_TASK", 2)
+    columns = np.random.default_rng(0).geometric(0.01, (24, 80_000)).cumsum(axis=1)
+
+    async def check(rows, keys):
+        cut = await rows.cut("d", None, f"job{len(keys)}")
+        parts = [await rows.shard(cut, index, 2) for index in range(2)]
+        order = sorted(keys, key=lambda key: hash_of(str(key)))
+        assert np.array_equal(np.hstack([part.indices for part in parts]), columns[order].ravel())
+
+    async def main():
+        async with Cluster(tmp_path, quick_service()) as cluster:
+            site, rows = cluster.site, cluster.site.services["n0"]
+            await rows.catalogues.set_width("d", 2**24)
+            for key in range(0, 24, 2):
+                entries = columns[key : key + 2].ravel(), np.ones(160_000)
+                await rows.put(
+                    "d", f"b{key}", Batch([key, key + 1], [0, 80_000, 160_000], *entries)
+                )
+            await eventually(lambda: rows.holdings("d").segments < 10)
+            await site.restart("n1", wipe=True)
+            await check(rows, range(24))
+            await healed(site)
+            await rows.put("d", "erase", Batch.erasing([0]), erase_within_s=0)
+            await eventually(lambda: rows.holdings("d").erasures[0].rewritten)
+            await check(rows, range(1, 24))
+            assert rows.holdings("d").stored_bytes < 1.21 * 23 * 80_000
+
+    asyncio.run(main())

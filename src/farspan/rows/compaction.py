@@ -24,6 +24,8 @@ from farspan.rows.timing import Timing
 from farspan.transport.api import Method
 
 SMALL_SEGMENTS = 32  # this many are joined into one
+MANY_SEGMENTS = 2048  # a shard asks for each, so from here on larger ones are joined too
+LARGER_SEGMENTS = 8
 MAX_JOINED = 1024
 LEAST_NEW_BYTES = 2**20  # worth a full compaction
 # Shares of an erasure's time. One that is due takes the ripe ones along, so that a stream of
@@ -163,7 +165,8 @@ class Compactor:
     def _small_segments(self, ledger: Ledger, day: date | None) -> dict[str, Segment]:
         """A day's small segments, if there are enough to join, and no more than fit in one part."""
         state, room_bytes = self._store.state, self._shards.part_bytes
-        limit_bytes = room_bytes // SMALL_SEGMENTS
+        enough = SMALL_SEGMENTS if len(ledger.segments) < MANY_SEGMENTS else LARGER_SEGMENTS
+        limit_bytes = room_bytes // enough
         small = {}
         for file, part in ledger.segments.items():
             if part.day == day and part.stop - part.start == SLOTS:
@@ -173,7 +176,7 @@ class Compactor:
                     room_bytes -= size_bytes
         for file in losses.unreadable(state, small, self._host.log.live()):
             del small[file]
-        return dict(islice(small.items(), MAX_JOINED)) if len(small) >= SMALL_SEGMENTS else {}
+        return dict(islice(small.items(), MAX_JOINED)) if len(small) >= enough else {}
 
     async def _join(self, ledger: Ledger, small: dict[str, Segment], day: date | None) -> None:
         dataset, steps = ledger.dataset, ledger.steps

@@ -36,6 +36,8 @@ def periods_in_use(state: State, ledger: Ledger, day: date | None) -> list[Perio
 
 def unused(state: State, ledger: Ledger) -> list[str]:
     """The segments that no readable cut needs."""
+    if not ledger.full_loads and not ledger.dataset.window_days:
+        return []
     periods = {day: periods_in_use(state, ledger, day) for day in ledger.days()}
     used = {
         file: part

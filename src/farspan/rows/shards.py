@@ -1,11 +1,12 @@
 """Builds shards from the segments that overlap them, in parts of bounded size."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence, Sized
+from contextlib import asynccontextmanager
 from itertools import accumulate, chain, pairwise
 from typing import TypeVar
 
-from farspan.concurrency import together
+from farspan.concurrency import Wakeup, together
 from farspan.errors import BadInput, Unavailable
 from farspan.rows import retention, segment
 from farspan.rows.api import Receipt, RowShard
@@ -16,6 +17,8 @@ from farspan.rows.store import Range, Store
 from farspan.specs import Cut
 
 PART_BYTES = 32 * 2**20  # of stored rows; a part needs about three times that while it is built
+RANGE_BYTES = 2**17  # of each file, that a part should take for asking to cost less than reading
+SLICES_A_TASK = 64
 PARTS_IN_MEMORY_BUDGET = 16
 READ_ATTEMPTS = 8  # each after compaction or repair has moved files under the reader
 
@@ -28,8 +31,9 @@ class Shards:
         config = store.host.config
         budget_bytes = max(2**21, config.memory_bytes // PARTS_IN_MEMORY_BUDGET)
         self.part_bytes = min(PART_BYTES, budget_bytes // 2)
-        parts = min(budget_bytes // self.part_bytes, config.threads + 2)
-        self._room = asyncio.Semaphore(parts)
+        self._most_part_bytes, self._free_bytes = budget_bytes // 2, budget_bytes
+        self._freed = Wakeup()
+        self._room = asyncio.Semaphore(config.threads + 2)
 
     async def shard(self, cut: Cut, index: int, count: int) -> RowShard:
         """Shard `index` of `count`, which is a power of two."""
@@ -50,15 +54,15 @@ class Shards:
         def fold(runs: Runs) -> list[Slice]:
             return segment.rows_at(runs, cut.cutoff_us, without)
 
-        parts = await together(
-            self._read(cut, *slots, fold)
-            for slots in split(start, stop, size_bytes, self.part_bytes)
-        )
-        shard = await store.host.compute(segment.shard_for, list(chain(*parts)))
-        firsts = accumulate((sum(len(each.starts) for each in part) for part in parts), initial=0)
+        ranges = split(start, stop, size_bytes, self._part_bytes_for(files))
+        parts = list(chain(*await together(self._read(cut, *slots, fold) for slots in ranges)))
+        shard = await store.host.compute(segment.shard_for, parts)
+        first_rows = list(accumulate((len(part.starts) for part in parts), initial=0))
         await together(
-            store.host.compute(segment.unpack, part, shard, first_row, cut.columns)
-            for part, first_row in zip(parts, firsts, strict=False)
+            store.host.compute(
+                segment.unpack, parts[at : at + SLICES_A_TASK], shard, first_rows[at], cut.columns
+            )
+            for at in range(0, len(parts), SLICES_A_TASK)
         )
         return shard
 
@@ -83,13 +87,27 @@ class Shards:
         }
         store = self._store
         ranges = [Range(file, max(start, s.start), min(stop, s.stop)) for file, s in files.items()]
-        async with self._room:
-            buffers, spans = await store.read_pages(ranges, self.part_bytes)
+        size_bytes = self._part_bytes_for(files)
+        async with self._room, self._memory(size_bytes):
+            buffers, spans = await store.read_pages(ranges, size_bytes)
             runs = [
                 Run(*span, each.start, each.stop, part.first_us, *by_day[part.day])
                 for each, span, part in zip(ranges, spans, files.values(), strict=True)
             ]
             return await store.host.compute(work, Runs(buffers, runs))
+
+    def _part_bytes_for(self, files: Sized) -> int:
+        return max(self.part_bytes, min(RANGE_BYTES * len(files), self._most_part_bytes))
+
+    @asynccontextmanager
+    async def _memory(self, size_bytes: int) -> AsyncIterator[None]:
+        await self._freed.until(lambda: self._free_bytes >= size_bytes)
+        self._free_bytes -= size_bytes
+        try:
+            yield
+        finally:
+            self._free_bytes += size_bytes
+            self._freed.fire()
 
     async def _read(
         self, cut: Cut, start: int, stop: int, work: Callable[[Runs], Result]
