@@ -96,7 +96,7 @@ def test_traffic_outside_jobs_stops_at_the_days_limit_under_any_gateway(tmp_path
                 for _ in range(7):
                     await a.call("b", ECHO, bytes(100_000), purpose=Purpose.MESSAGES)
             assert 800_000 < w.links.sent_bytes()["a", "b"] < sum(a.sent_bytes(None).values())
-            assert sum(a.sent_bytes(None).values()) <= limit
+            assert sum(a.sent_bytes(None).values()) == a.links()["b"].background_bytes <= limit
             await a.call("b", ECHO, bytes(100_000), job="j")
             failpoints.arm(Faults(levels={"clock.offset_s": 86_400}))
             await a.call("b", ECHO, bytes(200_000))

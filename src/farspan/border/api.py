@@ -29,6 +29,7 @@ class LinkState(Struct, frozen=True, kw_only=True):
     clock_offset_s: float | None = None  # that site's clock minus this one's
     silent_s: float = 0.0  # how long an answer has been overdue
     problem: str | None = None  # why the last attempt to connect failed
+    background_bytes: int = 0  # sent towards that site today, by UTC, outside jobs
 
 
 class Crossing(Struct, frozen=True, kw_only=True, omit_defaults=True):

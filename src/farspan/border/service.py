@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import re
+from collections import Counter
 from collections.abc import Awaitable, Callable, Collection
 from typing import cast
 
@@ -12,7 +13,7 @@ from aiohttp import web
 
 from farspan.border import accounts
 from farspan.border.accounts import Account, BorderState, Command, account_name
-from farspan.border.api import RESERVE_BYTES, LinkState, Purpose
+from farspan.border.api import RESERVE_BYTES, LinkState, Purpose, ends_of_hop
 from farspan.border.audit import add_audit_routes
 from farspan.border.channel import READ_BUFFER_BYTES, Channel
 from farspan.border.exchange import Exchange
@@ -158,12 +159,16 @@ class Border:
         return accounts.sent_bytes(account, list(self._host.config.peers))
 
     def links(self) -> dict[str, LinkState]:
-        """What is known of each link, without waiting. Off the gateway, that is only its speed."""
-        states = {}
+        """What is known of each link, without waiting. Off the gateway, only what the log has."""
+        states, background = {}, Counter[str]()
+        for hop, size_bytes in self.sent_bytes(None).items():
+            background[ends_of_hop(self._host.config.site, hop)[1]] += size_bytes
         for peer in self._host.config.peers:
             state = self._gateway.links[peer].state() if self._gateway else LinkState()
             bytes_per_s = state.bytes_per_s or self._table.state.bytes_per_s.get(peer)
-            states[peer] = msgspec.structs.replace(state, bytes_per_s=bytes_per_s)
+            states[peer] = msgspec.structs.replace(
+                state, bytes_per_s=bytes_per_s, background_bytes=background[peer]
+            )
         return states
 
     async def warm(self, job: str | None = None) -> None:
