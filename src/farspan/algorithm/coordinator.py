@@ -13,7 +13,7 @@ from farspan.codec.matrices import Rounded, rounded
 from farspan.errors import Refused
 
 MOST_ROUNDS = 60
-_FLOAT32_RANGE = 1e4  # of eigenvalues, beyond which Gram matrices need float64
+_FLOAT32_RANGE = 1e6  # of eigenvalues, beyond which Gram matrices need float64
 _PRECISE_BITS = 20  # more, in a mix
 _MOST_REWEIGHTING = 1.5  # or a few tiny items could take all of a message's bits
 _MOST_PASSING = 4  # a residual passes fully into directions up to this many times weaker

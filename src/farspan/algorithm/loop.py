@@ -83,7 +83,7 @@ def _step(
     async def decode(strip: int) -> Deferred:
         return partial(rows.code.decode, await steps.read(strip), len(unit))
 
-    return rows.directions(f"step {round}", len(unit), decode, decision.precise), product.scores
+    return rows.directions(f"step {round}", len(unit), decode, precision is EXACT), product.scores
 
 
 def _encode_step(rows: Rows, numbers: Columnwise, strip: int, residual: Array) -> bytes:

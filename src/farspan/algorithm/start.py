@@ -21,7 +21,8 @@ from farspan.dataflow.site import Address, Arrays
 from farspan.kernels.products import Narrow, narrow
 
 _NEGLIGIBLE = 1e-12  # share of the largest eigenvalue
-_FLOAT32_RANGE = 1e4  # of eigenvalues, beyond which a local pass needs more digits
+_MOST_CANCELLING = 1e4  # in a whitening, beyond which its Gram matrix needs float64
+_MOST_CHANCE = 100  # a row's squared length over the weak eigenvalues, for coarse products
 _MERGE_BITS = 11
 _ITEMS_PER_DIRECTION, _GAIN_PER_PASS = 3000, 30  # that two passes cope with, and each further one
 _LOCAL_ERROR = 0.1
@@ -130,13 +131,14 @@ async def _local_svd(rows: Rows, known: list[Block]) -> tuple[Block, list[Block]
     z = random_directions(rows, "local start", rank, key=0).scores
     spent: list[Block] = []
     for number in range(last + 1):
-        mix, steep, smallest = await _whitening(rows, number, known, z)
+        mix, smallest = await _whitening(rows, number, known, z)
         for block in spent:
             block.drop()
         if not number:  # the middle of the eigenvalues that chance gives this site
             level = smallest * (1 / max(rows.count, 1) + 1 / rows.columns.used_count)
             level *= not rows.layout.textbook
-        precision = EXACT if rows.layout.textbook or steep else COARSE
+        coarse = rows.columns.trace / rows.columns.rows < _MOST_CHANCE * level
+        precision = COARSE if coarse else EXACT
         product = rows.loadings(f"local {number}", mixed([*known, z], mix), rows.count, precision)
         spent = [z]
         if number < last:
@@ -146,32 +148,32 @@ async def _local_svd(rows: Rows, known: list[Block]) -> tuple[Block, list[Block]
 
 async def _whitening(
     rows: Rows, number: int, known: list[Block], z: Block
-) -> tuple[Array, bool, float]:
+) -> tuple[Array, float]:
     """The mix of [known, z] that is orthonormal and orthogonal to `known`.
 
-    Also whether the spectrum is too steep for float32, and the least squared length within z.
+    Also the least variance within z's span.
     """
     blocks, old = [*known, z], sum(block.width for block in known)
     quick, precise = (rows.gram(f"local gram {number} {p}", [], blocks, p) for p in (False, True))
 
-    def solve(gram: Array) -> tuple[Array, Array]:
+    def solve(gram: Array) -> tuple[Array, Array, bool]:
         gram, rest = matrices.mirrored(gram), np.eye(len(gram))[:, old:]
         if old:
             axes = principal_axes(gram[:old, :old], old)[1]
             rest[:old] = -axes @ (axes.T @ gram[:old, old:])
         values, axes = principal_axes(rest.T @ gram @ rest, z.width)
-        steep = np.diag(gram)[old:].max() + values[0] ** 2 > _FLOAT32_RANGE * values[-1] ** 2
-        return rest @ axes, np.array([steep, values[-1] ** 2])
+        terms = np.diag(gram) @ np.square(mix := rest @ axes)
+        return mix, np.square(values[-1:]), not values[-1] or terms.max() > _MOST_CANCELLING
 
     async def make() -> bytes:
-        mix, facts = await rows.site.compute(solve, await quick())
-        if facts[0] or rows.layout.textbook:
-            mix, facts = await rows.site.compute(solve, await precise())
-        return pack(mix, facts, compress=False)
+        mix, smallest, cancels = await rows.site.compute(solve, await quick())
+        if cancels:
+            mix, smallest, _ = await rows.site.compute(solve, await precise())
+        return pack(mix, smallest, compress=False)
 
     message = await note(rows.site, "whitening", number, make)
-    mix, (steep, smallest) = message.arrays(("f8", old + z.width, z.width), ("f8", 2))
-    return mix, bool(steep), float(smallest)
+    mix, (smallest,) = message.arrays(("f8", old + z.width, z.width), ("f8", 1))
+    return mix, float(smallest)
 
 
 def _iterate(rows: Rows, number: int, product: Product, level: float) -> Block:
