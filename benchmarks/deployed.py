@@ -5,7 +5,9 @@
     python benchmarks/deployed.py run PROFILE SHAPE                # at the declaring site
     python benchmarks/deployed.py check PROFILE SHAPE [--part P --parts N]
 
-SHAPE is --rows, --columns, --row-length, --popularity, --sites and -k, the same in every command.
+SHAPE is --rows, --columns, --row-length, --popularity, --values, --planted, --sites and -k, the
+same in every command. With `--night N`, `load` replaces the Nth 2% of a site's rows, `run` starts
+from the latest version, and `check` knows of the replaced rows.
 `load` and `check` can be split among a site's machines. `check` shares no arithmetic with the
 product: it generates all sites' rows again and computes its components' residuals in float64.
 """
@@ -15,6 +17,7 @@ import json
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from queue import SimpleQueue
 
 import numba
@@ -26,12 +29,22 @@ from farspan.jobs.api import JobRequest
 from farspan.rows.batch import Batch
 from farspan.specs import ModelSpec, SolverSettings
 
-BATCH_ENTRIES = 4_000_000
+BATCH_ENTRIES = {"counts": 4_000_000, "real": 4_000_000, "binary": 12_000_000}
+NIGHTLY_SHARE = 0.02
 
 
-def runs_of_rows(recipe, site):
-    count, step = recipe.site_rows(site), max(1, int(BATCH_ENTRIES / recipe.row_length))
-    return [(site, start, min(count, start + step)) for start in range(0, count, step)]
+def runs_of_rows(recipe, site, night, new_only=False):
+    """The numbers of a night's rows. Row n has the key n modulo the site's count."""
+    count = recipe.site_rows(site)
+    step = max(1, int(BATCH_ENTRIES[recipe.values] / recipe.row_length))
+    nightly = int(NIGHTLY_SHARE * count)
+    stop = count + night * nightly
+    first = stop - (nightly if night and new_only else count)
+    return [(site, start, min(stop, start + step)) for start in range(first, stop, step)]
+
+
+def generated(recipe, run):
+    return matrix(replace(recipe, rows=2 * recipe.rows), *run)
 
 
 def declare(client, recipe, options):
@@ -43,18 +56,21 @@ def declare(client, recipe, options):
 
 def load(client, recipe, options):
     def put(run):
-        rows = matrix(recipe, *run)
-        client.rows.put(options.name, f"rows{run[1]}", Batch.from_matrix(np.arange(*run[1:]), rows))
+        rows, keys = generated(recipe, run), np.arange(*run[1:]) % recipe.site_rows(options.site)
+        client.rows.put(options.name, f"rows{run[1]}", Batch.from_matrix(keys, rows))
         return rows.nnz
 
     with ThreadPoolExecutor(min(4, os.cpu_count())) as pool:
-        mine = runs_of_rows(recipe, options.site)[options.part :: options.parts]
-        return {"entries": sum(pool.map(put, mine))}
+        mine = runs_of_rows(recipe, options.site, options.night, new_only=True)
+        return {"entries": sum(pool.map(put, mine[options.part :: options.parts]))}
 
 
 def run(client, recipe, options):
     settings = SolverSettings(method=options.method, rounds=options.rounds)
-    job = client.jobs.submit(JobRequest(model=options.name, settings=settings, parent="none")).job
+    start = {"warm": True, "parent": options.parent or "latest"} if options.night else {"parent": "none"}
+    request = JobRequest(model=options.name, settings=settings, **start)
+    planned_s = client.jobs.plan(request).seconds
+    job = client.jobs.submit(request).job
     status = client.jobs.wait(job)
     manifest = client.versions.open(options.name, status.version).manifest
     for site, timeline in manifest.timeline.items():
@@ -65,11 +81,13 @@ def run(client, recipe, options):
             )
     return {
         "job_seconds": status.seconds,
+        "planned_seconds": planned_s,
+        "version": status.version,
         "entries": manifest.solution.entries,
         "rounds": manifest.solution.rounds,
         "bits_per_entry": 8 * status.wan_bytes / ((recipe.sites - 1) * recipe.columns * options.k),
         "missed_estimate": manifest.solution.quality.missed_estimate,
-        "shield_cost": manifest.solution.quality.shield_cost,
+        "privacy_cost": getattr(manifest.solution.quality, "privacy_cost", None),
         "first_block": manifest.digests[0][:16],
         "coordinator": manifest.coordinator,
     }
@@ -107,12 +125,13 @@ def check(client, recipe, options):
         sums.put(np.zeros((recipe.columns, len(picked) + 1)))
 
     def add(run):
-        rows, out = matrix(recipe, *run), sums.get()
+        rows, out = generated(recipe, run), sums.get()
         add_products(rows.indptr, rows.indices, rows.data, w, out)
         sums.put(out)
 
     with ThreadPoolExecutor(threads) as pool:
-        list(pool.map(add, [r for site in range(recipe.sites) for r in runs_of_rows(recipe, site)]))
+        runs = (runs_of_rows(recipe, site, options.night) for site in range(recipe.sites))
+        list(pool.map(add, [run for own in runs for run in own]))
     total = sum(sums.get() for _ in range(threads))
     true_mean, w = total[:, -1] / recipe.rows, w.astype(np.float64)
     product = (total[:, :-1] - np.outer(total[:, -1], true_mean @ w)) / (recipe.rows - 1)
@@ -138,6 +157,10 @@ def main():
     parser.add_argument("--columns", type=float, default=8e6)
     parser.add_argument("--row-length", type=float, default=100)
     parser.add_argument("--popularity", choices=["zipf", "equal"], default="zipf")
+    parser.add_argument("--values", choices=BATCH_ENTRIES, default="counts")
+    parser.add_argument("--planted", type=int, default=4)
+    parser.add_argument("--night", type=int, default=0)
+    parser.add_argument("--parent", type=int, help="the version that a night starts from")
     parser.add_argument("--unevenness", type=float, default=2)
     parser.add_argument("--sites", type=int, default=6)
     parser.add_argument("-k", type=int, default=200)
@@ -148,7 +171,7 @@ def main():
     parser.add_argument("--parts", type=int, default=1)
     options = parser.parse_args()
     shape = int(options.rows), int(options.columns), options.row_length, options.popularity
-    recipe = Recipe(*shape, sites=options.sites, planted=4, unevenness=options.unevenness)
+    recipe = Recipe(*shape, sites=options.sites, planted=options.planted, unevenness=options.unevenness, values=options.values)
     started_s = time.perf_counter()
     with Client(options.profile) as client:
         result = commands[options.command](client, recipe, options)
