@@ -1,0 +1,104 @@
+"""Dense float32 products with the same bits on every CPU, at the full width of its registers.
+
+A pinned BLAS kernel repeats its bits too, but must be one that every machine has, which halves
+the speed of those with AVX-512. Here each element is one chain of fused multiply-adds in
+ascending order, so the size of a tile makes no difference.
+"""
+
+from typing import Any
+
+import numpy as np
+from numba.core import config
+from numba.core.codegen import get_host_cpu_features
+
+from farspan.kernels.jit import Array, aligned, check_output, element, frozen, kernel, pasted
+from farspan.kernels.vectors import load, load_first, multiply_add, prefetch, store, store_first
+
+_LANES = 16
+_ROWS = 6  # of a tile
+_PANEL = 64 if "+avx512f" in (config.CPU_FEATURES or get_host_cpu_features()) else _LANES
+_DEPTH = 256  # terms that are added while a panel is in the cache
+_BLOCK = 20 * _ROWS  # rows that pass all panels while they are in the cache
+
+
+def add_product(out: Array, a: Array, b: Array) -> None:
+    """out += a @ b."""
+    _run(out, frozen(a, np.float32), False, frozen(b, np.float32), False)
+
+
+def add_inner(out: Array, a: Array, b: Array) -> None:
+    """out += a.T @ b. If `b` is `a`, what lies above the diagonal may be left out."""
+    _run(out, frozen(a, np.float32), True, frozen(b, np.float32), b is a)
+
+
+def _run(out: Array, a: Array, transposed: bool, b: Array, lower: bool) -> None:
+    rows, depth = a.shape[::-1] if transposed else a.shape
+    if depth != len(b):
+        raise ValueError(f"{depth} terms of a {a.shape} matrix do not fit a {b.shape} one")
+    check_output("out", out, (rows, b.shape[1]), np.dtype(np.float32))
+    strides = (1, rows) if transposed else (depth, 1)
+    panels = aligned(_DEPTH * (b.shape[1] + _LANES), np.float32)
+    _multiply(out, a.reshape(-1), *strides, b, lower, panels)
+
+
+@pasted
+def _pack(b: Array, first: int, depth: int, column: int, panels: Array, size: int) -> None:
+    n, lanes = b.shape[1], size // 4
+    for k in range(depth):
+        own = load_first(b, (first + k) * n + column, size, n - column)
+        store(panels, column * _DEPTH + k * lanes, own)
+
+
+@pasted
+def _tile(out: Array, a: Any, row: int, column: int, depth: int, panels: Array, size: int) -> None:
+    """Rows past the last repeat it, and so store the same values again."""
+    (values, at, row_stride, term_stride), n, last = a, out.shape[1], len(out) - 1
+    r0, r1, r2 = row, min(row + 1, last), min(row + 2, last)
+    r3, r4, r5 = min(row + 3, last), min(row + 4, last), min(row + 5, last)
+    left, place = n - column, column * _DEPTH
+    s0, s1 = load_first(out, r0 * n + column, size, left), load_first(out, r1 * n + column, size, left)
+    s2, s3 = load_first(out, r2 * n + column, size, left), load_first(out, r3 * n + column, size, left)
+    s4, s5 = load_first(out, r4 * n + column, size, left), load_first(out, r5 * n + column, size, left)
+    for ahead in range(_ROWS, 2 * _ROWS):
+        for line in range(0, size // 4, _LANES):
+            prefetch(out, (row + ahead) * n + column + line)
+    for _ in range(depth):
+        terms = load(panels, place, size)
+        s0 = multiply_add(element(values, at + r0 * row_stride), terms, s0)
+        s1 = multiply_add(element(values, at + r1 * row_stride), terms, s1)
+        s2 = multiply_add(element(values, at + r2 * row_stride), terms, s2)
+        s3 = multiply_add(element(values, at + r3 * row_stride), terms, s3)
+        s4 = multiply_add(element(values, at + r4 * row_stride), terms, s4)
+        s5 = multiply_add(element(values, at + r5 * row_stride), terms, s5)
+        at, place = at + term_stride, place + size // 4
+    store_first(out, r0 * n + column, s0, left)
+    store_first(out, r1 * n + column, s1, left)
+    store_first(out, r2 * n + column, s2, left)
+    store_first(out, r3 * n + column, s3, left)
+    store_first(out, r4 * n + column, s4, left)
+    store_first(out, r5 * n + column, s5, left)
+
+
+@kernel
+def _multiply(
+    out: Array, a: Array, row_stride: int, term_stride: int, b: Array, lower: bool, panels: Array
+) -> None:
+    n = b.shape[1]
+    wide = (n + _LANES - 1) // 64 * 64 if _PANEL == 64 else 0  # columns in panels of 64
+    for first in range(0, len(b), _DEPTH):
+        depth = min(_DEPTH, len(b) - first)
+        source = a, first * term_stride, row_stride, term_stride
+        for column in range(0, wide, 64):
+            _pack(b, first, depth, column, panels, 256)
+        for column in range(wide, n, _LANES):
+            _pack(b, first, depth, column, panels, 64)
+        for block in range(0, len(out), _BLOCK):
+            stop = min(block + _BLOCK, len(out))
+            for column in range(0, wide, 64):
+                for row in range(block, stop, _ROWS):
+                    if not lower or column < row + _ROWS:
+                        _tile(out, source, row, column, depth, panels, 256)
+            for column in range(wide, n, _LANES):
+                for row in range(block, stop, _ROWS):
+                    if not lower or column < row + _ROWS:
+                        _tile(out, source, row, column, depth, panels, 64)
