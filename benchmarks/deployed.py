@@ -67,7 +67,11 @@ def load(client, recipe, options):
 
 def run(client, recipe, options):
     settings = SolverSettings(method=options.method, rounds=options.rounds)
-    start = {"warm": True, "parent": options.parent or "latest"} if options.night else {"parent": "none"}
+    start = (
+        {"warm": True, "parent": options.parent or "latest"}
+        if options.night
+        else {"parent": "none"}
+    )
     request = JobRequest(model=options.name, settings=settings, **start)
     planned_s = client.jobs.plan(request).seconds
     job = client.jobs.submit(request).job
@@ -171,7 +175,13 @@ def main():
     parser.add_argument("--parts", type=int, default=1)
     options = parser.parse_args()
     shape = int(options.rows), int(options.columns), options.row_length, options.popularity
-    recipe = Recipe(*shape, sites=options.sites, planted=options.planted, unevenness=options.unevenness, values=options.values)
+    recipe = Recipe(
+        *shape,
+        sites=options.sites,
+        planted=options.planted,
+        unevenness=options.unevenness,
+        values=options.values,
+    )
     started_s = time.perf_counter()
     with Client(options.profile) as client:
         result = commands[options.command](client, recipe, options)

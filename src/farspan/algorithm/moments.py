@@ -57,7 +57,7 @@ def strip_part(parts: Mapping[int, Arrays], strip: int, span: slice) -> Arrays:
     (shard, entries, columns of tally) and their arrays.
     """
     powers = np.zeros((span.stop - span.start, 3), np.int64)
-    sizes, fields = [], []
+    sizes, fields, loose = [], [], []
     for shard, (starts, items, values, whole) in parts.items():
         part = slice(*starts[strip : strip + 2].tolist())
         if values.dtype != np.int8:
@@ -66,7 +66,10 @@ def strip_part(parts: Mapping[int, Arrays], strip: int, span: slice) -> Arrays:
         elif len(whole):
             powers += whole[span]
         else:
-            add_powers(items[part], values[part], powers)
+            loose.append((items[part], values[part]))
+    if loose:
+        all_items, all_values = map(np.concatenate, zip(*loose, strict=True))
+        add_powers(all_items, all_values, powers)
     rest = [np.array(sizes), *map(np.concatenate, zip(*fields, strict=True))] if sizes else []
     return [_narrowest(powers), *rest]
 

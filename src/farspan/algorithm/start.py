@@ -146,9 +146,7 @@ async def _local_svd(rows: Rows, known: list[Block]) -> tuple[Block, list[Block]
     return product.strips, [z, product.scores]
 
 
-async def _whitening(
-    rows: Rows, number: int, known: list[Block], z: Block
-) -> tuple[Array, float]:
+async def _whitening(rows: Rows, number: int, known: list[Block], z: Block) -> tuple[Array, float]:
     """The mix of [known, z] that is orthonormal and orthogonal to `known`.
 
     Also the least variance within z's span.

@@ -24,7 +24,14 @@ CROSSING_KINDS = (  # a kind's position is its code on the wire, so only append
     "result",
     "start",
 )
-LOCAL_KINDS = ("local", "policy", "size", "whitening", "signs")  # these never leave their site
+LOCAL_KINDS = (
+    "local",
+    "policy",
+    "leader",
+    "size",
+    "whitening",
+    "signs",
+)  # these never leave their site
 KINDS = (*CROSSING_KINDS, *LOCAL_KINDS)
 MAX_MESSAGE_BYTES = 256 * 2**20
 MAX_NUMBER = 2**31 - 1

@@ -13,6 +13,7 @@ import numpy as np
 from farspan.arrays import Array
 from farspan.dataflow.parts import Parts
 from farspan.dataflow.site import Arrays, Site
+from farspan.kernels.matmul import add_inner, add_product
 
 Deferred = Callable[[], Array]
 """Array work whose inputs are at hand."""
@@ -67,29 +68,38 @@ def combine(parts: Sequence[Deferred], mix: Array, precise: bool = False) -> Arr
     done = 0
     for part in parts:
         a = part().astype(np.float64, copy=False) if precise else part()
-        own, done = mix[done : done + a.shape[1]].astype(a.dtype), done + a.shape[1]
-        if total is None:
-            total = a @ own
-            continue
-        for start in range(0, len(a), _CHUNK_ROWS):
-            total[start : start + _CHUNK_ROWS] += a[start : start + _CHUNK_ROWS] @ own
+        own, done = mix[done : done + a.shape[1]], done + a.shape[1]
+        total = np.zeros((len(a), mix.shape[1]), a.dtype) if total is None else total
+        if a.dtype == total.dtype == np.float32:
+            add_product(total, a, own)
+        else:
+            total += a @ own
     assert total is not None and done == len(mix)
     return total
 
 
 def inner(a: Array, b: Array, precise: bool = False) -> Array:
-    """a' b, in float64. `precise` also does the products in float64."""
-    dtype = np.float64 if precise else a.dtype
+    """a' b, in float64. `precise` also does the products in float64.
+
+    If `b` is `a`, only the lower triangle is sure to be filled.
+    """
     product = np.zeros((a.shape[1], b.shape[1]))
+    quick = not precise and a.dtype == b.dtype == np.float32
+    own = np.empty(product.shape, np.float32 if quick else np.float64)
     for start in range(0, len(a), _CHUNK_ROWS):
-        left = a[start : start + _CHUNK_ROWS].astype(dtype, copy=False)
-        right = left if b is a else b[start : start + _CHUNK_ROWS].astype(dtype, copy=False)
-        product += left.T @ right
+        left = a[start : start + _CHUNK_ROWS].astype(own.dtype, copy=False)
+        right = left if b is a else b[start : start + _CHUNK_ROWS].astype(own.dtype, copy=False)
+        if quick:
+            own.fill(0)
+            add_inner(own, left, right)
+        else:
+            np.matmul(left.T, right, out=own)
+        product += own
     return product
 
 
 def gram_rows(old: Sequence[Deferred], new: Sequence[Deferred], precise: bool) -> Array:
-    """[new]' [old, new], with zeros for the blocks above the diagonal."""
+    """[new]' [old, new], of which only what lies on and below the diagonal is right."""
     fresh = [part() for part in new]
     ends = np.cumsum([a.shape[1] for a in fresh])
     columns = [np.vstack([inner(a, b, precise) for a in fresh]) for b in (part() for part in old)]

@@ -56,9 +56,18 @@ def _tile(out: Array, a: Any, row: int, column: int, depth: int, panels: Array, 
     r0, r1, r2 = row, min(row + 1, last), min(row + 2, last)
     r3, r4, r5 = min(row + 3, last), min(row + 4, last), min(row + 5, last)
     left, place = n - column, column * _DEPTH
-    s0, s1 = load_first(out, r0 * n + column, size, left), load_first(out, r1 * n + column, size, left)
-    s2, s3 = load_first(out, r2 * n + column, size, left), load_first(out, r3 * n + column, size, left)
-    s4, s5 = load_first(out, r4 * n + column, size, left), load_first(out, r5 * n + column, size, left)
+    s0, s1 = (
+        load_first(out, r0 * n + column, size, left),
+        load_first(out, r1 * n + column, size, left),
+    )
+    s2, s3 = (
+        load_first(out, r2 * n + column, size, left),
+        load_first(out, r3 * n + column, size, left),
+    )
+    s4, s5 = (
+        load_first(out, r4 * n + column, size, left),
+        load_first(out, r5 * n + column, size, left),
+    )
     for ahead in range(_ROWS, 2 * _ROWS):
         for line in range(0, size // 4, _LANES):
             prefetch(out, (row + ahead) * n + column + line)

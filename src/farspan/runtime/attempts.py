@@ -17,7 +17,7 @@ from farspan.rows.service import RowService
 from farspan.runtime.calls import OPEN, Assignment
 from farspan.runtime.estimate import estimate
 from farspan.runtime.order import Order, Progress
-from farspan.runtime.placement import laggard
+from farspan.runtime.placement import laggard, spare_gateway
 from farspan.runtime.site import NodeSite
 from farspan.runtime.timeline import Timeline
 from farspan.sitelog.host import Host
@@ -71,24 +71,29 @@ class Attempts:
             pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
 
     async def _attempt(self, timeline: Timeline) -> Result:
-        site, program = await self._assemble(await self._pinned_policy(), timeline)
+        config = self._host.config
+        policy = await self._pinned("policy", msgspec.json.encode(config.policy))
+        first_leader = (await self._pinned("leader", config.node.encode())).decode()
+        site, program = await self._assemble(policy, first_leader, timeline)
         timeline.follow(site.waiting_on)
         solution, receipts = await first_of(program(), self._watch(site, timeline))
         blocks = [msgspec.msgpack.decode(receipt, type=StagedBlock) for receipt in receipts]
         return solution, sorted(blocks, key=lambda block: block.index)
 
-    async def _pinned_policy(self) -> bytes:
-        """The policy of the leader that began the job, noted before anything depends on it."""
-        config = self._host.config
-        note = MessageName("policy", 0, 0, config.site)
+    async def _pinned(self, kind: str, own: bytes) -> bytes:
+        """What the leader that began the job noted, before anything depended on it."""
+        note = MessageName(kind, 0, 0, self._host.config.site)
         if not await self._exchange.has(note):
-            await self._exchange.put(note, msgspec.json.encode(config.policy))
+            await self._exchange.put(note, own)
         return await self._exchange.read(note)
 
-    async def _assemble(self, policy: bytes, timeline: Timeline) -> tuple[NodeSite, Program]:
+    async def _assemble(
+        self, policy: bytes, first_leader: str, timeline: Timeline
+    ) -> tuple[NodeSite, Program]:
         """Open an attempt on every node that will take it."""
         log, members = self._host.log, self._host.log.members()
         threads = {n: log.node_info(n).threads for n in sorted(members) if log.has_joined(n)}
+        threads = spare_gateway(threads, first_leader)
         up = [node for node in log.live() if not members[node].draining] or log.live()
         while up:
             assignment = Assignment(

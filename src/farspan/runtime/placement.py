@@ -7,6 +7,7 @@ from statistics import median
 from farspan.algorithm.layout import deal
 from farspan.runtime.calls import Clock
 
+_GATEWAY_THREADS, _MANY_NODES = 2, 5
 _SLOW_RATIO = 2.0
 _BUSY_SHARE = 0.5  # a node that mostly waits is not what holds a job up
 _SLOW_MARGIN_S = 4.0  # moving work costs a replay, which a smaller lag does not repay
@@ -31,6 +32,17 @@ def place(units: Sequence[int], threads: Mapping[str, int], pace: Mapping[str, f
     takers = deal(len(moved), [threads[node] * (pace[node] == best) for node in up])
     placed |= {unit: up[taker] for unit, taker in zip(moved, takers, strict=True)}
     return [placed[unit] for unit in sorted(units)]
+
+
+def spare_gateway(threads: Mapping[str, int], gateway: str) -> dict[str, int]:
+    """Leave the gateway the threads that the links need, unless the others are few.
+
+    Name the job's first gateway: a later one keeps its share, since moving work costs more.
+    """
+    spared = dict(threads)
+    if gateway in threads and len(threads) >= _MANY_NODES:
+        spared[gateway] = max(1, threads[gateway] - _GATEWAY_THREADS)
+    return spared
 
 
 def laggard(clocks: Mapping[str, Clock], wall_s: float) -> tuple[str, float] | None:

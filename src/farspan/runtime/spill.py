@@ -12,6 +12,7 @@ import threading
 import weakref
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import IO, Any, NamedTuple
 
@@ -67,6 +68,8 @@ class Spill:
             if spare is None:
                 file.truncate(int(_HEADROOM * size_bytes))
                 spare = _File(file, mmap.mmap(file.fileno(), 0))
+                with suppress(OSError):  # on a virtual machine, small pages fill 7 times slower
+                    spare.mapped.madvise(mmap.MADV_HUGEPAGE)
         except OSError:
             spare = None  # the error's traceback must not keep a full disk full
             file.close()
