@@ -114,10 +114,17 @@ class Columns:
         spread = _power_of_two(8 * (levels - levels[-1]))
         return float(np.square((counts * spread).sum()) / (counts * spread * spread).sum())
 
+    def _top_levels(self) -> Array:
+        k = self._layout.k
+        return np.repeat(self._levels, np.minimum(self._counts, k))[-k:]
+
+    def kth_spread_exponent(self) -> int:
+        """About the logarithm to base 2 of the kth largest scaled spread of a column."""
+        return int(self._top_levels()[0]) // 2 + 2 * self.exponent
+
     def check_range(self, octaves: int) -> None:
         """Refuse columns whose scales differ by more than the arithmetic can resolve."""
-        k = self._layout.k
-        levels = np.repeat(self._levels, np.minimum(self._counts, k))[-k:]
+        k, levels = self._layout.k, self._top_levels()
         if len(levels) and levels[-1] - levels[0] > 2 * octaves:
             raise Refused(
                 f"the variance of column {int(self.level.argmax())} is about "

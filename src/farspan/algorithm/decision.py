@@ -16,8 +16,8 @@ from farspan.codec.matrices import FULL_BITS, Rounded, forms, rounded_gram
 from farspan.concurrency import both
 from farspan.dataflow.blocks import Deferred, gram_rows, parts_of
 from farspan.dataflow.messages import Channel, Message, arrays_of, exchange, whole
-from farspan.dataflow.parts import total
 from farspan.errors import BadInput
+from farspan.sums.strip_gram import StripGram
 
 _GRAM_BITS = 18
 _ANY = range(2**17)
@@ -90,19 +90,17 @@ class Consultations:
             parts = await parts_of([block.strips for block in [*old, *new]], strip)
             return partial(gram_rows, parts[: len(old)], parts[len(old) :], precise)
 
-        def encode(*sums: Array) -> bytes:
+        def encode(scatter_rows: Array, overlap_rows: Array) -> bytes:
             bits = FULL_BITS if precise else _GRAM_BITS
-            return pack(*(a for own in sums for a in rounded_gram(own + np.zeros(shape), bits)))
+            return pack(*rounded_gram(scatter_rows, bits), overlap_rows)
 
         async def send(_: int) -> bytes:
-            return await site.compute(encode, *await both(scatter(), overlap()))
+            return await site.compute(encode, *await both(scatter(), overlap.own()))
 
         def decide(messages: list[Message]) -> Decision:
-            sums = np.zeros((2, *shape))
-            for message in messages:
-                arrays = message.arrays(*forms(*shape), *forms(*shape))
-                sums += Rounded(*arrays[:3]).value(), Rounded(*arrays[3:]).value()
-            return self._decider.decide(*sums)
+            sites = [message.arrays(*forms(*shape), overlap.form) for message in messages]
+            scatter_rows = sum((Rounded(*own[:3]).value() for own in sites), np.zeros(shape))
+            return self._decider.decide(scatter_rows, overlap.add_up([own[3] for own in sites]))
 
         async def answer(_: int, __: list[Message]) -> bytes:
             for grams, work in self._asked[
@@ -114,7 +112,8 @@ class Consultations:
 
         scores = [block.scores for block in old], [block.scores for block in new]
         scatter = rows.gram(f"scatter {round}", *scores, precise)
-        overlap = total(site, f"overlap {round}", rows.owned_strips, overlap_term)
+        exponent = -FULL_BITS if precise else -_GRAM_BITS  # directions have about unit length
+        overlap = StripGram(site, f"overlap {round}", rows.split, overlap_term, shape, exponent)
         grams, answers = exchange(
             site, ("gram", "ritz"), round, whole(site, rows.coordinator), send, answer
         )

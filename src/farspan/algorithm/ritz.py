@@ -12,7 +12,7 @@ PLAIN_PROBES, WEIGHTED_PROBES = 32, 16  # a length comes out within 13% and 18%
 PROBES = PLAIN_PROBES + WEIGHTED_PROBES
 
 _INDEPENDENT = {False: 1e-3, True: 1e-4}  # the least new part of a unit vector, squared
-_SHORTEST_SQUARE = 1e-12
+_SHORTEST_SQUARE = {False: 1e-3, True: 1e-9}  # shorter basis vectors are not measured well enough
 _CHUNK = 256
 _MOST_CANCELLING = 30
 
@@ -52,7 +52,7 @@ class Spectrum(NamedTuple):
 def orthonormal(overlap: Array, precise: bool) -> Array:
     """The mix of B that is an orthonormal basis of it, less what is nearly dependent."""
     squares = np.diag(overlap)
-    scale = reciprocal(np.sqrt(np.where(squares > _SHORTEST_SQUARE, squares, 0)))
+    scale = reciprocal(np.sqrt(np.where(squares > _SHORTEST_SQUARE[precise], squares, 0)))
     mix = np.zeros((len(overlap), 0))
     for first in range(0, len(overlap), _CHUNK):
         span = slice(first, first + _CHUNK)

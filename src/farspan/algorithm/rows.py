@@ -63,7 +63,6 @@ class Rows:
         self.coordinator = job.coordinator
         self.split = split
         self.own_strips = [strip for strip, node in enumerate(split.holders) if node == site.node]
-        self.owned_strips = [s for s in self.own_strips if split.owners[s] == site.name]
         self.columns = columns
         self.count = count
         self.shard_holders = tiles.holders
@@ -155,16 +154,16 @@ class Rows:
     ) -> Callable[[], Awaitable[Array]]:
         """The site's `gram_rows` of some scores."""
 
-        async def term(shard: int) -> Deferred:
-            return partial(
-                gram_rows, await parts_of(old, shard), await parts_of(new, shard), precise
-            )
-
-        async def prepare() -> None:  # so that no block waits for another's strips
+        async def score_all() -> None:  # so that no block waits for another's strips
             shards = self._tiles.units
             await together(self.site.each(shards, block.part) for block in [*old, *new])
 
-        return total(self.site, name, self._tiles.units, term, before=prepare)
+        async def term(shard: int) -> Deferred:
+            await self.site.shared.run(("scored", name), score_all)
+            parts = await parts_of(old, shard), await parts_of(new, shard)
+            return partial(gram_rows, *parts, precise)
+
+        return total(self.site, name, self._tiles.units, term)
 
     def loadings(
         self, name: str, z: Block, rows: int, precision: Precision, factors: Array | None = None

@@ -1,6 +1,6 @@
 """The start: each site's truncated SVD, and their merge through one Gram matrix."""
 
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -13,12 +13,12 @@ from farspan.arrays import Array, reciprocal
 from farspan.codec import matrices
 from farspan.codec.exact import pack
 from farspan.codec.matrices import FULL_BITS, Rounded
-from farspan.concurrency import together
 from farspan.dataflow.blocks import Block, Deferred, combine, inner, mixed
 from farspan.dataflow.messages import Channel, Message, exchange, note, whole
 from farspan.dataflow.parts import Parts, total
 from farspan.dataflow.site import Address, Arrays
 from farspan.kernels.products import Narrow, narrow
+from farspan.sums.strip_gram import StripGram
 
 _NEGLIGIBLE = 1e-12  # share of the largest eigenvalue
 _MOST_CANCELLING = 1e4  # in a whitening, beyond which its Gram matrix needs float64
@@ -26,7 +26,7 @@ _MOST_CHANCE = 100  # a row's squared length over the weak eigenvalues, for coar
 _MERGE_BITS = 11
 _ITEMS_PER_DIRECTION, _GAIN_PER_PASS = 3000, 30  # that two passes cope with, and each further one
 _LOCAL_ERROR = 0.1
-_TREND_NOISE = 2**-6  # keeps that scout alive when the mean stands still
+_TREND_NOISE = 2**-3  # keeps that scout alive when the mean stands still
 _BYTE_RMS = 74
 
 
@@ -234,20 +234,17 @@ async def _merge(rows: Rows, summary: Block, old_means: Parts | None) -> tuple[D
         return lambda: inner(a := make(), a)
 
     async def send_gram(_: int) -> bytes:
-        await together(map(summaries.arrivals, owned))
-        own = await gram() + np.zeros((side, side))
-        return await site.compute(lambda: pack(*matrices.rounded_gram(own, bits)))
+        return await site.compute(pack, await gram.own())
 
     def solve(messages: list[Message]) -> bytes:
-        terms = (Rounded(*m.arrays(*matrices.forms(side, side))).value() for m in messages)
-        return _merged_mix(
-            matrices.mirrored(sum(terms, np.zeros((side, side)))), summary.width, rank, bits
-        )
+        joint = gram.add_up([message.arrays(gram.form)[0] for message in messages])
+        return _merged_mix(matrices.mirrored(joint), summary.width, rank, bits)
 
     summaries = Channel(site, "summary", 0, split)
     summaries.send_to_owners(send_summary)
-    owned = [strip for strip, owner in enumerate(split.owners) if owner == site.name]
-    gram = total(site, "merge", rows.owned_strips, term, limbs=2)
+    summaries.prefetch()
+    exponent = rows.columns.kth_spread_exponent() - bits - len(site.sites).bit_length()
+    gram = StripGram(site, "merge", split, term, (side, side), exponent)
     kinds, coordinator = ("merge", "mix"), whole(site, rows.coordinator)
     _, answer = exchange(
         site, kinds, 0, coordinator, send_gram, lambda _, m: site.compute(solve, m)
@@ -264,7 +261,7 @@ async def _merge(rows: Rows, summary: Block, old_means: Parts | None) -> tuple[D
         summaries.drop([strip])
         return payload
 
-    def fill(strip: int, message: Message, old_mean: Array | None) -> Array:
+    def fill(strip: int, message: Message, scout: Deferred | None) -> Array:
         """Noise fills the scouts, and whatever the summaries' rank leaves empty."""
         columns, scale = rows.columns, rows.columns.item_scale(strip)
         a = np.empty((len(scale), width), rows.float_type)
@@ -272,14 +269,14 @@ async def _merge(rows: Rows, summary: Block, old_means: Parts | None) -> tuple[D
         size = 1 / (_BYTE_RMS * columns.item_scale_rms * np.sqrt(columns.used_count))
         noise = random_bytes((len(a), int(blank.sum())), layout.settings.seed, 1, strip)
         a[:, blank] = noise * (scale * size)[:, None]
-        if old_mean is not None:
-            a[:, -1] = _trend(rows, strip, old_mean) + _TREND_NOISE * a[:, -1]
+        if scout is not None:
+            a[:, -1] = scout() + _TREND_NOISE * a[:, -1]
         return a
 
     async def start(strip: int) -> Deferred:
-        old_mean = (await old_means(strip))[0] if old_means else None
-        return partial(fill, strip, await starts.read(strip), old_mean)
+        return partial(fill, strip, await starts.read(strip), await trend(strip) if trend else None)
 
+    trend = _trend(rows, old_means) if old_means else None
     blank = np.r_[~mix.any(axis=0), np.ones(layout.scouts, bool)]
     starts = Channel(site, "start", 0, split)
     starts.send_to_all(send_start, summaries)
@@ -300,12 +297,26 @@ def _merged_mix(gram: Array, each: int, rank: int, bits: int) -> bytes:
     return pack(*rounded, np.array(room, np.float64))
 
 
-def _trend(rows: Rows, strip: int, old_mean: Array) -> Array:
-    """The mean's move since the parent version, where one scout starts.
+def _trend(rows: Rows, old_means: Parts) -> Callable[[int], Awaitable[Deferred]]:
+    """The direction of the mean's move since the parent version, where one scout starts.
 
     A trend too thin to show at any one site still moves the federation's mean.
     """
-    columns, span = rows.columns, rows.layout.span(strip)
-    move = np.ldexp(columns.mean[span] - old_mean, columns.exponent) * np.sqrt(columns.rows)
-    scout: Array = np.clip(move, -1, 1) * columns.used[span]
-    return scout
+    columns = rows.columns
+
+    def move(strip: int, old_mean: Array) -> Array:
+        span = rows.layout.span(strip)
+        scaled: Array = (columns.mean[span] - old_mean) * (columns.scale * np.sqrt(columns.rows))
+        scaled[~columns.used[span]] = 0
+        return scaled.clip(-1, 1)
+
+    async def term(strip: int) -> Deferred:
+        (old_mean,) = await old_means(strip)
+        return lambda: np.square(move(strip, old_mean)).sum(keepdims=True)
+
+    async def part(strip: int) -> Deferred:
+        (old_mean,), length = await old_means(strip), np.sqrt(await square())
+        return lambda: move(strip, old_mean) * reciprocal(length)
+
+    square = total(rows.site, "trend", rows.own_strips, term)
+    return part

@@ -9,18 +9,29 @@ from farspan.arrays import Array, reciprocal
 FULL_BITS = 48
 
 
+def fold(integers: Array) -> Array:
+    """Signed integers as unsigned ones whose high bytes are zero, which compress well."""
+    folded: Array = ((integers << 1) ^ (integers >> 63)).view(np.uint64)
+    return folded
+
+
+def unfold(folded: Array) -> Array:
+    """The inverse of `fold`."""
+    integers: Array = (folded >> np.uint64(1)).view(np.int64) ^ -(folded.view(np.int64) & 1)
+    return integers
+
+
 class Rounded(NamedTuple):
     """The matrix integers[i, j] * 2 ** (row_exponents[i] + column_exponents[j])."""
 
     row_exponents: Array  # int16
     column_exponents: Array  # int16
-    folded: Array  # the integers, as uint64 with the sign in the lowest bit, which compress well
+    folded: Array  # the integers, as `fold` leaves them
 
     def value(self) -> Array:
         """The float64 matrix."""
-        integers = (self.folded >> np.uint64(1)).view(np.int64) ^ -(self.folded.view(np.int64) & 1)
         exponents = self.row_exponents.astype(np.int32)[:, None] + self.column_exponents
-        matrix: Array = np.ldexp(integers.astype(np.float64), exponents)
+        matrix: Array = np.ldexp(unfold(self.folded).astype(np.float64), exponents)
         return matrix
 
 
@@ -38,8 +49,7 @@ def rounded(matrix: Array, row_steps: Array, column_steps: Array) -> Rounded:
     peaks = abs(np.ldexp(matrix, -rows[:, None])).max(axis=0, initial=0)
     columns = np.frexp(np.maximum(column_steps, np.ldexp(peaks, -FULL_BITS)))[1] - 1
     integers = np.rint(np.ldexp(matrix, -rows[:, None] - columns)).astype(np.int64)
-    folded = ((integers << 1) ^ (integers >> 63)).view(np.uint64)
-    return Rounded(rows.astype(np.int16), columns.astype(np.int16), folded)
+    return Rounded(rows.astype(np.int16), columns.astype(np.int16), fold(integers))
 
 
 def rounded_gram(rows: Array, bits: int) -> Rounded:

@@ -8,7 +8,8 @@ import numpy as np
 
 from farspan.arrays import Array
 
-_LIMB = float(2**44)
+LIMB_BITS = 44
+_LIMB = float(2**LIMB_BITS)
 
 
 def to_limbs(x: Array, limbs: int) -> Array:
@@ -16,7 +17,8 @@ def to_limbs(x: Array, limbs: int) -> Array:
     out, rest = np.empty((limbs, *x.shape), np.int64), x.astype(np.float64)
     for limb in range(limbs):
         out[limb] = whole = np.rint(rest)
-        rest = (rest - whole) * _LIMB
+        rest -= whole
+        rest *= _LIMB
     return out
 
 

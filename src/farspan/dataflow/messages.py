@@ -123,6 +123,15 @@ class Channel:
         send = self._sender(make)
         self._for_each_part(lambda part: send(part, ()))
 
+    def prefetch(self) -> None:
+        """Pull all sites' messages for the parts that this site owns, before anyone reads them."""
+
+        async def one(part: int) -> None:
+            if self.split.owners[part] == self._site.name:
+                await self.arrivals(part)
+
+        self._for_each_part(one)
+
     async def arrivals(self, part: int) -> None:
         """At the leader: wait until every site's message for a part is here."""
         await together(self._site.arrival(self._address(part, s)) for s in self._site.sites)

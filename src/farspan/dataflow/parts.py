@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
-from typing import Any
 
 import numpy as np
 
@@ -73,19 +72,34 @@ def on_every_node(site: Site, name: str, make: Make) -> Callable[[int], Awaitabl
     return lambda unit: together(site.ask(node, name, unit) for node in site.nodes)
 
 
+Term = Callable[[int], Awaitable[Callable[[], Array]]]
+"""Fetches a unit's inputs, and returns the work that makes its term of a sum."""
+
+
 def total(
-    site: Site,
-    name: str,
-    units: list[int],
-    term: Callable[[int], Awaitable[Callable[[], Array]]],
-    limbs: int = 3,
-    before: Callable[[], Awaitable[Any]] | None = None,
+    site: Site, name: str, units: list[int], term: Term, limbs: int = 3
 ) -> Callable[[], Awaitable[Array]]:
     """The site's float64 sum of one small term for each unit, the same wherever those are.
 
-    `units` are this node's. `term` fetches a unit's inputs and returns the work on them. If no
-    node has a unit, the sum is a scalar 0.
+    `units` are this node's. If no node has a unit, the sum is a scalar 0.
     """
+    summed = total_limbs(site, f"limbs of {name}", units, term, limbs)
+
+    async def convert(_: int) -> Arrays:
+        return [await site.compute(from_limbs, await summed())]
+
+    async def value() -> Array:
+        copy: Arrays = await site.shared.run(f"copy of {name}", lambda: whole(0), not site.leads)
+        return copy[0]
+
+    whole = Parts(site, name, [site.leader], convert)
+    return value
+
+
+def total_limbs(
+    site: Site, name: str, units: list[int], term: Term, limbs: int
+) -> Callable[[], Awaitable[Array]]:
+    """`total`, before its limbs become a float."""
 
     async def on_this_node(_: int) -> Arrays:
         sums: list[Array] = []  # one for each task that runs at once
@@ -98,19 +112,12 @@ def total(
             work = await term(unit)
             sums.append(await site.compute(add, work, sums.pop() if sums else None))
 
-        if before is not None:
-            await before()
         await site.each(units, one)
         return [await site.compute(sum, sums[1:], sums[0])] if sums else []
 
-    async def on_leader(_: int) -> Arrays:
-        sums = [own for reply in await by_node(0) for own in reply] or [np.zeros(1, np.int64)]
-        return [await site.compute(lambda: from_limbs(sum(sums[1:], sums[0])))]
-
     async def value() -> Array:
-        copy: Arrays = await site.shared.run(f"copy of {name}", lambda: whole(0), not site.leads)
-        return copy[0]
+        sums = [own for reply in await by_node(0) for own in reply] or [np.zeros(1, np.int64)]
+        return await site.compute(lambda: sum(sums[1:], sums[0]))
 
-    by_node = on_every_node(site, f"{name} by node", on_this_node)
-    whole = Parts(site, name, [site.leader], on_leader)
+    by_node = on_every_node(site, name, on_this_node)
     return value

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from farspan.kernels import dense, products, rows, tally
+from farspan.kernels import dense, matmul, products, rows, tally
 
 _SIDE = 64
 _WIDTHS = (16, 32, 64, 96, 128, 256)
@@ -35,5 +35,6 @@ def compile_passes() -> None:
     tally.add_powers(items, moved, np.zeros((_SIDE, 3), np.int64))
     tally.tally(items, ones, _SIDE)
     rows.rewrite((np.arange(2), row, ones), row[:0], row[:0], ones[:0], 1.0, np.float32)
+    matmul.add_product(np.zeros((_SIDE, 1), np.float32), ones[:, None], ones[:1, None])
     dense.column_squares(ones[:, None], ones)
     dense.rescale(row[:, None], ones, ones[:1], ones, ones[:1])

@@ -91,6 +91,7 @@ def fit(
     policy: Policy = OPEN_POLICY,
     parent: Result | None = None,
     warm: bool = False,
+    shares: list[int] | None = None,
     threads: int = 0,
 ) -> Result:
     """Each matrix is one site's rows."""
@@ -101,7 +102,7 @@ def fit(
         columns=matrices[0].shape[1],
         policy=policy,
         coordinator=names[0],
-        shares=[1] * len(names),
+        shares=shares or [1] * len(names),
         has_parent=parent is not None,
         warm=warm,
     )
