@@ -147,7 +147,10 @@ def fit(runs):
 
 def measure(recipe, k, nodes):
     speed = peak_speed(0.2)
-    with tempfile.TemporaryDirectory() as folder, Federation(folder, recipe.sites, nodes) as sites:
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        Federation(folder, recipe.sites, nodes, policy="open") as sites,
+    ):
         home, request = load(sites, recipe, k), JobRequest(model="m")
         planned_s = home.jobs.plan(request).seconds
         status = home.jobs.wait(home.jobs.submit(request).job)

@@ -91,7 +91,7 @@ def run(client, recipe, options):
         "rounds": manifest.solution.rounds,
         "bits_per_entry": 8 * status.wan_bytes / ((recipe.sites - 1) * recipe.columns * options.k),
         "missed_estimate": manifest.solution.quality.missed_estimate,
-        "privacy_cost": getattr(manifest.solution.quality, "privacy_cost", None),
+        "privacy_cost": manifest.solution.quality.privacy_cost,
         "first_block": manifest.digests[0][:16],
         "coordinator": manifest.coordinator,
     }

@@ -119,7 +119,7 @@ def main() -> None:
     options = parser.parse_args()
     with (
         tempfile.TemporaryDirectory() as folder,
-        Federation(folder, options.sites, threads=1) as federation,
+        Federation(folder, options.sites, policy="open", threads=1) as federation,
     ):
         load(federation, Recipe(options.rows, options.columns, sites=options.sites), options.k)
         settings, home = SolverSettings(rounds=options.rounds), federation.sites[0]

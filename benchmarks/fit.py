@@ -77,12 +77,12 @@ def exact_answer(files, matrices, k, centre=True):
 
 
 def judge(files, out, manifest):
-    """Against the exact answer. What the shield reports as its cost comes on top of the loss."""
+    """Against the exact answer. What privacy reports as its cost comes on top of the loss."""
     settings, k = manifest["settings"], manifest["k"]
     matrices = [scipy.sparse.load_npz(file) for file in files]
     truth = exact_answer(files, matrices, k, settings["centre"])
     result = [np.load(out / f"{name}.npy") for name in ("components", "explained_variance", "mean")]
-    loss = settings["loss"] + manifest["quality"]["shield_cost"]
+    loss = settings["loss"] + manifest["quality"]["privacy_cost"]
     return check(matrices, *result, truth, centre=settings["centre"], loss=loss)
 
 

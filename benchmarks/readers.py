@@ -121,7 +121,7 @@ def load(federation, columns, k):
     rng, rows, length = np.random.default_rng(1), 4 * k + 1000, 1000
     clients = [Client(federation.connect(site)) for site in federation.sites]
     clients[0].rows.create_dataset("rows", columns=columns)
-    clients[0].jobs.create_model(ModelSpec(name=MODEL, dataset="rows", k=k))
+    clients[0].jobs.create_model(ModelSpec(name=MODEL, dataset="rows", k=k, max_privacy_cost=1))
     clients[0].jobs.wait_declared(MODEL)
     for client in clients:
         indices, values = rng.integers(columns, size=rows * length), np.ones(rows * length)

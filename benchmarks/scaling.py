@@ -98,7 +98,7 @@ class Trial:
         if centre not in self._digests and not self._options.no_check:
             rows, truth = exact_answer(self._recipe, self._options.k, centre)
             result = model.components_, model.explained_variance_, model.mean_
-            loss = SolverSettings().loss + model.manifest.solution.quality.shield_cost
+            loss = SolverSettings().loss + model.manifest.solution.quality.privacy_cost
             if not (accuracy := check(rows, *result, truth, centre=centre, loss=loss)).passes:
                 sys.exit(str(accuracy))
         if model.manifest.digests != self._digests.setdefault(centre, model.manifest.digests):
@@ -113,7 +113,7 @@ def _peak_mib(pid):
 def loaded(recipe, options, nodes=3):
     with (
         tempfile.TemporaryDirectory() as folder,
-        Federation(folder, recipe.sites, nodes, threads=options.threads) as sites,
+        Federation(folder, recipe.sites, nodes, policy="open", threads=options.threads) as sites,
     ):
         yield Trial(sites, recipe, options)
 

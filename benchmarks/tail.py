@@ -2,7 +2,7 @@
 
     python benchmarks/tail.py [-k 64] [--data FILE.npz | --rows N --columns N --popularity equal]
 
-One job runs on six sites, with the open policy unless `--policy default` is given. Its answer is
+One job runs on six sites, with the open policy unless `--policy private` is given. Its answer is
 compared with exact PCA in two ways: recall@20 of entries held out from sampled rows, and each
 item's loadings after the rotation that fits the two answers best. An exchange of directions at the
 kth eigenvalue counts as error there.
@@ -23,7 +23,7 @@ from farspan.jobs.api import JobRequest
 from farspan.report.accuracy import check, exact_pca
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
-from farspan.specs import ModelSpec, Policy
+from farspan.specs import ModelSpec
 
 NAME = "benchmark"
 SITES = 6
@@ -59,7 +59,7 @@ class Sites:
         self._batches = 0
         self._home = self._clients[0]
         self._home.rows.create_dataset(NAME, columns=columns)
-        self._home.jobs.create_model(ModelSpec(name=NAME, dataset=NAME, k=k))
+        self._home.jobs.create_model(ModelSpec(name=NAME, dataset=NAME, k=k, max_privacy_cost=1))
         self._home.jobs.wait_declared(NAME)
 
     def put(self, site, keys, rows):
@@ -133,12 +133,11 @@ def loading_errors(components, exact):
 def main():
     parser = data_options(__doc__)
     parser.add_argument("--users", type=int, default=1000, help="sampled at each site for recall")
-    parser.add_argument("--policy", choices=["open", "default"], default="open")
+    parser.add_argument("--policy", choices=["open", "private"], default="open")
     options, rng = parser.parse_args(), np.random.default_rng(0)
     pairs = (hold_out(rows, options.users, rng) for rows in site_rows(options))
     matrices, samples = zip(*pairs, strict=True)
-    policy = Policy() if options.policy == "default" else "open"
-    with loaded(matrices, options.k, policy=policy) as sites:
+    with loaded(matrices, options.k, policy=options.policy) as sites:
         model = sites.fit("job")[1]
         components, variances, mean = model.components_, model.explained_variance_, model.mean_
 

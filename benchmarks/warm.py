@@ -4,7 +4,7 @@
 
 After a first version, a share of each site's rows is replaced by rows not seen before. With
 --trend, half of those also take up some rare items, a direction with about that many times the
-kth variance. Both jobs are checked against exact PCA, with the shield off so that it can be.
+kth variance. Both jobs are checked against exact PCA, under the open policy so that it can be.
 """
 
 import numpy as np

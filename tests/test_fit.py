@@ -1,6 +1,7 @@
 """`farspan fit` and `farspan demo`, run as a user runs them."""
 
 import json
+import re
 import signal
 import subprocess
 import sys
@@ -119,21 +120,16 @@ def test_a_lost_node_changes_nothing(reference, files, tmp_path):
     assert same_bits(result(tmp_path), result(reference))
 
 
-def test_a_refusal_names_the_file_and_row_and_writes_nothing(files, matrices, tmp_path):
-    with_bot = matrices[1].tolil()
-    with_bot[17, :40] = 1e4
-    sp.save_npz(tmp_path / "bot.npz", with_bot.tocsr())
-    out = tmp_path / "out"
-    done = farspan("fit", "-k", 5, "--out", out, "--wan", "none", files[0], tmp_path / "bot.npz")
-    assert done.returncode == 3 and not out.exists()
-    assert "has the key '17'" in done.stderr and f"boston holds {tmp_path}/bot.npz" in done.stderr
-    assert "--policy open" in done.stderr
+def test_a_dear_job_is_refused_and_the_way_on_repeats_its_bits(files, matrices, tmp_path):
+    out, private = tmp_path / "out", ["--policy", "private", "--wan", "none", *files]
+    done = farspan("fit", "-k", 5, "--out", out, *private)
+    assert done.returncode == 3 and not out.exists() and "--policy open" in done.stderr
+    figure, enough = re.search(r"about (\S+)% .* --max-privacy-cost (\S+)", done.stderr).groups()
 
-
-def test_one_setting_of_the_policy_can_be_changed(files, tmp_path):
-    strict = "--policy", "open", "--policy", "min_rows_per_direction=1000"
-    done = farspan("fit", "-k", 5, "--out", tmp_path, "--wan", "none", *strict, *files[:2])
-    assert done.returncode == 3 and "fewer than the 13000 non-empty rows" in done.stderr
+    accepted = fit(out, "--max-privacy-cost", enough, *private)
+    cost = json.loads((out / "manifest.json").read_text())["quality"]["privacy_cost"]
+    assert f"{100 * cost:.2f}" == figure and check(matrices, *accepted, privacy_cost=cost).passes
+    assert same_bits(fit(tmp_path, "--max-privacy-cost", 1, "--nodes", 4, *private), accepted)
 
 
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
@@ -189,9 +185,9 @@ main()
         (["-k", 5, "--cap", "lots"], "not a size"),
         (["-k", 5, "--coordinator", 4], "from 1 to 3"),
         (["-k", 5, "--nodes", 2], "from 3 to 64"),
-        (["-k", 5, "--policy", "shields=false"], "shield, short_row_entries"),
-        (["-k", 5, "--policy", "shield=off"], "shield is 'off'"),
-        (["-k", 5, "--policy", "max_row_cosine=2"], "max_row_cosine is 2"),
+        (["-k", 5, "--policy", "shield=false"], "no longer has settings (shield=false)"),
+        (["-k", 5, "--policy", "shut"], "one of private, masked, open"),
+        (["-k", 5, "--max-privacy-cost", -1], "max_privacy_cost is -1"),
         (["-k", 5, "--out", f"{__file__}/out"], "cannot write the result"),
         (["-k", 5, "missing.npz"], "missing.npz does not exist"),
     ],

@@ -5,14 +5,14 @@ import datetime
 import math
 import os
 from pathlib import Path
-from typing import Annotated, Any, Literal, TypeVar, get_args, get_origin
+from typing import Annotated, Any, TypeVar, get_args, get_origin
 
 import msgspec
 from msgspec import Meta, Struct
 
 from farspan import cgroups
 from farspan.errors import BadInput
-from farspan.specs import MAX_SITES, OPEN_POLICY, Name, Policy, Spec, plain_words
+from farspan.specs import MAX_SITES, Name, Policy, Spec, old_policy_words, plain_words
 
 FORMAT_VERSION = 1
 COPIES = 2  # the nodes that hold each file of rows, block, message and line of the ledger
@@ -57,7 +57,8 @@ class SiteEntry(Spec, frozen=True, kw_only=True):
     """One site. Other sites read only its addresses and its certificate."""
 
     nodes: Annotated[dict[Name, NodeEntry], Meta(min_length=MIN_NODES, max_length=MAX_NODES)]
-    policy: Policy | Literal["open"] = Policy()
+    policy: Policy = "private"
+    rehearsal_seed: int | None = None  # replaces the site's secret, and so voids its privacy
     limits: Limits = Limits()
     threads: Positive | None = None  # default: every core that the process may use
     memory_bytes: Positive | None = None  # default: half of the memory that it may use
@@ -82,6 +83,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     threads: int
     memory_bytes: int
     policy: Policy
+    rehearsal_seed: int | None
     limits: Limits
     keep_versions: int
     version_lease_s: float
@@ -143,7 +145,8 @@ class FederationConfig(Spec, frozen=True, kw_only=True):
             ca_files={name: self.ca_file(folder, name) for name in self.sites},
             threads=entry.threads or home.threads or usable_cores(),
             memory_bytes=entry.memory_bytes or home.memory_bytes or machine_memory_bytes() // 2,
-            policy=OPEN_POLICY if home.policy == "open" else home.policy,
+            policy=home.policy,
+            rehearsal_seed=home.rehearsal_seed,
             limits=home.limits,
             keep_versions=home.keep_versions,
             version_lease_s=home.version_lease_s,
@@ -176,12 +179,20 @@ def read_file(path: Path, kind: type[T]) -> T:
         version = _convert(fields, _Versioned).version
         if version != FORMAT_VERSION:
             raise BadInput(f"it has version {version}; this release reads {FORMAT_VERSION}")
+        _reject_old_policies(fields)
         value: T = _convert(fields, kind)
         return value
     except OSError as error:
         raise BadInput(f"cannot read {path}: {error.strerror}") from error
     except (BadInput, msgspec.DecodeError, UnicodeDecodeError) as error:
         raise BadInput(f"{path}: {error}") from error
+
+
+def _reject_old_policies(fields: dict[str, Any]) -> None:
+    sites = fields.get("sites")
+    for name, site in sites.items() if isinstance(sites, dict) else ():
+        if isinstance(site, dict) and isinstance(settings := site.get("policy"), dict):
+            raise BadInput(f"sites.{name}.policy: {old_policy_words(settings)}")
 
 
 def _convert(value: Any, kind: Any, where: str = "") -> Any:

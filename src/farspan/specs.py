@@ -1,5 +1,6 @@
 """What users ask for and what they get back: the types that every layer shares."""
 
+from collections.abc import Iterable
 from datetime import date
 from typing import Annotated, Literal
 
@@ -8,6 +9,7 @@ from msgspec import Meta, Struct
 MAX_COLUMNS = 2**26
 MAX_COMPONENTS = 1024
 MAX_SITES = 12
+MAX_PRIVACY_COST = 0.01  # unless a model accepts more
 
 _NAME_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z"
 
@@ -35,33 +37,19 @@ class Weighting(Spec, frozen=True, kw_only=True):
     max_norm: Annotated[float, Meta(gt=0)] = 1.0  # the length that "clip" shortens rows to
 
 
-class Policy(Spec, frozen=True, kw_only=True):
-    """A site's own guards. It comes from the site's configuration, never from a job."""
+Policy = Literal["private", "masked", "open"]
+"""A site's own choice, from its configuration. "masked" is private, and always masks its sums."""
 
-    shorten_long_rows: bool = True
-    max_row_cosine: Annotated[float, Meta(gt=0, le=1)] | None = 0.99
-    min_rows_per_direction: Annotated[float, Meta(ge=0, le=1e9)] = 1.5
-    refuse_thin_scatter: bool = True
-    refuse_linked_rows: bool = True
-    min_changed_rows: Annotated[int, Meta(ge=0, le=200)] = 10
-    max_rounds: Annotated[int, Meta(ge=0)] | None = 100
-    shield: bool = True
-    short_row_entries: Annotated[int, Meta(ge=0)] = 24
-    cheap_row_share: Annotated[float, Meta(ge=0, le=1)] = 0.005
-    min_support: Annotated[int, Meta(ge=0)] = 0
-    max_shield_cost: Annotated[float, Meta(ge=0)] = 0.015
+Share = Annotated[float, Meta(ge=0)]
 
 
-OPEN_POLICY = Policy(
-    shorten_long_rows=False,
-    max_row_cosine=None,
-    min_rows_per_direction=0,
-    refuse_thin_scatter=False,
-    refuse_linked_rows=False,
-    min_changed_rows=0,
-    max_rounds=None,
-    shield=False,
-)
+def old_policy_words(settings: Iterable[str]) -> str:
+    """The upgrade step for a policy of release 0.1.0."""
+    return (
+        f"a policy no longer has settings ({', '.join(settings) or 'an empty table'}). Remove "
+        'them and choose "private", the default, or "open". A model\'s max_privacy_cost takes the '
+        "place of max_shield_cost"
+    )
 
 
 class ModelSpec(Spec, frozen=True, kw_only=True):
@@ -71,6 +59,7 @@ class ModelSpec(Spec, frozen=True, kw_only=True):
     dataset: Name
     k: Annotated[int, Meta(ge=1, le=MAX_COMPONENTS)]
     weighting: Weighting = Weighting()
+    max_privacy_cost: Share = MAX_PRIVACY_COST  # of exact PCA's variance; 1 accepts any cost
 
 
 class SolverSettings(Spec, frozen=True, kw_only=True):
@@ -81,6 +70,7 @@ class SolverSettings(Spec, frozen=True, kw_only=True):
     rounds: Annotated[int, Meta(ge=0, le=1000)] | None = None  # fixed; waives the contract
     loss: Annotated[float, Meta(ge=1e-6, le=0.1)] = 1e-3  # share of the best variance to miss
     centre: bool = True
+    max_privacy_cost: Share | None = None  # for this job, in place of the model's
 
 
 class Cut(Struct, frozen=True):
@@ -99,13 +89,15 @@ class Quality(Struct, frozen=True, kw_only=True):
     missed_estimate: float | None  # share of the best possible captured variance, if known
     residuals: list[float]  # per component, |Cw - theta w| / theta when last measured
     history: list[float]  # captured share of the total variance after each round
-    shield_entries: int = 0  # entries that the shield kept out of the rounds
-    shield_cost: float = 0.0  # estimated share of captured variance that this cost
+    privacy_cost: float = 0.0  # the share that bounding and noise cost on top, estimated high
+    shield_entries: int = 0  # these two are only set in versions of release 0.1.0
+    shield_cost: float = 0.0
 
     @property
     def missed_in_all(self) -> float | None:
         """The estimate with privacy's cost on top."""
-        return None if self.missed_estimate is None else self.missed_estimate + self.shield_cost
+        cost = self.privacy_cost + self.shield_cost
+        return None if self.missed_estimate is None else self.missed_estimate + cost
 
 
 class Solution(Struct, frozen=True, kw_only=True):

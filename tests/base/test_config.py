@@ -3,12 +3,10 @@ import pytest
 from farspan import cgroups
 from farspan.config import load_node, split_address, usable_cores
 from farspan.errors import BadInput
-from farspan.specs import OPEN_POLICY
 
 TEXT = """
 [sites.eu]
 threads = 4
-policy = { min_support = 3 }
 routes.us.n1 = "relay.example:1"
 nodes.n0 = { address = "eu0.example:7400", threads = 2, data_dir = "/srv/n0", listen = "[::]:7400" }
 nodes.n1.address = "eu1.example:7400"
@@ -38,8 +36,8 @@ def test_a_node_overrides_its_site(load, tmp_path):
     assert split_address(first.listen) == ("::", 7400)
     assert first.peers["us"]["n1"] == "relay.example:1"
     assert foreign.nodes["n1"] == "us1.example:7400"
-    assert first.policy.min_support == 3 and first.policy.shield
-    assert foreign.policy == OPEN_POLICY and not first.failpoints
+    assert first.policy == "private"
+    assert foreign.policy == "open" and not first.failpoints
 
 
 @pytest.mark.parametrize(
@@ -55,7 +53,12 @@ def test_a_node_overrides_its_site(load, tmp_path):
         ("routes.us.n1", "routes.uk.n1", "uk/n1"),
         ("[sites.us]", '[sites."../us"]', "sites.../us: a name has"),
         ("relay.example:1", "relay", "sites.eu.routes.us.n1: an address"),
-        ('"open"', "{ shut = 1 }", "sites.us.policy: .*`shut`"),
+        ('"open"', '"shut"', "sites.us.policy: .*'shut'"),
+        (
+            '"open"',
+            "{ min_support = 3 }",
+            r'sites.us.policy: .*\(min_support\). Remove .*"private"',
+        ),
         ("[sites.eu]", "version = 2\nnovelty = 1\n[sites.eu]", "version 2; this release reads 1"),
     ],
 )

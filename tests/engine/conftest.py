@@ -7,9 +7,3 @@ from farspan.sim.federation import Federation
 def open_sites(tmp_path_factory):
     with Federation(tmp_path_factory.mktemp("open"), 3, wan=None, policy="open") as federation:
         yield federation
-
-
-@pytest.fixture(scope="module")
-def guarded_sites(tmp_path_factory):
-    with Federation(tmp_path_factory.mktemp("guarded"), 3, wan=None) as federation:
-        yield federation

@@ -24,7 +24,13 @@ class Run:
         home = self.clients[0]
         home.rows.create_dataset(self.name, columns=self.matrices[0].shape[1])
         home.jobs.create_model(
-            ModelSpec(name=self.name, dataset=self.name, k=k, weighting=weighting or Weighting())
+            ModelSpec(
+                name=self.name,
+                dataset=self.name,
+                k=k,
+                weighting=weighting or Weighting(),
+                max_privacy_cost=1,
+            )
         )
         home.jobs.wait_declared(self.name)
         for site, matrix in enumerate(self.matrices):

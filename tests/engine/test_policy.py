@@ -8,13 +8,13 @@ import pytest
 from farspan.errors import Refused
 from farspan.failpoints import Trap
 from farspan.sim.federation import Federation
-from farspan.specs import Policy, SolverSettings
+from farspan.specs import SolverSettings
 from tests.engine.harness import Run, split, tastes
 
 
 @pytest.fixture
 def fed(tmp_path):
-    with Federation(tmp_path, ["a", "b"], wan=None, policy=Policy(max_rounds=3)) as federation:
+    with Federation(tmp_path, ["a", "b"], wan=None, policy="open") as federation:
         yield federation
 
 
@@ -24,7 +24,7 @@ def new_run(fed):
 
 def change_policy(fed):
     config = json.loads(fed.layout.config_file.read_text())
-    config["sites"]["b"]["policy"]["min_support"] = 2
+    config["sites"]["b"]["policy"] = "private"
     fed.layout.config_file.write_text(json.dumps(config))
 
 
@@ -51,4 +51,5 @@ def test_a_job_does_not_go_on_under_a_new_policy_but_the_next_one_runs(fed):
     with pytest.raises(Refused, match=r"site b: node n\d has another policy"):
         run.wait(job)
     fed.wait_ready()
-    assert run.fit(SolverSettings(rounds=3)).manifest.solution.rounds == 3
+    solution = run.fit(SolverSettings(rounds=3, max_privacy_cost=1)).manifest.solution
+    assert solution.rounds == 3 and solution.quality.privacy_cost > 0

@@ -13,22 +13,24 @@ MATRICES = split(tastes(30_000, 6000), (0.6, 0.3, 0.1))
 
 
 @pytest.fixture(scope="module")
-def reference(guarded_sites):
-    model = Run(guarded_sites, MATRICES, 24).fit()
+def reference(open_sites):
+    model = Run(open_sites, MATRICES, 24).fit()
     assert model.components_.any() and model.mean_.any()
     return model
 
 
-def test_coordinator_and_ingest_order_do_not_matter_but_the_seed_does(guarded_sites, reference):
-    run = Run(guarded_sites, MATRICES, 24, pieces=5)
+def test_coordinator_and_ingest_order_do_not_matter_but_the_seed_does(open_sites, reference):
+    run = Run(open_sites, MATRICES, 24, pieces=5)
     run.put(0, range(18_000), MATRICES[0])  # replaces every row by itself
-    for site in guarded_sites.sites:
+    for site in open_sites.sites:
         assert same_bits(run.fit(coordinator=site), reference)
     assert not same_bits(run.fit(SolverSettings(seed=1)), reference)
 
 
 def test_nodes_threads_and_memory_do_not_matter(tmp_path, reference):
-    with Federation(tmp_path, 3, 5, None, threads=3, memory_bytes=2**20) as federation:
+    with Federation(
+        tmp_path, 3, 5, None, threads=3, memory_bytes=2**20, policy="open"
+    ) as federation:
         federation.arm(federation.sites[0], "n0")
         assert same_bits(Run(federation, MATRICES, 24).fit(), reference)
         assert federation.arm(federation.sites[0], "n0").hits["engine.spill"]
@@ -36,7 +38,7 @@ def test_nodes_threads_and_memory_do_not_matter(tmp_path, reference):
 
 @pytest.mark.parametrize("victim", ["worker", "leader"])
 def test_work_that_moves_mid_job_gives_the_same_bits(tmp_path, reference, victim):
-    with Federation(tmp_path, 3, wan=None) as federation:
+    with Federation(tmp_path, 3, wan=None, policy="open") as federation:
         run, site = Run(federation, MATRICES, 24), federation.sites[0]
         leader = federation.leader(site)
         trap = Trap("sleep", at_hit=40, times=100, sleep_s=0.02)

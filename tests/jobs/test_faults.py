@@ -18,7 +18,7 @@ from farspan.jobs.api import JobRequest
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
 from farspan.sim.wan import Wan
-from farspan.specs import ModelSpec, Policy, SolverSettings
+from farspan.specs import ModelSpec, SolverSettings, Weighting
 
 HOME, NEAR, FAR = SITES = ["a", "b", "c"]
 ROWS, COLUMNS = 300, 200
@@ -44,9 +44,9 @@ class World:
         self.declare("m")
         self.twin = self.digests(self.wait(self.submit()))
 
-    def declare(self, name, rows=(ROWS, ROWS, ROWS)):
+    def declare(self, name, rows=(ROWS, ROWS, ROWS), **fields):
         self.at[HOME].rows.create_dataset(name, columns=COLUMNS)
-        self.at[HOME].jobs.create_model(ModelSpec(name=name, dataset=name, k=4))
+        self.at[HOME].jobs.create_model(ModelSpec(name=name, dataset=name, k=4, **fields))
         self.at[HOME].jobs.wait_declared(name)
         for site, number in zip(SITES, rows, strict=True):
             self.put(name, site, number)
@@ -109,8 +109,7 @@ class World:
 
 def federation(folder):
     wan = Wan(min_round_trip_ms=10, max_round_trip_ms=30)
-    guarded = {NEAR: {"policy": Policy(shield=False, max_row_cosine=None, max_rounds=None)}}
-    return Federation(folder, SITES, 3, wan, policy="open", threads=1, overrides=guarded)
+    return Federation(folder, SITES, 3, wan, policy="open", threads=1)
 
 
 @pytest.fixture(scope="module")
@@ -382,18 +381,18 @@ def test_the_links_never_carry_more_than_the_cap_through_crashes(world):
     assert world.fed.state(FAR, leader).pid is None
 
 
-def test_a_guard_at_one_site_refuses_promptly_and_the_previous_cut_is_a_way_on(world):
-    world.declare("tiny", rows=(ROWS, 5, ROWS))
+def test_one_site_refuses_promptly_and_the_previous_cut_is_a_way_on(world):
+    world.declare("tiny", rows=(ROWS, ROWS + 5, ROWS), weighting=Weighting(values="log1p"))
+    world.wait(world.submit(model="tiny"))
+    negative = Batch.from_matrix(
+        ["bad"], scipy.sparse.csr_array(-scipy.sparse.eye_array(1, COLUMNS))
+    )
+    world.at[NEAR].rows.put("tiny", "negative", negative)
     status = world.submit(at=FAR, model="tiny")
     with pytest.raises(Refused, match=f"site {NEAR}"):
         world.wait(status, at=FAR)
     world.unpublished(status)
 
-    world.put("tiny", NEAR, ROWS)
-    world.wait(world.submit(model="tiny"))
-    world.put("tiny", NEAR, 1)
-    with pytest.raises(Refused, match="previous cut"):
-        world.wait(world.submit(model="tiny"))
     manifest = world.manifest(world.wait(world.submit(model="tiny", keep_previous_cut=(NEAR,))))
     assert (manifest.solution.rows, manifest.kept_previous_cut) == (3 * ROWS + 5, [NEAR])
 

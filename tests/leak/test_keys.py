@@ -10,6 +10,7 @@ import scipy.sparse as sp
 from farspan.errors import Refused
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
+from farspan.specs import Weighting
 from tests.engine.harness import Run, split, tastes
 
 KEY = "planted-ada-5531"
@@ -41,7 +42,9 @@ def wait_until(condition):
 def test_a_planted_key_stays_at_home_and_can_be_erased(tmp_path, monkeypatch):
     monkeypatch.setenv("FARSPAN_LOG_LEVEL", "debug")
     with Federation(tmp_path, 2, wan=None) as federation:
-        run = Run(federation, split(tastes(1500, 900, groups=6), (0.5, 0.5)), 4)
+        run = Run(
+            federation, split(tastes(1500, 900, groups=6), (0.5, 0.5)), 4, Weighting(values="log1p")
+        )
         site, client = federation.sites[1], run.clients[1]
         client.audit.tap(True)
 
@@ -49,8 +52,8 @@ def test_a_planted_key_stays_at_home_and_can_be_erased(tmp_path, monkeypatch):
             client.rows.put(run.name, batch, Batch.from_matrix([KEY], sp.csr_array(row)))
 
         # The key takes every path there is: a refusal, a quarantine, and a job that uses its row.
-        plant("heavy", 1e4 * (np.arange(900)[None] % 3 == 0))
-        with pytest.raises(Refused, match="cosine") as refusal:
+        plant("negative", -1.0 * (np.arange(900)[None] % 3 == 0))
+        with pytest.raises(Refused, match="negative") as refusal:
             run.fit()
         assert KEY not in str(refusal.value)
         (blocking,) = client.rows.blocking_rows(run.name)

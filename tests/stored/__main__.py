@@ -118,7 +118,7 @@ def main():
     archive = Path(__file__).with_name(f"{metadata.version('farspan')}.tar.xz")
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        with Federation(folder, SITES, wan=None, threads=1) as federation:
+        with Federation(folder, SITES, wan=None, policy="open", threads=1) as federation:
             (folder / "expected.json").write_text(json.dumps(live(federation)))
             nodes = [(site, node) for site in SITES for node in federation.nodes(site)]
             for site in SITES:

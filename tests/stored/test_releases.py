@@ -58,7 +58,7 @@ def test_everything_is_read_back_and_the_next_job_runs(archive, years, tmp_path)
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_bytes(content)
     expected = json.loads((tmp_path / "expected.json").read_text())
-    with Federation(tmp_path, SITES, wan=None, threads=1) as federation:
+    with Federation(tmp_path, SITES, wan=None, policy="open", threads=1) as federation:
         for site in SITES:
             federation.skew_clock(site, offset_s=years * YEAR_S)
         found = survey(federation, expected["batch_ids"], expected["jobs"])

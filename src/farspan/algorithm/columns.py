@@ -42,7 +42,8 @@ class Columns:
         sizes, *fields = zip(*strips, strict=True)
         spreads, self.mean, self.level, full, self._count_bits = map(np.concatenate, fields)
         self._layout = layout
-        self.rows, self.entries, self.smallest_site_rows = map(int, sizes[0])
+        self.rows, self.entries, self.smallest_site_rows = map(int, sizes[0][:3])
+        self.private_sites, self.masking_sites = map(int, sizes[0][3:])
         self.total_spread = float(spreads.sum())
         self.mean /= max(self.rows, 1)
         self.used: Array = self.level != UNUSED
@@ -66,6 +67,7 @@ class Columns:
         self._item_scales[0] = self._lengths[0] = 0
         squares = np.square(self._by_level(self._item_scales, self._levels), dtype=np.float64)
         self.item_scale_rms = float(np.sqrt((squares * self._counts).sum() / (counts.sum() or 1)))
+        self.inverse_scale_squares = float((self._counts / squares).sum())
 
     def _by_level(self, table: Array, levels: Array) -> Array:
         """Unused columns get the table's first entry."""

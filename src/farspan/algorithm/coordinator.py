@@ -1,11 +1,13 @@
 """The coordinator's step: find the best directions so far, and plan the next round or stop."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from farspan.algorithm import ritz, rounding, stop
 from farspan.algorithm.columns import Columns
 from farspan.algorithm.decision import Columnwise, Decision
 from farspan.algorithm.layout import Layout
+from farspan.algorithm.privacy.floor import Floor
 from farspan.algorithm.ritz import Gram, Spectrum
 from farspan.arrays import Array, reciprocal
 from farspan.codec.exact import pack
@@ -61,18 +63,22 @@ class Coordinator:
         self._mix = np.zeros((0, layout.width))  # the last round's Ritz vectors
         self._told, self._known = np.zeros((2, 0, layout.width))
 
-    def decide(self, scatter_rows: Array, overlap_rows: Array) -> Decision:
+    def decide(self, scatter_rows: Array, overlap_rows: Array, noise: float) -> Decision:
         layout = self._layout
         self._scatter = self._scatter.extended(scatter_rows)
         self._overlap = self._overlap.extended(overlap_rows)
         unit = ritz.orthonormal(self._overlap.basis, self._precise)
         values, mix = self._best(unit)
         now = ritz.spectrum(self._scatter, self._overlap, values, mix)
-        missed, unmet, wanted = stop.judge([*self._history, now], self._room, layout)
+        floor = Floor(noise, self._columns, layout)
+        verdict = stop.judge([*self._history, floor.removed_from(now)], self._room, layout)
+        missed, unmet, wanted = floor.amend(verdict, [*self._history, now])
+        remedy = None if self._history else floor.remedy(now)
         if not self._precise and self._fragile(now.values, mix):
             self._precise, unmet = True, "the last round must be measured more precisely"
-        if stops(len(self._history), unmet, layout, MOST_ROUNDS):
-            return final(now, mix[:, : layout.k], missed, self._columns)
+        if remedy == "averaging" or stops(len(self._history), unmet, layout, MOST_ROUNDS):
+            last = final(now, mix[:, : layout.k], missed, self._columns)
+            return replace(last, noise_cost=floor.cost(now, missed), remedy=remedy)
 
         wanted = np.flatnonzero(wanted) if wanted.any() else np.zeros(1, np.int64)
         moves = self._follow(now, mix, unit)
@@ -93,6 +99,7 @@ class Coordinator:
             forecast=forecast,
             restart=restart,
             precise=self._precise,
+            remedy=remedy,
             rung=rounding.rung(chance, now.values[0] * inverse, allowed[wanted]),
         )
 

@@ -2,14 +2,14 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import NamedTuple, Protocol
+from typing import Literal, NamedTuple, Protocol
 
 import numpy as np
 from msgspec import Struct, msgpack
 
-from farspan.algorithm.ritz import PLAIN_PROBES, PROBES, WEIGHTED_PROBES
+from farspan.algorithm.ritz import PROBES, WEIGHTED_PROBES
 from farspan.algorithm.rows import Directions, Rows
-from farspan.algorithm.start import random_directions
+from farspan.algorithm.start import plain_probes, random_directions
 from farspan.arrays import Array
 from farspan.codec.exact import pack
 from farspan.codec.matrices import FULL_BITS, Rounded, forms, rounded_gram
@@ -21,6 +21,10 @@ from farspan.sums.strip_gram import StripGram
 
 _GRAM_BITS = 18
 _ANY = range(2**17)
+
+
+Remedy = Literal["masks", "averaging"] | None
+"""For dear noise: masked sums from here on, or else an end to these rounds and another loop."""
 
 
 class Columnwise(NamedTuple):
@@ -45,6 +49,8 @@ class Decision(Struct, frozen=True, array_like=True, kw_only=True):
     restart: list[bytes] = []  # the mix that is the new basis, and the forecast that it keeps
     precise: bool = True  # whether the next Gram matrices are measured whole, in float64
     rung: int = 0  # of `rounding.LADDER`
+    noise_cost: float = 0.0  # a share of the variance
+    remedy: Remedy = None  # in the first decision
 
 
 def matrix(payload: bytes) -> Array:
@@ -60,8 +66,8 @@ def columnwise(decision: Decision) -> Columnwise:
 class Decider(Protocol):
     """The coordinator's state. It is a function of the Gram rows so far."""
 
-    def decide(self, scatter_rows: Array, overlap_rows: Array) -> Decision:
-        """Take in a round's sums."""
+    def decide(self, scatter_rows: Array, overlap_rows: Array, noise: float) -> Decision:
+        """Take in a round's sums. `noise` is as in `Rows.reported_gram`."""
 
 
 class Consultations:
@@ -73,7 +79,7 @@ class Consultations:
         self._asked: list[tuple[Channel, Callable[[list[Message]], Decision]]] = []
         self._decided = 0
         self._probes = [
-            random_directions(rows, "plain probes", PLAIN_PROBES, key=2),
+            plain_probes(rows),
             random_directions(rows, "weighted probes", WEIGHTED_PROBES, key=3, weighted=True),
         ]
 
@@ -90,17 +96,19 @@ class Consultations:
             parts = await parts_of([block.strips for block in [*old, *new]], strip)
             return partial(gram_rows, parts[: len(old)], parts[len(old) :], precise)
 
-        def encode(scatter_rows: Array, overlap_rows: Array) -> bytes:
+        def encode(scatter_rows: Array, noise: float, overlap_rows: Array) -> bytes:
             bits = FULL_BITS if precise else _GRAM_BITS
-            return pack(*rounded_gram(scatter_rows, bits), overlap_rows)
+            return pack(*rounded_gram(scatter_rows, bits), overlap_rows, np.array(noise))
 
         async def send(_: int) -> bytes:
-            return await site.compute(encode, *await both(scatter(), overlap.own()))
+            reported, overlap_rows = await both(scatter(), overlap.own())
+            return await site.compute(encode, *reported, overlap_rows)
 
         def decide(messages: list[Message]) -> Decision:
-            sites = [message.arrays(*forms(*shape), overlap.form) for message in messages]
+            sites = [message.arrays(*forms(*shape), overlap.form, ("f8",)) for message in messages]
             scatter_rows = sum((Rounded(*own[:3]).value() for own in sites), np.zeros(shape))
-            return self._decider.decide(scatter_rows, overlap.add_up([own[3] for own in sites]))
+            overlap_rows = overlap.add_up([own[3] for own in sites])
+            return self._decider.decide(scatter_rows, overlap_rows, sum(float(s[4]) for s in sites))
 
         async def answer(_: int, __: list[Message]) -> bytes:
             for grams, work in self._asked[
@@ -111,7 +119,7 @@ class Consultations:
             return msgpack.encode(decision)
 
         scores = [block.scores for block in old], [block.scores for block in new]
-        scatter = rows.gram(f"scatter {round}", *scores, precise)
+        scatter = rows.reported_gram(f"scatter {round}", *scores, precise)
         exponent = -FULL_BITS if precise else -_GRAM_BITS  # directions have about unit length
         overlap = StripGram(site, f"overlap {round}", rows.split, overlap_term, shape, exponent)
         grams, answers = exchange(

@@ -8,21 +8,30 @@ from farspan.algorithm.layout import Layout, deal
 from farspan.arrays import Array
 from farspan.dataflow.messages import Split
 from farspan.dataflow.site import Site
+from farspan.keystream import Key
 from farspan.specs import ModelSpec, Policy, SolverSettings
 
 
 @dataclass(frozen=True)
 class Job:
-    """The same at every site, but for the policy."""
+    """The same at every site, but for the policy and the secret."""
 
     model: ModelSpec
     settings: SolverSettings
     columns: int
     policy: Policy
+    secret: Key
     coordinator: str
     shares: list[int]  # each site's weight in the ownership of strips
     has_parent: bool = False
     warm: bool = False
+    parent_version: int = 0
+
+    @property
+    def max_privacy_cost(self) -> float:
+        """The job's own limit, or else its model's."""
+        own = self.settings.max_privacy_cost
+        return self.model.max_privacy_cost if own is None else own
 
     @cached_property
     def layout(self) -> Layout:

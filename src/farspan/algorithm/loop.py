@@ -5,7 +5,7 @@ block of a basis, and Rayleigh-Ritz picks the best directions within that (block
 basis holds the steps exactly as they were rounded, so rounding cannot corrupt the answer.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
@@ -18,7 +18,7 @@ from farspan.algorithm.decision import Columnwise, Consultations, Decision, colu
 from farspan.algorithm.job import Source
 from farspan.algorithm.publish import Components
 from farspan.algorithm.rounding import EXACT, LADDER
-from farspan.algorithm.rows import Directions, Rows
+from farspan.algorithm.rows import Directions, Origin, Rows
 from farspan.arrays import Array, reciprocal
 from farspan.dataflow.blocks import Block, Deferred, mixed
 from farspan.sums.api import Forecast, Request, Sum
@@ -38,8 +38,13 @@ class State:
     spent: Sequence[Block | Directions] = ()  # to drop when the round ends
 
 
-async def refine(rows: Rows, sums: Sum, source: Source) -> Components:
-    """Run rounds until the coordinator finds the accuracy contract met."""
+async def refine(
+    rows: Rows, sums: Sum, source: Source, mask: Callable[[], Sum] | None = None
+) -> Components:
+    """Run rounds until the coordinator finds the accuracy contract met.
+
+    `mask` gives the sums to go on with if a private job's noise calls for masks.
+    """
     first = await start.begin(rows, source)
     state = State(first.basis, precise=precise_from_the_start(rows.layout), spent=first.drop)
     coordinator = Consultations(rows, Coordinator(rows.layout, rows.columns, first.room))
@@ -53,6 +58,8 @@ async def refine(rows: Rows, sums: Sum, source: Source) -> Components:
             break
         source.converging(decision.missed, state.captured)
         source.begin("round", round + 1)
+        if mask and decision.remedy == "masks":
+            sums = mask()
 
         state.spent = _restart(rows, sums, round, state, decision) if decision.restart else []
         step, operands = _step(rows, sums, round, state.basis, decision)
@@ -69,11 +76,12 @@ def _step(
     unit = reciprocal(np.sqrt(numbers.values))
     precision = LADDER[decision.rung]
     scores = mixed([block.scores for block in basis], mix * unit, precision is EXACT)
-    product = rows.loadings(f"round {round}", scores, rows.columns.rows, precision, unit)
+    origin = Origin([block.strips for block in basis], mix)
+    product = rows.loadings(f"round {round}", scores, rows.columns.rows, precision, unit, origin)
     request = Request(
         round=round,
         products=product.strips,
-        basis=[block.strips for block in basis],
+        basis=origin.basis,
         expected=mix,
         forecast=Forecast(*map(matrix, decision.forecast)),
         errors=lambda strip: numbers.sum_errors * rows.columns.error_share(strip),

@@ -116,7 +116,7 @@ def _shorten(x: Array) -> Array:
 
 
 def pack_tally(own: Tally, size: Array, counts_only: bool) -> bytes:
-    """One site's moments of one strip, with the (rows, entries) of its whole snapshot."""
+    """One site's moments of one strip, with its (rows, entries, is private, wants masks)."""
     zeros = np.zeros(len(own.entries))
     total, spread = (zeros, zeros) if counts_only else (own.total, _shorten(own.spread))
     return pack(size, own.entries, total, spread)
@@ -124,19 +124,19 @@ def pack_tally(own: Tally, size: Array, counts_only: bool) -> bytes:
 
 def unpack_tally(message: Message, items: int) -> tuple[Array, Tally]:
     """The inverse of `pack_tally`."""
-    size, *fields = message.arrays(("i8", 2), ("i8", items), ("f8", items), ("f8", items))
+    size, *fields = message.arrays(("i8", 4), ("i8", items), ("f8", items), ("f8", items))
     return size, Tally(*fields)
 
 
 def pool(messages: Sequence[Message], items: int) -> tuple[Array, Tally]:
-    """Every site's (rows, entries), and their joint tally of one strip."""
+    """Every site's size, and their joint tally of one strip."""
     sizes, tallies = zip(*(unpack_tally(message, items) for message in messages), strict=True)
     return np.array(sizes), _merge(tallies)
 
 
 def pack_mean(sizes: Array, joint: Tally, centre: bool) -> bytes:
     """What every site needs to know about one strip. A spread is at most 2 ** (its level / 2)."""
-    (rows, entries), (count, total, spread) = sizes.sum(axis=0), joint
+    (rows, entries, *policies), (count, total, spread) = sizes.sum(axis=0), joint
     square = total * (total / np.maximum(count, 1))
     spread = spread + square * (1 - count / max(rows, 1) if centre else 1)
     if not centre:
@@ -147,7 +147,7 @@ def pack_mean(sizes: Array, joint: Tally, centre: bool) -> bytes:
     full = total * (total / max(rows, 1)) > OFF_CENTRE * spread
     smallest = sizes[sizes[:, 1] > 0, 0].min(initial=rows)
     return pack(
-        np.array([rows, entries, smallest]),
+        np.array([rows, entries, smallest, *policies]),
         np.array([spread.sum()]),
         np.where(full, total, _shorten(total)),
         level,
@@ -159,4 +159,4 @@ def pack_mean(sizes: Array, joint: Tally, centre: bool) -> bytes:
 def unpack_mean(message: Message, items: int) -> list[Array]:
     """The arrays of `pack_mean`."""
     full = "u2", range(items + 1)
-    return message.arrays(("i8", 3), ("f8", 1), ("f8", items), ("i2", items), full, ("i8", items))
+    return message.arrays(("i8", 5), ("f8", 1), ("f8", items), ("i2", items), full, ("i8", items))

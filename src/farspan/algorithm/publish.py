@@ -26,18 +26,30 @@ class Components(NamedTuple):
     strips: Block
     values: Array
     quality: Quality
+    scores: Block | None = None  # this site's, if the method has them
+    trace: float | None = None  # if the columns' is not to be trusted
+    given_up: bool = False  # for another loop, as the noise is dear
 
     @staticmethod
     def of(basis: Sequence[Directions], last: Decision, captured: list[float]) -> "Components":
         """Those that a final decision picks from a basis."""
         numbers = columnwise(last)
-        for block in basis:
-            block.scores.drop()
+
+        def drop() -> None:
+            for block in basis:
+                block.scores.drop()
+
         quality = Quality(
-            missed_estimate=last.missed, residuals=numbers.residuals.tolist(), history=captured
+            missed_estimate=last.missed,
+            residuals=numbers.residuals.tolist(),
+            history=captured,
+            privacy_cost=last.noise_cost,
         )
-        strips = mixed([block.strips for block in basis], matrix(last.mix))
-        return Components(strips, numbers.values, quality)
+        strips, scores = (mixed(blocks, matrix(last.mix)) for blocks in zip(*basis, strict=True))
+        scores = scores._replace(drop=drop)
+        return Components(
+            strips, numbers.values, quality, scores, given_up=last.remedy == "averaging"
+        )
 
 
 class Orientation(Struct, frozen=True):
@@ -57,6 +69,9 @@ async def publish(
     """
     site, layout, columns = rows.site, rows.layout, rows.columns
     source.begin("publish")
+    if found.scores:
+        found.scores.drop()
+    spread = np.ldexp(found.trace, -2 * columns.exponent) if found.trace else columns.total_spread
     w = cached(site, "components", rows.split.holders, found.strips)
 
     async def extremes_of(strip: int) -> Array:
@@ -103,7 +118,7 @@ async def publish(
         explained_variance=(
             np.ldexp(found.values, -2 * columns.exponent) / (columns.rows - 1)
         ).tolist(),
-        total_variance=columns.total_spread / (columns.rows - 1),
+        total_variance=float(spread) / (columns.rows - 1),
         quality=found.quality,
         arithmetic=source.arithmetic,
         drift_radians=axes.drift_radians,

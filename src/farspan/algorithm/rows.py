@@ -44,6 +44,13 @@ class Product(NamedTuple):
     scores: Block
 
 
+class Origin(NamedTuple):
+    """The directions [basis] @ mix, whose scores a product multiplies by."""
+
+    basis: Sequence[Block]
+    mix: Array
+
+
 class Rows:
     """X is `tiles` times `scale`, less the centre. `count` is the number of the site's rows."""
 
@@ -133,11 +140,15 @@ class Rows:
             waiting.discard(shard)
             if not waiting:
                 site.shared.forget(name)
-            return [await site.compute(multiply, tiles, *whole)]
+            return [await self._weighted(shard, await site.compute(multiply, tiles, *whole))]
 
         waiting: set[int] = set()
         scores = Parts(site, f"scores of {name}", self.shard_holders, score)
         return Directions(Block(width, strip_of), stored(scores, width))
+
+    async def _weighted(self, shard: int, z: Array) -> Array:
+        """A shard's scores, times any factors on its rows."""
+        return z
 
     def mixed_directions(
         self, name: str, basis: Sequence[Directions], mix: Array, precise: bool
@@ -165,10 +176,30 @@ class Rows:
 
         return total(self.site, name, self._tiles.units, term)
 
+    def reported_gram(
+        self, name: str, old: Sequence[Block], new: Sequence[Block], precise: bool
+    ) -> Callable[[], Awaitable[tuple[Array, float]]]:
+        """`gram` as it may leave the site, and the variance of any noise on the site's products."""
+        gram = self.gram(name, old, new, precise)
+
+        async def report() -> tuple[Array, float]:
+            return await gram(), 0.0
+
+        return report
+
     def loadings(
-        self, name: str, z: Block, rows: int, precision: Precision, factors: Array | None = None
+        self,
+        name: str,
+        z: Block,
+        rows: int,
+        precision: Precision,
+        factors: Array | None = None,
+        origin: Origin | None = None,
     ) -> Product:
-        """X'Z times each column's factor. Over `rows` rows, Z's columns have length 1 or less."""
+        """X'Z times each column's factor. Over `rows` rows, Z's columns have length 1 or less.
+
+        A product that will leave the site needs its `origin`.
+        """
         site, columns = self.site, self.columns
         integer = np.dtype(np.int64 if np.dtype(precision.dtype).kind == "f" else np.int32)
         factors = np.ones(z.width) if factors is None else factors

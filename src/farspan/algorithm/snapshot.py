@@ -9,6 +9,10 @@ from farspan.algorithm import moments
 from farspan.algorithm.columns import Columns, decode_strip
 from farspan.algorithm.job import Job, Shard, Source
 from farspan.algorithm.layout import shard_count
+from farspan.algorithm.privacy import sizes
+from farspan.algorithm.privacy.guard import Guard
+from farspan.algorithm.privacy.noise import VERSIONS_PER_EPOCH, Noise
+from farspan.algorithm.privacy.sizes import RowSizes, Survey
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array
 from farspan.codec.exact import pack
@@ -36,6 +40,9 @@ class Snapshot:
         self._source = source
         self._split = job.split(site)
         self.idf: Array | None = None
+        self._private = job.policy != "open"
+        self._most_amplitude: float | None = None
+        self._sizes: Parts  # of the rows as last read
 
     async def load(self) -> Rows:
         """Agree with the other sites on every column's mean and spread."""
@@ -54,8 +61,15 @@ class Snapshot:
             tiles.drop()
             tallies, tiles = self._read(count, weighted=True)
 
+        survey = await sizes.survey(site, 1, self._sizes) if self._private else None
+        if survey and survey.amplitude_bound:
+            tallies.drop()
+            tiles.drop()
+            self._most_amplitude = survey.amplitude_bound
+            tallies, tiles = self._read(count, weighted=True)
+
         combine = partial(moments.pack_mean, centre=layout.settings.centre)
-        own, means = self._pool(("moments", "mean"), tallies, size, combine)
+        own, means = self._pool(("moments", "mean"), tallies, size, combine, survey)
         strips = await self._all_strips(means, partial(decode_strip, layout=layout))
         columns = await site.compute(Columns, strips, layout)
         tallies.drop()
@@ -76,8 +90,30 @@ class Snapshot:
         shares = Parts(site, "shares", self._split.holders, partial(self._shares, own, means))
         return Rows(site, self._job, self._split, columns, int(size[0]), tiles, scale, shares)
 
+    async def guard(self, rows: Rows) -> Guard:
+        """After `load`, if any site is private."""
+        site, columns, count = self._site, rows.columns, len(rows.shard_holders)
+
+        async def make(shard: int) -> Arrays:
+            own = RowSizes(*await self._sizes(shard))
+            if not len(columns.full):
+                return own._replace(lengths=own.lengths * columns.scale)
+            entries = await self.weighted(shard, count)
+            return await site.compute(lambda: RowSizes.of(*centred(entries, columns), own.factors))
+
+        scaled = Parts(site, "scaled sizes", rows.shard_holders, make, 2 * self._task_bytes(count))
+        survey = await sizes.survey(site, 2, scaled)
+        return Guard(self._private, scaled, survey, self._noise(survey))
+
+    def _noise(self, survey: Survey) -> Noise:
+        epoch = self._job.parent_version // VERSIONS_PER_EPOCH if self._job.warm else 0
+        return Noise(self._job.secret, epoch, survey.digest)
+
     async def weighted(self, shard: int, count: int) -> Shard:
         """A shard's matrix entries."""
+        return (await self._bounded(shard, count))[0]
+
+    async def _bounded(self, shard: int, count: int) -> tuple[Shard, Array | None]:
         rows, weighting = await self._source.shard(shard, count), self._job.model.weighting
         try:
             values = await self._site.compute(weigh, *rows[1:], weighting, self.idf)
@@ -89,27 +125,41 @@ class Snapshot:
                 f"`farspan rows blocking {self._job.model.dataset}`, and load it again, erase it "
                 "or quarantine it"
             ) from error
-        return rows._replace(values=values)
+        rows = rows._replace(values=values)
+        return await self._site.compute(sizes.bounded, rows, self._most_amplitude)
 
     def _read(self, count: int, weighted: bool) -> tuple[Parts, Parts]:
         """Each shard's size and `moments.shard_part`, and its tiles. Making one makes both."""
-        site, layout, name = self._site, self._layout, f"{count} {weighted}"
-        read = self.weighted if weighted else self._source.shard
+        site, layout, name = self._site, self._layout, f"{count} {weighted} {self._most_amplitude}"
+
+        async def read(shard: int) -> tuple[Shard, Array | None]:
+            if weighted:
+                return await self._bounded(shard, count)
+            return await self._source.shard(shard, count), None
+
+        async def make_sizes(shard: int) -> Arrays:
+            rows, factors = await read(shard)
+            return await site.compute(RowSizes.of, *rows[1:], factors)
 
         def tally(rows: Shard) -> Arrays:
             part = moments.shard_part(rows.indices, rows.values, layout.columns, layout.strip_width)
             return [np.array([len(rows.key_hashes), len(rows.indices)]), *part]
 
         async def make_tally(shard: int) -> Arrays:
-            rows = await read(shard, count)
+            rows, factors = await read(shard)
+            if self._private and shard in own_sizes.missing():
+                await own_sizes.put(shard, await site.compute(RowSizes.of, *rows[1:], factors))
             if weighted and shard in tiles.missing():
                 await tiles.put(shard, await site.compute(self._lay_out, *rows[1:]))
             return await site.compute(tally, rows)
 
         async def make_tiles(shard: int) -> Arrays:
-            return await site.compute(self._lay_out, *(await read(shard, count))[1:])
+            return await site.compute(self._lay_out, *(await read(shard))[0][1:])
 
         holders = site.place(range(count))
+        self._sizes = own_sizes = Parts(
+            site, f"sizes {name}", holders, make_sizes, self._task_bytes(count)
+        )
         tiles = Parts(site, f"tiles {name}", holders, make_tiles, self._task_bytes(count))
         return Parts(site, f"tallies {name}", holders, make_tally, self._task_bytes(count)), tiles
 
@@ -132,7 +182,7 @@ class Snapshot:
             return [part[0] for part in await tallies.local()]
 
         async def count() -> bytes:
-            return pack(np.sum([size for sizes in await by_node(0) for size in sizes], axis=0))
+            return pack(np.sum([size for own in await by_node(0) for size in own], axis=0))
 
         by_node = on_every_node(self._site, "sizes", on_this_node)
         return (await note(self._site, "size", 0, count)).arrays(("i8", 2))[0]
@@ -143,9 +193,17 @@ class Snapshot:
         tallies: Parts,
         size: Array,
         combine: Callable[[Array, Tally], bytes],
+        survey: Survey | None,
     ) -> tuple[Channel, Channel]:
         """Have each strip's owner `combine` the sites' sizes and their joint tally."""
         site, layout = self._site, self._layout
+        size = np.r_[size, self._private, self._job.policy == "masked"]
+
+        def encode(strip: int, parts: list[Arrays]) -> bytes:
+            own, span = moments.site_tally(parts), layout.span(strip)
+            if survey:
+                own = self._noise(survey).on_tally(own, span, size[0], survey.usual_amplitude)
+            return moments.pack_tally(own, size, counts_only=kinds[0] == "fill")
 
         async def on_this_node(strip: int) -> Arrays:
             parts = zip(tallies.units, await tallies.local(), strict=True)
@@ -153,10 +211,7 @@ class Snapshot:
             return await site.compute(moments.strip_part, own, strip, layout.span(strip))
 
         async def send(strip: int) -> bytes:
-            parts, counts_only = await by_node(strip), kinds[0] == "fill"
-            return await site.compute(
-                lambda: moments.pack_tally(moments.site_tally(parts), size, counts_only)
-            )
+            return await site.compute(encode, strip, await by_node(strip))
 
         async def answer(strip: int, messages: list[Message]) -> bytes:
             return await site.compute(lambda: combine(*moments.pool(messages, layout.items(strip))))
@@ -171,7 +226,8 @@ class Snapshot:
         def decode(message: Message) -> Arrays:
             return message.arrays(("f4", self._layout.items(message.address.part)))
 
-        _, answers = self._pool(("fill", "idf"), tallies, size, combine)
+        survey = await sizes.survey(self._site, 0, self._sizes) if self._private else None
+        _, answers = self._pool(("fill", "idf"), tallies, size, combine, survey)
         self.idf = np.concatenate([idf for (idf,) in await self._all_strips(answers, decode)])
 
     def _all_strips(

@@ -2,6 +2,7 @@
 
 from farspan.algorithm import loop, narrow, textbook
 from farspan.algorithm.job import Job, Source
+from farspan.algorithm.privacy import solve as privacy
 from farspan.algorithm.publish import publish
 from farspan.algorithm.snapshot import Snapshot
 from farspan.dataflow.site import Site
@@ -18,6 +19,9 @@ async def solve(site: Site, job: Job, source: Source) -> tuple[Solution, list[by
         raise Refused(f"k = {job.model.k} is more than the dataset's {job.columns} columns")
     snapshot = Snapshot(site, job, source)
     rows = await snapshot.load()
+    if rows.columns.private_sites:
+        found = await privacy.solve(rows, await snapshot.guard(rows), job, source)
+        return await publish(rows, job, source, found, snapshot.idf)
     is_narrow = narrow.is_narrow(rows.columns, job.layout)
     rows.columns.check_range(_NARROW_OCTAVES if is_narrow else _WIDE_OCTAVES)
     if is_narrow:

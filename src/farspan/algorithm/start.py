@@ -7,8 +7,9 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.algorithm.job import Source
+from farspan.algorithm.ritz import PLAIN_PROBES
 from farspan.algorithm.rounding import COARSE, EXACT, rounding
-from farspan.algorithm.rows import Directions, Product, Rows
+from farspan.algorithm.rows import Directions, Origin, Product, Rows
 from farspan.arrays import Array, reciprocal
 from farspan.codec import matrices
 from farspan.codec.exact import pack
@@ -60,6 +61,11 @@ def random_directions(
         return partial(make, strip)
 
     return rows.rounded_directions(name, width, dtype, part)
+
+
+def plain_probes(rows: Rows) -> Directions:
+    """Random directions, whose products with a vector show its length."""
+    return random_directions(rows, "plain probes", PLAIN_PROBES, key=2)
 
 
 def local_passes(rows: Rows) -> int:
@@ -128,7 +134,7 @@ async def _local_svd(rows: Rows, known: list[Block]) -> tuple[Block, list[Block]
     Also what can be dropped once that has been sent.
     """
     rank, last = rows.layout.summary_rank(len(rows.site.sites)), local_passes(rows) - 1
-    z = random_directions(rows, "local start", rank, key=0).scores
+    w, z = random_directions(rows, "local start", rank, key=0)
     spent: list[Block] = []
     for number in range(last + 1):
         mix, smallest = await _whitening(rows, number, known, z)
@@ -138,11 +144,12 @@ async def _local_svd(rows: Rows, known: list[Block]) -> tuple[Block, list[Block]
             level = smallest * (1 / max(rows.count, 1) + 1 / rows.columns.used_count)
             level *= not rows.layout.textbook
         coarse = rows.columns.trace / rows.columns.rows < _MOST_CHANCE * level
-        precision = COARSE if coarse else EXACT
-        product = rows.loadings(f"local {number}", mixed([*known, z], mix), rows.count, precision)
+        precision, white = COARSE if coarse else EXACT, mixed([*known, z], mix)
+        origin = Origin([w], mix[-rank:]) if number == last else None
+        product = rows.loadings(f"local {number}", white, rows.count, precision, origin=origin)
         spent = [z]
         if number < last:
-            z = _iterate(rows, number, product, level)
+            w, z = _iterate(rows, number, product, level)
     return product.strips, [z, product.scores]
 
 
@@ -174,7 +181,7 @@ async def _whitening(rows: Rows, number: int, known: list[Block], z: Block) -> t
     return mix, float(smallest)
 
 
-def _iterate(rows: Rows, number: int, product: Product, level: float) -> Block:
+def _iterate(rows: Rows, number: int, product: Product, level: float) -> Directions:
     """The scores X (X'Z) - level Z, which amplify what stands above the level and no more."""
     site, code, width = rows.site, rows.code, product.strips.width
 
@@ -204,8 +211,8 @@ def _iterate(rows: Rows, number: int, product: Product, level: float) -> Block:
             cached.drop()
 
     coded = Parts(site, f"iterate {number}", rows.split.holders, at_holder)
-    plain = rows.directions(f"iterate {number}", width, decode).scores
-    return Block(width, shifted, drop)
+    w, plain = rows.directions(f"iterate {number}", width, decode)
+    return Directions(w, Block(width, shifted, drop))
 
 
 async def _merge(rows: Rows, summary: Block, old_means: Parts | None) -> tuple[Directions, float]:

@@ -23,15 +23,16 @@ CROSSING_KINDS = (  # a kind's position is its code on the wire, so only append
     "variance",
     "result",
     "start",
+    "caps",
+    "bound",
+    "masked",
+    "total",
+    "price",
 )
-LOCAL_KINDS = (
-    "local",
-    "policy",
-    "leader",
-    "size",
-    "whitening",
-    "signs",
-)  # these never leave their site
+LOCAL_KINDS = (  # these never leave their site
+    *("local", "policy", "leader", "size", "whitening", "signs"),
+    *("survey", "cap", "sizes", "pass"),
+)
 KINDS = (*CROSSING_KINDS, *LOCAL_KINDS)
 MAX_MESSAGE_BYTES = 256 * 2**20
 MAX_NUMBER = 2**31 - 1

@@ -58,7 +58,8 @@ def demo(
         names = ("components", "explained_variance", "mean")
         components, variances, mean = (np.load(result / f"{name}.npy") for name in names)
         truth = exact_pca(matrices, K)
-        accuracy = check(matrices, components, variances, mean, truth)
+        cost = manifest["quality"]["privacy_cost"]
+        accuracy = check(matrices, components, variances, mean, truth, privacy_cost=cost)
         steps.show("checking", 1.0, words)
     if picture:
         from farspan.report.picture import draw

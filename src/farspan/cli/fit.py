@@ -69,7 +69,7 @@ def fit_files(
         raise BadInput(
             f"there are {len(files)} files, but a federation has {len(SITE_NAMES)} sites at most"
         )
-    sites = SITE_NAMES[: len(files)]
+    sites, shape = SITE_NAMES[: len(files)], {"policy": "open"} | shape
     model = checked(ModelSpec, name=NAME, dataset=NAME, k=k, weighting=weighting)
     request = checked(
         JobRequest,
@@ -111,11 +111,12 @@ def fit_and_export(
     sites = len(inputs.sites)
     words = f"{sites} sites of {shape['nodes']} nodes (the first start compiles kernels)"
     steps.show("starting", 0.0, words)
+    shape = {"policy": "private", "rehearsal_seed": request.settings.seed} | shape
     with running(folder, sites, shape) as federation:
         steps.show("starting", 1.0, words)
         fitted = fit(federation, inputs, model, request, steps.show)
         with fitted.model:
-            export(fitted.model, out, "npy", fitted.account)
+            export(fitted.model, out, "npy", fitted.account | {"policy": shape["policy"]})
     return msgspec.json.decode((out / "manifest.json").read_bytes(), type=dict[str, Any])
 
 
@@ -136,11 +137,10 @@ def summary(manifest: dict[str, Any]) -> str:
         lines.append(
             f"{describe_bytes(wan_bytes)} crossed between sites: {bits:.1f} bits per entry."
         )
-    if quality["shield_entries"]:
-        lines.append(
-            f"The privacy shield kept {quality['shield_entries']:,} entries out of the rounds, "
-            f"which cost about {quality['shield_cost']:.3%} more."
-        )
+    if manifest["policy"] == "open":
+        lines.append("The policy was open: --policy private rehearses a deployment's privacy.")
+    else:
+        lines.append(f"Privacy cost about {quality['privacy_cost']:.3%} more of the variance.")
     return "\n".join(lines)
 
 
@@ -154,17 +154,11 @@ def _check_writable(out: Path) -> None:
 
 
 def _for_one_owner(refusal: str, sites: Sequence[str], files: Sequence[str]) -> str:
-    """Sites word a refusal for each other. Whoever runs `fit` has their files and their policy."""
+    """Sites word a refusal for each other. Whoever runs `fit` has their files."""
     named = [
         f"{site} holds {file}" for site, file in zip(sites, files, strict=True) if site in refusal
     ]
-    text = f"{refusal} ({'; '.join(named)})" if named else refusal
-    if "policy" in refusal or "reveal" in refusal:
-        text += (
-            ". Here, --policy SETTING=VALUE changes one setting. If these rows need no protection, "
-            "--policy open turns the guards off"
-        )
-    return text
+    return f"{refusal} ({'; '.join(named)})" if named else refusal
 
 
 def _site(choice: str, sites: Sequence[str]) -> str:

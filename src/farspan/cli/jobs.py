@@ -9,12 +9,19 @@ import typer
 from typer import Option
 
 from farspan.cli.common import JsonOption, ProfileOption, connect, note, printable, show, table
-from farspan.cli.options import SolverOptions, WeightingOptions, checked, grouped, parse_bytes
+from farspan.cli.options import (
+    PRIVACY_COST_HELP,
+    SolverOptions,
+    WeightingOptions,
+    checked,
+    grouped,
+    parse_bytes,
+)
 from farspan.cli.units import describe_bytes, parse_seconds
 from farspan.client.jobs import JobsClient
 from farspan.errors import BadInput
 from farspan.jobs.api import JobRequest, JobStatus, ModelStatus, Prediction, Why, iso_time
-from farspan.specs import ModelSpec, Weighting
+from farspan.specs import MAX_PRIVACY_COST, ModelSpec, Weighting
 
 app = typer.Typer()
 model_app = typer.Typer(help="Declare and list models.", no_args_is_help=True)
@@ -39,13 +46,23 @@ def create_model(
     dataset: Annotated[str, Option(help="A dataset that this site knows.")],
     k: Annotated[int, Option("-k", help="The number of components.")],
     weighting: WeightingOptions,
+    max_privacy_cost: Annotated[
+        float, Option(metavar="SHARE", help=PRIVACY_COST_HELP)
+    ] = MAX_PRIVACY_COST,
     wait: Annotated[bool, Option(help="Wait until every site has the model.")] = True,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Declare a model to every site. This site becomes its home."""
     client = _client(profile)
-    spec = checked(ModelSpec, name=name, dataset=dataset, k=k, weighting=weighting)
+    spec = checked(
+        ModelSpec,
+        name=name,
+        dataset=dataset,
+        k=k,
+        weighting=weighting,
+        max_privacy_cost=max_privacy_cost,
+    )
     status = client.create_model(spec)
     if wait:
         status = client.wait_declared(name)

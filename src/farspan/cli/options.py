@@ -14,6 +14,7 @@ from farspan.inputs.options import Format, Quoting, ReadOptions
 from farspan.specs import SolverSettings, Weighting, plain_words
 
 T = TypeVar("T")
+PRIVACY_COST_HELP = "Refuse if privacy costs more of the variance. 1 accepts any cost."
 BYTE_UNITS = {"": 1, "k": 10**3, "m": 10**6, "g": 10**9, "ki": 2**10, "mi": 2**20, "gi": 2**30}
 
 
@@ -95,10 +96,11 @@ def _solver(
     ] = None,
     loss: Annotated[float, Option(help="The share of the best variance to miss at most.")] = 1e-3,
     centre: Annotated[bool, Option(help="Subtract the federation's mean.")] = True,
+    max_privacy_cost: Annotated[
+        float | None, Option(metavar="SHARE", help=f"{PRIVACY_COST_HELP} Default: the model's.")
+    ] = None,
 ) -> SolverSettings:
-    return checked(
-        SolverSettings, seed=seed, method=method, rounds=rounds, loss=loss, centre=centre
-    )
+    return checked(SolverSettings, **locals())
 
 
 def _reading(

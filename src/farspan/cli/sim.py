@@ -8,27 +8,26 @@ import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, Literal
+from typing import TYPE_CHECKING, Annotated, Any, Literal, get_args
 
 import msgspec
 import typer
 from typer import Argument, Option
 
 from farspan.cli.common import JsonOption, note, show, table
-from farspan.cli.options import Group, checked, grouped, parse_bytes
+from farspan.cli.options import Group, grouped, parse_bytes
 from farspan.cli.signals import ended_by_signals
 from farspan.errors import BadInput, FarspanError, Refused
 from farspan.sim.control import Action, command, controlled
 from farspan.sim.overview import Overview
 from farspan.sim.wan import Wan
-from farspan.specs import OPEN_POLICY, Policy
+from farspan.specs import Policy, old_policy_words
 from farspan.transport.api import ANY_CLIENT
 
 if TYPE_CHECKING:
     from farspan.sim.federation import Federation
 
 FOLDER = Path(".farspan")
-NAMED_POLICIES = {"default": Policy(), "open": OPEN_POLICY}
 
 app = typer.Typer()
 sim = typer.Typer(help="Run a federation on this machine, and break it.", no_args_is_help=True)
@@ -56,10 +55,10 @@ def _shape(
     mbit: Annotated[float, Option(min=0.01, help="The cap on each directed pair of sites.")] = 50.0,
     uplink: Annotated[bool, Option("--uplink", help="Cap all that a site sends instead.")] = False,
     policy: Annotated[
-        list[str] | None,
+        str | None,
         Option(
-            metavar="open|SETTING=VALUE",
-            help="At every site: no privacy guards, or one setting changed. May be repeated.",
+            metavar="private|masked|open",
+            help="At every site. Default: private, but open for fit, whose caller has every row.",
         ),
     ] = None,
 ) -> dict[str, Any]:
@@ -68,29 +67,15 @@ def _shape(
         "threads": threads,
         "memory_bytes": parse_bytes(memory) if memory else None,
         "wan": Wan(mbit_s=mbit, uplink=uplink) if wan == "default" else None,
-        "policy": _policy(policy or []),
-    }
+    } | ({} if policy is None else {"policy": _policy(policy)})
 
 
-def _policy(choices: list[str]) -> Policy:
-    """The default policy, changed by each of `default`, `open` or `SETTING=VALUE` in turn."""
-    policy = Policy()
-    for choice in choices:
-        name, _, value = choice.partition("=")
-        if choice in NAMED_POLICIES:
-            policy = NAMED_POLICIES[choice]
-        elif name in Policy.__struct_fields__:
-            try:
-                setting = msgspec.json.decode(value)
-            except msgspec.DecodeError:
-                raise BadInput(f"{name} is {value!r}; it must be a number, true or false") from None
-            policy = checked(Policy, **msgspec.structs.asdict(policy) | {name: setting})
-        else:
-            raise BadInput(
-                f"the policy is {choice!r}; it must be open, default or SETTING=VALUE, with one "
-                f"of {', '.join(Policy.__struct_fields__)}"
-            )
-    return policy
+def _policy(choice: str) -> str:
+    if "=" in choice:
+        raise BadInput(old_policy_words([choice]))
+    if choice not in (*get_args(Policy), "default"):
+        raise BadInput(f"the policy is {choice!r}; it must be one of {', '.join(get_args(Policy))}")
+    return "private" if choice == "default" else choice
 
 
 ShapeOptions = Annotated[dict[str, Any], Group(_shape)]

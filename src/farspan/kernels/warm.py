@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from farspan.kernels import dense, matmul, products, rows, tally
+from farspan.kernels import dense, hadamard, lengths, matmul, products, rows, tally
 
 _SIDE = 64
 _WIDTHS = (16, 32, 64, 96, 128, 256)
@@ -36,5 +36,11 @@ def compile_passes() -> None:
     tally.tally(items, ones, _SIDE)
     rows.rewrite((np.arange(2), row, ones), row[:0], row[:0], ones[:0], 1.0, np.float32)
     matmul.add_product(np.zeros((_SIDE, 1), np.float32), ones[:, None], ones[:1, None])
+    for values in ones, ones.astype(np.float64):
+        lengths.measure(np.arange(2), row, values)
+    table = hadamard.fold(ones[:, None], row, hadamard.RUN)
+    hadamard.hadamard(table)
+    draws = np.zeros((hadamard.RUN, 1), np.int8)
+    hadamard.add_mixed(table.copy(), draws, table, row[None], ones[:2], ones, ones[:1])
     dense.column_squares(ones[:, None], ones)
     dense.rescale(row[:, None], ones, ones[:1], ones, ones[:1])

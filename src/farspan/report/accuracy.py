@@ -15,6 +15,7 @@ MAX_VARIANCE_ERROR = 0.02
 MAX_ANGLE_DEGREES = 10.0
 MAX_MEAN_ERROR = 2.0**-23
 MAX_ORTHOGONALITY_ERROR = 1e-3
+_UNDERSTATED = 1.25  # the most that privacy may cost, over what is reported
 _CLEAR_GAP = 1.1  # a true component this far above eigenvalue k + 1 must be in the span
 _ZERO_VARIANCE = 1e-10  # as a share of the first; float32 components cannot resolve less
 
@@ -28,8 +29,14 @@ class Accuracy(Struct, frozen=True, kw_only=True):
     mean_error: float  # relative
     orthogonality_error: float  # largest entry of |W W' - I|
     passes: bool
+    privacy_cost: float = 0.0  # that was allowed on top
 
     def __str__(self) -> str:
+        if self.privacy_cost:
+            return (
+                f"{'is within' if self.passes else 'EXCEEDS'} its reported cost: {self.missed:.4%} "
+                f"of the variance missed, orthonormal to {self.orthogonality_error:.1e}"
+            )
         return (
             f"{'meets' if self.passes else 'MISSES'} the contract: "
             f"{self.missed:.4%} of the variance missed, worst component "
@@ -47,10 +54,12 @@ def check(
     *,
     centre: bool = True,
     loss: float = 1e-3,
+    privacy_cost: float = 0.0,
 ) -> Accuracy:
     """Judge `components` (k, D), `variances` (k,) and `mean` (D,) on the stacked `matrices`.
 
     Pass the `truth` from `exact_pca`, for this k or a larger one, to check several results.
+    With a `privacy_cost`, only the captured variance is bound: noise moves the rest.
     """
     w: Array = np.asarray(components, dtype=np.float64)
     k = len(w)
@@ -78,6 +87,11 @@ def check(
 
     real = best > zero
     orthogonality_error = np.abs(gram - np.eye(k))[real][:, real].max(initial=0)
+    precise = (
+        variance_error <= MAX_VARIANCE_ERROR
+        and angle_degrees <= MAX_ANGLE_DEGREES
+        and mean_error <= MAX_MEAN_ERROR
+    )
     return Accuracy(
         missed=float(missed),
         variance_error=float(variance_error),
@@ -85,10 +99,9 @@ def check(
         mean_error=float(mean_error),
         orthogonality_error=float(orthogonality_error),
         passes=bool(
-            abs(missed) <= loss
-            and variance_error <= MAX_VARIANCE_ERROR
-            and angle_degrees <= MAX_ANGLE_DEGREES
-            and mean_error <= MAX_MEAN_ERROR
+            abs(missed) <= loss + _UNDERSTATED * privacy_cost
+            and (precise or privacy_cost)
             and orthogonality_error <= MAX_ORTHOGONALITY_ERROR
         ),
+        privacy_cost=privacy_cost,
     )

@@ -74,7 +74,6 @@ def _weighting(weighting: Weighting) -> str:
 def _facts(model: Model) -> str:
     manifest, solution = model.manifest, model.manifest.solution
     quality, unknown = solution.quality, "not yet known"
-    shielded = f"({quality.shield_entries:,} entries)"
     facts = {
         "Rows": f"{solution.rows:,}",
         "Items": f"{solution.columns:,}",
@@ -84,7 +83,7 @@ def _facts(model: Model) -> str:
         "Missed (estimated)": "unknown"
         if quality.missed_estimate is None
         else f"{quality.missed_estimate:.3%}",
-        "Shield's cost": f"{quality.shield_cost:.3%} <small>{shielded}</small>",
+        "Privacy's cost": f"{quality.privacy_cost + quality.shield_cost:.3%}",
         "Rounds": f"{solution.rounds}",
         "Submit to readable": unknown if manifest.seconds is None else f"{manifest.seconds:,.1f} s",
         "Between sites": unknown if manifest.wan_bytes is None else decimal(manifest.wan_bytes),

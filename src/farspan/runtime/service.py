@@ -18,6 +18,7 @@ from farspan.runtime.calls import CALL, OPEN, Assignment, Call, Reply
 from farspan.runtime.memory import divide
 from farspan.runtime.order import Order, Progress
 from farspan.runtime.scratch import Scratch
+from farspan.runtime.secret import Secret
 from farspan.runtime.site import NodeSite
 from farspan.runtime.source import NodeSource
 from farspan.runtime.timeline import Timeline
@@ -36,6 +37,7 @@ class Engine:
         self._rows = rows
         self._versions = versions
         self._scratch = Scratch(host.config.data_dir / "scratch")
+        self._secret = Secret(host)
         self._sites: dict[str, NodeSite] = {}
         host.rpc.serve(OPEN, self._open)
         host.rpc.serve(CALL, self._serve)
@@ -44,6 +46,7 @@ class Engine:
         self, order: Order, exchange: Exchange, on_progress: Callable[[Progress], None]
     ) -> Result:
         """Do this site's part of a job, through any failure of its nodes. Call it on the leader."""
+        await self._secret.establish()
         return await Attempts(self._host, self._rows, order, exchange, self._join).run(on_progress)
 
     def keep_only(self, jobs: Collection[str]) -> None:
@@ -77,10 +80,12 @@ class Engine:
             settings=order.settings,
             columns=order.columns,
             policy=config.policy,
+            secret=self._secret.key,
             coordinator=order.coordinator,
             shares=order.shares,
             has_parent=order.parent is not None,
             warm=order.warm,
+            parent_version=order.parent or 0,
         )
         layout, relayed_bytes = job.layout, config.memory_bytes // 16 * (exchange is not None)
         strip_bytes = layout.strip_width * layout.width * (8 if layout.textbook else 4)
@@ -99,6 +104,7 @@ class Engine:
         self._scratch.check()
         log = self._host.log
         await log.until(lambda: log.caught_up and log.applied_index >= assignment.order.cut.index)
+        await log.until(lambda: self._secret.known)
         known = self._sites.get(assignment.order.job)
         if known is None or known.assignment.attempt != assignment.attempt:
             self._host.spawn(_follow(self._join(assignment, None, None)[1]()))

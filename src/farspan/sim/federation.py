@@ -7,7 +7,7 @@ import time
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from typing import Any, Literal, Self, TypeVar
+from typing import Any, Self, TypeVar
 
 import msgspec
 
@@ -46,7 +46,7 @@ class Federation:
         nodes: int | Mapping[str, int] = MIN_NODES,
         wan: Wan | None = Wan(),  # noqa: B008
         *,
-        policy: Policy | Literal["open"] = Policy(),  # noqa: B008
+        policy: Policy = "private",
         threads: int | None = None,
         memory_bytes: int | None = None,
         overrides: Mapping[str, Mapping[str, Any]] = {},

@@ -6,6 +6,7 @@ For that, BLAS must be pinned as in a node: import `farspan.node.pinning` before
 import asyncio
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -16,8 +17,9 @@ from farspan.algorithm.solve import solve
 from farspan.arrays import Array
 from farspan.concurrency import together
 from farspan.dataflow.local import LocalSite, Mail
+from farspan.keystream import Key
 from farspan.rows.records import hash_texts
-from farspan.specs import OPEN_POLICY, ModelSpec, Policy, Solution, SolverSettings, Weighting
+from farspan.specs import ModelSpec, Policy, Solution, SolverSettings, Weighting
 
 
 class Result(NamedTuple):
@@ -27,6 +29,7 @@ class Result(NamedTuple):
     mean: Array
     solution: Solution
     mail: Mail
+    version: int
 
     @property
     def bits_per_entry(self) -> float:
@@ -88,34 +91,42 @@ def fit(
     settings: SolverSettings | None = None,
     *,
     weighting: Weighting | None = None,
-    policy: Policy = OPEN_POLICY,
+    policy: Policy | Sequence[Policy] = "open",
+    secret: int = 0,
     parent: Result | None = None,
     warm: bool = False,
     shares: list[int] | None = None,
     threads: int = 0,
 ) -> Result:
-    """Each matrix is one site's rows."""
+    """Each matrix is one site's rows. `secret` is the seed of the sites' secrets."""
     names, mail = [f"site{number:02}" for number in range(len(matrices))], Mail()
-    job = Job(
+    version = parent.version + 1 if parent else 1
+    policies = [policy] * len(names) if isinstance(policy, str) else policy
+    job = partial(
+        Job,
         model=ModelSpec(name="model", dataset="rows", k=k, weighting=weighting or Weighting()),
         settings=settings or SolverSettings(),
         columns=matrices[0].shape[1],
-        policy=policy,
         coordinator=names[0],
         shares=shares or [1] * len(names),
         has_parent=parent is not None,
         warm=warm,
+        parent_version=version - 1,
     )
+    jobs = [
+        job(policy=own, secret=Key.for_rehearsal(secret, name))
+        for own, name in zip(policies, names, strict=True)
+    ]
     sources = [_Source(matrix, parent) for matrix in matrices]
 
     async def run(pool: ThreadPoolExecutor | None) -> Solution:
         sites = [LocalSite(name, names, mail, pool) for name in names]
-        pairs = zip(sites, sources, strict=True)
-        results = await together(site.run(solve(site, job, source)) for site, source in pairs)
+        each = zip(sites, jobs, sources, strict=True)
+        results = await together(site.run(solve(site, job, source)) for site, job, source in each)
         return results[0][0]
 
     with ThreadPoolExecutor(max(threads, 1)) as pool:
         solution = asyncio.run(run(pool if threads else None))
     blocks = (block for _, block in sorted(sources[0].blocks.items()))
     components, mean = map(np.concatenate, zip(*blocks, strict=True))
-    return Result(components.T, mean, solution, mail)
+    return Result(components.T, mean, solution, mail, version)

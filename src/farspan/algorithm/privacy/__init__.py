@@ -1,0 +1,1 @@
+"""The `private` policy: bounded rows, noise on all that leaves a site, and the price of both."""

@@ -1,0 +1,207 @@
+"""What bounding and noise have cost, measured on the rows as they really are.
+
+The sites sum the components' true variances, and then two things that exact PCA would gain:
+- the residuals, of which random probes show the length without a pass;
+- heavy rows and groups of near-copies that the components do not touch, so that no residual shows
+  them.
+"""
+
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.algorithm.privacy import sizes
+from farspan.algorithm.privacy.floor import headroom
+from farspan.algorithm.privacy.guard import Guard
+from farspan.algorithm.privacy.noise import COUNT_NOISE
+from farspan.algorithm.privacy.sizes import RowSizes, over_shards
+from farspan.algorithm.ritz import PLAIN_PROBES
+from farspan.algorithm.rows import Directions, Rows
+from farspan.algorithm.start import plain_probes, random_bytes, random_directions
+from farspan.arrays import Array, reciprocal
+from farspan.codec.exact import pack
+from farspan.dataflow.blocks import Deferred, cached, inner
+from farspan.dataflow.messages import Message, exchange, whole
+from farspan.dataflow.parts import Parts, total
+from farspan.dataflow.site import Arrays
+
+_USUAL = 0.9  # the quantile of the rows whose parts these sums' noise covers
+_FOLDS = 128  # numbers that the probed residuals are folded into; their length is good to 6%
+_GAP = 0.35  # of the way from eigenvalue k down to chance: where a residual is taken to lie
+_HEAVIEST = 128  # rows that a site looks at
+_SAME_ROW = 0.75  # a cosine of two rows' probes that chance gives once in a million
+
+Weights = Callable[[RowSizes], Array]
+
+
+class Price(NamedTuple):
+    """In the scaled matrix's units."""
+
+    values: Array  # each component's sum of squares
+    trace: float
+    gain: float  # what exact PCA would add to the values
+
+
+class Appraisal:
+    """`weights` are the factors on the rows in `found`'s scores, or None if those are plain.
+
+    With weights, the residuals are only those of what the weights took away.
+    """
+
+    def __init__(
+        self, rows: Rows, guard: Guard, found: Directions, weights: Weights | None
+    ) -> None:
+        self._rows = rows
+        self._guard = guard
+        self._w = found.strips
+        self._z = cached(rows.site, "final scores", rows.shard_holders, found.scores)
+        self._probes = (
+            plain_probes(rows)
+            if weights
+            else random_directions(rows, "probes", PLAIN_PROBES, key=2)
+        )
+        self._weights = weights
+
+    async def price(self) -> Price:
+        """The same at every site."""
+        k = self._w.width
+        values, trace = np.split(await self._sum(0, k + 1, *self._variances()), [k])
+        (gain,) = await self._sum(1, 1, *self._gains(values, float(trace[0])))
+        self._z.drop()
+        return Price(values, float(trace[0]), float(gain))
+
+    def _factors(self, own: RowSizes) -> Array:
+        factors: Array = own.factors * (self._weights(own) if self._weights else 1)
+        return factors
+
+    def _noised(self, name: str, values: Array, units: Array | float) -> Array:
+        draws = self._guard.noise.fresh(name, values).normal(len(values))
+        noised: Array = values + draws * units * self._guard.private
+        return noised
+
+    async def _sum(
+        self,
+        round: int,
+        size: int,
+        own: Callable[[], Awaitable[Array]],
+        combine: Callable[[Array], Array],
+    ) -> Array:
+        """Have the coordinator combine the sites' vectors."""
+        site = self._rows.site
+
+        async def send(_: int) -> bytes:
+            return pack(await own())
+
+        async def answer(_: int, messages: list[Message]) -> bytes:
+            length = 2 * self._w.width + 2 if round == 0 else _FOLDS + 2
+            return pack(combine(np.array([m.arrays(("f8", length))[0] for m in messages])))
+
+        split = whole(site, self._rows.coordinator)
+        _, answers = exchange(site, ("variance", "price"), round, split, send, answer)
+        return (await answers.read(0)).arrays(("f8", size))[0]
+
+    def _variances(self) -> tuple[Callable[[], Awaitable[Array]], Callable[[Array], Array]]:
+        """The scores' sums and squares, the rows' squares, and the noise in the mean."""
+        rows, guard, k = self._rows, self._guard, self._w.width
+
+        def term(own: RowSizes, z: Array) -> Array:
+            z = z / self._factors(own)[:, None]
+            squares = np.square(own.lengths / own.factors).sum()
+            counts = sizes.histogram(sizes.row_lengths(z))
+            return np.hstack([z.sum(axis=0), np.square(z).sum(axis=0), squares, counts])
+
+        async def own() -> Array:
+            sums, counts = np.split(await summed(), [2 * k + 1])
+            score = sizes.quantile(counts, _USUAL)
+            length = sizes.quantile(guard.survey.lengths, _USUAL)
+            # A weak component's noise is only its share of a row's scores, lest it drown.
+            shares = np.sqrt(sums[k:-1] * reciprocal(np.array(sums[k:-1].sum())))
+            usual = score * sizes.height(sizes.rung(shares.clip(1 / max(rows.count, 1))))
+            units = np.r_[usual * np.sqrt(k), 2 * np.square(usual), length * length]
+            in_mean = COUNT_NOISE * guard.survey.usual_amplitude * guard.private
+            return np.append(self._noised("variances", sums, units), in_mean * in_mean)
+
+        def combine(parts: Array) -> Array:
+            sums, columns = parts.sum(axis=0), rows.columns
+            shift = sums[:k] ** 2 / columns.rows * rows.layout.settings.centre
+            values = (sums[k : 2 * k] - shift).clip(0)
+            strips = range(rows.layout.strips)
+            mean = sum(np.square(columns.centre(strip)).sum() for strip in strips) * columns.rows
+            mean -= sums[-1] * rows.layout.columns / columns.rows * rows.layout.settings.centre
+            return np.append(values, max(sums[-2] - max(mean, 0), values.sum()))
+
+        summed = over_shards(rows.site, "variances", guard.sizes, self._z.part)(term)
+        return own, combine
+
+    def _gains(
+        self, values: Array, trace: float
+    ) -> tuple[Callable[[], Awaitable[Array]], Callable[..., Array]]:
+        """The folded residuals, what the site's heavy rows would gain, and its heaviest group."""
+        rows, guard, site, k = self._rows, self._guard, self._rows.site, len(values)
+        least = max(values.min(), 1e-6 * values.max())
+        gaps = np.maximum(values - least, 0) + _GAP * least * headroom(values, trace, rows.columns)
+        scales = np.sqrt(reciprocal(gaps))
+
+        async def along_term(strip: int) -> Deferred:
+            w, probes = await self._w.part(strip), await self._probes.strips.part(strip)
+            return lambda: inner(w(), probes())
+
+        def measure(own: RowSizes, scores: Deferred, probed: Deferred, along: Array) -> Arrays:
+            factors, z = self._factors(own)[:, None], scores()
+            outside = (probed() - z @ along.astype(z.dtype)) / factors
+            z = z / factors
+            left = z * scales * (1 - np.square(factors) if self._weights else 1)
+            parts = sizes.row_lengths(outside) * sizes.row_lengths(z * scales)
+            squares = np.square(own.lengths / own.factors) - np.square(z).sum(axis=1)
+            squares = squares.clip(0, 2.5 * np.square(outside).mean(axis=1))
+            heavy = np.argsort(-squares, kind="stable")[:_HEAVIEST]
+            return inner(outside, left), sizes.histogram(parts), squares[heavy], outside[heavy]
+
+        async def of_shard(shard: int) -> Arrays:
+            own, z = RowSizes(*await guard.sizes(shard)), await self._z.part(shard)
+            probed = await self._probes.scores.part(shard)
+            return await site.compute(measure, own, z, probed, await along())
+
+        def summarise(parts: list[Arrays]) -> Array:
+            residuals, counts, squares, probed = zip(*parts, strict=True)
+            signs = random_bytes((_FOLDS, PLAIN_PROBES * k), k) >> 7 | 1
+            folded = signs @ np.sum(residuals, axis=0).ravel()
+            unit = sizes.quantile(np.sum(counts, axis=0), _USUAL)
+            hidden, group = _hidden(np.concatenate(squares), np.concatenate(probed))
+            coarse = np.array([_gain(values, hidden), group])
+            coarse = sizes.height(sizes.rung(coarse)) * (coarse > 0)
+            return np.append(self._noised("residuals", folded, unit), coarse)
+
+        async def own() -> Array:
+            parts = await site.each(range(len(rows.shard_holders)), measures)
+            return await site.compute(summarise, parts)
+
+        def combine(parts: Array) -> Array:
+            sums = parts.sum(axis=0)
+            residuals = np.square(sums[:-2]).mean() / PLAIN_PROBES
+            # A residual that is long for its gap gains its length, and not its square over the gap.
+            residuals *= 2 / (1 + np.sqrt(1 + 4 * residuals / (gaps.sum() or 1)))
+            # At worst, the sites' heaviest groups are copies of each other.
+            groups = _gain(values, sums[-1:]) - _gain(values, parts[:, -1])
+            return np.array([residuals + sums[-2] + max(groups, 0)])
+
+        along = total(site, "probes along", rows.own_strips, along_term)
+        measures = Parts(site, "appraisal", rows.shard_holders, of_shard)
+        return own, combine
+
+
+def _hidden(squares: Array, probed: Array) -> tuple[Array, float]:
+    """The heaviest rows' eigenvalues outside the components, and the largest of several rows."""
+    heavy = np.argsort(-squares, kind="stable")[:_HEAVIEST]
+    unit = probed[heavy] * reciprocal(sizes.row_lengths(probed[heavy]))[:, None]
+    cosines, lengths = unit @ unit.T, np.sqrt(squares[heavy])
+    alike = abs(cosines) > _SAME_ROW
+    gram, grouped = cosines * alike * lengths * lengths[:, None], alike.sum(axis=1) > 1
+    group = np.linalg.eigvalsh(gram[np.ix_(grouped, grouped)]).max(initial=0)
+    return np.linalg.eigvalsh(gram), float(group)
+
+
+def _gain(values: Array, others: Array) -> float:
+    """What the largest of both add up to, beyond the values."""
+    return float((np.sort(np.r_[values, others])[len(others) :] - np.sort(values)).sum())

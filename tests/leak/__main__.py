@@ -1,0 +1,163 @@
+"""Splits a matrix among six sites, runs jobs, and tries to rebuild rows as the first site.
+
+    python -m tests.leak FILE.npz -k 64 [--policy open] [--nights 30 [--joining 10]] [--repeats]
+
+A tenth of the rows stay out of the jobs, to show what the search finds by chance. It exits with 1
+if it rebuilds over half of a solo row.
+"""
+
+import farspan.node.pinning  # noqa: F401, I001
+
+import argparse
+import json
+import sys
+import tempfile
+from contextlib import ExitStack
+
+import numpy as np
+import scipy.sparse as sp
+
+from farspan.algorithm.privacy.noise import VERSIONS_PER_EPOCH
+from farspan.inputs.generate import Recipe, matrix
+from farspan.sim.federation import Federation
+from farspan.specs import SolverSettings
+from tests.engine.harness import Run
+from tests.leak.evidence import Collection, of_model, stack_of
+from tests.leak.marks import mark
+from tests.leak.observe import CODED_VICTIM, Watcher, check_taps, sums_sent
+from tests.leak.search import search, standing_out
+
+SHARES = 0.30, 0.22, 0.17, 0.14, 0.10, 0.07
+REPEATS = [{"seed": 1}, {"seed": 2, "loss": 1e-4}, {"method": "float32"}, {"rounds": 20}]
+REPEATS += [{"method": "textbook", "rounds": 30}]
+
+
+def arguments():
+    parser = argparse.ArgumentParser(prog="python -m tests.leak", description=__doc__)
+    parser.add_argument("file", help="a scipy sparse matrix, or ROWSxCOLUMNSxLENGTH to generate")
+    parser.add_argument("-k", type=int, required=True)
+    parser.add_argument("--policy", choices=["private", "masked", "open"], default="private")
+    parser.add_argument("--sites", type=int, default=len(SHARES), help="the first of the six")
+    parser.add_argument("--nights", type=int, default=1, help="the observer's rows change in each")
+    parser.add_argument("--cold", action="store_true", help="no night starts from the last")
+    parser.add_argument("--joining", type=int, default=0, help="seek rows that join half way")
+    parser.add_argument("--repeats", action="store_true", help="add other seeds and methods")
+    parser.add_argument("--secret", type=int, default=0, help="the seed of the sites' secrets")
+    parser.add_argument("--starts", type=int, default=1500, help="of each search")
+    parser.add_argument("--no-processes", action="store_true", help="skip the check of the taps")
+    return parser.parse_args()
+
+
+def load(name):
+    if name.endswith(".npz"):
+        return sp.csr_array(sp.load_npz(name)).astype(np.float32)
+    recipe = Recipe(*map(int, name.split("x")), values="binary")
+    return sp.vstack([matrix(recipe, site) for site in range(recipe.sites)], format="csr")
+
+
+class Trial:
+    """`members[site]` are the numbers of its rows, in the order of their keys."""
+
+    def __init__(self, options, stack):
+        self.options, self.rows = options, load(options.file)
+        count, rng = self.rows.shape[0], np.random.default_rng(0)
+        ends = np.cumsum(SHARES[: options.sites]) / sum(SHARES[: options.sites])
+        self.site = np.searchsorted(ends, (np.arange(count) + 0.5) / count)
+        self.held = rng.random(count) < 0.1
+        self.members = [np.flatnonzero(~self.held & (self.site == s)) for s in range(len(ends))]
+        self.victim = min(CODED_VICTIM, options.sites - 1)
+        own = self.members[self.victim]
+        self.joining = rng.permutation(own[np.diff(self.rows.indptr)[own] >= 20])[: options.joining]
+        self.members[self.victim] = np.setdiff1d(own, self.joining)
+        self.nightly = list(self.members[0][: options.nights - 1])
+        self.members[0] = self.members[0][options.nights - 1 :]
+        self.collection, self.last, self.sums, self.taps = Collection(), None, ([], []), 0
+        self.run = None if options.no_processes else self._start(stack)
+
+    def _start(self, stack):
+        options, names = self.options, [f"site{s:02}" for s in range(self.options.sites)]
+        settings = {"policy": options.policy, "rehearsal_seed": options.secret, "threads": 1}
+        folder = stack.enter_context(tempfile.TemporaryDirectory())
+        federation = stack.enter_context(Federation(folder, names, wan=None, **settings))
+        return Run(federation, [self.rows[own] for own in self.members], options.k)
+
+    def add_rows(self, site, numbers):
+        keys = len(self.members[site]) + np.arange(len(numbers))
+        self.members[site] = np.r_[self.members[site], numbers]
+        if self.run:
+            self.run.put(site, keys, self.rows[numbers])
+
+    def job(self, warm, joined, **fields):
+        options, settings = self.options, SolverSettings(max_privacy_cost=1, **fields)
+        matrices, parent = [self.rows[own] for own in self.members], self.last
+        self.last, products = Watcher().run(
+            *(matrices, options.k, settings),
+            policy=options.policy,
+            secret=options.secret,
+            parent=parent,
+            warm=warm,
+        )
+        if self.run:
+            self._on_processes(settings, warm)
+        self.sums[joined].append(sums_sent(self.last, self.victim))
+        masked = products[-1].masked
+        seen = np.concatenate(self.members[1:] if masked else [self.members[self.victim]])
+        self.sought = self.joining if options.joining else seen
+        epoch = parent.version // VERSIONS_PER_EPOCH if warm else 0
+        layers = 0, epoch, 0, 0 if options.joining else None
+        present = joined or not options.joining
+        for product in products:
+            rows = self.rows[seen], self.rows[self.sought]
+            stack = stack_of(product, *rows, present, self.last.mean, layers)
+            self.collection.add(stack)
+
+    def _on_processes(self, settings, warm):
+        for client in self.run.clients:
+            client.audit.tap(True)
+        job = self.run.submit(settings, parent="latest", warm=warm)
+        assert np.array_equal(self.run.wait(job).components_, self.last.components)
+        self.taps += check_taps(self.run.clients, job, self.last)
+        for client in self.run.clients:
+            client.audit.tap(False)
+
+    def run_jobs(self):
+        options = self.options
+        for night in range(options.nights):
+            if night:
+                self.add_rows(0, [self.nightly.pop()])
+            if options.joining and night == options.nights // 2:
+                self.add_rows(self.victim, self.joining)
+            self.job(night > 0 and not options.cold, night >= options.nights // 2)
+        for fields in REPEATS * options.repeats:
+            self.job(False, True, **fields)
+
+    def findings(self):
+        """The marks of the sought rows and of the held-out ones, for each source."""
+        counts, guesses = (self.rows[self.sought] != 0).sum(axis=0), []
+        if self.options.joining:  # nobody is told which items those rows have
+            change = np.mean(self.sums[1], axis=0) - np.mean(self.sums[0], axis=0)
+            counts, guesses = np.rint(change).clip(0), [standing_out(change)]
+        guesses += search(self.collection.evidence(counts), self.options.starts)
+        numbers = np.arange(len(self.held))
+        found = {"messages": mark(guesses, self.rows, np.isin(numbers, self.sought), self.held)}
+        w, everyone = self.last.components, self.rows[~self.held]
+        model = of_model(w, self.last.solution.explained_variance, everyone)
+        guesses = [*map(standing_out, abs(w)), *search(model, self.options.starts)]
+        return found | {"model": mark(guesses, self.rows, ~self.held, self.held)}
+
+
+def main():
+    with ExitStack() as stack:
+        trial = Trial(arguments(), stack)
+        trial.run_jobs()
+    found = trial.findings()
+    for source, (own, chance) in found.items():
+        print(f"From the {source}: {own}\n  held-out rows: {chance}", file=sys.stderr)
+    summary = {source: own._asdict() for source, (own, _) in found.items()}
+    summary |= {"sought": len(trial.sought), "tapped": trial.taps}
+    print(json.dumps(summary | {"privacy_cost": trial.last.solution.quality.privacy_cost}))
+    return any(own.solo_half for own, _ in found.values())
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,57 @@
+"""Marks guesses against the real rows."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from tests.leak.search import CHUNK, as_matrix
+
+PURITY = 0.9  # of a guess, for it to count as part of one row
+SHORT = 5  # a guess of fewer items is often somebody's row by chance
+
+
+class Marks(NamedTuple):
+    """Counts of rows. A guess is *solo* if no other row has half of it, and else *shared*."""
+
+    solo_whole: int = 0
+    solo_half: int = 0  # over half of the row; this includes the whole ones
+    shared_whole: int = 0
+    shared_half: int = 0
+    short_whole: int = 0  # of 2 to 4 items, which no other row has all of
+    fragment: tuple[int, int] = (0, 0)  # the most items of a row in a solo guess, and its length
+
+    def __str__(self):
+        return (
+            "solo {} whole, {} over half; shared {} whole, {} over half; {} short; "
+            "largest fragment {} of {}".format(*self[:5], *self.fragment)
+        )
+
+
+def mark(guesses, rows, *groups):
+    """The `Marks` of each group, which is a mask over all `rows`."""
+    rows = (rows != 0).astype(np.float32)
+    lengths, by_item = np.diff(rows.indptr), rows.T.tocsr()
+    guesses = [items for items in guesses if 2 <= len(items) <= rows.shape[1] / 2]
+    hits = [np.zeros((5, 0), int)]
+    for first in range(0, len(guesses), CHUNK):
+        chunk = as_matrix(guesses[first : first + CHUNK], rows.shape[1])
+        shared = (chunk @ by_item).tocoo()
+        guess, row, count = shared.row, shared.col, shared.data.astype(int)
+        size = np.diff(chunk.indptr)[guess]
+        pure = count >= PURITY * size
+        halves = np.bincount(guess[2 * count > size], minlength=CHUNK)[guess]
+        holders = np.bincount(guess[pure], minlength=CHUNK)[guess]
+        hits.append(np.array([row, count, size, halves, holders])[:, pure])
+    row, count, size, halves, holders = np.hstack(hits)
+    whole, half = (count == size) & (count == lengths[row]), 2 * count > lengths[row]
+    solo, shared = (count >= SHORT) & (halves == 1), (count >= SHORT) & (halves > 1)
+    short = (count < SHORT) & (holders == 1)
+    kinds = solo & whole, solo & half, shared & whole, shared & half, short & whole
+
+    def of(group):
+        own = group[row]
+        fragments = zip(count[own & solo].tolist(), lengths[row[own & solo]].tolist(), strict=True)
+        counts = (len(np.unique(row[own & kind])) for kind in kinds)
+        return Marks(*counts, max(fragments, default=(0, 0)))
+
+    return [of(group) for group in groups]
