@@ -77,7 +77,7 @@ waited for the election, and a frozen node held its own clients for their whole 
 | Elect at once when the leader's connection resets | A machine that loses power resets nothing. |
 | Ask most keepers whether they hold a later entry of the table (chosen) | No clock and no leader. A death in the milliseconds of a change to versions still waits for the election. |
 
-A frozen node also needs its callers to leave. Short reads go to a second node after 25 ms and three usual
+A frozen node also needs its callers to leave. Short reads go to a second node after 15 ms and two usual
 latencies, so an overloaded site gets few extra requests. The loser ends on a thread and keeps its
 connection, since closing it would turn overload into handshakes. Lookups hedge between copies alike.
 
@@ -103,3 +103,4 @@ virtual machine. The hash, our first suspect, was about a fifth of the rest.
 `O_DIRECT` also needs aligned copies, and some file systems refuse it. The wall time is now the shared disk's:
 six copies at 2.5 GB/s. The price is that a first read comes from disk, at 0.9 s a GB and not 0.3. So each node
 reads its blocks back after the version is published, which moves that work off the job's time.
+A job's first 128 MiB on a node stay cached, since a small version gains nothing and its first readers would wait.

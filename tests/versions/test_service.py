@@ -359,7 +359,9 @@ def test_a_lookup_does_not_wait_for_a_frozen_neighbour(run, monkeypatch):
     run(scenario)
 
 
-def test_a_block_that_reached_the_disk_damaged_is_replaced_once_published(run):
+def test_a_block_that_reached_the_disk_damaged_is_replaced_once_published(run, monkeypatch):
+    monkeypatch.setattr("farspan.versions.store.CACHED_JOB_BYTES", 0)
+
     async def scenario(cluster, site, client):
         services = list(site.services.values())
         manifest, blocks = await stage(services, 1, random_block(1))

@@ -24,8 +24,8 @@ FIRST_PAUSE_S = 0.02
 LONGEST_PAUSE_S = 0.5
 AVOID_BUSY_S = 1.0  # for how long a node that failed is tried last
 AVOID_SILENT_S = 30.0
-HEDGE_AFTER_S = 0.025  # and then some usual latencies, so that overload does not add requests
-HEDGE_LATENCIES = 3
+HEDGE_AFTER_S = 0.015  # and then some usual latencies, so that overload does not add requests
+HEDGE_LATENCIES = 2
 HEDGED_ITEMS = 512  # a lookup of no more takes milliseconds
 LATENCY_WEIGHT = 1 / 8  # of the newest, in the average
 

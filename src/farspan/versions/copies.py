@@ -27,7 +27,7 @@ _MAX_NAMED_VERSIONS = 256
 _BLOCK_TIMEOUT_S = 60.0
 _SILENT_NODE_TIMEOUT_S = 1.0
 _DISK_SEEK_S = 0.01
-_HEDGE_AFTER_S = 0.025  # for each 100 records; then their next holders are asked too
+_HEDGE_AFTER_S = 0.015  # for each 100 records; then their next holders are asked too
 _INLINE_RECORDS = 500  # about a millisecond of the event loop
 _CONCURRENT_COPIES = 4
 
@@ -251,7 +251,7 @@ class Copies:
         )
 
     async def _serve_put(self, file: _File) -> bool:
-        await self._host.io(self._store.write, file.name, file.payload, False)
+        await self._host.io(self._store.write, file.name, file.payload, True)
         return True
 
     async def _serve_pull(self, pull: _Pull) -> bool:

@@ -6,6 +6,7 @@ import resource
 import shutil
 import threading
 import weakref
+from collections import Counter
 from pathlib import Path
 
 import numpy as np
@@ -19,6 +20,7 @@ from farspan.failpoints import failpoint
 from farspan.kernels.jit import Array, address, kernel
 from farspan.versions.block import HEADER_BYTES, digest_of, intact
 
+CACHED_JOB_BYTES = 2**27
 _SPARE_DISK_SHARE = 0.2
 _SUFFIX = ".block"
 _RWF_NOWAIT = 8  # Linux has it, even where Python was built without it
@@ -82,6 +84,7 @@ class BlockStore:
         self._open: dict[str, _Descriptor] = {}
         self._max_open = min(4096, abs(resource.getrlimit(resource.RLIMIT_NOFILE)[0]) // 4 + 1)
         self._lock = threading.Lock()
+        self._written_bytes: Counter[str] = Counter()  # by job
         self.losses = 0
         """How many reads found their file missing or damaged."""
         remove_leftovers(folder)
@@ -106,16 +109,17 @@ class BlockStore:
         disk = shutil.disk_usage(self._folder.parent)
         return disk.free > _SPARE_DISK_SHARE * disk.total
 
-    def write(self, name: str, payload: NDArray[np.uint8], keep_cached: bool = True) -> None:
+    def write(self, name: str, payload: NDArray[np.uint8], staged: bool = False) -> None:
         """Store a block durably.
 
-        A whole version would fill fresh pages of the kernel's cache, which costs a virtual machine
-        more than all the rest of publishing. Without `keep_cached`, the next block reuses them.
+        A large version would fill fresh pages of the kernel's cache, which costs a virtual machine
+        more than all the rest of publishing. So its staged blocks leave their pages to the next.
         """
         with writing_to(self._folder):
             failpoint("versions.before_write")
             write_durably(self._path(name), payload)
-            if not keep_cached:
+            self._written_bytes[job_of(name)] += len(payload)
+            if staged and self._written_bytes[job_of(name)] > CACHED_JOB_BYTES:
                 with self._path(name).open("rb", buffering=0) as file:
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
                 self.uncached.add(name)
@@ -169,6 +173,7 @@ class BlockStore:
     def remove(self, name: str) -> None:
         """Delete a file. Reads in progress finish."""
         self.present.discard(name)
+        self._written_bytes.pop(job_of(name), None)
         self.uncached.discard(name)
         self._path(name).unlink(missing_ok=True)
         self._close(name)
