@@ -21,7 +21,7 @@ from farspan.kernels.products import Narrow
 from farspan.sums.strips import StripCode
 
 _AWAITED_STRIPS = 64
-_NODES_AT_ONCE = 3  # that one strip's parts are gathered from
+_NODES_AT_ONCE = 8  # that one strip's parts are gathered from
 _HEADROOM_BITS = 4  # in a sum; an uncentred column is up to sqrt(OFF_CENTRE + 1) times as long
 
 

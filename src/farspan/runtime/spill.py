@@ -30,13 +30,13 @@ class _File(NamedTuple):
 
 
 class Spill:
-    """Thread-safe. Spare files go as new ones come, so the disk holds no more than at its peak."""
+    """Thread-safe. Spare files go as new ones come, once they take as much as those in use."""
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder
         self._returned: deque[_File] = deque()  # by any thread, at any time, so without the lock
         self._spare: list[_File] = []
-        self._lent = 0  # files that have not come back
+        self._lent_bytes = 0  # in files that have not come back
         self._lock = threading.Lock()
 
     def write(self, array: Array) -> Array:
@@ -75,30 +75,32 @@ class Spill:
             file.close()
             raise
         with self._lock:
-            self._lent += 1
+            self._lent_bytes += len(spare.mapped)
         flat = np.frombuffer(spare.mapped, dtype, math.prod(shape))  # the base of all its views
         weakref.finalize(flat, self._returned.append, spare)
         return flat.reshape(shape)
 
     def release(self) -> None:
         """Give back the space of all files whose arrays are no longer in use."""
-        if self._lent > len(self._returned):
-            gc.collect()  # an interrupted task's arrays are in a cycle with its traceback
         self._take(2**63)
+        if self._lent_bytes:
+            gc.collect()  # an interrupted task's arrays are in a cycle with its traceback
+            self._take(2**63)
 
     def _take(self, size_bytes: int) -> _File | None:
-        """A spare file that fits. If none does, the oldest ones make room for a new one."""
+        """A spare file that fits. If none does, the oldest ones may make room for a new one."""
         unwanted: list[_File] = []
         with self._lock:
             while self._returned:
                 self._spare.append(self._returned.popleft())
-                self._lent -= 1
+                self._lent_bytes -= len(self._spare[-1].mapped)
             for place in reversed(range(len(self._spare))):
                 if size_bytes <= len(self._spare[place].mapped) <= _MOST_WASTE * size_bytes:
                     return self._spare.pop(place)
-            while self._spare and size_bytes > 0:
+            excess = size_bytes + sum(len(spare.mapped) for spare in self._spare)
+            while self._spare and excess > self._lent_bytes:
                 unwanted.append(self._spare.pop(0))
-                size_bytes -= len(unwanted[-1].mapped)
+                excess -= len(unwanted[-1].mapped)
         for spare in unwanted:
             spare.file.close()
         return None
