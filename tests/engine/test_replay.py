@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
@@ -75,6 +76,26 @@ def cramped(tmp_path_factory):
         yield federation, grown(federation)
 
 
+@pytest.fixture(scope="module")
+def hits(cramped):
+    """The hit of a fail point that lies a share of the way through a job, at the node with fewest."""
+    federation, run = cramped
+    nodes = [(site, node) for site in federation.sites for node in federation.nodes(site)]
+
+    def count():
+        return [Counter(federation.arm(*node).hits) for node in nodes]
+
+    totals = []
+    for warm in False, True:
+        before, _, after = count(), refit(run, warm), count()
+        totals.append([a - b for a, b in zip(after, before, strict=True)])
+
+    def hit(point, share, warm):
+        return 1 + int(share * min(own[point] for own in totals[warm] if own[point]))
+
+    return hit
+
+
 def a_worker(federation, site):
     return min(set(federation.nodes(site)) - {federation.leader(site)})
 
@@ -102,19 +123,24 @@ def test_these_rows_need_a_third_local_pass():
 
 @pytest.mark.parametrize("warm", [False, True], ids=["cold", "warm"])
 @pytest.mark.parametrize(
-    ("victim", "point", "hits"),
+    ("victim", "point", "shares"),
     [
-        pytest.param(Federation.leader, "after_message", (20, 32, 45), id="leader-local-svd"),
-        pytest.param(Federation.leader, "after_message", (8, 58, 68), id="leader-other-phases"),
-        pytest.param(a_worker, "spill", (12, 18, 24), id="worker-early"),
-        pytest.param(a_worker, "spill", (28, 32, 36), id="worker-late"),
+        pytest.param(
+            Federation.leader, "after_message", (0.25, 0.3, 0.45), id="leader-local-svd-and-merge"
+        ),
+        pytest.param(
+            Federation.leader, "after_message", (0.1, 0.7, 0.95), id="leader-other-phases"
+        ),
+        pytest.param(a_worker, "spill", (0.1, 0.25, 0.4), id="worker-early"),
+        pytest.param(a_worker, "spill", (0.55, 0.7, 0.85), id="worker-late"),
     ],
 )
-def test_a_node_of_each_site_dies(references, cramped, victim, point, hits, warm):
+def test_a_node_of_each_site_dies(references, cramped, hits, victim, point, shares, warm):
     federation, run = cramped
     victims = [(site, victim(federation, site)) for site in federation.sites]
-    for node, hit in zip(victims, hits, strict=True):
-        federation.arm(*node, {f"engine.{point}": Trap("crash", at_hit=hit)})
+    point = f"engine.{point}"
+    for node, share in zip(victims, shares, strict=True):
+        federation.arm(*node, {point: Trap("crash", at_hit=hits(point, share, warm))})
     try:
         assert same_bits(refit(run, warm), references[warm])
         assert not any(federation.state(*node).pid for node in victims)
@@ -125,12 +151,15 @@ def test_a_node_of_each_site_dies(references, cramped, victim, point, hits, warm
 
 
 @pytest.mark.parametrize("losers", [[1], [0, 1], [2]], ids=["coordinator", "and home", "another"])
-@pytest.mark.parametrize("hit", [50, 68], ids=["merge", "rounds"])
-def test_a_site_loses_every_message_while_others_are_ahead(references, cramped, losers, hit):
+@pytest.mark.parametrize("share", [0.45, 0.75], ids=["merge", "rounds"])
+def test_a_site_loses_every_message_while_others_are_ahead(
+    references, cramped, hits, losers, share
+):
     """Their steps arrive at once, and must not take the slots that remaking the merge needs."""
     federation, run = cramped
     sites = [federation.sites[place] for place in losers]
     first = sites[-1], federation.leader(sites[-1])
+    hit = hits("engine.after_message", share, warm=True)
     federation.arm(*first, {"engine.after_message": Trap("crash", at_hit=hit)})
     job = run.submit(SETTINGS, parent=1, warm=True, coordinator=federation.sites[1], deadline_s=90)
     until(lambda: federation.state(*first).pid is None)
@@ -144,12 +173,13 @@ def test_a_site_loses_every_message_while_others_are_ahead(references, cramped, 
 
 
 @pytest.mark.parametrize("action", ["raise", "enospc"])
-def test_a_failed_spill_changes_no_bit_and_leaves_no_file(references, cramped, action):
+def test_a_failed_spill_changes_no_bit_and_leaves_no_file(references, cramped, hits, action):
     """After "raise", the node goes on with what it has. A full disk moves its work to others."""
     federation, run = cramped
     victims = [(site, federation.leader(site)) for site in federation.sites]
     before = [federation.arm(*node).fired.get("engine.spill", 0) for node in victims]
-    for node, hit in zip(victims, (14, 25, 36), strict=True):
+    for node, share in zip(victims, (0.3, 0.6, 0.85), strict=True):
+        hit = hits("engine.spill", share, warm=True)
         federation.arm(*node, {"engine.spill": Trap(action, at_hit=hit)})
     assert same_bits(refit(run, True), references[True])
     after = [federation.arm(*node).fired["engine.spill"] for node in victims]
