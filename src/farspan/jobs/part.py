@@ -276,7 +276,8 @@ class Part:
             cutoff_us = max(cutoff_us, seal.time_us)
         self.doing, self.obstacle = "cutting", None
         failpoint("jobs.before_cut")
-        cut = await site.rows.cut(name, cutoff_us, self._name)
+        as_of_us = charter.submitted_us if request.cutoff_us is None else request.cutoff_us
+        cut = await site.rows.cut(name, cutoff_us, self._name, as_of_us)
         failpoint("jobs.after_cut")
         return cut
 
