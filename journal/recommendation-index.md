@@ -32,4 +32,4 @@ errors, and otherwise scans. Candidates are valued from the model's own array, s
 
 End to end on the equal rows: 3,800 to 5,100 users a second at first, when float64 scores and sorting took more time than
 the search. Float32 scores and a thread for each run of rows gave 5,400 to 6,200. Taking the BLAS calls out of those threads
-gave 6,300 to 7,300, on a busier machine. Python's garbage collector, walking the result's tuples, takes about a quarter.
+gave 6,300 to 7,500 on a busier machine, and once 4,300. Python's garbage collector, walking the result's tuples, takes about a quarter.
