@@ -22,6 +22,7 @@ def fit(rows, k, policy):
         for i, file in enumerate(files):
             scipy.sparse.save_npz(file, rows[i::2])
         options = ["-k", str(k), "--wan", "none", "--threads", "1", "--policy", policy]
+        options += ["--max-privacy-cost", "1"]
         command = [sys.executable, "-m", "farspan.cli", "fit", *options, "--out", name, *files]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         return Model.load(name)
