@@ -6,6 +6,9 @@ a test can see exactly which rows a job included, and can hold it at a gate.
 
 import asyncio
 import contextlib
+import functools
+import inspect
+import shutil
 from collections import defaultdict
 from types import SimpleNamespace
 
@@ -139,6 +142,16 @@ class Stage:
     async def wait(self, job="j", at="a"):
         return await self.jobs[at].wait(job, timeout_s=60)
 
+    async def commit(self, job, **request):
+        """Run a job until every site shows its version, and return the manifest."""
+        await self.submit(job, **request)
+        number = (await self.wait(job)).version
+        await eventually(lambda: self.latest() == [number] * len(SITES))
+        return self.manifest("b", number)
+
+    def table(self, site):
+        return self.services(site).jobs._site.state
+
     def services(self, site):
         return next(iter(self.cluster[site].services.values()))
 
@@ -153,6 +166,21 @@ class Stage:
 
     async def start(self, site):
         await self.cluster[site].restart(*self.cluster[site].nodes)
+
+    async def back_up(self, site):
+        await self.stop(site)
+        for folder in map(self.cluster[site].data_dir, self.cluster[site].nodes):
+            shutil.copytree(folder, folder.with_suffix(".backup"))
+        await self.start(site)
+
+    async def lose(self, site):
+        """Go back to the backup, or without one, to empty disks."""
+        await self.stop(site)
+        for folder in map(self.cluster[site].data_dir, self.cluster[site].nodes):
+            shutil.rmtree(folder)
+            if folder.with_suffix(".backup").exists():
+                shutil.copytree(folder.with_suffix(".backup"), folder)
+        await self.start(site)
 
     async def tidy(self):
         """Wait until no site keeps a cut, scratch files or an unpublished version."""
@@ -182,3 +210,20 @@ async def staged(folder, **site_fields):
             yield stage
     finally:
         failpoints.reset()
+
+
+def on_stage(**site_fields):
+    def decorate(scenario):
+        @functools.wraps(scenario)
+        def test(tmp_path, **fixtures):
+            async def play():
+                async with asyncio.timeout(150), staged(tmp_path, **site_fields) as stage:
+                    await scenario(stage, **fixtures)
+
+            asyncio.run(play())
+
+        first, *others = inspect.signature(scenario).parameters.values()
+        test.__signature__ = inspect.Signature([first.replace(name="tmp_path"), *others])
+        return test
+
+    return decorate

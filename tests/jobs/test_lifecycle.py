@@ -1,8 +1,6 @@
 """The life of a job across three sites, with gates in place of the engine."""
 
 import asyncio
-import functools
-import inspect
 import time
 
 import pytest
@@ -16,25 +14,8 @@ from farspan.errors import BadInput, Conflict, FarspanError, NotFound, NotReady,
 from farspan.jobs import admission, chair, office, part, repair, state
 from farspan.jobs.api import JobRequest, Resume
 from farspan.specs import ModelSpec, SolverSettings
-from tests.jobs.stage import COLUMNS, SITES, staged
+from tests.jobs.stage import COLUMNS, SITES, on_stage
 from tests.support.site import eventually
-
-
-def on_stage(**site_fields):
-    def decorate(scenario):
-        @functools.wraps(scenario)
-        def test(tmp_path, **fixtures):
-            async def play():
-                async with asyncio.timeout(150), staged(tmp_path, **site_fields) as stage:
-                    await scenario(stage, **fixtures)
-
-            asyncio.run(play())
-
-        first, *others = inspect.signature(scenario).parameters.values()
-        test.__signature__ = inspect.Signature([first.replace(name="tmp_path"), *others])
-        return test
-
-    return decorate
 
 
 async def finding(stage, at, kind, subject):

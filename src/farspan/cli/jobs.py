@@ -24,7 +24,7 @@ from farspan.jobs.api import JobRequest, JobStatus, ModelStatus, Prediction, Why
 from farspan.specs import MAX_PRIVACY_COST, ModelSpec, Weighting
 
 app = typer.Typer()
-model_app = typer.Typer(help="Declare and list models.", no_args_is_help=True)
+model_app = typer.Typer(help="Declare, list and delete models.", no_args_is_help=True)
 job_app = typer.Typer(help="Compute a model's next version, and watch it.", no_args_is_help=True)
 app.add_typer(model_app, name="model")
 app.add_typer(job_app, name="job")
@@ -67,6 +67,19 @@ def create_model(
     if wait:
         status = client.wait_declared(name)
     show(status, as_json, _models([status]))
+
+
+@model_app.command("delete")
+def delete_model(
+    name: str,
+    yes: Annotated[bool, Option("--yes", help="Accept that its versions go too.")] = False,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """At its home: delete a model and all of its versions, at every site."""
+    if not yes:
+        raise BadInput(f"every site's readers would lose model {name} for good; if so, pass --yes")
+    show(_client(profile).delete_model(name), as_json, f"deleted model {name}")
 
 
 @model_app.command("list")

@@ -1,5 +1,7 @@
 """The `farspan site` commands on the federation's sites and their losses."""
 
+from collections.abc import Sequence
+from pathlib import Path
 from typing import Annotated
 
 from typer import Option, Typer
@@ -7,12 +9,53 @@ from typer import Option, Typer
 from farspan.cli.common import JsonOption, ProfileOption, connect, show, table
 from farspan.cli.deploy import site_app
 from farspan.cli.options import checked
+from farspan.cli.units import parse_seconds
 from farspan.client.operator import OperatorClient
 from farspan.errors import BadInput
-from farspan.jobs.api import Resume, iso_time
+from farspan.jobs.api import Consent, Resume, SiteChange, Sites, iso_time
 from farspan.versions.api import Loss
 
 app = Typer()
+
+Wait = Annotated[
+    str | None, Option(help="Wait this long for the other sites, such as 1h; then exit with 75.")
+]
+Withdraw = Annotated[bool, Option("--withdraw", help="Take this site's consent back.")]
+
+
+@site_app.command("list")
+def list_sites(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """List the federation's sites, and who has consented to each change."""
+    _show_sites(OperatorClient(connect(profile)).sites(), as_json)
+
+
+@site_app.command()
+def add(
+    sites: list[str],
+    wait: Wait = None,
+    withdraw: Withdraw = False,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Consent to new sites. They join once every present site has run this."""
+    change = checked(SiteChange, action="add", sites=sites)
+    _show_sites(_consent(profile, change, wait, withdraw), as_json)
+
+
+@site_app.command()
+def retire(
+    sites: list[str],
+    heir: Annotated[
+        str | None, Option(help="Gets their models and datasets. Default: the first that remains.")
+    ] = None,
+    wait: Wait = None,
+    withdraw: Withdraw = False,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Consent to go on without some sites' rows, for good. Every site that remains runs this."""
+    change = checked(SiteChange, action="retire", sites=sites, heir=heir)
+    _show_sites(_consent(profile, change, wait, withdraw), as_json)
 
 
 @site_app.command("losses")
@@ -36,6 +79,30 @@ def resume(
         raise BadInput("give either --reloaded or --accept-loss; every later manifest says which")
     word = checked(Resume, rows="reloaded" if reloaded else "lost", note=note)
     _show_losses(OperatorClient(connect(profile)).resume(word), as_json)
+
+
+def _consent(profile: Path | None, change: SiteChange, wait: str | None, withdraw: bool) -> Sites:
+    operator, timeout_s = OperatorClient(connect(profile)), wait and parse_seconds(wait)
+    if withdraw:
+        return operator.withdraw(change)
+    operator.consent(change)
+    if timeout_s:
+        operator.wait_changed(change, timeout_s)
+    return operator.sites()
+
+
+def _show_sites(sites: Sites, as_json: bool) -> None:
+    def row(change: SiteChange, consents: Sequence[Consent], state: str) -> list[object]:
+        heir = f" --heir {change.heir}" if change.heir else ""
+        given = ", ".join(f"{consent.by} {iso_time(consent.time_us)}" for consent in consents)
+        return [f"{change.action} {' '.join(change.sites)}{heir}", state, given]
+
+    rows = [row(each.change, each.consents, "made") for each in sites.changes]
+    rows += [
+        row(p.change, p.consents, f"waits for {', '.join(p.waiting_for)}") for p in sites.pending
+    ]
+    changes = f"\n\n{table(['change', 'state', 'consents'], rows)}" if rows else ""
+    show(sites, as_json, f"sites: {', '.join(sites.members)}{changes}")
 
 
 def _show_losses(losses: list[Loss], as_json: bool) -> None:

@@ -26,6 +26,10 @@ class JobsClient:
         """Declare a model, with this site as its home. The dataset must be known here."""
         return self._connection.call("POST", url("models"), ModelStatus, json=spec)
 
+    def delete_model(self, name: str) -> list[ModelStatus]:
+        """At its home, as an admin: delete a model and its versions everywhere. Lists the rest."""
+        return self._connection.call("DELETE", url("models", name), list[ModelStatus])
+
     def models(self) -> list[ModelStatus]:
         return self._connection.call("GET", url("models"), list[ModelStatus])
 

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 
 from farspan.client.connection import Connection, url
 from farspan.errors import NotFound, Unavailable
-from farspan.jobs.api import Resume
+from farspan.jobs.api import Resume, SiteChange, Sites
 from farspan.node.api import AddNode, Drain, Health, MemberStatus, Restart, Revocation, Revoke
 from farspan.versions.api import Loss
 
@@ -78,6 +78,30 @@ class OperatorClient:
             _wait_out(obstacle, timeout_s)
             self.restart(member.node, timeout_s)
             yield member.node
+
+    def sites(self) -> Sites:
+        """The federation's sites, and the changes to them. Needs the submitter role."""
+        return self._connection.call("GET", url("sites"), Sites)
+
+    def consent(self, change: SiteChange) -> Sites:
+        """Give this site's consent. The change is made once every site that remains has."""
+        return self._connection.call("POST", url("sites", "consent"), Sites, json=change)
+
+    def withdraw(self, change: SiteChange) -> Sites:
+        """Take a consent back. That fails if any site has already seen all of them."""
+        return self._connection.call("POST", url("sites", "withdraw"), Sites, json=change)
+
+    def wait_changed(self, change: SiteChange, timeout_s: float) -> None:
+        """Wait until every site has made the change, and this one can take jobs again."""
+
+        def obstacle() -> str | None:
+            sites = self.sites()
+            if any((site in sites.members) != (change.action == "add") for site in change.sites):
+                return "some site has yet to consent; see `farspan site list`"
+            away = sites.unaware or sites.catching_up_with
+            return f"site {', '.join(away)} has yet to answer" if away else None
+
+        _wait_out(obstacle, timeout_s)
 
     def losses(self) -> list[Loss]:
         """Each time that a site was found wiped or restored. Needs the submitter role."""

@@ -30,16 +30,16 @@ class Admission:
     def __init__(self, site: Site, office: Office) -> None:
         self._site = site
         self._office = office
-        site.border.serve(SUBMIT, self._accept_for)
-        site.border.serve(CANCEL, self._cancel_for)
-        site.border.serve(SURVEY, self._survey_for)
+        site.serve(SUBMIT, self._accept_for)
+        site.serve(CANCEL, self._cancel_for)
+        site.serve(SURVEY, self._survey_for)
 
     async def submit(self, submission: Submission) -> None:
         """Return once the job is in this site's log."""
         site = self._site
         self._office.attend()
-        if (refusal := site.state.refusal()) and not site.state.find(submission.job):
-            raise Refused(refusal.reason)
+        if not site.state.find(submission.job):
+            self._check_site()
         home = site.state.model(submission.request.model).home
         if home == site.name:
             await self._accept(submission)
@@ -59,6 +59,20 @@ class Admission:
             if not await site.until(lambda: site.state.find(submission.job), JOIN_WAIT_S):
                 raise Unavailable(f"site {home} took job {submission.job}, but has not sent it yet")
 
+    def _check_site(self) -> None:
+        site = self._site
+        if refusal := site.state.refusal():
+            raise Refused(refusal.reason)
+        if site.name not in site.sites:
+            raise Refused(
+                f"site {site.name} is not one of the federation's: {', '.join(site.sites)}"
+            )
+        if unknown := sorted(set(site.sites) - set(site.host.config.sites)):
+            raise Refused(
+                f"the configuration of site {site.name} lacks site {', '.join(unknown)}, and no "
+                "job is computed without its rows; put it back, or run `farspan site retire`"
+            )
+
     async def _accept_for(self, peer: str, submission: Submission) -> None:
         self._office.attend()
         if self._site.state.model(submission.request.model).home != self._site.name:
@@ -68,6 +82,8 @@ class Admission:
     async def _accept(self, submission: Submission) -> None:
         site = self._site
         if not site.state.submitted(submission):
+            await site.until(lambda: not site.state.unasked, JOIN_WAIT_S)
+            self._check_site()
             command = self._acceptance(submission)
             failpoint("jobs.before_accept")
             await site.propose(command)
@@ -77,7 +93,7 @@ class Admission:
             await site.until(chair.all_joined, JOIN_WAIT_S)
 
     def _acceptance(self, submission: Submission) -> Accept:
-        site, request, sites = self._site, submission.request, self._site.host.config.sites
+        site, request, sites = self._site, submission.request, self._site.sites
         model = site.state.model(request.model)
         dataset = site.rows.dataset(model.spec.dataset)
         estimate_bytes, cap_bytes = self._size_up(request, model, dataset.columns)
@@ -109,7 +125,7 @@ class Admission:
             dataset.owner != site.name
             or request.wait_for_seal
             or request.cutoff_us is not None
-            or worth_measuring(estimate_bytes, len(site.host.config.sites))
+            or worth_measuring(estimate_bytes, len(site.sites))
             or any(peer not in known for peer in site.peers)
             or any(job.plan is None for job in site.state.undecided(site.name))
         ):
@@ -122,7 +138,7 @@ class Admission:
 
     def _size_up(self, request: JobRequest, model: Model, columns: int) -> tuple[int, int]:
         """Check a request, and return its estimate and its cap, in bytes."""
-        sites = self._site.host.config.sites
+        sites = self._site.sites
         for name in (request.coordinator, *request.keep_previous_cut):
             if name is not None and name not in sites:
                 raise BadInput(f"there is no site {name}; the sites are {', '.join(sites)}")
@@ -137,7 +153,8 @@ class Admission:
         versions = self._site.versions
         if isinstance(request.parent, str):
             return self._latest(request.model) if request.parent == "latest" else None
-        if not versions.published(request.model, request.parent):
+        deleted = request.parent < self._site.state.model(request.model).first_version
+        if deleted or not versions.published(request.model, request.parent):
             raise NotFound(f"model {request.model} has no version {request.parent} to start from")
         return request.parent
 
@@ -146,7 +163,8 @@ class Admission:
         versions, wanted = self._site.versions, self._site.state.wanted.get(model)
         if wanted and wanted.number > versions.highest(model):
             return wanted.number
-        return versions.latest(model)
+        latest = versions.latest(model) or 0
+        return latest if latest >= self._site.state.model(model).first_version else None
 
     async def cancel(self, request: tuple[str, str]) -> None:
         """Cancel a job on someone's behalf, unless it has ended; without the home, if it can."""
@@ -173,7 +191,7 @@ class Admission:
         model = site.state.model(request.model)
         columns = site.rows.dataset(model.spec.dataset).columns
         _, cap_bytes = self._size_up(request, model, columns)
-        survey, sites = Survey(model.spec.dataset), site.host.config.sites
+        survey, sites = Survey(model.spec.dataset), site.sites
         found = await asyncio.gather(*(self._survey(each, survey) for each in sites))
         capacities = dict(zip(sites, found, strict=True))
         await site.propose(Measured(capacities))

@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from farspan.runtime.order import Progress
-from farspan.specs import ModelSpec, Name, SolverSettings, Spec
+from farspan.specs import MAX_SITES, ModelSpec, Name, SolverSettings, Spec
 from farspan.versions.api import Loss
 
 DAY_S = 86_400.0
@@ -21,6 +21,7 @@ class Model(Struct, frozen=True):
 
     spec: ModelSpec
     home: Name
+    first_version: int = 1  # above those of deleted models of the same name
 
 
 class ModelStatus(Struct, frozen=True):
@@ -111,6 +112,47 @@ class Finding(Struct, frozen=True):
     subject: str  # a site, "site/node" or "site->site"
     cause: str
     advice: str
+
+
+class SiteChange(Spec, frozen=True, kw_only=True):
+    """Adds sites to the federation, or retires them."""
+
+    action: Literal["add", "retire"]
+    sites: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=MAX_SITES)]
+    heir: Name | None = None  # gets their models and datasets; default: the first that remains
+
+
+class Consent(Struct, frozen=True):
+    """One site's consent to a change."""
+
+    change: SiteChange
+    by: str  # "admin@site"
+    time_us: int = 0
+
+
+class AgreedChange(Struct, frozen=True):
+    """A change that is made, with the consent of every site that remained."""
+
+    change: SiteChange
+    consents: tuple[Consent, ...]
+
+
+class PendingChange(Struct, frozen=True):
+    change: SiteChange
+    consents: list[Consent]
+    waiting_for: list[str]  # sites
+
+
+class Sites(Struct, frozen=True, kw_only=True):
+    """The federation, as one site knows it."""
+
+    members: list[str]  # the sites that take part in jobs
+    configured: list[str]  # those in the answering node's configuration
+    changes: list[AgreedChange]
+    pending: list[PendingChange]
+    unaware: list[str]  # members that are not yet known to have made the same changes
+    catching_up_with: list[str]  # members whose datasets and models this site has yet to copy
+    told_until_us: dict[str, int]  # by member: how far it remembers this site's log
 
 
 class Resume(Spec, frozen=True, kw_only=True):

@@ -28,17 +28,20 @@ class CatchingUp:
 
     def __init__(self, site: Site) -> None:
         self._site = site
-        site.border.serve(INVENTORY, self._inventory)
-        site.border.serve(PIECE, lambda _peer, request: site.rows.export(*request))
+        self._copying = asyncio.Lock()  # so that only one site sends each catalogue
+        site.serve(INVENTORY, self._inventory)
+        site.serve(PIECE, lambda _peer, request: site.rows.export(*request))
         site.host.log.while_leader("jobs.catch_up", self._run)
 
     async def _run(self) -> None:
-        await together([*map(self._keep_asking, self._site.peers), self._keep_fetching()])
+        await together(
+            [*map(self._keep_asking, self._site.host.config.peers), self._keep_fetching()]
+        )
 
     async def _keep_asking(self, peer: str) -> None:
         site, pause_s = self._site, RETRY_S
         while True:
-            await site.host.log.until(lambda: peer in site.state.unasked)
+            await site.host.log.until(lambda: peer in site.state.unasked and site.agrees(peer))
             try:
                 await self._ask(peer)
                 pause_s = RETRY_S
@@ -51,7 +54,8 @@ class CatchingUp:
         inventory = await site.border.call(peer, INVENTORY, None)
         for dataset in inventory.datasets:
             try:
-                await self._copy_dataset(peer, dataset)
+                async with self._copying:
+                    await self._copy_dataset(peer, dataset)
             except (Conflict, Forbidden) as error:  # its owner's next declaration reports this
                 logger.warning("site %s has another dataset %s: %s", peer, dataset.name, error)
         failpoint("jobs.before_catch_up")

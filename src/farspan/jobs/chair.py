@@ -3,7 +3,7 @@
 import asyncio
 import logging
 
-from farspan.concurrency import Backoff
+from farspan.concurrency import Backoff, race
 from farspan.errors import FarspanError, NotReady, Refused, Unavailable
 from farspan.failpoints import failpoint
 from farspan.jobs.part import MAX_SURPRISES, Part
@@ -83,6 +83,11 @@ class Chair:
         return sorted(self._site.unreachable() or self._part.waiting_for() or self.laggards())
 
     async def _keep_told(self, peer: str, accepted: Instant) -> None:
+        retired = self._site.until(lambda: peer not in self._job.allowances)
+        await race(self._tell_each_change(peer, accepted), retired)
+
+    async def _tell_each_change(self, peer: str, accepted: Instant) -> None:
+        await self._site.until(lambda: self._site.agrees(peer))  # or it may know another home
         reminder_s = FIRST_REMINDER_S
         while (told := await self._tell(peer, accepted)) and told.account is None:
             if not await self._site.until(lambda: self._job.directive(peer) != told, reminder_s):

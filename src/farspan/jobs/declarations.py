@@ -28,8 +28,8 @@ class Declarations:
     def __init__(self, site: Site, office: Office) -> None:
         self._site = site
         self._office = office
-        site.border.serve(DATASET, self._adopt_dataset)
-        site.border.serve(MODEL, self._adopt_model)
+        site.serve(DATASET, self._adopt_dataset)
+        site.serve(MODEL, self._adopt_model)
         site.host.log.while_leader("jobs.declare", self._spread)
 
     def status(self, name: str) -> ModelStatus:
@@ -70,13 +70,15 @@ class Declarations:
 
     async def _spread(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for peer in self._site.peers:
+            for peer in self._site.host.config.peers:
                 tasks.create_task(self._spread_to(peer))
 
     async def _spread_to(self, peer: str) -> None:
         backoff = Backoff(RETRY_S)
         while True:
-            await self._site.host.log.until(lambda: any(self._due(peer)))
+            await self._site.host.log.until(
+                lambda: self._site.agrees(peer) and any(self._due(peer))
+            )
             try:
                 for kind, name in list(self._due(peer)):
                     delivery = await self._deliver(kind, name, peer, backoff)

@@ -9,6 +9,7 @@ from farspan.concurrency import Backoff, together, wait_at_most
 from farspan.errors import FarspanError, Unavailable
 from farspan.failpoints import failpoint
 from farspan.jobs.history import Remembered, Told
+from farspan.jobs.membership_sync import MembershipSync
 from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, Site
 from farspan.jobs.state import CheckMark, HearMark, OfferMark
 from farspan.transport.api import Method
@@ -29,13 +30,16 @@ class HistorySync:
 
     def __init__(self, site: Site) -> None:
         self._site = site
+        self._membership = MembershipSync(site)
         self._checked: set[str] = set()
-        site.border.serve(HISTORY, self._hear)
+        site.serve(HISTORY, self._hear)
         site.host.log.while_leader("jobs.tell_history", self._run)
 
     def checked(self) -> bool:
         """Whether every site has compared this site's past with its memory, under this leader."""
-        return self._checked.issuperset(self._site.peers)
+        site = self._site
+        founded = site.state.membership.sites is not None or not site.peers
+        return founded and self._checked.issuperset(site.peers)
 
     async def tell_all(self, job: str) -> None:
         """At a job's expense: return once every site remembers this site's log as it is now."""
@@ -51,17 +55,24 @@ class HistorySync:
 
     async def _run(self) -> None:
         try:
-            await together(map(self._keep_told, self._site.peers))
+            await together(map(self._keep_told, self._site.host.config.peers))
         finally:
             self._checked.clear()
 
     async def _keep_told(self, peer: str) -> None:
         log, pause_s, due_s = self._site.host.log, TELL_EVERY_S, 0.0
+        site, shown = self._site, None
         while True:
+            await log.until(lambda: peer in site.peers)
             progress, signs = self._progress(peer), self._signs_of_life(peer)
             try:
-                await self._tell(peer, None)
+                if shown != (view := self._view_for(peer)):
+                    await self._membership.trade(peer)
+                    shown = view
+                if site.name in site.sites:
+                    await self._tell(peer, None)
             except FarspanError as error:
+                shown = None
                 logger.info("site %s has not heard how far this site has got: %s", peer, error)
                 await asyncio.sleep(TELL_EVERY_S)
                 await wait_at_most(log.until(lambda: self._signs_of_life(peer) != signs), pause_s)  # noqa: B023
@@ -74,19 +85,17 @@ class HistorySync:
 
     def _progress(self, peer: str) -> object:
         """Changes with all that this site must not forget, and when `peer` has forgotten it."""
-        site, history = self._site, self._site.state.history
+        site = self._site
         datasets = [(d, site.rows.last_change_us(d.name)) for d in site.rows.datasets()]
-        return (
-            datasets,
-            list(site.state.models),
-            history.losses,
-            history.heard_from(peer).mark.epoch,
-        )
+        return datasets, list(site.state.models), site.state.history.losses, self._view_for(peer)
+
+    def _view_for(self, peer: str) -> object:
+        return self._membership.view(), self._site.state.history.heard_from(peer).mark.epoch
 
     def _signs_of_life(self, peer: str) -> object:
         """Changes when a site that was away is worth another try."""
         state = self._site.state
-        return state.history.heard_from(peer), dict(state.numbers)
+        return state.history.heard_from(peer), dict(state.numbers), self._membership.view()
 
     async def _tell(self, peer: str, job: str | None, backoff: Backoff | None = None) -> None:
         site = self._site

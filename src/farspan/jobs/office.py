@@ -39,10 +39,10 @@ class Office:
         self._tasks: asyncio.TaskGroup | None = None
         self.parts: dict[str, Part] = {}
         self.chairs: dict[str, Chair] = {}
-        site.border.serve(DIRECT, self._follow, last_word=True)
-        site.border.serve(REPORT, self._hear)
+        site.serve(DIRECT, self._follow, last_word=True)
+        site.serve(REPORT, self._hear)
         site.host.log.while_leader("jobs.run", self._run)
-        site.border.serve(RECALL, self._recall)
+        site.serve(RECALL, self._recall)
 
     def attend(self) -> None:
         """Start work on any job that has just opened. Raises unless this node leads."""
@@ -124,7 +124,7 @@ class Office:
         site, charter = self._site, directive.charter
         if charter.home != site.name:
             raise Forbidden(f"site {site.name} is not the home of job {charter.job}")
-        allowances = budget.first_allowances(charter.cap_bytes, site.host.config.sites)
+        allowances = budget.first_allowances(charter.cap_bytes, site.sites)
         await site.propose(Reopen(directive, allowances))
         return site.state.job(charter.job).directive(peer)
 

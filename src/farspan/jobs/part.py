@@ -112,7 +112,7 @@ class Part:
 
     def _limits(self) -> tuple[str, int, int]:
         """The submitter, the allowance and the reserve, as the border takes them."""
-        job, sites = self._job, len(self._site.host.config.sites)
+        job, sites = self._job, len(self._site.sites)
         allowance = job.allowances[self._site.name]
         return job.charter.submitter, allowance, budget.reserve(sites, self._at_home)
 
@@ -297,7 +297,7 @@ class Part:
 
     async def _measure_links(self) -> None:
         site = self._site
-        if worth_measuring(self._job.charter.estimate_bytes, len(site.host.config.sites)):
+        if worth_measuring(self._job.charter.estimate_bytes, len(site.sites)):
             self.doing = "measuring its links"
             await race(site.border.measure(self._name), asyncio.sleep(MEASURE_TIMEOUT_S))
 
@@ -320,12 +320,12 @@ class Part:
         """Hold the version, then go on serving the sites that still need this one's messages."""
         site, charter, plan = self._site, self._job.charter, self._job.plan
         assert plan is not None
+        order = self._order(plan, cut)
         self.doing = "comparing its history with the other sites"
         await site.until(self._history.checked)
         if charter.parent is not None:
             self.doing = f"copying version {charter.parent}"
             await repair.obtain(site, charter, charter.parent)
-        order = self._order(plan, cut)
         self.doing = "computing"
         failpoint("jobs.before_run")
         solution, blocks = await site.engine.run(order, exchange, self._note)
@@ -340,6 +340,7 @@ class Part:
             warm=order.warm,
             coordinator=plan.coordinator,
             kept_previous_cut=sorted(charter.request.keep_previous_cut),
+            retired_sites=sorted(site.state.membership.retired()),
             timeline={site.name: self.progress.timeline if self.progress else []},
         )
         await site.until(lambda: self._remembered)
@@ -355,11 +356,11 @@ class Part:
         await asyncio.Event().wait()
 
     def _order(self, plan: Plan, cut: Cut) -> Order:
-        charter, sites = self._job.charter, self._site.host.config.sites
+        charter, sites = self._job.charter, self._site.sites
         if sorted(plan.shares) != sites:
             raise Refused(
                 f"site {self._site.name} knows the sites {sites}, and the job's home knows "
-                f"{sorted(plan.shares)}; give every site the same list of sites, and submit again"
+                f"{sorted(plan.shares)}; see `farspan site list` at both, and submit again"
             )
         return Order(
             job=self._name,

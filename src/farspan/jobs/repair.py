@@ -45,8 +45,8 @@ def serve(site: Site) -> None:
         published(*request[:2])
         return await site.versions.export_block(*request)
 
-    site.border.serve(MANIFEST, manifest)
-    site.border.serve(BLOCK, block)
+    site.serve(MANIFEST, manifest)
+    site.serve(BLOCK, block)
     site.host.log.while_leader("jobs.repair_versions", lambda: _keep_repaired(site))
 
 
@@ -72,7 +72,7 @@ def _check_affordable(site: Site, charter: Charter, manifest: Manifest) -> None:
     solution, copied = manifest.solution, len(site.copying[_key(manifest)].blocks)
     columns = max(0, solution.columns - copied * solution.strip_width)
     size_bytes = 4 * columns * record_words(solution.k, has_idf=True)
-    room_bytes = budget.spendable(charter.cap_bytes, len(site.host.config.sites))
+    room_bytes = budget.spendable(charter.cap_bytes, len(site.sites))
     if size_bytes + charter.estimate_bytes > room_bytes:
         raise Refused(
             f"site {site.name} lacks version {manifest.version}, which the job starts from, and "

@@ -10,7 +10,7 @@ from msgspec import Meta
 
 from farspan.border.service import Border
 from farspan.concurrency import first_of, wait_at_most
-from farspan.errors import BadInput, Conflict, Unavailable
+from farspan.errors import BadInput, Conflict, Forbidden, Unavailable
 from farspan.jobs import repair
 from farspan.jobs.admission import Admission
 from farspan.jobs.api import MAX_WAIT_S, Finding, JobRequest, JobStatus, Model, Prediction, Why
@@ -21,7 +21,7 @@ from farspan.jobs.office import Office
 from farspan.jobs.protocol import CANCEL, SUBMIT, Submission
 from farspan.jobs.site import Engine, Site
 from farspan.jobs.site_routes import SiteRoutes, who
-from farspan.jobs.state import Declare
+from farspan.jobs.state import Declare, Delete
 from farspan.jobs.status import status_of
 from farspan.jobs.why import Inspector, explain
 from farspan.rows.service import RowService
@@ -77,6 +77,7 @@ class JobService:
         route("POST", "/v1/models", "submitter", self._create_model)
         route("GET", "/v1/models", ANY_CLIENT, self._list_models)
         route("GET", "/v1/models/{model}", ANY_CLIENT, self._get_model)
+        route("DELETE", "/v1/models/{model}", "admin", self._delete_model)
         route("GET", "/v1/datasets/{dataset}/spread", ANY_CLIENT, self._get_spread)
         route("POST", "/v1/plans", "submitter", self._dry_run)
         route("GET", "/v1/jobs", "submitter", self._list_jobs)
@@ -139,8 +140,20 @@ class JobService:
         if spec.k > columns:
             raise BadInput(f"k is {spec.k}, but dataset {spec.dataset} has only {columns} columns")
         known = site.state.models.get(spec.name)
-        await site.propose(Declare(Model(spec, known.home if known else site.name)))
+        first_version = site.state.first_versions.get(spec.name, 1)
+        await site.propose(Declare(Model(spec, known.home if known else site.name, first_version)))
         return json_response(self._declarations.status(spec.name))
+
+    async def _delete_model(self, request: web.Request) -> web.Response:
+        site, name = self._site, path_name(request, "model")
+        await self._host.log.sync()
+        if name in site.state.models or name not in site.state.first_versions:
+            model = site.state.model(name)
+            if model.home != site.name:
+                raise Forbidden(f"only its home, site {model.home}, can delete model {name}")
+            await site.propose(Delete(model))
+        await site.versions.drop_before(name, site.state.first_versions.get(name, 1))
+        return await self._list_models(request)
 
     async def _list_models(self, _request: web.Request) -> web.Response:
         await self._host.log.sync()

@@ -4,15 +4,15 @@ import asyncio
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from functools import partial
 from typing import Protocol
 
-from farspan.border.api import Purpose
+from farspan.border.api import LinkState, Purpose
 from farspan.border.exchange import Exchange
 from farspan.border.service import Border
 from farspan.concurrency import Backoff, Wakeup, wait_at_most
-from farspan.errors import Refused, Unavailable
+from farspan.errors import Forbidden, Refused, Unavailable
 from farspan.jobs.clocks import Clocks
 from farspan.jobs.protocol import Capacity, Link
 from farspan.jobs.state import Command, Jobs, apply
@@ -60,7 +60,6 @@ class Site:
         self.border = border
         self.engine = engine
         self.name = host.config.site
-        self.peers = [site for site in host.config.sites if site != self.name]
         self._table = host.log.table("jobs", Jobs, Command, Jobs(), apply)
         self.clocks = Clocks(host)
         self.copying: defaultdict[tuple[str, int], Copying] = defaultdict(Copying)
@@ -70,6 +69,36 @@ class Site:
     @property
     def state(self) -> Jobs:
         return self._table.state
+
+    @property
+    def sites(self) -> list[str]:
+        """The federation's members, sorted. The configuration may list others too."""
+        return self.state.membership.members(self.host.config.sites)
+
+    @property
+    def peers(self) -> list[str]:
+        return [site for site in self.sites if site != self.name]
+
+    def agrees(self, peer: str) -> bool:
+        """Whether both sites are members, and know of the same changes of sites."""
+        return {self.name, peer} <= set(self.sites) and self.state.membership.agrees(peer)
+
+    def serve(
+        self,
+        method: Method[Request, Answer],
+        handler: Callable[[str, Request], Awaitable[Answer]],
+        last_word: bool = False,
+    ) -> None:
+        """`Border.serve`, for members only."""
+
+        async def for_members(peer: str, request: Request) -> Answer:
+            if peer in self.state.membership.retired():
+                raise Forbidden(f"site {peer} was retired from the federation")
+            if peer not in self.sites:
+                raise Unavailable(f"site {self.name} has not yet added site {peer}")
+            return await handler(peer, request)
+
+        self.border.serve(method, for_members, last_word=last_word)
 
     async def propose(self, command: Command) -> None:
         await self._table.propose(command)
@@ -106,20 +135,24 @@ class Site:
     def links(self) -> dict[str, Link]:
         return {
             site: Link(link.round_trip_s or None, link.bytes_per_s or None)
-            for site, link in self.border.links().items()
+            for site, link in self._member_links().items()
         }
+
+    def _member_links(self) -> dict[str, LinkState]:
+        links = self.border.links()
+        return {site: links.get(site, LinkState()) for site in self.peers}
 
     def unreachable(self) -> dict[str, str]:
         """The sites that do not answer, and why."""
         return {
             site: link.problem or f"no answer for {link.silent_s:.0f} s"
-            for site, link in self.border.links().items()
+            for site, link in self._member_links().items()
             if link.reachable is False or link.silent_s > 1
         }
 
     def relayed(self) -> dict[str, list[str]]:
         """The sites that are reached only through others, and through which."""
-        return {site: link.via for site, link in self.border.links().items() if link.via}
+        return {site: link.via for site, link in self._member_links().items() if link.via}
 
     def capacity(self, cut: Cut | str) -> Capacity:
         """With the size of a cut, or of a dataset as it is now."""

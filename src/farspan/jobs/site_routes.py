@@ -1,11 +1,13 @@
-"""The endpoints on the federation's sites and their losses."""
+"""The endpoints on the federation's sites: their losses, and consents to add or retire them."""
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from farspan.concurrency import wait_at_most
-from farspan.jobs.api import Resume
+from farspan.errors import BadInput
+from farspan.jobs.api import Consent, Resume, SiteChange, Sites
 from farspan.jobs.site import Site
-from farspan.jobs.state import Settle
+from farspan.jobs.state import GiveConsent, Settle, WithdrawConsent
 from farspan.transport.http import caller, json_response, read_json
 from farspan.versions.api import Loss, Settlement
 
@@ -17,8 +19,26 @@ class SiteRoutes:
 
     def __init__(self, site: Site) -> None:
         self._site = site
-        site.host.api.route("GET", "/v1/losses", "submitter", self._list_losses)
-        site.host.api.route("POST", "/v1/resume", "admin", self._resume)
+        route = site.host.api.route
+        route("GET", "/v1/sites", "submitter", self._list_sites)
+        route("POST", "/v1/sites/consent", "admin", self._consent)
+        route("POST", "/v1/sites/withdraw", "admin", self._withdraw)
+        route("GET", "/v1/losses", "submitter", self._list_losses)
+        route("POST", "/v1/resume", "admin", self._resume)
+
+    def overview(self) -> Sites:
+        """As this node knows it."""
+        site, configured = self._site, self._site.host.config.sites
+        membership, history = site.state.membership, site.state.history
+        return Sites(
+            members=site.sites,
+            configured=configured,
+            changes=list(membership.changes),
+            pending=membership.pending(site.name, configured),
+            unaware=[peer for peer in site.peers if not membership.agrees(peer)],
+            catching_up_with=site.state.unasked,
+            told_until_us={peer: history.told_to(peer).confirmed.time_us for peer in site.peers},
+        )
 
     def losses(self) -> list[Loss]:
         """This site's, then those that the other sites have told it of."""
@@ -26,9 +46,37 @@ class SiteRoutes:
         heard = (history.heard_from(peer).losses for peer in self._site.peers)
         return [*history.losses, *(loss for losses in heard for loss in losses)]
 
-    def catching_up_with(self) -> list[str]:
-        """The sites whose datasets, models and version numbers this one has yet to copy."""
-        return self._site.state.unasked
+    async def _list_sites(self, _request: web.Request) -> web.Response:
+        await self._site.host.log.sync()
+        return json_response(self.overview())
+
+    async def _consent(self, request: web.Request) -> web.Response:
+        site, change = self._site, await self._read_change(request)
+        configured = site.host.config.sites
+        if change.action == "add" and (unknown := sorted(set(change.sites) - set(configured))):
+            raise BadInput(
+                f"this node's configuration lacks site {', '.join(unknown)}; add its nodes and its "
+                "trust file, and run `farspan site restart` first"
+            )
+        await site.propose(GiveConsent(site.name, configured, Consent(change, who(request))))
+        return json_response(self.overview())
+
+    async def _withdraw(self, request: web.Request) -> web.Response:
+        await self._site.propose(WithdrawConsent(await self._read_change(request)))
+        return json_response(self.overview())
+
+    async def _read_change(self, request: web.Request) -> SiteChange:
+        """In the one form in which every site must consent to it."""
+        site, change = self._site, await read_json(request, SiteChange)
+        await site.host.log.sync()
+        change = replace(change, sites=tuple(sorted(set(change.sites))))
+        if change.action == "add" and change.heir:
+            raise BadInput("only a site that is retired has an heir")
+        if change.action == "add" or change.heir:
+            return change
+        made = site.state.membership.retired().get(change.sites[0])
+        first = next((each for each in site.sites if each not in change.sites), None)
+        return replace(change, heir=made or first)
 
     async def _list_losses(self, _request: web.Request) -> web.Response:
         await self._site.host.log.sync()

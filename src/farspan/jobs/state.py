@@ -6,8 +6,9 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from farspan.errors import Conflict, NotFound, NotReady, Refused, TooLarge
-from farspan.jobs.api import Account, Model, Plan, loss_finding
+from farspan.jobs.api import Account, AgreedChange, Consent, Model, Plan, SiteChange, loss_finding
 from farspan.jobs.history import History, Remembered, Told
+from farspan.jobs.membership import Membership, View
 from farspan.jobs.protocol import (
     Capacity,
     Charter,
@@ -22,6 +23,7 @@ from farspan.steady import Instant
 from farspan.versions.api import Loss, Settlement
 
 MAX_MODELS = 1000
+MAX_DELETED = 10_000  # names
 MAX_RUNNING = 4  # of one home's jobs; later ones have their cuts, and wait for a plan
 MAX_OPEN = 256  # with ended jobs, which stay open until every site has heard
 KEPT_JOBS = 1000  # closed jobs that a site remembers
@@ -77,6 +79,8 @@ class Jobs(Struct):
     open: dict[str, Job] = field(default_factory=dict)
     closed: dict[str, Job] = field(default_factory=dict)  # oldest first
     history: History = field(default_factory=History)
+    membership: Membership = field(default_factory=Membership)
+    first_versions: dict[str, int] = field(default_factory=dict)  # by a deleted model's name
     unasked: list[str] = field(default_factory=list)  # sites that may know more than this one
     wanted: dict[str, VersionName] = field(default_factory=dict)  # by model, to copy from them
 
@@ -143,6 +147,12 @@ def topic(kind: str, name: str) -> str:
 
 class Declare(Struct, tag=True):
     """Add a model. Its home then sends it, and its dataset, to every site afresh."""
+
+    model: Model
+
+
+class Delete(Struct, tag=True):
+    """At the home: delete a model. Its name may be used again, but not its version numbers."""
 
     model: Model
 
@@ -223,6 +233,25 @@ class Settle(Struct, tag=True):
 
     settlement: Settlement
     last_changes_us: dict[str, int]  # by dataset
+
+
+class GiveConsent(Struct, tag=True):
+    site: str
+    configured: list[str]
+    consent: Consent
+
+
+class WithdrawConsent(Struct, tag=True):
+    change: SiteChange
+
+
+class HearView(Struct, tag=True):
+    """Take in another site's consents, and the changes and deletions that it knows of."""
+
+    site: str
+    configured: list[str]
+    peer: str
+    view: View
 
 
 class CatchUp(Struct, tag=True):
@@ -318,6 +347,10 @@ Command = (
     | Settle
     | CatchUp
     | Fetched
+    | GiveConsent
+    | WithdrawConsent
+    | HearView
+    | Delete
 )
 
 
@@ -362,6 +395,12 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
         case Fetched(model, version):
             if state.wanted.get(model) == version:
                 del state.wanted[model]
+        case GiveConsent() | HearView():
+            _change_sites(state, command, entry)
+        case WithdrawConsent(change):
+            state.membership.withdraw(change, entry.time_us)
+        case Delete(model):
+            _delete(state, model)
         case Close(name):
             if job := state.open.pop(name, None):
                 state.closed[name] = job
@@ -378,9 +417,12 @@ def _remember(state: Jobs, capacities: dict[str, Capacity], entry: Entry) -> Non
 
 
 def _declare(state: Jobs, model: Model) -> None:
-    name = model.spec.name
+    name, model = model.spec.name, replace(model, home=state.membership.successor(model.home))
+    if model.first_version < state.first_versions.get(name, 1):
+        raise Conflict(f"model {name} was deleted; create it again")
     if name not in state.models and len(state.models) >= MAX_MODELS:
         raise TooLarge(f"model {name} would pass the limit of {MAX_MODELS} models")
+    _forget_before(state, name, model.first_version)
     known = state.models.setdefault(name, model)
     if known != model:
         raise Conflict(
@@ -389,13 +431,68 @@ def _declare(state: Jobs, model: Model) -> None:
         )
 
 
+def _delete(state: Jobs, model: Model) -> None:
+    name = model.spec.name
+    if state.models.get(name) != model:
+        return
+    state.check_caught_up()
+    for job in state.open.values():
+        if job.charter.model.spec.name == name:
+            kind, what = (NotReady, "reach every site") if job.outcome else (Conflict, "end")
+            raise kind(f"job {job.charter.job} of model {name} has yet to {what}")
+    if name not in state.first_versions and len(state.first_versions) >= MAX_DELETED:
+        raise TooLarge(f"models of {MAX_DELETED} names have been deleted, which is the limit")
+    _forget_before(state, name, max(model.first_version, state.highest_number(name)) + 1)
+
+
+def _forget_before(state: Jobs, name: str, first_version: int) -> None:
+    """Take note that the models of this name with earlier versions are deleted."""
+    if first_version > state.first_versions.get(name, 1):
+        state.first_versions[name] = first_version
+        _count(state, name, first_version - 1)
+        state.models.pop(name, None)
+        state.wanted.pop(name, None)
+        state.deliveries.pop(topic("model", name), None)
+
+
+def _change_sites(state: Jobs, command: GiveConsent | HearView, entry: Entry) -> None:
+    membership, site, configured = state.membership, command.site, command.configured
+    made = len(membership.changes)
+    if isinstance(command, GiveConsent):
+        membership.consent(site, replace(command.consent, time_us=entry.time_us), configured)
+    else:
+        membership.hear(command.peer, command.view, configured)
+        for name, first_version in command.view.first_versions.items():
+            _forget_before(state, name, first_version)
+    membership.make_agreed_changes(site, configured)
+    if new := membership.changes[made:]:
+        _follow_change(state, site, membership.members(configured), new[-1])
+
+
+def _follow_change(state: Jobs, site: str, members: list[str], agreed: AgreedChange) -> None:
+    """Move the retired sites' models, and end the jobs that were meant for the old sites."""
+    state.unasked = [other for other in members if other != site and site in members]
+    for name, model in state.models.items():
+        state.numbers[name] = state.highest_number(name)
+        state.models[name] = replace(model, home=state.membership.successor(model.home))
+    verb = "added" if agreed.change.action == "add" else "retired"
+    reason = f"site {', '.join(agreed.change.sites)} was {verb} during the job; submit a new one"
+    for job in state.open.values():
+        homeless = not {site, job.charter.home} <= set(members)
+        if homeless or job.charter.home == site or not job.promised:
+            job.outcome = job.outcome or Outcome("refused", reason)
+        if homeless:
+            job.account = job.account or Account(0.0, {})
+        job.allowances = {s: n for s, n in job.allowances.items() if s in (site, *members)}
+
+
 def _catch_up(state: Jobs, inventory: Inventory) -> None:
     for model in inventory.models:
         name = model.spec.name
         _count(state, name, inventory.numbers.get(name, 0))
         with contextlib.suppress(Conflict, TooLarge):  # the home's next declaration reports this
             _declare(state, model)
-            if latest := inventory.latest.get(name):
+            if (latest := inventory.latest.get(name)) and latest.number >= model.first_version:
                 state.wanted[name] = max(latest, state.wanted.get(name, latest))
 
 
@@ -410,6 +507,8 @@ def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
     if refusal := state.refusal():
         raise Refused(refusal.reason)
     state.check_caught_up()
+    if state.membership.sites not in (None, tuple(sorted(command.allowances))):
+        raise NotReady("the federation's sites have just changed")
     model = state.model(submission.request.model)
     if len(state.undecided(model.home)) >= command.queue_limit:
         raise NotReady(

@@ -54,7 +54,7 @@ class Inspector:
     def __init__(self, site: Site, office: Office) -> None:
         self._site = site
         self._office = office
-        site.border.serve(INSPECT, self._inspect_for)
+        site.serve(INSPECT, self._inspect_for)
         site.host.rpc.serve(CHECKUP, self._check_self)
 
     async def status(self, name: str) -> JobStatus:

@@ -70,13 +70,14 @@ class Status:
             self._links(),
             self._jobs.statuses(limit=JOBS_SHOWN),
         )
+        sites = self._jobs.sites.overview()
         status = SiteStatus(
             site=host.config.site,
             node=host.config.node,
             now_us=host.now_us(),
             leader=host.log.leader,
             nodes=list(nodes),
-            links=links,
+            links={peer: link for peer, link in links.items() if peer in sites.members},
             datasets=[self._dataset(dataset.name) for dataset in self._rows.datasets()],
             models={
                 model: next((v for v in self._versions.reads.summaries(model) if v.latest), None)
@@ -84,7 +85,7 @@ class Status:
             },
             jobs=jobs,
             losses=self._jobs.sites.losses(),
-            catching_up_with=self._jobs.sites.catching_up_with(),
+            sites=sites,
         )
         status.problems.extend(find_problems(status))
         return status

@@ -5,7 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 from farspan.border.api import LinkState
-from farspan.jobs.api import JobStatus
+from farspan.jobs.api import JobStatus, Sites
 from farspan.node.api import Health
 from farspan.versions.api import Loss, VersionSummary
 
@@ -53,5 +53,5 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     models: dict[str, VersionSummary | None]  # the latest version here; None: not ready
     jobs: list[JobStatus]  # unfinished ones first
     losses: list[Loss] = []  # of every site
-    catching_up_with: list[str] = []  # sites
+    sites: Sites | None = None
     problems: list[Problem] = []  # gravest first

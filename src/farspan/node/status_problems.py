@@ -14,6 +14,7 @@ DAY_S = 86_400
 
 def find_problems(status: SiteStatus) -> list[Problem]:
     problems = [*_of_site(status), *_of_links(status), *_of_data(status), *_of_jobs(status)]
+    problems += _of_federation(status)
     for node in status.nodes:
         problems += _of_node(status, node)
     return sorted(problems, key=lambda problem: problem.severity != "critical")
@@ -26,15 +27,32 @@ def _of_site(status: SiteStatus) -> Iterator[Problem]:
         advice = max((health.trouble or "" for health in healths), key=len, default="")
         cause = f"site {status.site} has no leader, so it saves no rows and runs no jobs"
         yield Problem("critical", status.site, cause, f"{advice[:1].upper()}{advice[1:]}.")
-    behind = {loss.site: loss for loss in reversed(status.losses) if loss.settlement is None}
-    for finding in map(loss_finding, behind.values()):
-        yield Problem("critical", finding.subject, finding.cause, finding.advice)
-    if peers := ", ".join(status.catching_up_with):
-        cause = f"site {status.site} has yet to copy the datasets and models that {peers} knows"
-        yield Problem("warning", status.site, cause, "Wait before you load rows or submit here.")
     if len(releases := sorted({health.release for health in healths})) > 1:
         cause = f"its nodes run releases {', '.join(releases)}"
         yield Problem("warning", status.site, cause, "Finish the rolling restart.")
+
+
+def _of_federation(status: SiteStatus) -> Iterator[Problem]:
+    behind = {loss.site: loss for loss in reversed(status.losses) if loss.settlement is None}
+    for finding in map(loss_finding, behind.values()):
+        yield Problem("critical", finding.subject, finding.cause, finding.advice)
+    if not (sites := status.sites):
+        return
+    if status.site not in sites.members:
+        cause = f"site {status.site} is not one of the federation's, so it takes part in no job"
+        advice = "It was retired, or the others have yet to run `farspan site add`."
+        yield Problem("critical", status.site, cause, advice)
+    for site in sorted(set(sites.members) - set(sites.configured)):
+        cause = f"site {site} is one of the federation's, and the configuration lacks it"
+        yield Problem("critical", site, cause, "Put it back, or run `farspan site retire`.")
+    if peers := ", ".join(sites.catching_up_with):
+        cause = f"site {status.site} has yet to copy the datasets and models that {peers} knows"
+        yield Problem("warning", status.site, cause, "Wait before you load rows or submit here.")
+    for pending in sites.pending:
+        if status.site in pending.waiting_for:
+            asked = f"{pending.change.action} {' '.join(pending.change.sites)}"
+            cause = f"{pending.consents[0].by} asks for this site's consent to {asked}"
+            yield Problem("warning", status.site, cause, "See `farspan site list`.")
 
 
 def _of_node(status: SiteStatus, node: NodeStatus) -> Iterator[Problem]:

@@ -117,6 +117,18 @@ class Delete(Change):
         state.deletions[name] = replace(deletion, first_generation=first_generation)
 
 
+class Transfer(Change):
+    """Give a retired site's datasets to its heir."""
+
+    owner: str
+    heir: str
+
+    def apply(self, state: State, entry: Entry) -> None:
+        for ledger in state.ledgers.values():
+            if ledger.dataset.owner == self.owner:
+                ledger.dataset = replace(ledger.dataset, owner=self.heir)
+
+
 class Record(Change):
     """Give a batch its receipt."""
 
@@ -440,6 +452,7 @@ Command = (
     Declare
     | Yield
     | Delete
+    | Transfer
     | Record
     | Resent
     | SetSeal

@@ -76,6 +76,10 @@ class RowService:
         """Of the names whose datasets were deleted. They only grow."""
         return {name: each.first_generation for name, each in self.store.state.deletions.items()}
 
+    async def transfer(self, owner: str, heir: str) -> None:
+        """Give all of one site's datasets to another."""
+        await self.store.table.propose(commands.Transfer(owner, heir))
+
     async def put(
         self,
         dataset: str,

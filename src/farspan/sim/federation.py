@@ -63,6 +63,7 @@ class Federation:
             "threads": threads or _fair_threads(len(everyone)),
             "memory_bytes": memory_bytes or _fair_memory_bytes(len(everyone)),
         }
+        self._settings = settings
         self.folder = Path(folder).absolute()
         self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._levels: dict[tuple[str, str], dict[str, float]] = {}
@@ -214,6 +215,16 @@ class Federation:
         )
         self.start(site, node)
         return node
+
+    def add_site(self, site: str, nodes: int = MIN_NODES) -> None:
+        """Configure and start a site. The others must restart, and then consent, to take it in."""
+        if site in self.sites:
+            raise BadInput(f"there is already a site {site}")
+        _check_count("sites", len(self.sites) + 1, 1, MAX_SITES)
+        _check_count("nodes at a site", nodes, MIN_NODES, MAX_NODES)
+        self.layout.add_site(site, [f"n{index}" for index in range(nodes)], self._settings)
+        self.sites.append(site)
+        self.start(site)
 
     # Faults of disks and clocks
 

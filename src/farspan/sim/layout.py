@@ -5,6 +5,7 @@ import os
 import shutil
 import socket
 from collections.abc import Mapping, Sequence
+from itertools import permutations
 from pathlib import Path
 from typing import Any
 
@@ -31,7 +32,7 @@ class Layout:
         self.config: FederationConfig
         self.addresses: dict[str, dict[str, str]] = {site: {} for site in settings}
         self._links = links
-        self._settings = settings
+        self._settings = dict(settings)
         self._routes: dict[str, dict[str, dict[str, str]]] = {site: {} for site in settings}
         self._sockets: list[socket.socket] = []
         self._old_ports = self._read_ports() if self.config_file.exists() else {}
@@ -49,13 +50,23 @@ class Layout:
         ports = {node: self._reserve(self._old_ports.get(node, 0)) for node in nodes}
         if any(self._old_ports.get(node, port) != port for node, port in ports.items()):
             shutil.rmtree(self.profiles, ignore_errors=True)
-        ways = [(source, *node) for node in nodes for source in self.addresses if source != node[0]]
-        proxies = self._links.open([Route(a, b, ports[b, node]) for a, b, node in ways])
         for (site, node), port in ports.items():
             self.addresses[site][node] = f"{LOOPBACK}:{port}"
+        ways = {
+            (source, site, node): Route(source, site, split_address(address)[1])
+            for source, site in permutations(self.addresses, 2)
+            for node, address in self.addresses[site].items()
+            if node not in self._routes[source].get(site, {})
+        }
+        proxies = self._links.open(list(ways.values()))
         for (source, site, node), port in zip(ways, proxies, strict=True):
             self._routes[source].setdefault(site, {})[node] = f"{LOOPBACK}:{port}"
         self._write()
+
+    def add_site(self, site: str, nodes: Sequence[str], settings: dict[str, Any]) -> None:
+        self._settings[site], self.addresses[site], self._routes[site] = settings, {}, {}
+        self._links.connect(list(self.addresses))
+        self.add([(site, node) for node in nodes])
 
     def authority(self, site: str) -> Authority:
         return Authority(self.config, self.folder, site)

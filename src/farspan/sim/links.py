@@ -48,12 +48,18 @@ class Links:
     """Emulated links between every two sites. With no `wan`, they only count bytes."""
 
     def __init__(self, sites: Sequence[str], wan: Wan | None) -> None:
-        plain = dict.fromkeys(permutations(sites, 2), Conditions())
-        self.normal = wan.conditions(sites) if wan else plain
+        self.normal: dict[Pair, Conditions] = {}
         self.conditions: dict[Pair, Conditions] = {}
+        self._wan = wan
         self._child = ChildProcess("farspan.sim.links")
+        self.connect(sites)
+
+    def connect(self, sites: Sequence[str]) -> None:
+        """Make the links that these sites still lack between them."""
+        wan, plain = self._wan, dict.fromkeys(permutations(sites, 2), Conditions())
+        self.normal = (wan.conditions(sites) if wan else plain) | self.normal
         self._child.ask(_Create(list(sites), wan.mbit_s if wan and wan.uplink else None), bool)
-        self.restore(self.normal)
+        self.restore([pair for pair in self.normal if pair not in self.conditions])
 
     def open(self, routes: Sequence[Route]) -> list[int]:
         """Return, for each route, the loopback port that its source must connect to."""
@@ -93,13 +99,14 @@ async def _serve() -> None:
         lambda: asyncio.StreamReaderProtocol(requests), sys.stdin
     )
     decoder = msgspec.json.Decoder(_Create | _Open | _Change | _Count)
+    uplinks: dict[str, Uplink] = {}
     links: dict[Pair, Link] = {}
     async for line in requests:
         answer: object = True
         match decoder.decode(line):
             case _Create(sites, uplink_mbit_s):
-                uplinks = {site: Uplink(uplink_mbit_s) for site in sites}
-                links = {(a, b): Link(uplinks[a]) for a, b in permutations(sites, 2)}
+                uplinks = {site: Uplink(uplink_mbit_s) for site in sites} | uplinks
+                links = {(a, b): Link(uplinks[a]) for a, b in permutations(sites, 2)} | links
             case _Open(routes):
                 answer = [await _listen(route, links) for route in routes]
             case _Change(changes):

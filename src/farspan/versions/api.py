@@ -65,6 +65,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     cuts: dict[str, Cut] = field(default_factory=dict)  # by site
     kept_previous_cut: list[str] = field(default_factory=list)  # sites whose newer rows are out
     losses: list[Loss] = field(default_factory=list)  # of every site, ever
+    retired_sites: list[str] = field(default_factory=list)  # whose rows no longer count
     seconds: float | None = None  # from submission until readable everywhere
     wan_bytes: int | None = None
     link_bytes: dict[str, dict[str, int]] = field(default_factory=dict)  # sender, then receiver

@@ -17,7 +17,17 @@ from farspan.versions.api import Manifest, StagedBlock
 from farspan.versions.block import Block, Payload, digest_of, encode, mean_products, parse, split
 from farspan.versions.copies import Copies
 from farspan.versions.reads import Reads
-from farspan.versions.state import Amend, Command, Discard, Held, Hold, Publish, Versions, apply
+from farspan.versions.state import (
+    Amend,
+    Command,
+    Discard,
+    DropBefore,
+    Held,
+    Hold,
+    Publish,
+    Versions,
+    apply,
+)
 from farspan.versions.store import BlockStore, file_name
 from farspan.versions.upkeep import UnfinishedJobs, Upkeep
 
@@ -81,6 +91,14 @@ class VersionService:
     async def discard(self, job: str) -> None:
         """Drop what a job that did not commit holds."""
         await self._table.propose(Discard(job))
+
+    def has_any_before(self, model: str, number: int) -> bool:
+        history = self._table.state.models.get(model)
+        return bool(history and min(history.versions, default=number) < number)
+
+    async def drop_before(self, model: str, number: int) -> None:
+        """Drop a deleted model's versions, also those that readers have pinned."""
+        await self._table.propose(DropBefore(model, number))
 
     def latest(self, model: str) -> int | None:
         """The version that readers get by default."""

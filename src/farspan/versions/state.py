@@ -92,6 +92,13 @@ class Discard(Struct, tag=True):
     job: str
 
 
+class DropBefore(Struct, tag=True):
+    """Forget the versions of a model that was deleted."""
+
+    model: str
+    number: int
+
+
 class _OnVersion(Struct, tag=True):
     model: str
     number: int
@@ -123,7 +130,7 @@ class Retire(_OnVersion):
     renewals: int
 
 
-Command = Hold | Amend | Discard | Publish | RollBack | Place | Renew | Retire
+Command = Hold | Amend | Discard | DropBefore | Publish | RollBack | Place | Renew | Retire
 
 
 def apply(state: Versions, command: Command, _entry: object = None) -> None:
@@ -145,6 +152,10 @@ def apply(state: Versions, command: Command, _entry: object = None) -> None:
             for held in state.every():
                 if held.manifest.job == job and not held.published:
                     del state.models[held.manifest.model.name].versions[held.manifest.version]
+        case DropBefore(model, number) if model in state.models:
+            history = state.models[model]
+            history.versions = {n: held for n, held in history.versions.items() if n >= number}
+            history.latest = history.latest if history.latest in history.versions else None
         case Publish(model, number):
             state.held(model, number).published = True
             history = state.models[model]

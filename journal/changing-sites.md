@@ -1,0 +1,44 @@
+# Adding and retiring sites
+
+## The problem
+
+In 0.1.0 the sites were whatever the configuration file listed. A site that was gone for good stopped every
+job. Taking it out of the file dropped its rows with no record, left its open jobs open, and stranded its
+models and datasets, since only their home could number jobs or add columns.
+
+## Who decides
+
+These were weighed on paper. Only the last was built.
+
+| option | why not, or why |
+| --- | --- |
+| The files decide, and jobs check that they agree | There is no record of who agreed, and no heir. A rolling restart changes the members node by node. |
+| Numbered changes, with one binding consent for each number | Two admins who consent to different changes block each other for good. |
+| A deciding site | It may be the one that is gone. |
+| **Consents that all sites merge** | Each site logs its own, and trades its view with the others. Whoever sees them all makes the change, and the rest take its word. |
+
+The last needs changes to commute, so a retired name is never used again. Its price: a withdrawal can come
+too late, and two halves that retire each other become two federations, each on the record.
+`tests/jobs/test_membership.py` runs three changes at once with late views.
+
+A new site needs nothing of its own: it is a site with an empty log, and catches up as a
+[wiped one](lost-sites.md) does, without the loss.
+
+## The first members
+
+Logging the file's sites at the first start would make a mistyped first file permanent, and a wiped site's
+file may list a candidate or a retired site. So the list is provisional until every site names the same one,
+or one site shows a settled one. The fault campaign found the gap in this: a file that gained a site before
+the first sites had met made it a founder, with no consent, and a job could run before the list was settled.
+Now no job computes until it is.
+
+## Jobs in flight
+
+A change refuses them. Letting them finish with the old sites would need two lists of members in every
+check, to save one resubmission. A job whose home is retired ends at each site with what that site knows:
+asking the others first would add a second commit protocol, and the latest version is copied anyway.
+
+## Deleted models
+
+A deletion is one number: the first version that a later model of that name may have. It only grows, so it
+travels in the same view, reaches a site that was away or wiped, and keeps version numbers unique.

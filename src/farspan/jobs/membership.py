@@ -1,0 +1,143 @@
+"""Which sites make up the federation, and their consents to changes. No I/O and no clock.
+
+A change takes effect once every site that remains has consented to it. Any site may be the first to
+see that, and the others take its word. A retired name is never used again, so sites that learn of
+changes in another order still end with the same members.
+"""
+
+from msgspec import Struct, field
+
+from farspan.errors import BadInput, Conflict, TooLarge
+from farspan.jobs.api import AgreedChange, Consent, PendingChange, SiteChange
+from farspan.jobs.history import Mark
+from farspan.specs import MAX_SITES, Name
+
+MAX_CONSENTS = 16  # of one site, to changes that are not yet agreed
+
+
+class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What a site tells the others of the federation."""
+
+    sites: tuple[Name, ...]
+    founded: bool = False  # if not, `sites` is only what its configuration lists
+    changes: tuple[AgreedChange, ...] = ()
+    consents: tuple[Consent, ...] = ()  # its own
+    revision: Mark = Mark()  # of the consents
+    first_versions: dict[Name, int] = field(default_factory=dict)  # as in the jobs table
+
+
+class Membership(Struct):
+    """Part of the jobs table. Methods take `configured`, the sites in the configuration file."""
+
+    sites: tuple[str, ...] | None = None  # None until every site has named the same ones
+    changes: tuple[AgreedChange, ...] = ()
+    consents: tuple[Consent, ...] = ()
+    revised_us: int = 0
+    heard: dict[str, View] = field(default_factory=dict)
+
+    def members(self, configured: list[str]) -> list[str]:
+        return list(self.sites or configured)
+
+    def retired(self) -> dict[str, str]:
+        """Each retired site, with the one that took over its models and datasets."""
+        changes = (agreed.change for agreed in self.changes)
+        return {site: change.heir for change in changes if change.heir for site in change.sites}
+
+    def successor(self, site: str) -> str:
+        """The site that now has what `site` declared."""
+        heirs = self.retired()
+        while site in heirs:
+            site = heirs.pop(site)
+        return site
+
+    def agrees(self, peer: str) -> bool:
+        """Whether a site is known to have made the same changes as this one."""
+        theirs = self.heard[peer].changes if peer in self.heard else ()
+        return {each.change for each in theirs} == {each.change for each in self.changes}
+
+    def made(self, change: SiteChange) -> bool:
+        return any(agreed.change == change for agreed in self.changes)
+
+    def consent(self, site: str, consent: Consent, configured: list[str]) -> None:
+        change = consent.change
+        if self.made(change) or any(own.change == change for own in self.consents):
+            return
+        if site not in self.deciders(change, configured):
+            raise BadInput(f"site {site} has no say in that: only the sites that remain consent")
+        if obstacle := self._obstacle(change, configured):
+            raise Conflict(obstacle)
+        if len(self.consents) >= MAX_CONSENTS:
+            raise TooLarge(f"site {site} has {MAX_CONSENTS} open consents; withdraw one")
+        self.consents += (consent,)
+        self.revised_us = consent.time_us
+
+    def withdraw(self, change: SiteChange, time_us: int) -> None:
+        if self.made(change):
+            raise Conflict("every site had consented, so the change is already made")
+        self.consents = tuple(own for own in self.consents if own.change != change)
+        self.revised_us = time_us
+
+    def hear(self, peer: str, view: View, configured: list[str]) -> None:
+        """Take in a member's view."""
+        if self.sites is None and view.founded:
+            self.sites, self.changes = view.sites, view.changes
+        old = self.heard.get(peer, view)
+        if (view.revision, len(view.changes)) >= (old.revision, len(old.changes)):
+            self.heard[peer] = view
+        for agreed in view.changes:
+            if not self.made(agreed.change):
+                self._make(agreed, configured)
+        named = [view.sites for view in self.heard.values()]
+        if self.sites is None and named == [tuple(configured)] * (len(configured) - 1):
+            self.sites = tuple(configured)
+
+    def make_agreed_changes(self, site: str, configured: list[str]) -> None:
+        while agreed := next(
+            (p for p in self.pending(site, configured) if not p.waiting_for), None
+        ):
+            self._make(AgreedChange(agreed.change, tuple(agreed.consents)), configured)
+
+    def pending(self, site: str, configured: list[str]) -> list[PendingChange]:
+        """The changes that could be made, and to which some site has consented."""
+        known = {peer: view.consents for peer, view in self.heard.items()} | {site: self.consents}
+        given: dict[SiteChange, dict[str, Consent]] = {}
+        for member in self.members(configured):
+            for consent in known.get(member, ()):
+                given.setdefault(consent.change, {})[member] = consent
+        return [
+            PendingChange(
+                change,
+                list(consents.values()),
+                [each for each in self.deciders(change, configured) if each not in consents],
+            )
+            for change, consents in given.items()
+            if not self._obstacle(change, configured)
+        ]
+
+    def deciders(self, change: SiteChange, configured: list[str]) -> list[str]:
+        """The sites whose consent a change needs."""
+        return [site for site in self.members(configured) if site not in change.sites]
+
+    def _obstacle(self, change: SiteChange, configured: list[str]) -> str | None:
+        members, remaining = self.members(configured), self.deciders(change, configured)
+        for site in change.sites:
+            if site in self.retired():
+                return f"site {site} was retired, and its name cannot be used again"
+            if (site in members) != (change.action == "retire"):
+                state = "already" if site in members else "not"
+                return f"{site} is {state} one of the sites, which are {', '.join(members)}"
+        if change.action == "add" and len(members) + len(change.sites) > MAX_SITES:
+            return f"a federation has at most {MAX_SITES} sites"
+        if change.action == "retire" and len(remaining) < 2:
+            return "two sites must remain, to hold each version; add one first"
+        if change.action == "retire" and change.heir not in remaining:
+            return f"the heir must be one of the sites that remain: {', '.join(remaining)}"
+        return None
+
+    def _make(self, agreed: AgreedChange, configured: list[str]) -> None:
+        change = agreed.change
+        added = change.sites if change.action == "add" else ()
+        sites = {*self.deciders(change, configured), *added} - self.retired().keys()
+        self.sites = tuple(sorted(sites))
+        self.changes += (agreed,)
+        self.consents = tuple(c for c in self.consents if not self._obstacle(c.change, configured))

@@ -1,0 +1,140 @@
+"""Sites are added and retired, and models deleted."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+import scipy.sparse
+
+from farspan.client.site import Client
+from farspan.errors import Conflict, Forbidden, NotFound, NotReady, Refused
+from farspan.jobs.api import JobRequest, Resume, SiteChange
+from farspan.rows.batch import Batch
+from farspan.sim.federation import Federation
+from farspan.specs import ModelSpec
+from tests.jobs.stage import COLUMNS, SITES, on_stage
+from tests.support.site import eventually
+
+
+async def retire(stage, site, heir=None):
+    change = SiteChange(action="retire", sites=(site,), heir=heir)
+    remaining = [each for each in SITES if each != site]
+    for each in remaining:
+        assert site in (await stage.operator[each].sites()).members
+        await stage.operator[each].consent(change)
+    for each in remaining:
+        await stage.operator[each].wait_changed(change, 60)
+
+
+@on_stage()
+async def test_the_heir_of_a_dead_home_goes_on_with_its_models_and_datasets(stage):
+    await stage.commit("j1")
+    stage.script.gate("a", "end")
+    await stage.submit("stranded")
+    await eventually(lambda: stage.table("b").job("stranded").promised)
+    await stage.stop("a")
+    await retire(stage, "a", heir="c")
+    with pytest.raises(Refused, match="site a was retired"):
+        await stage.wait("stranded", at="b")
+    await eventually(lambda: not stage.table("b").open)
+
+    await stage.rows["c"].widen("d", COLUMNS + 1)
+    await stage.jobs["c"].wait_dataset_declared("d")
+    await stage.submit("j3", at="b")
+    status = await stage.wait("j3", at="b")
+    manifest = stage.manifest("b", status.version)
+    assert (status.home, manifest.version, manifest.parent) == ("c", 3, 1)
+    assert (manifest.solution.rows, manifest.solution.columns) == (2, COLUMNS + 1)
+    assert (list(manifest.cuts), manifest.retired_sites) == (["b", "c"], ["a"])
+
+    await stage.start("a")
+    await eventually(lambda: stage.table("a").membership.sites == ("b", "c"))
+    with pytest.raises(Refused, match="not one of the federation's"):
+        await stage.submit("j4", at="a")
+    await eventually(lambda: not stage.table("a").open)
+
+
+@on_stage()
+async def test_a_job_that_waits_for_a_site_is_refused_when_that_is_retired(stage):
+    await stage.stop("c")
+    await stage.submit("waits")
+    await retire(stage, "c")
+    with pytest.raises(Refused, match="site c was retired"):
+        await stage.wait("waits")
+    await eventually(lambda: not stage.table("a").open and not stage.table("b").open)
+
+    await stage.lose("a")  # its configuration still lists site c
+    await eventually(stage.services("a").jobs.sites.losses)
+    await stage.operator["a"].resume(Resume(rows="lost"))
+    await stage.submit("next")
+    assert list(stage.manifest("b", (await stage.wait("next")).version).cuts) == ["a", "b"]
+
+
+@on_stage()
+async def test_a_deleted_model_goes_everywhere_and_its_numbers_are_not_used_again(stage):
+    await stage.commit("j1")
+    await stage.submit("j2", wait_for_seal="never")
+    with pytest.raises(Conflict, match="job j2"):
+        await stage.jobs["a"].delete_model("m")
+    await stage.jobs["a"].cancel("j2")
+    await eventually(lambda: not stage.table("a").open)
+    with pytest.raises(Forbidden, match="site a"):
+        await stage.jobs["b"].delete_model("m")
+    with pytest.raises(NotFound):
+        await stage.jobs["a"].delete_model("other")
+
+    await stage.stop("c")
+    assert await stage.jobs["a"].delete_model("m") == await stage.jobs["a"].delete_model("m") == []
+    await eventually(lambda: stage.services("b").versions.latest("m") is None)
+    folders = [stage.cluster["b"].data_dir(node) / "versions" for node in stage.cluster["b"].nodes]
+    await eventually(lambda: not any(f.is_file() for folder in folders for f in folder.rglob("*")))
+    await stage.jobs["b"].create_model(ModelSpec(name="m", dataset="d", k=3))
+    await stage.start("c")
+    await stage.jobs["b"].wait_declared("m")
+    manifest = await stage.commit("j3")
+    assert (manifest.version, manifest.parent, manifest.model.k) == (3, None, 3)
+    assert not any(stage.manifest(site, 1) for site in SITES)
+
+
+def test_a_site_joins_running_nodes_once_every_site_has_consented(tmp_path):
+    def farspan(site, *words):
+        command = [sys.executable, "-m", "farspan.cli", *words, "--profile", fed.profile(site)]
+        return subprocess.run(command, capture_output=True, text=True, timeout=90)
+
+    def load(site):
+        matrix = scipy.sparse.random_array((50, 30), density=0.3, rng=ord(site)).tocsr()
+        at[site].rows.put("d", "b0", Batch.from_matrix([f"{site}{n}" for n in range(50)], matrix))
+
+    def next_version(site):
+        jobs = at[site].jobs
+        status = jobs.wait(jobs.submit(JobRequest(model="m", warm=True)).job, 90)
+        return at[site].versions.open("m", status.version).manifest
+
+    with Federation(tmp_path, ["a", "b"], wan=None, policy="open", threads=1) as fed:
+        at = {site: Client(fed.connect(site)) for site in "ab"}
+        at["a"].rows.create_dataset("d", items=[f"item{n}" for n in range(30)])
+        at["a"].jobs.create_model(ModelSpec(name="m", dataset="d", k=2))
+        at["a"].jobs.wait_declared("m")
+        load("a"), load("b")
+        assert next_version("a").solution.rows == 100
+        assert "configuration lacks site c" in farspan("a", "site", "add", "c").stderr
+
+        fed.add_site("c")
+        fed.restart("a"), fed.restart("b")
+        fed.wait_ready()
+        at["c"] = Client(fed.connect("c"))
+        assert farspan("a", "site", "add", "c", "--wait", "0.1s").returncode == 75
+        assert next_version("a").solution.rows == 100
+        assert "asks for this site's consent to add c" in farspan("b", "status").stdout
+        assert not at["c"].rows.datasets()
+        with pytest.raises(NotReady):
+            at["c"].model("m")
+
+        done = farspan("b", "site", "add", "c", "--wait", "60s", "--json")
+        assert json.loads(done.stdout)["members"] == ["a", "b", "c"]
+        assert at["c"].model("m", wait_s=60).version == 2
+        load("c")
+        manifest = next_version("c")
+        assert (manifest.solution.rows, manifest.parent) == (150, 2)
+        assert "admin@a" in farspan("c", "site", "list").stdout
