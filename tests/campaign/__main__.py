@@ -9,6 +9,7 @@ from tests.campaign.campaign import attend, describe, judge, simulate
 from tests.campaign.record import RECORD_FILE
 
 SHOWN_FINDINGS = 8
+FAULTS_A_DISASTER = 30
 
 
 def main() -> int:
@@ -21,6 +22,8 @@ def main() -> int:
     parser.add_argument("--folder", type=Path, help="for the record and the nodes' logs")
     parser.add_argument("--sites", type=int, default=3, choices=range(2, 13), metavar="N")
     parser.add_argument("--nodes", type=int, default=3, help="at each simulated site")
+    parser.add_argument("--disasters", type=int, help="restores, losses of two disks and wipes")
+    parser.add_argument("--change-sites", action="store_true", help="add one, and retire one")
     parser.add_argument("--seconds", type=float, default=600, help="until outside faults end")
     parser.add_argument("--clocks-move", action="store_true", help="outside faults set clocks")
     parser.add_argument("--record-only", action="store_true", help="to --judge it elsewhere")
@@ -32,7 +35,18 @@ def main() -> int:
     if options.profiles:
         attend(folder, options.profiles, options.seconds, options.seed, not options.clocks_move)
     elif not options.judge:
-        simulate(folder, options.faults, options.seed, options.sites, options.nodes)
+        disasters = (
+            options.faults // FAULTS_A_DISASTER if options.disasters is None else options.disasters
+        )
+        simulate(
+            folder,
+            options.faults,
+            options.seed,
+            options.sites,
+            options.nodes,
+            disasters,
+            options.change_sites,
+        )
     print(describe(folder), flush=True)
     if options.record_only:
         return 0

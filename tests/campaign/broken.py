@@ -33,6 +33,12 @@ MISTAKES = {
         "self._shards.shard(cut, index, count)",
         "self._shards.shard(replace(cut, cutoff_us=cut.cutoff_us + 10**6), index, count)",
     ),
+    "a-restored-site-goes-unnoticed": Mistake(
+        "losses_are_declared",
+        "jobs/history.py",
+        "or remembered == self.offered",
+        "or remembered <= self.offered",
+    ),
     "publishes-before-the-commit": Mistake(
         "whole",
         "jobs/part.py",
@@ -40,11 +46,11 @@ MISTAKES = {
         "await site.versions.hold(manifest, blocks)\n"
         "        await site.versions.publish(order.model.name, charter.version)\n",
     ),
-    "shards-follow-the-live-nodes": Mistake(
+    "shards-follow-the-stored-size": Mistake(
         "resumed",
-        "engine/attempts.py",
-        "shard_count(rows, entries, order.columns)",
-        "shard_count(rows, entries, order.columns) << len(self._host.log.live()) % 3",
+        "algorithm/snapshot.py",
+        "count = shard_count(int(size[0]), int(size[1]), layout.columns)",
+        "count = guess << (self._source.size_bound[0] > size[0])",
     ),
     "a-late-site-brings-no-rows": Mistake(
         "complete",

@@ -11,8 +11,8 @@ from farspan.sim.federation import Federation
 from tests.campaign.data import key_prefix
 from tests.campaign.facts import Facts
 from tests.campaign.faults import Saboteur, fail_points
-from tests.campaign.record import Disk, Fault, Open, Put, Read, Record, Twin, Wave
-from tests.campaign.twin import run_twins
+from tests.campaign.record import Change, Disk, Fault, Open, Put, Read, Record, Twin, Wave
+from tests.campaign.twin import configure, run_twins
 from tests.campaign.validators import VALIDATORS
 from tests.campaign.workload import HEAL_S, Workload
 
@@ -20,24 +20,41 @@ LEASE_S = 30.0  # short, so that versions are retired during the campaign
 SPILLING_MEMORY_BYTES = 8 * 2**20
 
 
-def simulate(folder: Path, faults: int, seed: int, sites: int = 3, nodes: int = 3) -> None:
+def simulate(
+    folder: Path,
+    faults: int,
+    seed: int,
+    sites: int = 3,
+    nodes: int = 3,
+    disasters: int = 0,
+    change_sites: bool = False,
+) -> None:
     """Record a campaign on a simulated federation. One site has so little memory that it spills."""
     record = Record(folder)
     names = [f"site{index}" for index in range(sites)]
     overrides = {names[1]: {"memory_bytes": SPILLING_MEMORY_BYTES}}
     with Federation(
-        folder / "federation", names, nodes, threads=2, overrides=overrides, version_lease_s=LEASE_S
+        folder / "federation",
+        names,
+        nodes,
+        policy="open",
+        threads=2,
+        overrides=overrides,
+        version_lease_s=LEASE_S,
     ) as federation:
-        profiles = [federation.profile(site) for site in names]
+        candidates = [f"site{sites}-new"] if change_sites else []
+        for candidate in candidates:
+            configure(federation, candidate)
+        profiles = [federation.profile(site) for site in federation.sites]
         workload = Workload(
-            record, profiles, seed, True, lambda: sum(federation.link_bytes().values())
+            record, profiles, seed, True, lambda: sum(federation.link_bytes().values()), candidates
         )
         saboteur = Saboteur(federation, workload, record)
         workload.while_a_node_lags(saboteur.follower_isolated(names[-1]))
         workload.while_cut_off(names[-1], saboteur.cut_off(names[-1]))
         workload.while_one_site_cannot_hold(saboteur.unable_to_hold(names[-1]))
         with workload.running():
-            saboteur.run(faults)
+            saboteur.run(faults, disasters)
         _inspect_disks(federation, record)
 
 
@@ -63,9 +80,9 @@ def describe(folder: Path) -> str:
     facts = Facts(record := Record(folder))
     faults, puts, endings = record.of(Fault), record.of(Put), facts.endings
     fired = {fault.detail for fault in faults if fault.kind.startswith("trap")}
-    answered = {(put.site, put.number) for put in puts if put.receipt}
-    unanswered = {(put.site, put.number) for put in puts} - answered
-    landed = sum(number in facts.receipts[site] for site, number in unanswered)
+    answered = {(put.site, put.life, put.number) for put in puts if put.receipt}
+    unanswered = {(put.site, put.life, put.number) for put in puts} - answered
+    landed = sum(number in facts.receipts[site, life] for site, life, number in unanswered)
     capped = [
         (wave.link_bytes or status.wan_bytes or 0) / status.cap_bytes
         for wave in record.of(Wave)
@@ -80,6 +97,12 @@ def describe(folder: Path) -> str:
         f"tight caps: {len(capped)} jobs, which used at most {max(capped, default=0):.1%}",
         f"reads: {_tally(e.error or 'answered' for e in [*record.of(Open), *record.of(Read)])}",
     ]
+    for site in facts.setup.sites:
+        for life, disaster in enumerate(facts.disasters(site)):
+            lost = len(facts.receipts[site, life]) - len(disaster.kept)
+            took_s = disaster.end_s - disaster.struck_s
+            lines.append(f"{disaster.kind} {site}: {lost} receipts lost, mended in {took_s:.0f} s")
+    lines += [f"{change.change.action} {change.site}" for change in record.of(Change)]
     if faults:
         missed = sorted(set(fail_points()) - fired)
         lines += [

@@ -1,7 +1,9 @@
 """What several validators need to know of a record, worked out once."""
 
 from bisect import bisect_right
+from collections import defaultdict
 from functools import cached_property
+from itertools import takewhile
 
 from scipy import sparse
 
@@ -9,7 +11,20 @@ from farspan.jobs.api import JobStatus
 from farspan.rows.api import Receipt
 from farspan.versions.api import Manifest
 from tests.campaign.data import History, Rows, make_rows
-from tests.campaign.record import Cancel, Content, Poll, Put, Recall, Record, Submit
+from tests.campaign.record import (
+    Cancel,
+    Change,
+    Content,
+    Disaster,
+    Poll,
+    Put,
+    Recall,
+    Record,
+    Submit,
+)
+
+Life = tuple[str, int]
+"""A site, and the number of disasters that it has had."""
 
 
 class Facts:
@@ -18,20 +33,50 @@ class Facts:
         self.setup = record.setup
 
     @cached_property
-    def receipts(self) -> dict[str, dict[int, Receipt]]:
-        """Each site's saved batches by number, in the order of their receipts.
+    def receipts(self) -> dict[Life, dict[int, Receipt]]:
+        """Each life's saved batches by number, in the order of their receipts.
 
         A request that failed may have been saved or lost. The healed site's word decides which,
         and every version must then agree with it.
         """
-        found: dict[str, dict[int, Receipt]] = {site: {} for site in self.setup.sites}
-        for event in [*self.record.of(Put), *self.record.of(Recall)]:
-            if event.receipt:
-                found[event.site].setdefault(event.number, event.receipt)
-        return {
-            site: dict(sorted(receipts.items(), key=lambda pair: pair[1].time_us))
-            for site, receipts in found.items()
-        }
+        found: dict[Life, dict[int, Receipt]] = {(site, 0): {} for site in self.setup.sites}
+        events = [*self.record.of(Put), *self.record.of(Recall)]
+        for site in self.setup.sites:
+            for life, disaster in enumerate([None, *self.disasters(site)]):
+                kept = {n: found[site, life - 1][n] for n in disaster.kept} if disaster else {}
+                for event in events:
+                    if event.receipt and (event.site, event.life) == (site, life):
+                        kept.setdefault(event.number, event.receipt)
+                found[site, life] = dict(sorted(kept.items(), key=lambda pair: pair[1].time_us))
+        return found
+
+    def disasters(self, site: str | None = None) -> list[Disaster]:
+        """Those that struck, in order."""
+        return [d for d in self.record.of(Disaster) if d.struck_s and site in (None, d.site)]
+
+    def disturbed(self, start_s: float, end_s: float, site: str | None = None) -> bool:
+        """Whether a site was being mended, added or retired between two times."""
+        spans = [(d.struck_s, d.end_s) for d in self.disasters(site)]
+        spans += [(c.start_s, c.end_s) for c in self.record.of(Change) if site in (None, c.site)]
+        return any(first_s < end_s and start_s < last_s for first_s, last_s in spans)
+
+    def job_disturbed(self, job: str, site: str | None = None) -> bool:
+        return self.disturbed(*self._job_spans[job], site)
+
+    def life_in(self, manifest: Manifest, site: str) -> Life:
+        """The life that a manifest says that it has the rows of.
+
+        After a disaster that showed no loss, that must be the same rows.
+        """
+        named = {loss.found_us for loss in manifest.losses if loss.site == site}
+        return site, len([*takewhile(lambda d: named >= set(d.found_us), self.disasters(site))])
+
+    @cached_property
+    def _job_spans(self) -> dict[str, tuple[float, float]]:
+        times_s = defaultdict(list)
+        for event in (event for kind in (Submit, Poll, Cancel) for event in self.record.of(kind)):
+            times_s[event.job] += [event.start_s, event.end_s]
+        return {job: (min(each), max(each)) for job, each in times_s.items()}
 
     @cached_property
     def statuses(self) -> list[Submit | Poll | Cancel]:
@@ -40,9 +85,23 @@ class Facts:
         return sorted((event for event in events if event.status), key=lambda event: event.end_s)
 
     @cached_property
+    def lasting_statuses(self) -> list[Submit | Poll | Cancel]:
+        """The same, without those of a site that may have lost its record of the job."""
+        return [event for event in self.statuses if not self.job_disturbed(event.job, event.site)]
+
+    def possible_members(self, start_s: float, end_s: float) -> list[set[str]]:
+        """Each set of sites that the federation may have had between two times."""
+        found = [set(self.setup.sites) - set(self.setup.candidates)]
+        for change in self.record.of(Change):
+            if change.start_s < end_s:
+                found = [*(found if change.end_s > start_s else ()), found[-1] ^ {change.site}]
+        return found
+
+    @cached_property
     def endings(self) -> dict[str, JobStatus]:
         """Each job's last known status, preferably its home's."""
-        events = sorted(self.statuses, key=lambda event: event.site == event.status.home)
+        events = sorted(self.lasting_statuses, key=lambda event: event.site == event.status.home)
+        events = [*self.statuses, *events]
         return {event.job: event.status for event in events}
 
     @cached_property
@@ -66,18 +125,20 @@ class Facts:
     def snapshot(self, manifest: Manifest) -> dict[str, Rows]:
         """The rows that the manifest's cuts stand for."""
         rows = {}
-        for site, receipts in self.receipts.items():
-            cutoff_us = manifest.cuts[site].cutoff_us if site in manifest.cuts else 0
-            times_us = [receipt.time_us for receipt in receipts.values()]
-            rows[site] = self._histories[site].after(bisect_right(times_us, cutoff_us))
+        for site, cut in manifest.cuts.items():
+            life = self.life_in(manifest, site)
+            times_us = [receipt.time_us for receipt in self.receipts[life].values()]
+            rows[site] = self._histories[life].after(bisect_right(times_us, cut.cutoff_us))
         return rows
 
     def pooled(self, manifest: Manifest) -> sparse.csr_array:
         return sparse.vstack([rows.matrix for rows in self.snapshot(manifest).values()])
 
     @cached_property
-    def _histories(self) -> dict[str, History]:
+    def _histories(self) -> dict[Life, History]:
+        seed, sites = self.setup.seed, self.setup.sites
         return {
-            site: History([make_rows(self.setup.seed, index, n) for n in self.receipts[site]])
-            for index, site in enumerate(self.setup.sites)
+            life: History([make_rows(seed, sites.index(life[0]), number) for number in receipts])
+            for life, receipts in self.receipts.items()
+            if receipts
         }

@@ -1,6 +1,6 @@
 """Hits a simulated federation with faults, several at once, and undoes each after a while.
 
-It keeps to one condition of the promises: a site loses one disk at a time.
+A site loses one disk at a time, but for the disasters, which come one after another.
 """
 
 import random
@@ -16,7 +16,9 @@ from pathlib import Path
 import farspan
 from farspan.errors import Unavailable
 from farspan.failpoints import Trap
+from farspan.jobs.api import SiteChange
 from farspan.sim.federation import Federation
+from tests.campaign.admin import Admin, insist
 from tests.campaign.record import Fault, Record
 from tests.campaign.workload import Workload, unmended
 
@@ -26,6 +28,7 @@ WEIGHTS = {
     "restart all": 0.3, "isolate": 2, "isolate one way": 1, "cut": 2, "cut one way": 1, "slow": 1,
     "skew clock": 1.5, "fill disk": 2,
 }  # fmt: skip
+DISASTERS = ("restore of the site", "wipe of the site", "loss of two disks")
 LONGEST_HOLD_S = 8.0
 MEAN_GAP_S = 3.0
 TRAP_WAIT_S = 25.0  # some points are passed once in a job
@@ -51,16 +54,23 @@ class Saboteur:
         self._workload = workload
         self._record = record
         self._goal = 0
+        self._disasters: list[str] = []  # to come, or in progress
         self._locks: defaultdict[tuple[str, ...], threading.Lock] = defaultdict(threading.Lock)
         self._tried: Counter[str] = Counter()
         self._fired: Counter[str] = Counter()
         self._copied: set[tuple[str, str]] = set()
 
-    def run(self, faults: int) -> None:
+    def run(self, faults: int, disasters: int = 0) -> None:
         """Return once this many more have hit, and all are undone."""
+        self._disasters = [DISASTERS[number % len(DISASTERS)] for number in range(disasters)]
+        if self._workload.setup.candidates:
+            self._disasters.insert(disasters // 3, "addition")
+            self._disasters.insert(2 * disasters // 3 + 1, "retirement")
         self._goal = len(self._record.of(Fault)) + faults
+        self._faults_a_disaster = faults / max(1, len(self._disasters))
         lanes: list[Callable[[random.Random], None]] = [self._strike] * LANES
         lanes += [lambda chance, s=site: self._trap(chance, s) for site in self._federation.sites]
+        lanes.append(self._change_or_lose_a_site)
         with ThreadPoolExecutor(len(lanes)) as pool:
             list(pool.map(self._lane, range(len(lanes)), lanes))
         for site in self._federation.sites:
@@ -91,10 +101,10 @@ class Saboteur:
                 step(random.Random(chance.random()))
                 time.sleep(min(chance.expovariate(1 / MEAN_GAP_S), LONGEST_HOLD_S))
         finally:
-            self._goal = 0
+            self._goal, self._disasters = 0, []
 
     def _done(self) -> bool:
-        return len(self._record.of(Fault)) >= self._goal
+        return len(self._record.of(Fault)) >= self._goal and not self._disasters
 
     @contextmanager
     def _fault(
@@ -179,22 +189,85 @@ class Saboteur:
 
     def _restart(self, kind: str, sites: list[str], hold_s: float) -> None:
         federation = self._federation
-        with ExitStack() as stack:
-            for site in sites:
-                for node in federation.nodes(site):
-                    stack.enter_context(self._holding(site, node))
-            with self._fault(
+        with (
+            self._holding_all(*sites),
+            self._fault(
                 kind,
                 sites[0],
                 "",
                 lambda: [federation.kill(site) for site in sites],
                 lambda: [federation.start(site) for site in sites],
-            ):
-                time.sleep(hold_s / 2)
+            ),
+        ):
+            time.sleep(hold_s / 2)
+
+    def _change_or_lose_a_site(self, chance: random.Random) -> None:
+        """Spread these among the other faults."""
+        left, disasters = self._goal - len(self._record.of(Fault)), self._disasters
+        if not disasters or left > self._faults_a_disaster * len(disasters):
+            return
+        site = chance.choice(self._workload.members)
+        if disasters[0] == "addition":
+            site = self._workload.setup.candidates[0]
+            Admin(self._workload, self._record, site).change(
+                SiteChange(action="add", sites=(site,))
+            )
+        elif disasters[0] == "retirement":
+            self._retire(site, chance)
+        else:
+            self._lose_site(disasters[0], site, chance)
+        del disasters[0]
+
+    def _retire(self, site: str, chance: random.Random) -> None:
+        """The site is down until the others have agreed, and then comes back as a stranger."""
+        heir = chance.choice([each for each in self._workload.members if each != site])
+        with self._holding_all(site):
+            self._federation.kill(site)
+            time.sleep(LONGEST_HOLD_S * chance.random())
+            change = SiteChange(action="retire", sites=(site,), heir=heir)
+            Admin(self._workload, self._record, site).change(change)
+
+    def _lose_site(self, kind: str, site: str, chance: random.Random) -> None:
+        federation = self._federation
+        admin, nodes = Admin(self._workload, self._record, site), federation.nodes(site)
+        with self._locks["disk", site]:
+            client = self._workload.clients[site]
+            insist("a whole site", lambda: not unmended(client, self._workload.setup))
+            if kind == "restore of the site":
+                with self._holding_all(site), self._locks["levers", site]:
+                    federation.pause(site)
+                    federation.snapshot(site)
+                    federation.resume(site)
+                time.sleep(2 * LONGEST_HOLD_S * chance.random())
+            reload = kind != "wipe of the site" and chance.random() < 0.5
+            with admin.surviving(kind, reload), self._holding_all(site):
+                with self._locks["levers", site]:
+                    if kind == "restore of the site":
+                        federation.roll_back(site)
+                    elif kind == "wipe of the site":
+                        federation.wipe(site)
+                    else:
+                        lost = chance.sample(nodes, 2)
+                        for step in (federation.kill, federation.wipe):
+                            for node in lost:
+                                step(site, node)
+                if kind == "loss of two disks":
+                    admin.recover()
+            self._copied -= {(site, node) for node in nodes}  # those disks are of another log
+
+    @contextmanager
+    def _holding_all(self, *sites: str) -> Iterator[None]:
+        with ExitStack() as stack:
+            for site in sites:
+                for node in self._federation.nodes(site):
+                    stack.enter_context(self._holding(site, node))
+            yield
 
     def _lose_disk(self, kind: str, site: str, node: str) -> None:
         """Does nothing while the site reports that it has not made good its last loss."""
         federation = self._federation
+        if self._locks["disk", site].locked() or site not in self._workload.members:
+            return
         with self._locks["disk", site], self._holding(site, node), self._locks["levers", site]:
             if unmended(self._workload.clients[site], self._workload.setup):
                 return

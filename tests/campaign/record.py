@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 from msgspec import Struct, field
 
-from farspan.jobs.api import JobRequest, JobStatus
+from farspan.jobs.api import JobRequest, JobStatus, SiteChange
 from farspan.rows.api import Receipt
 from farspan.specs import ModelSpec
 from farspan.versions.api import Manifest
@@ -37,6 +37,7 @@ class Setup(Event, kw_only=True):
     sites: list[str]
     dataset: str
     models: list[ModelSpec]
+    candidates: list[str] = []  # those of the sites that are not members at first
     steady_clocks: bool  # no clock moves but by a `Fault` in this record
 
 
@@ -44,6 +45,7 @@ class Put(Event, kw_only=True):
     """A batch whose rows follow from the seed, the site and its number."""
 
     number: int
+    life: int = 0  # the disasters that the site has had
     forged: bool = False  # other rows under an id that is taken
     receipt: Receipt | None = None
 
@@ -52,6 +54,7 @@ class Recall(Event, kw_only=True):
     """What the healed site says became of a batch."""
 
     number: int
+    life: int = 0
     receipt: Receipt | None = None
 
 
@@ -128,6 +131,21 @@ class Fault(Event, kw_only=True):
     detail: str = ""
 
 
+class Disaster(Event, kw_only=True):
+    """A site lost more than one disk at `struck_s`. By `end_s` its admin had mended it."""
+
+    kind: str
+    struck_s: float = 0.0
+    kept: list[int] = []  # the batches that outlived it
+    found_us: list[int] = []  # of the losses that the site then named
+
+
+class Change(Event, kw_only=True):
+    """`site` was added or retired."""
+
+    change: SiteChange
+
+
 class Goal(Event, kw_only=True):
     """Something that must come about. It carries an error if it did not."""
 
@@ -145,7 +163,7 @@ class Disk(Event, kw_only=True):
 E = TypeVar("E", bound=Event)
 AnyEvent = (
     Setup | Put | Recall | Submit | Poll | Cancel | Wave | Open | Witness | Read | Content | Twin
-    | Fault | Goal | Disk
+    | Fault | Disaster | Change | Goal | Disk
 )  # fmt: skip
 
 
@@ -175,7 +193,7 @@ class Record:
             return list(self._events[kind])
 
     def add(self, event: Event) -> None:
-        event.end_s = time.monotonic()
+        event.end_s = event.end_s or time.monotonic()
         event.start_s = event.start_s or event.end_s
         with self._lock, self._path.open("ab") as file:
             self._events[type(event)].append(event)

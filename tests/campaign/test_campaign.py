@@ -10,8 +10,10 @@ from msgspec.structs import replace
 from tests.campaign import broken, validators
 from tests.campaign.campaign import describe, judge, simulate
 from tests.campaign.facts import Facts
+from tests.campaign.faults import DISASTERS
 from tests.campaign.record import (
     Content,
+    Disaster,
     Disk,
     Event,
     Fault,
@@ -34,7 +36,7 @@ SEED = 1
 @pytest.fixture(scope="module")
 def folder(tmp_path_factory) -> Path:
     folder = tmp_path_factory.mktemp("campaign")
-    simulate(folder, FAULTS, SEED)
+    simulate(folder, FAULTS, SEED, disasters=len(DISASTERS))
     judge(folder)
     return folder
 
@@ -47,6 +49,8 @@ def test_the_campaign_reaches_what_it_checks(folder):
     facts = Facts(record := Record(folder))
     assert len(record.of(Fault)) >= FAULTS
     assert len(facts.versions) >= 4
+    assert [disaster.kind for disaster in facts.disasters()] == list(DISASTERS)
+    assert any(content.manifest.losses for content in facts.versions.values())
     reasons = [status.reason or "" for status in facts.endings.values()]
     assert any("byte cap" in reason for reason in reasons)
     assert any("deadline" in reason and facts.setup.sites[-1] in reason for reason in reasons)
@@ -64,7 +68,7 @@ def _without_a_site(record: Record) -> Content:
 
 def _with_another_ending(record: Record) -> Poll:
     poll = _last(record, Poll, "status")
-    return replace(poll, status=replace(poll.status, state="cancelled"))
+    return replace(poll, end_s=0, status=replace(poll.status, state="cancelled"))
 
 
 def _with_another_receipt(record: Record) -> Put:
@@ -72,8 +76,15 @@ def _with_another_receipt(record: Record) -> Put:
     return replace(put, receipt=replace(put.receipt, index=put.receipt.index + 1))
 
 
+def _without_its_losses(record: Record) -> Content:
+    content = record.of(Content)[-1]
+    return replace(content, manifest=replace(content.manifest, version=0, losses=[]))
+
+
 LIES: list[tuple[Callable, Callable[[Record], Event]]] = [
     (validators.saved, lambda r: replace(_last(r, Recall, "receipt"), receipt=None)),
+    (validators.losses_are_declared, _without_its_losses),
+    (validators.losses_are_declared, lambda r: replace(r.of(Disaster)[0], kept=[], found_us=[])),
     (validators.whole, lambda r: replace(_last(r, Read, "digest"), digest="torn")),
     (validators.whole, lambda r: replace(r.of(Witness)[0], states={"other": "running"})),
     (validators.resumed, lambda r: replace(r.of(Twin)[0], digest="other")),
@@ -82,7 +93,9 @@ LIES: list[tuple[Callable, Callable[[Record], Event]]] = [
     (validators.contained, lambda r: replace(r.of(Disk)[0], keys_of=r.setup.sites)),
     (
         validators.latest_never_goes_back,
-        lambda r: replace(_last(r, Open, "version"), start_s=0, version=None, error="NotReady"),
+        lambda r: replace(
+            _last(r, Open, "version"), start_s=0, end_s=0, version=None, error="NotReady"
+        ),
     ),
     (validators.retries_act_once, _with_another_receipt),
     (validators.jobs_end_once, _with_another_ending),

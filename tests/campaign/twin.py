@@ -1,6 +1,7 @@
 """Computes each version of a record again, on a new federation that has no faults."""
 
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -8,39 +9,69 @@ from msgspec.structs import replace
 from scipy import sparse
 
 from farspan import Client
+from farspan.client.operator import OperatorClient
 from farspan.jobs.api import JobRequest
 from farspan.sim.federation import Federation
 from farspan.specs import ModelSpec
+from tests.campaign.admin import agree, insist
 from tests.campaign.data import COLUMNS, KEYS, Rows
 from tests.campaign.facts import Facts
-from tests.campaign.record import Twin, digest_of
+from tests.campaign.record import Change, Twin, digest_of
 from tests.campaign.workload import HEAL_S, table_of
 
 
 def run_twins(facts: Facts, folder: Path) -> None:
     """The twin loads each snapshot in one batch, and places its coordinator by itself."""
     keep = len(facts.versions) + 1
-    with Federation(folder, facts.setup.sites, wan=None, threads=1, keep_versions=keep) as twin:
-        clients = {site: Client(twin.connect(site)) for site in twin.sites}
-        with ThreadPoolExecutor() as pool:
-            list(pool.map(lambda model: _repeat(facts, clients, model), facts.setup.models))
+    founders, *later = facts.possible_members(0, float("inf"))
+    with Federation(
+        folder, sorted(founders), wan=None, policy="open", threads=1, keep_versions=keep
+    ) as twin:
+        for candidate in facts.setup.candidates:
+            configure(twin, candidate)
+        numbers: dict[str, dict[int, int]] = {model.name: {} for model in facts.setup.models}
+        for members, change in zip(
+            [founders, *later], [None, *facts.record.of(Change)], strict=True
+        ):
+            clients = {site: Client(twin.connect(site)) for site in sorted(members)}
+            if change:
+                agree([clients[site] for site in members - {change.site}], change.change)
+            with ThreadPoolExecutor() as pool:
+                list(pool.map(partial(_repeat, facts, clients, numbers), facts.setup.models))
 
 
-def _repeat(facts: Facts, clients: dict[str, Client], model: ModelSpec) -> None:
-    name, home = model.name, clients[facts.setup.sites[0]]
-    home.rows.create_dataset(name, columns=COLUMNS)
-    home.jobs.create_model(replace(model, dataset=name))
-    home.jobs.wait_declared(name)
-    numbers: dict[int, int] = {}  # the twin's, which has no gaps
+def configure(federation: Federation, site: str) -> None:
+    """Start a site that the others know of, and have yet to add."""
+    for operator in (OperatorClient(federation.connect(other)) for other in federation.sites):
+        insist("a meeting of the sites", lambda o=operator: all(o.sites().told_until_us.values()))
+    federation.add_site(site)
+    for other in federation.sites[:-1]:
+        federation.restart(other)
+    federation.wait_ready()
+
+
+def _repeat(
+    facts: Facts,
+    clients: dict[str, Client],
+    renumbered: dict[str, dict[int, int]],
+    model: ModelSpec,
+) -> None:
+    """The model's versions that had exactly these sites. The twin's numbers have no gaps."""
+    name, home, numbers = model.name, clients[min(clients)], renumbered[model.name]
+    if all(known.model.spec.name != name for known in home.jobs.models()):
+        home.rows.create_dataset(name, columns=COLUMNS)
+        home.jobs.create_model(replace(model, dataset=name))
+    for client in clients.values():
+        insist("the dataset", partial(client.rows.dataset, name))
     for (of, version), content in facts.versions.items():
-        if of != name:
+        if of != name or content.manifest.cuts.keys() != clients.keys():
             continue
         manifest = content.manifest
         with facts.record.during(Twin(model=name, version=version)) as twin:
             for site, rows in facts.snapshot(manifest).items():
                 absent = np.setdiff1d(np.arange(KEYS), rows.keys)
                 erasure = Rows("erase", absent, sparse.csr_array((len(absent), COLUMNS)))
-                for change in (rows, erasure):
+                for change in (each for each in (rows, erasure) if len(each.keys)):
                     clients[site].rows.put(name, f"{change.op}{version}", change.batch(site))
             parent = numbers[manifest.parent] if manifest.parent else "none"
             request = JobRequest(

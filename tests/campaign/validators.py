@@ -8,9 +8,11 @@ import numpy as np
 
 from farspan.jobs.api import DAY_S
 from farspan.jobs.protocol import DELAY_US
-from tests.campaign.facts import Facts
+from tests.campaign.facts import Facts, Life
 from tests.campaign.record import (
     Cancel,
+    Change,
+    Disaster,
     Disk,
     Fault,
     Goal,
@@ -33,7 +35,7 @@ Findings = Iterator[str]
 def saved(facts: Facts) -> Findings:
     """No receipt is lost, and a version has exactly the rows acknowledged before its cutoff."""
     for recall in facts.record.of(Recall):
-        known = facts.receipts[recall.site].get(recall.number)
+        known = facts.receipts[recall.site, recall.life].get(recall.number)
         if not recall.error and recall.receipt != known:
             yield f"{recall.site} gave {known}, and now has {recall.receipt}"
     yield from _receipts_keep_order(facts)
@@ -51,8 +53,8 @@ def saved(facts: Facts) -> Findings:
 
 
 def _receipts_keep_order(facts: Facts) -> Findings:
-    for site, receipts in facts.receipts.items():
-        sent_s, acknowledged_s = _batch_times(facts, site)
+    for (site, life), receipts in facts.receipts.items():
+        sent_s, acknowledged_s = _batch_times(facts, (site, life))
         last_sent_s = 0.0
         for number in receipts:
             if acknowledged_s.get(number, np.inf) < last_sent_s:
@@ -62,11 +64,11 @@ def _receipts_keep_order(facts: Facts) -> Findings:
 
 def _cuts_are_at_submission(facts: Facts) -> Findings:
     """No cut is early, and only a delay that a step of a clock hides makes one late."""
-    for site, receipts in facts.receipts.items():
-        sent_s, acknowledged_s = _batch_times(facts, site)
+    for (site, life), receipts in facts.receipts.items():
+        sent_s, acknowledged_s = _batch_times(facts, (site, life))
         for content in facts.versions.values():
             job, cut = content.manifest.job, content.manifest.cuts.get(site)
-            if cut is None:
+            if cut is None or facts.life_in(content.manifest, site) != (site, life):
                 continue
             begun_s, returned_s = facts.submissions[job]
             inside = {n for n, receipt in receipts.items() if receipt.time_us <= cut.cutoff_us}
@@ -95,15 +97,43 @@ def _hidden_delay_s(facts: Facts, sites: tuple[str, str], begun_s: float, read_s
     return sum(step_s for step_s in steps_s if step_s < read_s - begun_s + DELAY_US / 1e6)
 
 
-def _batch_times(facts: Facts, site: str) -> tuple[dict[int, float], dict[int, float]]:
+def _batch_times(facts: Facts, life: Life) -> tuple[dict[int, float], dict[int, float]]:
+    """When each batch was first sent and acknowledged, in this life or one that it outlived."""
+    site, number = life
     sent_s: dict[int, float] = {}
     acknowledged_s: dict[int, float] = {}
+    if number:
+        kept, before = (
+            facts.disasters(site)[number - 1].kept,
+            _batch_times(facts, (site, number - 1)),
+        )
+        sent_s, acknowledged_s = ({n: times_s[n] for n in kept} for times_s in before)
     for put in facts.record.of(Put):
-        if put.site == site:
+        if (put.site, put.life) == life:
             sent_s.setdefault(put.number, put.start_s)
             if put.receipt:
                 acknowledged_s.setdefault(put.number, put.end_s)
     return sent_s, acknowledged_s
+
+
+def losses_are_declared(facts: Facts) -> Findings:
+    """A version that may lack acknowledged rows says so, and no other claims a loss."""
+    for site in facts.setup.sites:
+        for life, disaster in enumerate(facts.disasters(site)):
+            lost = [r for n, r in facts.receipts[site, life].items() if n not in disaster.kept]
+            if lost and not disaster.found_us:
+                yield f"{site} lost {len(lost)} batches in a {disaster.kind}, and nobody noticed"
+            for manifest in (content.manifest for content in facts.versions.values()):
+                later = facts.submissions[manifest.job][0] > disaster.struck_s
+                said = [loss for loss in manifest.losses if loss.found_us in disaster.found_us]
+                covered = lost and any(loss.since_us < lost[0].time_us for loss in said)
+                if lost and later and site in manifest.cuts and not covered:
+                    yield f"{manifest.job} does not say that {site} lost {lost[0].batch_id}"
+    found = {(d.site, found_us) for d in facts.disasters() for found_us in d.found_us}
+    for manifest in (content.manifest for content in facts.versions.values()):
+        for loss in manifest.losses:
+            if (loss.site, loss.found_us) not in found or not loss.settlement:
+                yield f"{manifest.job} lists a loss that no admin has settled: {loss}"
 
 
 def whole(facts: Facts) -> Findings:
@@ -113,16 +143,24 @@ def whole(facts: Facts) -> Findings:
         if (state := facts.endings[job].state) != "committed":
             yield f"readers saw the version of {job}, which is {state}"
     for witness in facts.record.of(Witness):
-        if not {None, "committing", "committed"} & set(witness.states.values()):
+        held = {None, "committing", "committed"} & set(witness.states.values())
+        if not held and not facts.disturbed(facts.submissions[witness.job][0], witness.end_s):
             yield f"{witness.site} showed {witness.job} while the others had {witness.states}"
     for read in facts.record.of(Read):
         what = f"version {read.version} of {read.model} at {read.site}"
-        if read.error not in (None, "Unavailable"):
+        if read.error not in (None, "Unavailable") and not _pinned_before_a_disaster(facts, read):
             yield f"a reader of {what} got {read.error}: {read.message}"
         elif read.digest and (content := facts.versions.get((read.model, read.version))):
             table = content.array()
             if read.digest != digest_of(table if read.items is None else table[read.items]):
                 yield f"{what} differs from what {content.site} gave"
+
+
+def _pinned_before_a_disaster(facts: Facts, read: Read) -> bool:
+    """A site gets back only the latest version of each model."""
+    pinned = (read.site, read.model, read.version)
+    opens = (o for o in facts.record.of(Open) if (o.site, o.model, o.version) == pinned)
+    return any(facts.disturbed(opened.start_s, read.end_s, read.site) for opened in opens)
 
 
 def resumed(facts: Facts) -> Findings:
@@ -134,6 +172,7 @@ def resumed(facts: Facts) -> Findings:
             (status.state == "cancelled" and job in cancelled)
             or (status.state == "refused" and request.deadline_s < DAY_S and "deadline" in reason)
             or (status.state == "refused" and request.cap_bytes and "cap" in reason)
+            or (status.state == "refused" and facts.job_disturbed(job) and _is_loss(reason))
         )
         if status.ended and status.state != "committed" and not asked_for:
             yield f"{job} ended as {status.state}: {reason}"
@@ -146,14 +185,25 @@ def resumed(facts: Facts) -> Findings:
             yield f"{content.manifest.job} differs from its twin"
 
 
+def _is_loss(reason: str) -> bool:
+    causes = ("wiped or restored", "settled a loss", "lost its record", "is taken", "has forgotten")
+    causes += ("was added", "was retired")
+    return any(cause in reason for cause in causes)
+
+
 def complete(facts: Facts) -> Findings:
     """Every version rests on every site's rows, and no job commits while a site is cut off."""
     for content in facts.versions.values():
         manifest, table = content.manifest, content.array().astype(float)
+        possible = facts.possible_members(facts.submissions[manifest.job][0], content.end_s)
+        members = next((each for each in possible if each == manifest.cuts.keys()), possible[0])
+        founders = set(facts.setup.sites) - set(facts.setup.candidates)
         absent = [
             site
             for index, site in enumerate(facts.setup.sites)
+            if site in members | founders - set(manifest.retired_sites)
             if site not in manifest.cuts or table[index, -1] == 0
+            if site in founders or not facts.job_disturbed(manifest.job, site)  # not yet loaded
         ]
         if absent:
             yield f"{manifest.job} has no rows of {', '.join(absent)}"
@@ -165,6 +215,7 @@ def complete(facts: Facts) -> Findings:
         if cut.kind.startswith("cut") and not cut.detail:
             for event in facts.statuses:
                 inside = cut.start_s < facts.submissions[event.job][0] and event.end_s < cut.end_s
+                inside &= all(cut.site in m for m in facts.possible_members(cut.start_s, cut.end_s))
                 if inside and event.status.state == "committed":
                     yield f"{event.job} ran and committed while {cut.site} was cut off"
 
@@ -173,7 +224,8 @@ def contained(facts: Facts) -> Findings:
     """By the links' own count no job passes its cap, and no row's key is at another site."""
     for wave in facts.record.of(Wave):
         caps = [facts.endings[job].cap_bytes for job in wave.jobs if job in facts.endings]
-        if caps and (wave.link_bytes or 0) > sum(caps):
+        copying = facts.disturbed(wave.start_s, wave.end_s)  # a site's versions, outside any job
+        if caps and (wave.link_bytes or 0) > sum(caps) and not copying:
             yield f"the links carried {wave.link_bytes} bytes for {wave.jobs}, capped at {caps}"
     for job, status in facts.endings.items():
         if (status.wan_bytes or 0) > status.cap_bytes:
@@ -197,7 +249,8 @@ def latest_never_goes_back(facts: Facts) -> Findings:
     opens = defaultdict(list)
     for opened in facts.record.of(Open):
         if opened.version or opened.error == "NotReady":
-            opens[opened.site, opened.model].append(opened)
+            if not facts.disturbed(opened.start_s, opened.end_s, opened.site):
+                opens[opened.site, opened.model].append(opened)
             floors[opened.site, opened.model].append((opened.end_s, opened.version or 0))
     for (site, model), asked in opens.items():
         shown, floor = sorted(floors[site, model], reverse=True), 0
@@ -211,11 +264,14 @@ def latest_never_goes_back(facts: Facts) -> Findings:
 def retries_act_once(facts: Facts) -> Findings:
     """A repeated batch or submission finds the first, and other rows under its id are refused."""
     for put in facts.record.of(Put):
-        if put.receipt and (put.forged or put.receipt != facts.receipts[put.site][put.number]):
+        first = facts.receipts[put.site, put.life].get(put.number)
+        if put.receipt and (put.forged or put.receipt != first):
             yield f"{put.site} gave batch {put.number} a second receipt: {put.receipt}"
     jobs_of = defaultdict(set)
     for event in facts.statuses:
         status = event.status
+        if status.state != "committed" and facts.job_disturbed(event.job, status.home):
+            continue  # its home may have lost it, and taken it again
         jobs_of[status.request.model, status.version].add(event.job)
         if status.version != facts.endings[event.job].version:
             yield f"{event.job} got a second number, {status.version}"
@@ -227,15 +283,18 @@ def retries_act_once(facts: Facts) -> Findings:
 def jobs_end_once(facts: Facts) -> Findings:
     """All sites agree on whether a job committed, and none changes its mind."""
     ended = defaultdict(list)
-    for event in facts.statuses:
-        if event.status.ended:
+    retired = {change.site for change in facts.record.of(Change)} - set(facts.setup.candidates)
+    for event in facts.lasting_statuses:
+        home = event.status.home  # the decision may be gone with it before some site has heard
+        if event.status.ended and not (home in retired and facts.job_disturbed(event.job, home)):
             ended[event.job].append(event)
     for job, events in ended.items():
         for a, b in pairwise(events):
             if (a.status.state == "committed") != (b.status.state == "committed"):
                 yield f"{job} was {a.status.state} at {a.site}, then {b.status.state} at {b.site}"
     for cancel in facts.record.of(Cancel):
-        if cancel.status and facts.endings[cancel.job].state == "committed":
+        lasting = cancel.status and not facts.job_disturbed(cancel.job, cancel.site)
+        if lasting and facts.endings[cancel.job].state == "committed":
             yield f"{cancel.job} committed after its cancellation succeeded"
 
 
@@ -255,6 +314,14 @@ def errors_are_explicit(facts: Facts) -> Findings:
             foreseen = (kind is Put and event.forged and event.error == "Conflict") or (
                 kind is Poll and event.error == "NotFound" and _unheard_of(facts, event)
             )
+            if event.error in ("NotFound", "NotReady", "BadInput") and kind in (
+                Submit,
+                Poll,
+                Cancel,
+            ):
+                foreseen |= facts.job_disturbed(event.job)
+            elif event.error == "NotFound":
+                foreseen |= facts.disturbed(event.start_s, event.end_s, event.site)
             if event.error and event.error not in errors and not foreseen:
                 yield f"{kind.__name__} at {event.site} got {event.error}: {event.message}"
     for fault in facts.record.of(Fault):
@@ -271,6 +338,12 @@ def heals(facts: Facts) -> Findings:
     """After the faults, all jobs end, all sites load and serve, and copies and scratch are tidy."""
     for goal in facts.record.of(Goal):
         yield f"{goal.site} never came to {goal.what}"
+    for disaster in facts.record.of(Disaster):
+        if disaster.error:
+            yield f"{disaster.site} did not get over a {disaster.kind}: {disaster.message}"
+    for change in facts.record.of(Change):
+        if change.error:
+            yield f"the sites did not {change.change.action} {change.site}: {change.message}"
     for disk in facts.record.of(Disk):
         if disk.job_files:
             yield f"{disk.site}/{disk.node} keeps files of ended jobs: {disk.job_files}"
@@ -278,6 +351,7 @@ def heals(facts: Facts) -> Findings:
 
 VALIDATORS: list[Callable[[Facts], Findings]] = [
     saved,
+    losses_are_declared,
     whole,
     resumed,
     complete,

@@ -4,9 +4,10 @@ import itertools
 import random
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -24,7 +25,9 @@ from farspan.specs import ModelSpec, SolverSettings
 from tests.campaign.data import COLUMNS, TASTES, make_rows
 from tests.campaign.record import (
     Cancel,
+    Change,
     Content,
+    Disaster,
     Goal,
     Open,
     Poll,
@@ -84,14 +87,22 @@ class Workload:
         seed: int,
         steady_clocks: bool,
         count_link_bytes: Callable[[], int] | None = None,
+        candidates: Sequence[str] = (),
     ) -> None:
         connections = [Connection(p, retry_s=PATIENCE_S, timeout_s=PATIENCE_S) for p in profiles]
         self.clients = {c.site: Client(c) for c in sorted(connections, key=lambda c: c.site)}
         self.sites = list(self.clients)
+        self.members = [site for site in self.sites if site not in candidates]
+        self.changes = 0  # of sites, begun so far
         name = f"campaign{seed}"
         models = [ModelSpec(name=f"{name}-k{k}", dataset=name, k=k) for k in (8, 16, TASTES + 8)]
         self.setup = Setup(
-            seed=seed, sites=self.sites, dataset=name, models=models, steady_clocks=steady_clocks
+            seed=seed,
+            sites=self.sites,
+            candidates=list(candidates),
+            dataset=name,
+            models=models,
+            steady_clocks=steady_clocks,
         )
         record.add(self.setup)
         self._plain = JobRequest(model=models[0].name)
@@ -100,21 +111,24 @@ class Workload:
         self._count_link_bytes = count_link_bytes
         self._random = random.Random(f"jobs {seed}")
         self._batch_numbers = {site: itertools.count(1) for site in self.sites}
+        self._loading = {site: [threading.Lock() for _ in range(LOADERS)] for site in self.sites}
+        self.lives = dict.fromkeys(self.sites, 0)
         self._job_numbers = itertools.count(1)
+        self._begun_s: dict[str, float] = {}  # by job
         self._seen: set[tuple[str, ...]] = set()
         self._give_up_s = time.monotonic() + HEAL_S
         self._ending = threading.Event()
         self._declare({c.site: Client(p) for c, p in zip(connections, profiles, strict=True)})
 
     def _declare(self, patient: Mapping[str, Client]) -> None:
-        homes = [patient[self.sites[index]] for index in (0, 1, -1)]
+        homes = [patient[self.members[index]] for index in (0, 1, -1)]
         homes[0].rows.create_dataset(self.setup.dataset, columns=COLUMNS)
         for home, model in zip(homes, self.setup.models, strict=True):
             home.jobs.create_model(model)
             home.jobs.wait_declared(model.name)
         self._estimate_bytes = homes[-1].jobs.plan(self._greedy).wan_bytes
-        for site in self.sites:
-            self._insist(site, "the first load", lambda site=site: self._put(site, 0).receipt)
+        for site in self.members:
+            self._insist(site, "the first load", lambda site=site: self.put(site, 0).receipt)
 
     @contextmanager
     def running(self) -> Iterator[None]:
@@ -137,7 +151,7 @@ class Workload:
 
     def while_a_node_lags(self, fault: AbstractContextManager[None]) -> None:
         """Commit a version behind the back of a node at the last site, and then ask each there."""
-        site = self.sites[-1]
+        site = self.members[-1]
         with fault:
             self._wave([(self.sites[0], self._plain, None)])
             for address in self.clients[site].connection.addresses:
@@ -177,22 +191,37 @@ class Workload:
 
     # Loaders
 
+    @contextmanager
+    def loaders_stopped(self, site: str) -> Iterator[None]:
+        with ExitStack() as stack:
+            for lock in self._loading[site]:
+                stack.enter_context(lock)
+            yield
+
+    def next_batch(self, site: str) -> int:
+        return next(self._batch_numbers[site])
+
     def _load(self, site: str, lane: int) -> None:
         chance = random.Random(f"loader {self.setup.seed} {site} {lane}")
-        saved = [0]
+        saved_in = defaultdict(list, {0: [0]})  # by life
         while not self._ending.wait(chance.expovariate(1 / PAUSE_S)):
-            if chance.random() < 0.1:
-                self._put(site, chance.choice(saved[-20:]), forged=chance.random() < 0.3)
+            if site not in self.members:
                 continue
-            number = next(self._batch_numbers[site])
-            while not (put := self._put(site, number)).receipt and chance.random() < 0.5:
-                pass
-            if put.receipt:
-                saved.append(number)
+            with self._loading[site][lane]:
+                saved = saved_in[self.lives[site]]
+                if chance.random() < 0.1 and saved:
+                    self.put(site, chance.choice(saved[-20:]), forged=chance.random() < 0.3)
+                    continue
+                number = self.next_batch(site)
+                while not (put := self.put(site, number)).receipt and chance.random() < 0.5:
+                    pass
+                if put.receipt:
+                    saved.append(number)
 
-    def _put(self, site: str, number: int, forged: bool = False) -> Put:
+    def put(self, site: str, number: int, forged: bool = False) -> Put:
         batch = make_rows(self.setup.seed, self.sites.index(site), number, forged).batch(site)
-        with self._record.during(Put(site=site, number=number, forged=forged)) as put:
+        put = Put(site=site, number=number, life=self.lives[site], forged=forged)
+        with self._record.during(put):
             put.receipt = self.clients[site].rows.put(self.setup.dataset, f"b{number}", batch)
         return put
 
@@ -205,15 +234,15 @@ class Workload:
                 return
             if wave % 3 == 0:
                 capped = self._capped(1 + 2.5 * chance.random() ** 3 if wave else 1)
-                self._wave([(chance.choice(self.sites), capped, None)])
+                self._wave([(chance.choice(self.members), capped, None)])
             else:
                 self._wave([self._draw_job() for _ in range(chance.randint(2, 3))])
 
     def _capped(self, times: float) -> JobRequest:
         """A job with this many times the least cap that admits it."""
-        with suppress(Unavailable):
-            self._estimate_bytes = self.clients[self.sites[-1]].jobs.plan(self._greedy).wan_bytes
-        least_bytes = self._estimate_bytes + RESERVE_BYTES * len(self.sites)
+        with suppress(FarspanError):
+            self._estimate_bytes = self.clients[self.members[-1]].jobs.plan(self._greedy).wan_bytes
+        least_bytes = self._estimate_bytes + RESERVE_BYTES * len(self.members)
         return replace(self._greedy, cap_bytes=int(times * least_bytes))
 
     def _draw_job(self) -> tuple[str, JobRequest, float | None]:
@@ -223,12 +252,12 @@ class Workload:
             model=chance.choice(self.setup.models[:-1]).name,
             settings=SolverSettings(seed=chance.randrange(1000)),
             warm=chance.random() < 0.3,
-            coordinator=chance.choice([None, *self.sites]),
+            coordinator=chance.choice([None, *self.members]),
         )
         if chance.random() < 0.1:
             request = replace(request, deadline_s=chance.uniform(2, 15))
         (cancel_s,) = chance.choices([None, chance.uniform(0, 10), TOO_LATE], [60, 15, 25])
-        return chance.choice(self.sites), request, cancel_s
+        return chance.choice(self.members), request, cancel_s
 
     def _job_id(self) -> str:
         return f"{self.setup.dataset}-j{next(self._job_numbers)}"
@@ -242,7 +271,10 @@ class Workload:
             wave.link_bytes = count() - before if count else None
 
     def _run_job(self, job: str, site: str, request: JobRequest, cancel_s: float | None) -> None:
+        self._begun_s[job] = time.monotonic()
         if not self._submit(site, job, request):
+            if self._disturbed(job):  # an earlier try may have gone through
+                self._follow(site, job)
             return
         self._submit(site, job, request)
         if cancel_s is not None:
@@ -269,19 +301,31 @@ class Workload:
 
     def _follow(self, site: str, job: str) -> None:
         """Wait until every site has the job's account, and read its version at one."""
-        for where in dict.fromkeys([site, *self.sites]):
+        for where in dict.fromkeys([site, *self.members]):
             status = self._await(where, job, lambda status: status.wan_bytes is not None)
-            if where == site and status and status.state == "committed":
-                model, version = status.request.model, status.version
-                self._insist(site, f"a read of {job}", lambda: self._fetch(site, model, version))  # noqa: B023
+            if status and status.state == "committed" and (where == site or self._disturbed(job)):
+                self._insist(where, f"a read of {job}", partial(self._fetch_of, where, status))
+
+    def _fetch_of(self, site: str, status: JobStatus) -> bool:
+        sites = self.sites if self._disturbed(status.job) else [site]
+        return any(self._fetch(each, status.request.model, status.version) for each in sites)
 
     def _await(self, site: str, job: str, done: Callable[[JobStatus], bool]) -> JobStatus | None:
-        def attempt() -> JobStatus | None:
+        def attempt() -> Poll | None:
             with self._record.during(Poll(site=site, job=job)) as poll:
                 poll.status = _brief(self.clients[site].jobs.status(job, wait_s=1))
-            return poll.status if poll.status and done(poll.status) else None
+            forgotten = poll.error == "NotFound" and self._disturbed(job)
+            over = forgotten or site not in self.members or (poll.status and done(poll.status))
+            return poll if over else None
 
-        return self._insist(site, f"progress of {job}", attempt)
+        poll = self._insist(site, f"progress of {job}", attempt)
+        return poll and poll.status
+
+    def _disturbed(self, job: str) -> bool:
+        """Whether a site has been mended, added or retired since the job was begun."""
+        begun_s = self._begun_s.get(job, float("inf"))
+        ended = [*(d for d in self._record.of(Disaster) if d.struck_s), *self._record.of(Change)]
+        return sum(e.end_s < begun_s for e in ended) < sum(self.lives.values()) + self.changes
 
     # Readers
 
@@ -349,12 +393,12 @@ class Workload:
     # After the faults
 
     def _settle(self) -> None:
-        for site in self.sites:
-            number = next(self._batch_numbers[site])
-            self._insist(site, "a receipt", lambda s=site, n=number: self._put(s, n).receipt)
-        self._wave([(self.sites[-1], JobRequest(model=m.name), None) for m in self.setup.models])
+        for site in self.members:
+            number = self.next_batch(site)
+            self._insist(site, "a receipt", lambda s=site, n=number: self.put(s, n).receipt)
+        self._wave([(self.members[-1], JobRequest(model=m.name), None) for m in self.setup.models])
         with ThreadPoolExecutor(RECALLS_AT_ONCE) as pool:
-            list(pool.map(self._settle_site, self.sites))
+            list(pool.map(self._settle_site, self.members))
             batches = sorted({(put.number, put.site) for put in self._record.of(Put)})
             shares = (batches[first::RECALLS_AT_ONCE] for first in range(RECALLS_AT_ONCE))
             list(pool.map(self._recall_all, shares))
@@ -375,7 +419,7 @@ class Workload:
                 return
 
     def _recall(self, site: str, number: int) -> bool:
-        with self._record.during(Recall(site=site, number=number)) as recall:
+        with self._record.during(Recall(site=site, number=number, life=self.lives[site])) as recall:
             recall.receipt = self.clients[site].rows.receipt(self.setup.dataset, f"b{number}")
         return not recall.error
 

@@ -1,0 +1,145 @@
+"""Each site's admin, who follows the manual when the site loses more than one disk."""
+
+import time
+from bisect import bisect_left
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+from typing import TypeVar
+
+from farspan import Client
+from farspan.client.operator import OperatorClient
+from farspan.errors import NotFound, NotReady, Unavailable
+from farspan.jobs.api import Resume, SiteChange
+from farspan.rows.api import Receipt
+from tests.campaign.facts import Facts
+from tests.campaign.record import Change, Disaster, Open, Put, Record
+from tests.campaign.workload import HEAL_S, PAUSE_S, Workload, unmended
+
+T = TypeVar("T")
+
+
+def insist(what: str, attempt: Callable[[], T | None]) -> T:
+    """Other faults go on meanwhile, so this allows more than `HEAL_S`."""
+    until_s = time.monotonic() + 2 * HEAL_S
+    while time.monotonic() < until_s:
+        with suppress(Unavailable, NotReady, NotFound):
+            if result := attempt():
+                return result
+        time.sleep(PAUSE_S / 2)
+    raise TimeoutError(f"it never came to {what}")
+
+
+def agree(clients: Iterable[Client], change: SiteChange) -> None:
+    """Give each of these sites' consent, and wait until all have made the change."""
+    operators = [OperatorClient(client.connection) for client in clients]
+    for operator in operators:
+        insist("a consent", partial(operator.consent, change))
+    for operator in operators:
+        insist("the change", lambda: [operator.wait_changed(change, PAUSE_S)])  # noqa: B023
+
+
+class Admin:
+    """Uses only the public clients."""
+
+    def __init__(self, workload: Workload, record: Record, site: str) -> None:
+        self._workload = workload
+        self._record = record
+        self._site = site
+        self._client = workload.clients[site]
+        self._operator = OperatorClient(self._client.connection)
+        self._dataset = workload.setup.dataset
+
+    @contextmanager
+    def surviving(self, kind: str, reload: bool) -> Iterator[Disaster]:
+        """The block destroys the disks. Before it, the loaders get an answer to every batch.
+
+        It also waits until another site has heard of the last, since nobody else could know of it.
+        """
+        workload, site = self._workload, self._site
+        with self._record.during(Disaster(site=site, kind=kind)) as disaster:
+            with workload.loaders_stopped(site):
+                before = self._answer_every_batch()
+                last_us = max(receipt.time_us for receipt in before.values())
+                insist("a mark at another site", lambda: max(self._told_us()) >= last_us)
+                disaster.struck_s = time.monotonic()
+                workload.lives[site] += 1
+                yield disaster
+                disaster.kept = self._survivors(list(before))
+            self._settle(disaster, list(before)[len(disaster.kept) :], reload)
+            self._mend()
+
+    def change(self, change: SiteChange) -> None:
+        """Have this site added, and make its first load, or have it retired."""
+        workload, site = self._workload, self._site
+        with self._record.during(Change(site=site, change=change)):
+            workload.changes += 1
+            workload.members = others = [each for each in workload.members if each != site]
+            agree([workload.clients[each] for each in others], change)
+            if change.action == "add":
+                self._put(0)
+                insist("its models", lambda: not self._operator.sites().catching_up_with)
+                workload.members = [*others, site]
+
+    def recover(self) -> None:
+        """Make the site's log go on, if it does not by itself."""
+
+        def led() -> bool:
+            with suppress(Unavailable):
+                return bool(self._operator.sites())
+            self._operator.recover()
+            return False
+
+        insist("a leader", led)
+
+    def _told_us(self) -> list[int]:
+        return list(self._operator.sites().told_until_us.values())
+
+    def _put(self, number: int) -> Receipt:
+        return insist(f"batch {number}", lambda: self._workload.put(self._site, number).receipt)
+
+    def _answer_every_batch(self) -> dict[int, Receipt]:
+        life = (self._site, self._workload.lives[self._site])
+        sent = {put.number for put in self._record.of(Put) if (put.site, put.life) == life}
+        for number in sorted(sent - Facts(self._record).receipts[life].keys()):
+            self._put(number)
+        return Facts(self._record).receipts[life]
+
+    def _survivors(self, numbers: list[int]) -> list[int]:
+        """A log loses only its end. The last recalls check that."""
+
+        def lost(number: int) -> bool:
+            receipt = partial(self._client.rows.receipt, self._dataset, f"b{number}")
+            return insist("a recall", lambda: [receipt()]) == [None]
+
+        insist("its dataset", lambda: self._client.rows.dataset(self._dataset))
+        return numbers[: bisect_left(numbers, True, key=lost)]
+
+    def _settle(self, disaster: Disaster, lost: list[int], reload: bool) -> None:
+        """Any loss is known once every site has heard of a new batch. Jobs need the first load."""
+        fresh_us = self._put(self._workload.next_batch(self._site)).time_us
+        insist("marks at every site", lambda: min(self._told_us()) >= fresh_us)
+        losses = insist("its losses", lambda: [self._operator.losses()])[0]
+        unsettled = [each for each in losses if each.site == self._site and not each.settlement]
+        disaster.found_us = [loss.found_us for loss in unsettled]
+        for number in lost if reload else [number for number in lost if number == 0]:
+            self._put(number)
+        if unsettled:
+            word = Resume(rows="reloaded" if reload else "lost")
+            insist("a settlement", partial(self._operator.resume, word))
+
+    def _mend(self) -> None:
+        """Send the batches whose files are lost, and wait for the latest versions."""
+        setup = self._workload.setup
+
+        def mended() -> bool:
+            for batch in self._client.rows.holdings(self._dataset).batches_to_send or ():
+                self._put(int(batch[1:]))
+            return not unmended(self._client, setup)
+
+        insist("two copies of everything", mended)
+        for name in (model.name for model in setup.models):
+            opens = (o for o in self._record.of(Open) if (o.site, o.model) == (self._site, name))
+            if latest := max((opened.version or 0 for opened in opens), default=0):
+                newest = partial(self._client.versions.open, name, after=latest - 1)
+                insist(f"version {latest} of {name}", newest)
