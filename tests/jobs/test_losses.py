@@ -5,8 +5,9 @@ import asyncio
 import pytest
 
 from farspan.errors import Refused
-from farspan.jobs.api import Resume
+from farspan.jobs.api import JobRequest, Resume
 from farspan.rows.batch import Batch
+from farspan.specs import ModelSpec
 from tests.jobs.stage import SITES, on_stage
 from tests.support.site import eventually
 
@@ -123,6 +124,26 @@ async def test_sites_that_hold_the_version_of_a_home_that_is_wiped_are_set_free(
             await stage.wait("j1", site)
     await stage.tidy()
     assert stage.latest() == [None] * 3
+
+
+@on_stage()
+async def test_no_job_runs_on_items_that_a_restored_owner_has_numbered_otherwise(stage):
+    await stage.rows["a"].create_dataset("named", items=["x", "y"])
+    await stage.jobs["a"].create_model(ModelSpec(name="n", dataset="named", k=1))
+    await stage.jobs["a"].wait_declared("n")
+    await stage.back_up("a")
+    await stage.rows["a"].add_items("named", ["lost"])
+    await stage.jobs["a"].wait_dataset_declared("named")
+    await stage.commit("j1")
+    await asyncio.gather(stage.stop("b"), stage.stop("c"))
+    await stage.lose("a")
+    await stage.rows["a"].add_items("named", ["other"])
+    await asyncio.gather(stage.start("b"), stage.start("c"))
+    await named_everywhere(stage, "a")
+    await stage.operator["a"].resume(Resume(rows="reloaded"))
+    await stage.jobs["a"].submit(JobRequest(model="n"), "j2")
+    with pytest.raises(Refused, match="with other items"):
+        await stage.wait("j2")
 
 
 @on_stage()

@@ -41,7 +41,7 @@ class Extensions:
         self._appending = asyncio.Lock()
         site.host.api.route("POST", "/v1/datasets/{dataset}/extensions", "admin", self._post)
         site.host.rpc.serve(EXTEND, self._ask_owner)
-        site.border.serve(EXTEND, self._extend)
+        site.serve(EXTEND, self._extend)
 
     async def _post(self, request: web.Request) -> web.Response:
         """Answers once this site can load the new columns."""
