@@ -1,5 +1,6 @@
-"""Sites are added and retired, and models deleted."""
+"""Sites are added and retired, and models and datasets deleted."""
 
+import asyncio
 import json
 import subprocess
 import sys
@@ -7,9 +8,11 @@ import sys
 import pytest
 import scipy.sparse
 
+from farspan.client.connection import url
 from farspan.client.site import Client
 from farspan.errors import Conflict, Forbidden, NotFound, NotReady, Refused
 from farspan.jobs.api import JobRequest, Resume, SiteChange
+from farspan.rows.api import Dataset
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
 from farspan.specs import ModelSpec
@@ -95,6 +98,28 @@ async def test_a_deleted_model_goes_everywhere_and_its_numbers_are_not_used_agai
     manifest = await stage.commit("j3")
     assert (manifest.version, manifest.parent, manifest.model.k) == (3, None, 3)
     assert not any(stage.manifest(site, 1) for site in SITES)
+
+
+@on_stage()
+async def test_a_deleted_dataset_goes_everywhere_and_its_rows_never_come_back(stage):
+    def delete(site):
+        call = stage.cluster[site].connect().call
+        return asyncio.to_thread(call, "DELETE", url("datasets", "d"), Dataset)
+
+    with pytest.raises(Conflict, match="model m uses"):
+        await delete("a")
+    await stage.jobs["a"].delete_model("m")
+    with pytest.raises(Forbidden, match="site a"):
+        await delete("b")
+    await stage.stop("c")
+    await delete("a")
+    await eventually(lambda: not stage.services("b").rows.datasets())
+    await stage.rows["a"].create_dataset("d", columns=COLUMNS)
+    await stage.jobs["a"].create_model(ModelSpec(name="m", dataset="d", k=2))
+    await stage.start("c")
+    await stage.jobs["a"].wait_declared("m")
+    await stage.put("b", "new")
+    assert (await stage.commit("j")).solution.rows == 1
 
 
 def test_a_site_joins_running_nodes_once_every_site_has_consented(tmp_path):

@@ -82,6 +82,7 @@ ALLOWED = {
         "POST /v1/sites/consent",
         "POST /v1/sites/withdraw",
         "DELETE /v1/models/{model}",
+        "DELETE /v1/datasets/{dataset}",
         "POST /v1/restart",
         "POST /v1/faults",
     ],

@@ -4,6 +4,8 @@ import asyncio
 import logging
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from farspan.concurrency import Backoff, race
 from farspan.errors import FarspanError, Forbidden, Unavailable
 from farspan.jobs.api import Model, ModelStatus, Spread
@@ -35,26 +37,26 @@ class Declarations:
     def status(self, name: str) -> ModelStatus:
         """Which sites still lack the model, or the part of its dataset that this site declared."""
         model = self._site.state.model(name)
-        spread = self._spread_of({topic("model", name), topic("dataset", model.spec.dataset)})
+        spread = self._spread_of({("model", name), ("dataset", model.spec.dataset)})
         return ModelStatus(model, spread.pending_sites, spread.conflicts)
 
     def dataset_spread(self, name: str) -> Spread:
         """Which sites still lack some of the dataset's columns, if this site owns it."""
-        return self._spread_of({topic("dataset", self._site.rows.dataset(name).name)})
+        return self._spread_of({("dataset", self._site.rows.dataset(name).name)})
 
-    def _spread_of(self, mine: set[str]) -> Spread:
+    def _spread_of(self, mine: set[tuple[str, str]]) -> Spread:
         site = self._site
-        pending = [p for p in site.peers if any(topic(*each) in mine for each in self._due(p))]
+        pending = [peer for peer in site.peers if mine.intersection(self._due(peer))]
         conflicts = {
             peer: delivery.conflict
             for key in sorted(mine)
-            for peer, delivery in site.state.deliveries.get(key, {}).items()
+            for peer, delivery in site.deliveries(*key).items()
             if delivery.conflict
         }
         return Spread(pending, conflicts)
 
     def _delivery(self, kind: str, name: str, peer: str) -> Delivery | None:
-        return self._site.state.deliveries.get(topic(kind, name), {}).get(peer)
+        return self._site.deliveries(kind, name).get(peer)
 
     def _due(self, peer: str) -> Iterator[tuple[str, str]]:
         """The kind and name of each declaration that a site lacks, datasets first."""
@@ -81,7 +83,9 @@ class Declarations:
             )
             try:
                 for kind, name in list(self._due(peer)):
+                    generation = self._site.generation(kind, name)
                     delivery = await self._deliver(kind, name, peer, backoff)
+                    delivery = replace(delivery, generation=generation)
                     await self._site.propose(Delivered(topic(kind, name), peer, delivery))
                     backoff = Backoff(RETRY_S)
             except Unavailable:

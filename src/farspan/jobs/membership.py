@@ -24,6 +24,7 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
     consents: tuple[Consent, ...] = ()  # its own
     revision: Mark = Mark()  # of the consents
     first_versions: dict[Name, int] = field(default_factory=dict)  # as in the jobs table
+    first_generations: dict[Name, int] = field(default_factory=dict)  # as in the rows table
 
 
 class Membership(Struct):

@@ -1,4 +1,4 @@
-"""Trades views of the federation with the other sites: members, consents and deleted models."""
+"""Trades views of the federation with the other sites: members, consents and deletions."""
 
 from farspan.failpoints import failpoint
 from farspan.jobs.history import Mark
@@ -27,6 +27,7 @@ class MembershipSync:
             consents=state.membership.consents,
             revision=Mark(state.history.epoch, state.membership.revised_us),
             first_versions=dict(state.first_versions),
+            first_generations=self._site.rows.first_generations(),
         )
 
     async def trade(self, peer: str) -> None:
@@ -44,6 +45,10 @@ class MembershipSync:
             failpoint("jobs.before_view")
             await site.propose(HearView(site.name, site.host.config.sites, peer, view))
             failpoint("jobs.after_view")
+            known = site.rows.first_generations()
+            for dataset, first_generation in view.first_generations.items():
+                if first_generation > known.get(dataset, 0):
+                    await site.rows.delete(dataset, first_generation)
 
     async def _ready_view(self) -> View:
         """A site that shows a retirement must already know the datasets' new owner."""

@@ -24,7 +24,7 @@ from farspan.jobs.planning import worth_measuring
 from farspan.jobs.protocol import RECALL, REPORT, Capacity, Outcome, Report, Stage
 from farspan.jobs.ruling import deadline_outcome
 from farspan.jobs.site import RETRY_S, Site
-from farspan.jobs.state import Follow, Job, Promise, Withdraw, topic
+from farspan.jobs.state import Follow, Job, Promise, Withdraw
 from farspan.runtime.order import Order, Progress
 from farspan.specs import Cut
 from farspan.versions.api import Loss, Manifest
@@ -261,7 +261,7 @@ class Part:
                 f"at site {site.name}, dataset {name} is the one that site {owner} declared, not "
                 f"site {charter.dataset_owner}'s; declare it again under another name"
             )
-        for peer, delivery in site.state.deliveries.get(topic("dataset", name), {}).items():
+        for peer, delivery in site.deliveries("dataset", name).items():
             if delivery.conflict:  # as when a restored owner added other items than it had lost
                 raise Refused(
                     f"site {peer} rejects site {site.name}'s declaration of dataset {name} "

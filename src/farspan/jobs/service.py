@@ -78,6 +78,7 @@ class JobService:
         route("GET", "/v1/models", ANY_CLIENT, self._list_models)
         route("GET", "/v1/models/{model}", ANY_CLIENT, self._get_model)
         route("DELETE", "/v1/models/{model}", "admin", self._delete_model)
+        route("DELETE", "/v1/datasets/{dataset}", "admin", self._delete_dataset)
         route("GET", "/v1/datasets/{dataset}/spread", ANY_CLIENT, self._get_spread)
         route("POST", "/v1/plans", "submitter", self._dry_run)
         route("GET", "/v1/jobs", "submitter", self._list_jobs)
@@ -154,6 +155,18 @@ class JobService:
             await site.propose(Delete(model))
         await site.versions.drop_before(name, site.state.first_versions.get(name, 1))
         return await self._list_models(request)
+
+    async def _delete_dataset(self, request: web.Request) -> web.Response:
+        site, name = self._site, path_name(request, "dataset")
+        await self._host.log.sync()
+        site.state.check_caught_up()
+        dataset = site.rows.dataset(name)
+        if dataset.owner != site.name:
+            raise Forbidden(f"only its owner, site {dataset.owner}, can delete dataset {name}")
+        if users := [m for m in self.models() if site.state.model(m).spec.dataset == name]:
+            raise Conflict(f"model {', '.join(users)} uses dataset {name}; delete that first")
+        await site.rows.delete(name, dataset.generation + 1)
+        return json_response(dataset)
 
     async def _list_models(self, _request: web.Request) -> web.Response:
         await self._host.log.sync()

@@ -15,7 +15,7 @@ from farspan.concurrency import Backoff, Wakeup, wait_at_most
 from farspan.errors import Forbidden, Refused, Unavailable
 from farspan.jobs.clocks import Clocks
 from farspan.jobs.protocol import Capacity, Link
-from farspan.jobs.state import Command, Jobs, apply
+from farspan.jobs.state import Command, Delivery, Jobs, apply, topic
 from farspan.rows.service import RowService
 from farspan.runtime.order import Order, Progress
 from farspan.sitelog.api import Hardware
@@ -82,6 +82,17 @@ class Site:
     def agrees(self, peer: str) -> bool:
         """Whether both sites are members, and know of the same changes of sites."""
         return {self.name, peer} <= set(self.sites) and self.state.membership.agrees(peer)
+
+    def generation(self, kind: str, name: str) -> int:
+        """A number that rises when a dataset or model of this name is deleted."""
+        if kind == "dataset":
+            return self.rows.first_generations().get(name, 0)
+        return self.state.first_versions.get(name, 1) - 1
+
+    def deliveries(self, kind: str, name: str) -> dict[str, Delivery]:
+        """Each site's answer to this site's declaration of a dataset or model."""
+        answers = self.state.deliveries.get(topic(kind, name), {}).items()
+        return {peer: d for peer, d in answers if d.generation == self.generation(kind, name)}
 
     def serve(
         self,

@@ -66,6 +66,7 @@ class Delivery(Struct, frozen=True):
 
     size: int  # a dataset's columns; 0 for a model
     conflict: str | None = None
+    generation: int = 0  # tells it from that of a deleted dataset or model of the same name
 
 
 class Jobs(Struct):
