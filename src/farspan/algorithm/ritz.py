@@ -67,11 +67,18 @@ def orthonormal(overlap: Array, precise: bool) -> Array:
 
 
 def eigenpairs(scatter: Array, unit: Array, count: int) -> tuple[Array, Array]:
-    """The top Ritz values and their mix, within the orthonormal mix `unit`, padded with zeros."""
+    """The top Ritz values and their mix, within the orthonormal mix `unit`, padded with zeros.
+
+    Past the data's rank the values are rounding errors, so the mixes that cancel least go first.
+    """
     values, vectors = np.linalg.eigh(unit.T @ scatter @ unit)
-    values, vectors = values[::-1][:count], unit @ vectors[:, ::-1][:, :count]
-    missing = count - len(values)
-    return np.pad(np.maximum(values, 0), (0, missing)), np.pad(vectors, ((0, 0), (0, missing)))
+    real = values > NULL * values.max(initial=0)
+    values, null = values[real][::-1][:count], unit @ vectors[:, ~real]
+    vectors = unit @ vectors[:, real][:, ::-1][:, :count]
+    if len(values) < count:
+        vectors = np.hstack([vectors, null @ np.linalg.eigh(null.T @ null)[1]])[:, :count]
+    vectors = np.pad(vectors, ((0, 0), (0, count - vectors.shape[1])))
+    return np.pad(values, (0, count - len(values))), vectors
 
 
 def spectrum(scatter: Gram, overlap: Gram, values: Array, mix: Array) -> Spectrum:

@@ -52,7 +52,11 @@ def judge(history: Sequence[Spectrum], room: float, layout: Layout) -> Verdict:
         0, _VARIANCE_ERROR
     )
     tail = np.sqrt(np.square(now.weighted_residuals * reciprocal(now.weighted_lengths))[:k].mean())
-    rising = values * (1 + _REACH * now.residuals) > _harmless(values, layout) * bar
+    climb = values - history[-4].values if len(history) > 8 else np.inf
+    rising = (
+        values + np.minimum(values * _REACH * now.residuals, climb)
+        > _harmless(values, layout) * bar
+    )
     behind = (values < _CAUGHT_UP * values[m - 1]) & (now.residuals > _RESTLESS)
     roomy = room > _ROOMY * bar
 

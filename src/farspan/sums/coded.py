@@ -86,7 +86,7 @@ class CodedSum:
                     a *= shares[:, None]
                 if earlier:
                     a += combine(earlier, forecast.told)
-                return a
+                return a.astype(np.float32, copy=False)
 
             return work
 
