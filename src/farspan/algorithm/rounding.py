@@ -15,10 +15,10 @@ class Precision(NamedTuple):
     bits: int
 
 
-COARSE = Precision("int8", 3)  # most of a node's sums then fit one byte
+COARSE = Precision("int8", 2)  # most of a node's sums then fit one byte
 EXACT = Precision("float64", 52)
 LADDER = COARSE, Precision("int8", 7), Precision("int16", 15), EXACT
-_NOISE = 0.05, 0.015, 1e-4  # of all but the last, over the size that chance gives a product
+_NOISE = 0.08, 0.015, 1e-4  # of all but the last, over the size that chance gives a product
 _FLOAT32_NOISE = 1e-7  # of a residual, over the largest eigenvalue
 
 

@@ -26,7 +26,7 @@ _MOST_CANCELLING = 1e4  # in a whitening, beyond which its Gram matrix needs flo
 _MOST_CHANCE = 100  # a row's squared length over the weak eigenvalues, for coarse products
 _MERGE_BITS = 11
 _ITEMS_PER_DIRECTION, _GAIN_PER_PASS = 3000, 30  # that two passes cope with, and each further one
-_LOCAL_ERROR = 0.1
+_LOCAL_ERROR = 0.2
 _TREND_NOISE = 2**-3  # keeps that scout alive when the mean stands still
 _BYTE_RMS = 74
 
