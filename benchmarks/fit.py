@@ -30,10 +30,13 @@ def option_parser(description):
     parser = argparse.ArgumentParser(description=description.splitlines()[0])
     parser.add_argument("-k", type=int, default=64)
     parser.add_argument("--data", type=Path, help="an npz file, in place of generated rows")
+    parser.add_argument("--python", default=sys.executable, help="whose farspan to time")
     parser.add_argument("--rows", type=float, default=200e3)
     parser.add_argument("--columns", type=float, default=100e3)
     parser.add_argument("--row-length", type=float, default=50)
     parser.add_argument("--popularity", choices=["zipf", "equal"], default="zipf")
+    parser.add_argument("--values", choices=["counts", "binary", "real"], default="counts")
+    parser.add_argument("--tastes", type=int, default=400)
     parser.add_argument("--data-seed", type=int, default=0)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--cache", type=Path, default=Path.home() / ".cache/farspan-benchmarks")
@@ -46,7 +49,7 @@ def option_parser(description):
 def site_files(options):
     """The six files, written unless the cache has them."""
     shape = int(options.rows), int(options.columns), options.row_length, options.popularity
-    recipe = Recipe(*shape, seed=options.data_seed)
+    recipe = Recipe(*shape, seed=options.data_seed, values=options.values, tastes=options.tastes)
     identity = options.data.read_bytes() if options.data else repr(recipe).encode()
     folder = options.cache / hashlib.sha256(identity).hexdigest()[:16]
     files = [folder / f"site{site}.npz" for site in range(len(SITE_SHARES))]
@@ -82,14 +85,14 @@ def judge(files, out, manifest):
     matrices = [scipy.sparse.load_npz(file) for file in files]
     truth = exact_answer(files, matrices, k, settings["centre"])
     result = [np.load(out / f"{name}.npy") for name in ("components", "explained_variance", "mean")]
-    loss = settings["loss"] + manifest["quality"]["privacy_cost"]
+    loss = settings["loss"] + manifest["quality"].get("privacy_cost", 0)
     return check(matrices, *result, truth, centre=settings["centre"], loss=loss)
 
 
 def run_once(files, options):
     """Returns the job's seconds, and whether it kept the contract that it was under."""
     with tempfile.TemporaryDirectory() as out:
-        command = [sys.executable, "-m", "farspan.cli", "fit", "-k", str(options.k), "--out", out]
+        command = [options.python, "-m", "farspan.cli", "fit", "-k", str(options.k), "--out", out]
         started = time.perf_counter()
         fit = subprocess.run(
             [*command, "--json", *options.fit_options, *files], stdout=subprocess.PIPE

@@ -78,7 +78,7 @@ def cramped(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def hits(cramped):
-    """The hit of a fail point that lies a share of the way through a job, at the node with fewest."""
+    """The hit of a fail point that comes a share of the way through a job, at every node."""
     federation, run = cramped
     nodes = [(site, node) for site in federation.sites for node in federation.nodes(site)]
 
