@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 import scipy.sparse as sp
 
+from farspan.kernels.device import CPU
 from farspan.kernels.products import Narrow, add_loadings, lay_out, loadings, narrow, scores, widen
 
 KINDS = ["binary", "counts", "real", "double"]
@@ -25,13 +26,14 @@ def dense(rng, rows, m, dtype, spread=0.5):
     return narrow(rng.standard_normal((rows, m)) * rng.lognormal(0, spread, (rows, 1)), dtype)
 
 
-def summed(pairs, grid, width, groups=None):
+def summed(pairs, grid, width, groups=None, device=CPU):
     """All strips' loadings, with the shards in these groups."""
     like = pairs[0][1].values
     total = np.zeros((len(grid), like.shape[1]), np.int64 if like.dtype.kind == "f" else np.int32)
     for strip, low in enumerate(range(0, len(grid), width)):
         for group in groups or [pairs]:
-            add_loadings(total[low : low + width], loadings(group, strip, grid[low : low + width]))
+            part = loadings(group, strip, grid[low : low + width], device)
+            add_loadings(total[low : low + width], part)
     return total
 
 
@@ -56,7 +58,7 @@ def check_products(rng, xs, width, m, dtype, spread=0.5, place=lambda array: arr
     assert (total == summed(pairs, grid, width, [[pair] for pair in pairs[::-1]])).all()
 
 
-def product_bits(m=43, dtype=np.int8):
+def product_bits(m=43, dtype=np.int8, device=CPU):
     """The results of every loop: thin and crowded, each kind of value, and each range of scales."""
     rng = np.random.default_rng(0)
 
@@ -68,8 +70,8 @@ def product_bits(m=43, dtype=np.int8):
     for octaves in (4, 12, 20):
         w, grid = side(5000, octaves), np.full(5000, 0.0003 * 2**octaves)
         pairs = [(tiled(x, 4096), side(900, octaves)) for x in xs]
-        yield from (scores(tiles, w).tobytes() for tiles, _ in pairs)
-        yield summed(pairs, grid, 4096).tobytes()
+        yield from (scores(tiles, w, device).tobytes() for tiles, _ in pairs)
+        yield summed(pairs, grid, 4096, device=device).tobytes()
 
 
 @pytest.mark.parametrize("m", [0, 1, 3, 7, 12, 29, 48, 66, 128, 129, 254, 256, 257, 1300])

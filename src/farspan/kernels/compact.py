@@ -40,9 +40,10 @@ def finished(sizes: Array, payload: Array, end: int) -> list[Array]:
     return [sizes, payload]
 
 
-def of(rows: Array) -> list[Array]:
-    sizes, payload = np.empty(len(rows), np.uint8), room(len(rows), rows.shape[1], rows.dtype.type)
-    return finished(sizes, payload, append_all(rows, rows.shape[1], sizes, payload, 0))
+def of(rows: Array, m: int) -> list[Array]:
+    """The first m values of each row."""
+    sizes, payload = np.empty(len(rows), np.uint8), room(len(rows), m, rows.dtype.type)
+    return finished(sizes, payload, append_all(rows, m, sizes, payload, 0))
 
 
 def add(total: Array, part: Sequence[Array]) -> None:

@@ -25,7 +25,7 @@ from farspan.kernels.jit import (
     inlined,
     kernel,
 )
-from farspan.kernels.narrow import SLAB, Narrow, unit_of
+from farspan.kernels.narrow import SLAB, Narrow, fixed_type, unit_of
 from farspan.kernels.runs import COLUMN_BLOCK, HOP, STEP, Crowded, Order
 from farspan.kernels.values import multiple_at, size_bytes, whole_at
 from farspan.kernels.vectors import (
@@ -63,13 +63,11 @@ def scores(shard: Crowded, w: Narrow, z: Array) -> None:
         own[:] = sums[:, : z.shape[1]]
 
 
-def loadings(
-    shards: Sequence[tuple[Crowded, Narrow]], strip: int, inverse: Array, fixed: type[np.integer]
-) -> list[Array]:
+def loadings(shards: Sequence[tuple[Crowded, Narrow]], strip: int, inverse: Array) -> list[Array]:
     """The compact sum of rint(X[slab, strip].T @ z[slab] * inverse[:, None]) over all slabs."""
     table = np.array([_line(shard, shard.by_column, z) for shard, z in shards])
     width, like = int(shards[0][0].shape[2]), shards[0][1].values
-    block, m = min(width, COLUMN_BLOCK), like.shape[1]
+    block, m, fixed = min(width, COLUMN_BLOCK), like.shape[1], fixed_type(like)
     sizes, payload, end = np.empty(len(inverse), np.uint8), compact.room(len(inverse), m, fixed), 0
     for low in range(0, len(inverse), block):
         own = inverse[low : low + block]
@@ -114,7 +112,7 @@ def _multiply(
         # Inside one huge page, a panel needs one TLB entry and spreads evenly over the cache.
         _thread.scratch = aligned(_HUGE_PAGE_BYTES, np.uint8, _HUGE_PAGE_BYTES)
     scratch = _thread.scratch.view(like.dtype), np.zeros(_PANEL_ROWS, np.int16)
-    fixed = np.empty(0, np.int64 if like.dtype.kind == "f" else np.int32)
+    fixed = np.empty(0, fixed_type(like))
     out = address(sums), width, fixed, dtype.kind == "i"
     for low in range(0, width, most):
         lanes = min(most, width - low)

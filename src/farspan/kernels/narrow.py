@@ -49,7 +49,8 @@ def narrow(a: Array, dtype: DTypeLike) -> Narrow:
 
 def widen(a: Narrow) -> Array:
     """The float32 matrix that `a` stands for, or the float64 one if its values are."""
-    values, scale = checked(a, len(a.values))
+    check(a, len(a.values))
+    values, scale = read_only(a)
     wide = np.empty(values.shape, real_type(values))
     _widen(values, scale, wide)
     return wide
@@ -60,10 +61,18 @@ def real_type(values: Array) -> type[np.floating]:
     return np.float64 if values.dtype == np.float64 else np.float32
 
 
-def checked(a: Narrow, rows: int) -> Narrow:
-    """`a` as kernels take it, which check no bounds."""
+def fixed_type(values: Array) -> type[np.integer]:
+    """The type in which loadings from these values are summed."""
+    return np.int64 if values.dtype.kind == "f" else np.int32
+
+
+def check(a: Narrow, rows: int) -> None:
+    """Kernels check no bounds."""
     if a.values.ndim != 2 or len(a.values) != rows or a.scale.shape != (rows,):
         raise ValueError(f"values {a.values.shape} and scales {a.scale.shape} are not {rows} rows")
+
+
+def read_only(a: Narrow) -> Narrow:
     return Narrow(frozen(a.values), frozen(a.scale, np.float32))
 
 

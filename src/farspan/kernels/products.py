@@ -2,16 +2,18 @@
 
 The dense side is narrow: a few bits a value, and one scale a row. A result depends on the shards'
 entries and the dense side alone, and not on the device, the threads or how shards are grouped.
-Calls are single-threaded and release the GIL.
+Calls are single-threaded and release the GIL. A device may keep a copy of the arrays that it is
+given for as long as they live, so they must not change afterwards.
 """
 
 from collections.abc import Sequence
 
 import numpy as np
 
-from farspan.kernels import compact, crowded, runs, thin
+from farspan.kernels import compact, runs, thin
+from farspan.kernels.device import CPU, Device, Shard
 from farspan.kernels.jit import Array, frozen
-from farspan.kernels.narrow import Narrow, checked, narrow, real_type, widen
+from farspan.kernels.narrow import Narrow, check, narrow, real_type, widen
 from farspan.kernels.values import shrink
 
 __all__ = ["Narrow", "Tiles", "add_loadings", "lay_out", "loadings", "narrow", "scores", "widen"]
@@ -41,53 +43,47 @@ def lay_out(indptr: Array, indices: Array, values: Array, columns: int, strip_wi
     return layout(shape, frozen(indptr, np.int64), frozen(indices, np.int32), shrink(values))
 
 
-def scores(tiles: Tiles, w: Narrow) -> Array:
+def scores(tiles: Tiles, w: Narrow, device: Device = CPU) -> Array:
     """X @ w (rows, m), for all columns at once, typed as `widen(w)` and as exact as that type."""
     rows, columns, _ = tiles[0][:3].tolist()
-    w = checked(w, columns)
+    check(w, columns)
     z = np.empty((rows, w.values.shape[1]), real_type(w.values))
-    if len(tiles) == runs.ARRAYS:
-        crowded.scores(runs.Crowded.of(tiles), w, z)
-    elif z.size:
-        thin.scores(thin.Thin(*tiles), w, z)
+    if z.size:
+        device.scores(_shard(tiles), w, z)
     return z
 
 
-def loadings(shards: Sequence[tuple[Tiles, Narrow]], strip: int, grid: Array) -> list[Array]:
+def loadings(
+    shards: Sequence[tuple[Tiles, Narrow]], strip: int, grid: Array, device: Device = CPU
+) -> list[Array]:
     """The sum of X[:, strip].T @ z over the pairs (X, z), with item i's row in units of grid[i].
 
-    Each shard's part is rounded to integers by itself, as a whole, so the sum is
-    the same however the shards are grouped. It wraps: the caller picks a grid on which the total
+    Each shard's part is rounded to integers by itself, whole or in slabs of 4,096 rows, so the sum
+    is the same however the shards are grouped. It wraps: the caller picks a grid on which the total
     fits int32, or int64 if z is float. The result is compact, for `add_loadings`: it leaves out
     items without entries, and holds each row in the narrowest integers that fit it.
     """
     like = shards[0][1].values
-    thin_pairs, crowded_pairs = [], []
     for tiles, z in shards:
         rows, columns, width = tiles[0][:3].tolist()
         if strip < 0 or not 0 < len(grid) == min(width, columns - strip * width):
             raise ValueError(f"strip {strip} of {columns} columns does not have {len(grid)} items")
+        if width != shards[0][0][0][2]:
+            raise ValueError(f"a shard's strips are {width} wide, unlike the first's")
+        check(z, rows)
         if z.values.dtype != like.dtype or z.values.shape[1:] != like.shape[1:]:
             raise ValueError(f"scores {z.values.dtype} {z.values.shape} differ from the first's")
-        if len(tiles) == runs.ARRAYS:
-            crowded_pairs.append((runs.Crowded.of(tiles), checked(z, rows)))
-        else:
-            thin_pairs.append((thin.Thin(*tiles), checked(z, rows)))
     if not like.shape[1]:
-        return compact.finished(np.zeros(len(grid), np.uint8), compact.room(0, 0, np.int32), 0)
+        return compact.of(np.empty((len(grid), 0), np.int32), 0)
     grid = grid.astype(real_type(like))
     inverse = np.divide(1, grid, out=np.zeros_like(grid), where=grid > 0)
-    fixed = np.int64 if like.dtype.kind == "f" else np.int32
-    parts = [thin.loadings(thin_pairs, strip, inverse, fixed)] if thin_pairs else []
-    parts += [crowded.loadings(crowded_pairs, strip, inverse, fixed)] if crowded_pairs else []
-    if len(parts) == 1:
-        return parts[0]
-    total = np.zeros((len(grid), like.shape[1]), fixed)
-    for part in parts:
-        compact.add(total, part)
-    return compact.of(total)
+    return device.loadings([(_shard(tiles), z) for tiles, z in shards], strip, inverse)
 
 
 def add_loadings(total: Array, part: Sequence[Array]) -> None:
     """Add a result of `loadings` to total (items, m), which is int32, or int64 if z was float."""
     compact.add(total, part)
+
+
+def _shard(tiles: Tiles) -> Shard:
+    return runs.Crowded.of(tiles) if len(tiles) == runs.ARRAYS else thin.Thin(*tiles)

@@ -22,7 +22,7 @@ from farspan.kernels.jit import (
     inlined,
     kernel,
 )
-from farspan.kernels.narrow import Narrow, real_type
+from farspan.kernels.narrow import Narrow, fixed_type, real_type
 from farspan.kernels.values import Values, multiple_at, size_bytes
 from farspan.kernels.vectors import (
     FLOAT32,
@@ -82,14 +82,13 @@ def scores(shard: Thin, w: Narrow, z: Array) -> None:
     _scores(half)(*csr, *values, *w, spans, z)
 
 
-def loadings(
-    shards: Sequence[tuple[Thin, Narrow]], strip: int, inverse: Array, fixed: type[np.integer]
-) -> list[Array]:
+def loadings(shards: Sequence[tuple[Thin, Narrow]], strip: int, inverse: Array) -> list[Array]:
     """The compact sum of rint(X[:, strip].T @ z * inverse[:, None]) over the pairs (X, z).
 
     The shards' entries are merged by item, so that each row of the result is written once.
     """
     like, m = shards[0][1].values, shards[0][1].values.shape[1]
+    fixed = fixed_type(like)
     table = np.array([_places(shard, z, strip) for shard, z in shards], np.int64)
     ends = np.zeros(len(inverse) + 1, np.int64)
     _count_items(table, ends[1:])
