@@ -90,6 +90,12 @@ def test_every_type(kind, dtype):
     check_products(rng, [*xs, shard(rng, 9, 0 * zipf, kind)], 4096, 29, dtype, spread=2)
 
 
+def test_tall_thin_shards_with_popular_items():
+    rng = np.random.default_rng(0)
+    fills = np.r_[np.full(64, 0.006), np.zeros(192)]
+    check_products(rng, [shard(rng, 6000, fills, kind) for kind in KINDS], 64, 254, np.int8)
+
+
 @pytest.mark.parametrize("value", [1, 127, 128, 32767, 32768])
 @pytest.mark.parametrize("weight", [1, 255, 256, 4095, 4096, 32767, 32768])
 def test_the_largest_whole_sums_do_not_overflow(value, weight):

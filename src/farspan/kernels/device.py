@@ -1,6 +1,7 @@
 """Where the products run. Every device gives the CPU's bits."""
 
 from collections.abc import Sequence
+from functools import partial
 from typing import Protocol
 
 import numpy as np
@@ -40,16 +41,22 @@ class Cpu:
     def loadings(
         self, shards: Sequence[tuple[Shard, Narrow]], strip: int, inverse: Array
     ) -> list[Array]:
-        thins = [(x, read_only(z)) for x, z in shards if isinstance(x, Thin)]
-        others = [(x, read_only(z)) for x, z in shards if isinstance(x, Crowded)]
-        if not others:
-            return thin.loadings(thins, strip, inverse)
-        if not thins:
-            return crowded.loadings(others, strip, inverse)
+        merged, crowds, parts = [], [], []
+        for x, z in shards:
+            if isinstance(x, Crowded):
+                crowds.append((x, read_only(z)))
+            elif thin.better_alone(x, z, strip, len(inverse)):
+                parts.append(partial(thin.loadings, [(x, read_only(z))]))
+            else:
+                merged.append((x, read_only(z)))
+        parts += [partial(thin.loadings, merged)] if merged else []
+        parts += [partial(crowded.loadings, crowds)] if crowds else []
+        if len(parts) == 1:
+            return parts[0](strip, inverse)
         like = shards[0][1].values
         total = np.zeros((len(inverse), like.shape[1]), fixed_type(like))
-        compact.add(total, thin.loadings(thins, strip, inverse))
-        compact.add(total, crowded.loadings(others, strip, inverse))
+        for part in parts:
+            compact.add(total, part(strip, inverse))
         return compact.of(total, like.shape[1])
 
 

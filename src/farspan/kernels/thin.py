@@ -35,6 +35,7 @@ from farspan.kernels.vectors import (
     item_bytes,
     load_span,
     multiply_add,
+    prefetch,
     prefetch_to_l2,
     store_span,
 )
@@ -42,8 +43,9 @@ from farspan.kernels.vectors import (
 ITEM_BITS, ROW_BITS = 14, 18
 HALVES = (1, 2, 4, 8, 16, 32, 48, 64, 128)  # a loop is compiled for spans of up to twice each
 _ROW_MASK = (1 << ROW_BITS) - 1
-_AHEAD = 32  # entries whose dense rows are on their way
+_AHEAD = 64  # entries whose dense rows are on their way
 _MERGED_ENTRIES = 1 << 15  # at a time, so that they stay in the L2 cache
+_ALONE_ENTRIES, _ALONE_BYTES = 24, 1 << 20  # an item, and of scores
 
 
 class Thin(NamedTuple):
@@ -105,6 +107,12 @@ def loadings(shards: Sequence[tuple[Thin, Narrow]], strip: int, inverse: Array) 
         own = inverse[low:high], sizes[low:high]
         end = _loadings(half)(places, *merged, like, spans, *own, sums, payload, end)
     return compact.finished(sizes, payload, end)
+
+
+def better_alone(shard: Thin, z: Narrow, strip: int, items: int) -> bool:
+    """Whether a shard reads its scores so often that they should have the caches to themselves."""
+    entries = int(shard.starts[strip + 1] - shard.starts[strip])
+    return entries >= _ALONE_ENTRIES * items and z.values.nbytes >= _ALONE_BYTES
 
 
 @cache
@@ -240,6 +248,7 @@ def _merge(
         keys, scale = array_at(line[_KEYS], UINT32), array_at(line[_SCALE], FLOAT32)
         values, size, unit = line[_VALUES], line[_VALUE_BYTES], array_at(line[_UNIT], FLOAT64)[0]
         while entry < stop:
+            prefetch(scale, element(keys, min(entry + _AHEAD // 2, stop - 1)) & _ROW_MASK)
             key = element(keys, entry)
             item, row = (key >> ROW_BITS) - low, key & _ROW_MASK
             if item >= len(places):
