@@ -10,7 +10,7 @@ get an answer. Start and commit are on every job's clock, at up to 250 ms a roun
 The home sends a directive with everything it has decided, and a site sends a report with everything
 it has done. Both can be repeated and merged in any order. So a new leader at either end has no
 dialogue to recover: it sends its current state. The home keeps reports in memory only. The rulings
-(`jobs/ruling.py`) are a pure function of the log and the reports.
+(`jobs/decisions.py`) are a pure function of the log and the reports.
 
 A long poll from the home was the alternative, and was not built. It sends bytes for as long as a
 job waits, and a paused leader stalls it for a whole timeout. Pushes cost nothing while idle. The

@@ -41,10 +41,10 @@ MISTAKES = {
     ),
     "publishes-before-the-commit": Mistake(
         "whole",
-        "jobs/part.py",
+        "jobs/participant.py",
         "await site.versions.hold(manifest, blocks)\n",
         "await site.versions.hold(manifest, blocks)\n"
-        "        await site.versions.publish(order.model.name, charter.version)\n",
+        "        await site.versions.publish(order.model.name, definition.version)\n",
     ),
     "shards-follow-the-stored-size": Mistake(
         "resumed",
@@ -54,7 +54,7 @@ MISTAKES = {
     ),
     "a-late-site-brings-no-rows": Mistake(
         "complete",
-        "jobs/state.py",
+        "jobs/transitions.py",
         "min(command.cutoff_us or entry.time_us, entry.time_us)",
         "1 if command.age_us > 10**6 else entry.time_us",
     ),

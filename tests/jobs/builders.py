@@ -4,8 +4,10 @@ from itertools import count
 
 from farspan.jobs import budget
 from farspan.jobs.api import JobRequest, Model
+from farspan.jobs.commands import Accept, Declare
 from farspan.jobs.protocol import Capacity, Link, Report, Stage, Submission
-from farspan.jobs.state import Accept, Declare, Jobs, apply
+from farspan.jobs.state import Jobs
+from farspan.jobs.transitions import apply
 from farspan.sitelog.table import Entry
 from farspan.specs import Cut, ModelSpec
 

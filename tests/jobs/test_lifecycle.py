@@ -11,7 +11,7 @@ from farspan.border.api import Purpose
 from farspan.client.audit import AuditClient
 from farspan.config import Limits
 from farspan.errors import BadInput, Conflict, FarspanError, NotFound, NotReady, Refused
-from farspan.jobs import admission, chair, office, part, repair, state
+from farspan.jobs import admission, cutting, decider, repair, runner, state
 from farspan.jobs.api import JobRequest, Resume
 from farspan.specs import ModelSpec, SolverSettings
 from tests.jobs.stage import COLUMNS, SITES, on_stage
@@ -207,7 +207,9 @@ def step_clocks(offset_s):
 async def test_a_clock_that_steps_back_at_an_explicit_cutoff_costs_the_next_job_no_rows(
     stage, monkeypatch
 ):
-    monkeypatch.setattr(part, "failpoint", lambda name: "before_cut" in name and step_clocks(-600))
+    monkeypatch.setattr(
+        cutting, "failpoint", lambda name: "before_cut" in name and step_clocks(-600)
+    )
     await stage.submit(cutoff_us=time.time_ns() // 1000 + 10**6)
     await eventually(lambda: failpoints.level("clock.offset_s"))
     for site in SITES:
@@ -409,7 +411,7 @@ async def test_a_site_with_other_arithmetic_refuses_before_it_computes(stage):
 
 @on_stage()
 async def test_a_job_ends_when_a_site_cannot_pay_even_for_an_answer(stage, monkeypatch):
-    monkeypatch.setattr(chair, "FIRST_REMINDER_S", 0.2)
+    monkeypatch.setattr(decider, "FIRST_REMINDER_S", 0.2)
     reached, _ = stage.script.gate("b", "start")
     await stage.submit()
     await reached.wait()
@@ -432,22 +434,22 @@ async def test_a_job_ends_when_a_site_cannot_pay_even_for_an_answer(stage, monke
         ("outcome", MemoryError(), 5, "committed"),
         ("outcome", Conflict("a passing mood"), 2, "committed"),
         ("account", KeyError(), 4, "committed"),
-        ("charter", MemoryError(), 1, "committed"),
-        ("charter", MemoryError(), 4, "refused"),
+        ("definition", MemoryError(), 1, "committed"),
+        ("definition", MemoryError(), 4, "refused"),
     ],
 )
 @on_stage()
 async def test_errors_while_a_site_takes_a_directive_strand_nothing(
     stage, monkeypatch, step, error, times, ending
 ):
-    errors, follow = [error] * times, office.Follow
+    errors, follow = [error] * times, runner.Follow
 
     def failing(site, directive, *rest):
         if site == "c" and getattr(directive, step) and errors:
             raise errors.pop()
         return follow(site, directive, *rest)
 
-    monkeypatch.setattr(office, "Follow", failing)
+    monkeypatch.setattr(runner, "Follow", failing)
     await stage.submit()
     tables = [stage.services(site).jobs._site for site in SITES]
     await eventually(lambda: all("j" in table.state.closed for table in tables))

@@ -3,9 +3,10 @@ import pytest
 from msgspec.structs import replace
 
 from farspan.errors import Conflict, NotReady
-from farspan.jobs import state
+from farspan.jobs import transitions
+from farspan.jobs.commands import Close, Decide, Declare, Follow, Grant, Promise, Withdraw
 from farspan.jobs.protocol import Outcome
-from farspan.jobs.state import Close, Decide, Declare, Follow, Grant, Jobs, Promise, Withdraw
+from farspan.jobs.state import Jobs
 from tests.jobs.builders import MODEL, SECOND_US, Log, acceptance, home_with_job
 
 REFUSED = Outcome("refused", "no")
@@ -19,11 +20,11 @@ def follower(job, age_us=0, node_clock_us=None, cutoff_us=None):
 
 def test_a_repeated_submission_keeps_its_number_and_its_time():
     log, job = home_with_job()
-    first = job.charter
+    first = job.definition
     log.run(acceptance())
     log.run(acceptance("k"))
-    assert log.state.job("j").charter == first
-    assert [j.charter.version for j in log.state.undecided()] == [1, 2]
+    assert log.state.job("j").definition == first
+    assert [j.definition.version for j in log.state.undecided()] == [1, 2]
 
 
 def test_an_id_cannot_be_reused_for_another_request():
@@ -102,11 +103,11 @@ def test_a_late_site_keeps_its_cutoff_within_its_log_and_its_deadline_on_its_own
 
 
 def test_old_jobs_are_forgotten_in_order_and_numbers_go_on(monkeypatch):
-    monkeypatch.setattr(state, "KEPT_JOBS", 2)
+    monkeypatch.setattr(transitions, "KEPT_JOBS", 2)
     log, _ = home_with_job()
     log.run(Close("j"))
     for name in "zyx":
         log.run(acceptance(name))
         log.run(Close(name))
         log.state = msgspec.msgpack.decode(msgspec.msgpack.encode(log.state), type=Jobs)
-    assert {n: job.charter.version for n, job in log.state.closed.items()} == {"y": 3, "x": 4}
+    assert {n: job.definition.version for n, job in log.state.closed.items()} == {"y": 3, "x": 4}

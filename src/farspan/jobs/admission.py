@@ -9,11 +9,11 @@ from farspan.errors import BadInput, Conflict, NotFound, Refused, Unavailable
 from farspan.failpoints import failpoint
 from farspan.jobs import budget
 from farspan.jobs.api import JobRequest, Model, Plan, Prediction
-from farspan.jobs.office import Office
+from farspan.jobs.commands import Accept, Decide, Measured, Withdraw
 from farspan.jobs.planning import Precedent, make_plan, predict, worth_asking, worth_measuring
 from farspan.jobs.protocol import CANCEL, SUBMIT, SURVEY, Capacity, Outcome, Submission, Survey
+from farspan.jobs.runner import JobRunner
 from farspan.jobs.site import CALL_TIMEOUT_S, Site
-from farspan.jobs.state import Accept, Decide, Measured, Withdraw
 from farspan.rows.api import Dataset
 from farspan.runtime.estimate import estimate
 
@@ -27,9 +27,9 @@ REPORTS_LAST_US = 600_000_000  # after that, a site or link may well have anothe
 class Admission:
     """Acts at the model's home, or passes the request on to it."""
 
-    def __init__(self, site: Site, office: Office) -> None:
+    def __init__(self, site: Site, runner: JobRunner) -> None:
         self._site = site
-        self._office = office
+        self._runner = runner
         site.serve(SUBMIT, self._accept_for)
         site.serve(CANCEL, self._cancel_for)
         site.serve(SURVEY, self._survey_for)
@@ -37,7 +37,7 @@ class Admission:
     async def submit(self, submission: Submission) -> None:
         """Return once the job is in this site's log."""
         site = self._site
-        self._office.attend()
+        self._runner.start_new_jobs()
         if not site.state.find(submission.job):
             self._check_site()
         home = site.state.model(submission.request.model).home
@@ -74,7 +74,7 @@ class Admission:
             )
 
     async def _accept_for(self, peer: str, submission: Submission) -> None:
-        self._office.attend()
+        self._runner.start_new_jobs()
         if self._site.state.model(submission.request.model).home != self._site.name:
             raise Conflict(f"site {peer} has another model named {submission.request.model}")
         await self._accept(submission)
@@ -88,9 +88,9 @@ class Admission:
             failpoint("jobs.before_accept")
             await site.propose(command)
             failpoint("jobs.after_accept")
-            self._office.attend()
-        if chair := self._office.chairs.get(submission.job):
-            await site.until(chair.all_joined, JOIN_WAIT_S)
+            self._runner.start_new_jobs()
+        if decider := self._runner.deciders.get(submission.job):
+            await site.until(decider.all_joined, JOIN_WAIT_S)
 
     def _acceptance(self, submission: Submission) -> Accept:
         site, request, sites = self._site, submission.request, self._site.sites
@@ -169,8 +169,8 @@ class Admission:
     async def cancel(self, request: tuple[str, str]) -> None:
         """Cancel a job on someone's behalf, unless it has ended; without the home, if it can."""
         site, (name, by) = self._site, request
-        self._office.attend()
-        home = site.state.job(name).charter.home
+        self._runner.start_new_jobs()
+        home = site.state.job(name).definition.home
         outcome = _cancelled(by)
         await site.propose(Decide(name, outcome) if home == site.name else Withdraw(name, outcome))
         if site.state.job(name).outcome is None:
@@ -180,14 +180,14 @@ class Admission:
 
     async def _cancel_for(self, peer: str, request: tuple[str, str]) -> None:
         name, by = request
-        if self._site.state.job(name).charter.home != self._site.name:
+        if self._site.state.job(name).definition.home != self._site.name:
             raise Conflict(f"site {peer} has another job named {name}")
         await self._site.propose(Decide(name, _cancelled(by)))
 
     async def dry_run(self, request: JobRequest) -> Prediction:
         """Measure every link, and predict the job. No rows are read."""
         site = self._site
-        self._office.attend()
+        self._runner.start_new_jobs()
         model = site.state.model(request.model)
         columns = site.rows.dataset(model.spec.dataset).columns
         _, cap_bytes = self._size_up(request, model, columns)

@@ -7,10 +7,10 @@ from farspan.concurrency import together
 from farspan.errors import Conflict, FarspanError, Forbidden
 from farspan.failpoints import failpoint
 from farspan.jobs import repair
+from farspan.jobs.commands import CatchUp, Fetched
 from farspan.jobs.declarations import PIECE_TIMEOUT_S
 from farspan.jobs.protocol import Inventory, VersionName
 from farspan.jobs.site import RETRY_S, Site
-from farspan.jobs.state import CatchUp, Fetched
 from farspan.rows.api import Dataset
 from farspan.specs import Name
 from farspan.transport.api import Method

@@ -9,10 +9,11 @@ from msgspec.structs import replace
 from farspan.concurrency import Backoff, race
 from farspan.errors import FarspanError, Forbidden, Unavailable
 from farspan.jobs.api import Model, ModelStatus, Spread
-from farspan.jobs.office import Office
+from farspan.jobs.commands import Declare, Delivered, Measured
 from farspan.jobs.protocol import Capacity
+from farspan.jobs.runner import JobRunner
 from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, Site
-from farspan.jobs.state import Declare, Delivered, Delivery, Measured, topic
+from farspan.jobs.state import Delivery, topic
 from farspan.transport.api import Method
 
 PIECE_TIMEOUT_S = 60.0
@@ -27,9 +28,9 @@ logger = logging.getLogger(__name__)
 class Declarations:
     """Sends nothing while every site has everything."""
 
-    def __init__(self, site: Site, office: Office) -> None:
+    def __init__(self, site: Site, runner: JobRunner) -> None:
         self._site = site
-        self._office = office
+        self._runner = runner
         site.serve(DATASET, self._adopt_dataset)
         site.serve(MODEL, self._adopt_model)
         site.host.log.while_leader("jobs.declare", self._spread)
@@ -117,12 +118,12 @@ class Declarations:
 
     def _would_outgrow_a_plan(self, dataset: str, peer: str) -> bool:
         """A site must not take rows with new columns before it has cut for a narrower plan."""
-        site, chairs = self._site, self._office.chairs
+        site, deciders = self._site, self._runner.deciders
         return any(
-            job.charter.model.spec.dataset == dataset
+            job.definition.model.spec.dataset == dataset
             and job.plan
             and job.plan.columns < site.rows.dataset(dataset).columns
-            and not (job.charter.job in chairs and chairs[job.charter.job].joined(peer))
+            and not (job.definition.job in deciders and deciders[job.definition.job].joined(peer))
             for job in site.state.undecided(site.name)
         )
 

@@ -8,10 +8,10 @@ import time
 from farspan.concurrency import Backoff, together, wait_at_most
 from farspan.errors import FarspanError, Unavailable
 from farspan.failpoints import failpoint
+from farspan.jobs.commands import CheckMark, HearMark, OfferMark
 from farspan.jobs.history import Remembered, Told
 from farspan.jobs.membership_sync import MembershipSync
 from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, Site
-from farspan.jobs.state import CheckMark, HearMark, OfferMark
 from farspan.transport.api import Method
 from farspan.versions.api import Loss
 
@@ -112,7 +112,7 @@ class HistorySync:
             failpoint("jobs.after_tell_history")
             await site.propose(CheckMark(site.name, peer, answer, site.peers))
         self._checked.add(peer)
-        site.news.fire()
+        site.changed.fire()
 
     async def _hear(self, peer: str, request: Request) -> Remembered:
         await self._site.propose(HearMark(peer, *request))

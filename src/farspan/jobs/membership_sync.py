@@ -1,10 +1,10 @@
 """Trades views of the federation with the other sites: members, consents and deletions."""
 
 from farspan.failpoints import failpoint
+from farspan.jobs.commands import HearView
 from farspan.jobs.history import Mark
 from farspan.jobs.membership import View
 from farspan.jobs.site import CALL_TIMEOUT_S, Site
-from farspan.jobs.state import HearView
 from farspan.transport.api import Method
 
 VIEW: Method[View, View] = Method("jobs.view", View, View)

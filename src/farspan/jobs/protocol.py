@@ -24,7 +24,7 @@ Positive = Annotated[float, Meta(gt=0, le=1e15)]
 DELAY_US = 1_500_000  # a directive that takes longer is stale, and would make a cut late
 
 
-class Charter(Struct, frozen=True, kw_only=True):
+class Definition(Struct, frozen=True, kw_only=True):
     """A job as its home accepted it. Times are on the home's clock."""
 
     job: Name
@@ -66,7 +66,7 @@ class Directive(Struct, frozen=True, kw_only=True):
     """All that the home has decided about a job, as it concerns one site."""
 
     format: Literal[1] = 1
-    charter: Charter
+    definition: Definition = field(name="charter")
     allowance_bytes: Count
     plan: Plan | None = None
     outcome: Outcome | None = None
@@ -114,7 +114,7 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """All that a site has done for a job."""
 
     job: Name
-    submitted_us: Count = 0  # as in the charter: a home that lost its past may use an id again
+    submitted_us: Count = 0  # as in the definition: a home that lost its past may use an id again
     stage: Stage = Stage.JOINED
     cut: Cut | None = None
     losses: tuple[Loss, ...] = ()

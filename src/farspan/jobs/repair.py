@@ -10,9 +10,10 @@ from farspan.border.api import Purpose
 from farspan.concurrency import Backoff
 from farspan.errors import FarspanError, NotFound, Refused, Unavailable
 from farspan.jobs import budget
-from farspan.jobs.protocol import Charter
+from farspan.jobs.commands import KeepBlocks
+from farspan.jobs.protocol import Definition
 from farspan.jobs.site import RETRY_S, Site
-from farspan.jobs.state import Job, Shelter
+from farspan.jobs.state import Job
 from farspan.specs import Name
 from farspan.transport.api import Answer, Method, Request
 from farspan.versions.api import Manifest, StagedBlock
@@ -50,16 +51,16 @@ def serve(site: Site) -> None:
     site.host.log.while_leader("jobs.repair_versions", lambda: _keep_repaired(site))
 
 
-async def obtain(site: Site, charter: Charter, number: int) -> None:
+async def obtain(site: Site, definition: Definition, number: int) -> None:
     """Make sure that this site has a committed version of a job's model."""
-    model = charter.model.spec.name
+    model = definition.model.spec.name
     if site.versions.manifest(model, number):
-        await _publish_copied_parent(site, site.state.job(charter.job))
+        await _publish_copied_parent(site, site.state.job(definition.job))
         return
     manifest = await _fetch_manifest(site, model, number)
-    if number == charter.parent:
-        _check_affordable(site, charter, manifest)
-    await site.propose(Shelter(charter.job, manifest.job))
+    if number == definition.parent:
+        _check_affordable(site, definition, manifest)
+    await site.propose(KeepBlocks(definition.job, manifest.job))
     await _copy_whole(site, manifest)
 
 
@@ -68,16 +69,16 @@ async def copy_version(site: Site, model: str, number: int) -> None:
     await _copy_whole(site, await _fetch_manifest(site, model, number))
 
 
-def _check_affordable(site: Site, charter: Charter, manifest: Manifest) -> None:
+def _check_affordable(site: Site, definition: Definition, manifest: Manifest) -> None:
     solution, copied = manifest.solution, len(site.copying[_key(manifest)].blocks)
     columns = max(0, solution.columns - copied * solution.strip_width)
     size_bytes = 4 * columns * record_words(solution.k, has_idf=True)
-    room_bytes = budget.spendable(charter.cap_bytes, len(site.sites))
-    if size_bytes + charter.estimate_bytes > room_bytes:
+    room_bytes = budget.spendable(definition.cap_bytes, len(site.sites))
+    if size_bytes + definition.estimate_bytes > room_bytes:
         raise Refused(
             f"site {site.name} lacks version {manifest.version}, which the job starts from, and "
-            f"copying its {size_bytes:,} bytes would pass the byte cap of {charter.cap_bytes:,}; "
-            "raise the cap, or submit with `--parent none`"
+            f"copying its {size_bytes:,} bytes would pass the byte cap of "
+            f"{definition.cap_bytes:,}; raise the cap, or submit with `--parent none`"
         )
 
 
@@ -99,11 +100,11 @@ async def _copy_whole(site: Site, manifest: Manifest) -> None:
 
 async def _publish_copied_parent(site: Site, job: Job) -> None:
     """Finish an `obtain` that stopped after its hold. Only a published version is ever retired."""
-    model, number = job.charter.model.spec.name, job.charter.parent
+    model, number = job.definition.model.spec.name, job.definition.parent
     if number is None or site.versions.published(model, number):
         return
     manifest = site.versions.manifest(model, number)
-    if manifest and manifest.job == job.sheltered and manifest.job not in site.state.open:
+    if manifest and manifest.job == job.copied_job and manifest.job not in site.state.open:
         await site.versions.publish(model, number)
 
 
@@ -111,7 +112,7 @@ async def _keep_repaired(site: Site) -> None:
     while True:
         await asyncio.sleep(LOST_AFTER_S)
         for job in [*site.state.open.values(), *site.state.closed.values()]:
-            if job.outcome and job.sheltered:
+            if job.outcome and job.copied_job:
                 await _publish_copied_parent(site, job)
         if not site.versions.lost():
             continue
@@ -136,8 +137,8 @@ async def _copy(site: Site, manifest: Manifest, index: int) -> StagedBlock:
 
 def _payer(site: Site, version: tuple[str, int]) -> str | None:
     """A job that starts from the version, if there is one."""
-    charters = (job.charter for job in site.state.undecided())
-    return next((c.job for c in charters if (c.model.spec.name, c.parent) == version), None)
+    definitions = (job.definition for job in site.state.undecided())
+    return next((c.job for c in definitions if (c.model.spec.name, c.parent) == version), None)
 
 
 async def _from_any(

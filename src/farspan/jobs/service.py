@@ -15,13 +15,13 @@ from farspan.jobs import repair
 from farspan.jobs.admission import Admission
 from farspan.jobs.api import MAX_WAIT_S, Finding, JobRequest, JobStatus, Model, Prediction, Why
 from farspan.jobs.catch_up import CatchingUp
+from farspan.jobs.commands import Declare, Delete
 from farspan.jobs.declarations import Declarations
 from farspan.jobs.extension import Extensions
-from farspan.jobs.office import Office
 from farspan.jobs.protocol import CANCEL, SUBMIT, Submission
+from farspan.jobs.runner import JobRunner
 from farspan.jobs.site import Engine, Site
 from farspan.jobs.site_routes import SiteRoutes, who
-from farspan.jobs.state import Declare, Delete
 from farspan.jobs.status import status_of
 from farspan.jobs.why import Inspector, explain
 from farspan.rows.service import RowService
@@ -57,9 +57,9 @@ class JobService:
     ) -> None:
         self._host = host
         site = self._site = Site(host, rows, versions, border, engine)
-        office = Office(site)
-        admission, inspector = Admission(site, office), Inspector(site, office)
-        self._declarations = Declarations(site, office)
+        runner = JobRunner(site)
+        admission, inspector = Admission(site, runner), Inspector(site, runner)
+        self._declarations = Declarations(site, runner)
         self.sites = SiteRoutes(site)
         Extensions(site, self._ask_leader)
         CatchingUp(site)
@@ -95,7 +95,9 @@ class JobService:
         """Unfinished jobs, then finished ones, newest first. Works without a leader."""
         state = self._site.state
         jobs = [*reversed(state.open.values()), *reversed(state.closed.values())]
-        names = [job.charter.job for job in jobs if model in (None, job.charter.request.model)]
+        names = [
+            job.definition.job for job in jobs if model in (None, job.definition.request.model)
+        ]
         return list(await asyncio.gather(*map(self._status, names[:limit])))
 
     async def _status(self, name: str) -> JobStatus:
@@ -230,14 +232,14 @@ class JobService:
     def _parents(self) -> dict[str, tuple[str, int] | None]:
         """The jobs whose staged blocks must be kept, each with the version that it starts from."""
         jobs = self._site.state.open.values()
-        charters = [job.charter for job in jobs if not job.outcome or job.outcome.committed]
-        parents = {c.job: (c.model.spec.name, c.parent) if c.parent else None for c in charters}
-        copied = [job.sheltered for job in jobs if job.sheltered]
+        definitions = [job.definition for job in jobs if not job.outcome or job.outcome.committed]
+        parents = {c.job: (c.model.spec.name, c.parent) if c.parent else None for c in definitions}
+        copied = [job.copied_job for job in jobs if job.copied_job]
         copied += [version.job for version in self._site.state.wanted.values()]
         return dict.fromkeys(copied) | parents
 
     def _undecided(self) -> set[str]:
-        return {job.charter.job for job in self._site.state.undecided()}
+        return {job.definition.job for job in self._site.state.undecided()}
 
     async def _keep_swept(self) -> None:
         """Drop this node's scratch files when a job ends, and now and then for stragglers."""

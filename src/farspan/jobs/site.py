@@ -14,8 +14,10 @@ from farspan.border.service import Border
 from farspan.concurrency import Backoff, Wakeup, wait_at_most
 from farspan.errors import Forbidden, Refused, Unavailable
 from farspan.jobs.clocks import Clocks
+from farspan.jobs.commands import Command
 from farspan.jobs.protocol import Capacity, Link
-from farspan.jobs.state import Command, Delivery, Jobs, apply, topic
+from farspan.jobs.state import Delivery, Jobs, topic
+from farspan.jobs.transitions import apply
 from farspan.rows.service import RowService
 from farspan.runtime.order import Order, Progress
 from farspan.sitelog.api import Hardware
@@ -63,7 +65,7 @@ class Site:
         self._table = host.log.table("jobs", Jobs, Command, Jobs(), apply)
         self.clocks = Clocks(host)
         self.copying: defaultdict[tuple[str, int], Copying] = defaultdict(Copying)
-        self.news = Wakeup()
+        self.changed = Wakeup()
         """Fired on the leader for each change of its log, or of what it keeps in memory."""
 
     @property
@@ -116,7 +118,7 @@ class Site:
 
     async def until(self, condition: Callable[[], object], timeout_s: float | None = None) -> bool:
         """On the leader: wait until `condition` holds, and say whether it does."""
-        await wait_at_most(self.news.until(condition), timeout_s)
+        await wait_at_most(self.changed.until(condition), timeout_s)
         return bool(condition())
 
     async def call(

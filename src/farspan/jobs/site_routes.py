@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from farspan.concurrency import wait_at_most
 from farspan.errors import BadInput
 from farspan.jobs.api import Consent, Resume, SiteChange, Sites
+from farspan.jobs.commands import GiveConsent, Settle, WithdrawConsent
 from farspan.jobs.site import Site
-from farspan.jobs.state import GiveConsent, Settle, WithdrawConsent
 from farspan.transport.http import caller, json_response, read_json
 from farspan.versions.api import Loss, Settlement
 

@@ -12,9 +12,9 @@ from msgspec.structs import replace
 from farspan.disk import write_atomically
 from farspan.errors import FarspanError, Unavailable
 from farspan.jobs.api import Finding, JobStatus, Why
-from farspan.jobs.office import Office
-from farspan.jobs.part import Part
+from farspan.jobs.participant import Participant
 from farspan.jobs.protocol import INSPECT, Inspection, Link
+from farspan.jobs.runner import JobRunner
 from farspan.jobs.site import Site
 from farspan.jobs.state import MAX_RUNNING, Job
 from farspan.jobs.status import OVERDUE_S, status_of
@@ -51,17 +51,17 @@ _GOES_ON = "The job goes on by itself once that is mended, and is refused at its
 class Inspector:
     """Runs on the leader. It needs no other site to answer."""
 
-    def __init__(self, site: Site, office: Office) -> None:
+    def __init__(self, site: Site, runner: JobRunner) -> None:
         self._site = site
-        self._office = office
+        self._runner = runner
         site.serve(INSPECT, self._inspect_for)
         site.host.rpc.serve(CHECKUP, self._check_self)
 
     async def status(self, name: str) -> JobStatus:
-        office = self._office
-        office.attend()
+        runner = self._runner
+        runner.start_new_jobs()
         job = self._site.state.job(name)
-        return status_of(self._site, job, office.parts.get(name), office.chairs.get(name))
+        return status_of(self._site, job, runner.participants.get(name), runner.deciders.get(name))
 
     async def why(self, name: str) -> Why:
         site = self._site
@@ -94,11 +94,11 @@ class Inspector:
 
     async def _inspect_for(self, _peer: str, name: str) -> Inspection:
         site, started_s = self._site, time.monotonic()
-        self._office.attend()
+        self._runner.start_new_jobs()
         checkups = await self._check_nodes() if name in site.state.open else {}
-        part = self._office.parts.get(name)
+        participant = self._runner.participants.get(name)
         idle = "done" if site.state.find(name) else "has not heard of the job"
-        progress = (part and part.progress) or Progress()
+        progress = (participant and participant.progress) or Progress()
         tasks = {
             node: age_s
             for node, age_s in progress.waiting_on_nodes.items()
@@ -106,14 +106,16 @@ class Inspector:
         }
         nodes = self._troubled_nodes(checkups)
         return Inspection(
-            doing=_doing(part) if part else idle,
+            doing=_doing(participant) if participant else idle,
             busy=bool(tasks),
             recent_work_s=sum(t.compute_s + t.disk_s for t in progress.timeline[-4:]),
-            findings=[*nodes, *self._findings(site.state.job(name), part, tasks)] if part else [],
-            waiting_for=part.waiting_for() if part else {},
+            findings=[*nodes, *self._findings(site.state.job(name), participant, tasks)]
+            if participant
+            else [],
+            waiting_for=participant.waiting_for() if participant else {},
             links=site.links(),
-            unreachable=site.unreachable() if part else {},
-            relayed=site.relayed() if part else {},
+            unreachable=site.unreachable() if participant else {},
+            relayed=site.relayed() if participant else {},
             sent_bytes=sum(site.border.sent_bytes(name).values()),
             took_s=time.monotonic() - started_s,
         )
@@ -153,18 +155,22 @@ class Inspector:
                 )
                 yield Finding("node", f"{site}/{node}", cause, advice)
 
-    def _findings(self, job: Job, part: Part, tasks: dict[str, float]) -> Iterator[Finding]:
+    def _findings(
+        self, job: Job, participant: Participant, tasks: dict[str, float]
+    ) -> Iterator[Finding]:
         """`tasks` has the age of the oldest task of each node that is at work."""
         site, live = self._site.name, self._site.host.log.live()
         for node, age_s in tasks.items():
             if age_s > SLOW_TASK_S and node in live and len(tasks) < len(live) and not job.outcome:
                 cause = f"node {node} of site {site} has spent {age_s:.0f} s on one task"
                 yield Finding("node", f"{site}/{node}", cause, "Check its load, memory and disk.")
-        if trouble := part.trouble or (part.progress and part.progress.trouble):
+        if trouble := participant.trouble or (
+            participant.progress and participant.progress.trouble
+        ):
             yield Finding("error", site, f"site {site} tries again after: {trouble}", _GOES_ON)
-        if part.obstacle:
-            yield part.obstacle
-        if job.outcome is None and part.needs_bytes > job.allowances[site]:
+        if participant.obstacle:
+            yield participant.obstacle
+        if job.outcome is None and participant.needs_bytes > job.allowances[site]:
             cause = f"site {site} has used its share of the byte cap, and asks the home for more"
             yield Finding("bytes", site, cause, "The job is refused if the cap has no more room.")
 
@@ -183,11 +189,13 @@ async def _running_share() -> float:
     return ticks * TICK_S / watched_s
 
 
-def _doing(part: Part) -> str:
-    if part.doing == "computing" and part.progress:
-        phase = part.progress.phase
-        return f"computing: {phase}" + (f" {part.progress.round}" if phase == "round" else "")
-    return part.doing
+def _doing(participant: Participant) -> str:
+    if participant.doing == "computing" and participant.progress:
+        phase = participant.progress.phase
+        return f"computing: {phase}" + (
+            f" {participant.progress.round}" if phase == "round" else ""
+        )
+    return participant.doing
 
 
 def explain(

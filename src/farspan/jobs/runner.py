@@ -7,9 +7,10 @@ from collections.abc import Awaitable, Callable
 from farspan.errors import Forbidden, Unavailable
 from farspan.failpoints import failpoint
 from farspan.jobs import budget
-from farspan.jobs.chair import Chair
+from farspan.jobs.commands import Close, Follow, Reopen
+from farspan.jobs.decider import Decider
 from farspan.jobs.history_sync import HistorySync
-from farspan.jobs.part import Part
+from farspan.jobs.participant import Participant
 from farspan.jobs.protocol import (
     DELAY_US,
     DIRECT,
@@ -22,7 +23,6 @@ from farspan.jobs.protocol import (
     Timing,
 )
 from farspan.jobs.site import RETRY_S, Site
-from farspan.jobs.state import Close, Follow, Reopen
 from farspan.steady import Instant
 
 PROMPT_US = 1_000_000  # until this age, the job's submitter still waits for its answer
@@ -30,77 +30,77 @@ PROMPT_US = 1_000_000  # until this age, the job's submitter still waits for its
 logger = logging.getLogger(__name__)
 
 
-class Office:
-    """Holds a `Part` for each open job, and a `Chair` for each whose home is here."""
+class JobRunner:
+    """Holds a `Participant` for each open job, and a `Decider` for each whose home is here."""
 
     def __init__(self, site: Site) -> None:
         self._site = site
         self._history = HistorySync(site)
         self._tasks: asyncio.TaskGroup | None = None
-        self.parts: dict[str, Part] = {}
-        self.chairs: dict[str, Chair] = {}
+        self.participants: dict[str, Participant] = {}
+        self.deciders: dict[str, Decider] = {}
         site.serve(DIRECT, self._follow, last_word=True)
         site.serve(REPORT, self._hear)
         site.host.log.while_leader("jobs.run", self._run)
         site.serve(RECALL, self._recall)
 
-    def attend(self) -> None:
+    def start_new_jobs(self) -> None:
         """Start work on any job that has just opened. Raises unless this node leads."""
         site = self._site
         if self._tasks is None:
             raise Unavailable(f"node {site.host.config.node} does not lead site {site.name}")
         for name, job in site.state.open.items():
-            if name not in self.parts:
-                part = self.parts[name] = Part(site, self._history, name)
-                if job.charter.home == site.name:
-                    self.chairs[name] = Chair(site, name, part)
-                self._tasks.create_task(self._see_through(name))
-        site.news.fire()
+            if name not in self.participants:
+                participant = self.participants[name] = Participant(site, self._history, name)
+                if job.definition.home == site.name:
+                    self.deciders[name] = Decider(site, name, participant)
+                self._tasks.create_task(self._run_job(name))
+        site.changed.fire()
 
     async def _run(self) -> None:
         try:
             async with asyncio.TaskGroup() as self._tasks:
                 try:
                     while True:
-                        self.attend()
+                        self.start_new_jobs()
                         await self._site.host.log.changed()
                 finally:
                     self._tasks = None
         finally:
-            self.parts.clear()
-            self.chairs.clear()
+            self.participants.clear()
+            self.deciders.clear()
 
-    async def _see_through(self, name: str) -> None:
+    async def _run_job(self, name: str) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(_persist(name, self.parts[name].run))
-            if name in self.chairs:
-                tasks.create_task(_persist(name, self.chairs[name].run))
+            tasks.create_task(_persist(name, self.participants[name].run))
+            if name in self.deciders:
+                tasks.create_task(_persist(name, self.deciders[name].run))
         failpoint("jobs.before_close")
         await _persist(name, lambda: self._site.propose(Close(name)))
-        del self.parts[name]
-        self.chairs.pop(name, None)
+        del self.participants[name]
+        self.deciders.pop(name, None)
 
     async def _follow(self, home: str, request: tuple[Directive, Timing]) -> Answer:
         site = self._site
         directive, timing = request
-        name, heard, now_us = directive.charter.job, site.host.steady(), site.host.now_us()
-        if directive.charter.home != home:
+        name, heard, now_us = directive.definition.job, site.host.steady(), site.host.now_us()
+        if directive.definition.home != home:
             raise Forbidden(f"site {home} is not the home of job {name}")
-        self.attend()
+        self.start_new_jobs()
         job, age_us, cutoff_us = site.state.find(name), timing.age_us, None
         if job is None and directive.outcome is None:
             if (submitted := _placed(timing, heard, now_us)) is None:
                 return Answer(heard, None)
             age_us = heard.us - submitted.us
-            dataset = directive.charter.model.spec.dataset
+            dataset = directive.definition.model.spec.dataset
             cutoff_us = await self._cutoff_us(dataset, submitted, now_us - age_us)
         if job is None or job.directive(site.name) != directive:
             failpoint("jobs.before_follow")
             await site.propose(Follow(site.name, directive, age_us, now_us, cutoff_us))
             failpoint("jobs.after_follow")
-            self.attend()
-        if part := self.parts.get(name):
-            return Answer(heard, part.report())
+            self.start_new_jobs()
+        if participant := self.participants.get(name):
+            return Answer(heard, participant.report())
         outcome, sent = site.state.job(name).outcome, site.border.sent_bytes(name)
         return Answer(heard, Report(job=name, stage=Stage.ENDED, outcome=outcome, sent_bytes=sent))
 
@@ -113,20 +113,20 @@ class Office:
         return site.rows.cutoff_at(dataset, moment, wall_us)
 
     async def _hear(self, peer: str, report: Report) -> bool:
-        self.attend()
-        chair, job = self.chairs.get(report.job), self._site.state.find(report.job)
-        if not (chair and job and report.submitted_us in (0, job.charter.submitted_us)):
+        self.start_new_jobs()
+        decider, job = self.deciders.get(report.job), self._site.state.find(report.job)
+        if not (decider and job and report.submitted_us in (0, job.definition.submitted_us)):
             return False
-        chair.hear(peer, report)
+        decider.hear(peer, report)
         return True
 
     async def _recall(self, peer: str, directive: Directive) -> Directive:
-        site, charter = self._site, directive.charter
-        if charter.home != site.name:
-            raise Forbidden(f"site {site.name} is not the home of job {charter.job}")
-        allowances = budget.first_allowances(charter.cap_bytes, site.sites)
+        site, definition = self._site, directive.definition
+        if definition.home != site.name:
+            raise Forbidden(f"site {site.name} is not the home of job {definition.job}")
+        allowances = budget.first_allowances(definition.cap_bytes, site.sites)
         await site.propose(Reopen(directive, allowances))
-        return site.state.job(charter.job).directive(peer)
+        return site.state.job(definition.job).directive(peer)
 
 
 def _placed(timing: Timing, heard: Instant, now_us: int) -> Instant | None:

@@ -8,7 +8,6 @@ import contextlib
 import hashlib
 import logging
 import time
-from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -19,24 +18,26 @@ from farspan.errors import FarspanError, NotFound, NotReady, Refused, Unavailabl
 from farspan.failpoints import failpoint
 from farspan.jobs import budget, repair
 from farspan.jobs.api import Finding, Plan
+from farspan.jobs.commands import Follow, Promise, Withdraw
+from farspan.jobs.cutting import make_cut
+from farspan.jobs.decisions import deadline_outcome
 from farspan.jobs.history_sync import HistorySync
 from farspan.jobs.planning import worth_measuring
 from farspan.jobs.protocol import RECALL, REPORT, Capacity, Outcome, Report, Stage
-from farspan.jobs.ruling import deadline_outcome
 from farspan.jobs.site import RETRY_S, Site
-from farspan.jobs.state import Follow, Job, Promise, Withdraw
+from farspan.jobs.state import Job
 from farspan.runtime.order import Order, Progress
 from farspan.specs import Cut
 from farspan.versions.api import Loss, Manifest
 
-MAX_SURPRISES = 3  # unexpected errors on one leader before the job fails
+MAX_INTERNAL_ERRORS = 3  # unexpected errors on one leader before the job fails
 DEADLINE_GRACE_S = 2.0  # lets the home's own refusal, which knows more, arrive first
 MEASURE_TIMEOUT_S = 3.0
 
 logger = logging.getLogger(__name__)
 
 
-class Part:
+class Participant:
     """Works for one job until the site can forget it."""
 
     def __init__(self, site: Site, history: HistorySync, name: str) -> None:
@@ -49,8 +50,8 @@ class Part:
         self._losses: tuple[Loss, ...] = ()
         self._capacity: Capacity | None = None
         self._digest: str | None = None
-        self._objection: Outcome | None = None
-        self._surprises = 0
+        self._wanted_outcome: Outcome | None = None
+        self._internal_errors = 0
         self.exchange: Exchange | None = None
         self.needs_bytes = 0
         self.progress: Progress | None = None
@@ -58,7 +59,7 @@ class Part:
         self.obstacle: Finding | None = None  # what it needs from people before it can cut
         self._since_s = time.monotonic()
         self.trouble: str | None = None  # the error that it is trying again after
-        self.witnessed = not self._at_home or not site.peers
+        self.decision_shared = not self._at_home or not site.peers
         """Whether a second site is known to have the decision."""
 
     @property
@@ -67,18 +68,18 @@ class Part:
 
     @property
     def _at_home(self) -> bool:
-        return self._job.charter.home == self._site.name
+        return self._job.definition.home == self._site.name
 
     def report(self) -> Report:
         return Report(
             job=self._name,
-            submitted_us=self._job.charter.submitted_us,
+            submitted_us=self._job.definition.submitted_us,
             stage=self.stage,
             cut=self._cut,
             losses=self._losses,
             capacity=self._capacity,
             digest=self._digest,
-            outcome=self._job.outcome or self._objection,
+            outcome=self._job.outcome or self._wanted_outcome,
             needs_bytes=self.needs_bytes,
             sent_bytes=self._site.border.sent_bytes(self._name),
         )
@@ -93,9 +94,9 @@ class Part:
 
     async def run(self) -> None:
         """Return once the job has ended here, and its version carries its account."""
-        await race(self._keep_allowed(), self._live(), self._keep_reporting())
+        await race(self._keep_allowed(), self._run_to_end(), self._keep_reporting())
 
-    async def _live(self) -> None:
+    async def _run_to_end(self) -> None:
         site = self._site
         if self._job.outcome is None:
             await race(self._keep_working(), site.until(lambda: self._job.outcome))
@@ -114,7 +115,7 @@ class Part:
         """The submitter, the allowance and the reserve, as the border takes them."""
         job, sites = self._job, len(self._site.sites)
         allowance = job.allowances[self._site.name]
-        return job.charter.submitter, allowance, budget.reserve(sites, self._at_home)
+        return job.definition.submitter, allowance, budget.reserve(sites, self._at_home)
 
     async def _keep_allowed(self) -> None:
         """Pass each grant on to the meter, whatever the job is doing."""
@@ -126,19 +127,19 @@ class Part:
     async def _keep_reporting(self) -> None:
         """Tell the home of each change at once. It also asks now and then, in case one is lost."""
         site = self._site
-        home = self._job.charter.home
+        home = self._job.definition.home
 
         def epoch() -> int:
             return site.state.history.heard_from(home).mark.epoch  # rises if it loses the job
 
-        def news() -> object:
-            return self.stage, self._objection, self.needs_bytes, epoch()
+        def to_report() -> object:
+            return self.stage, self._wanted_outcome, self.needs_bytes, epoch()
 
         told: object = (Stage.JOINED, None, 0, epoch())
         backoff = Backoff(RETRY_S)
         while True:
-            await site.until(lambda: not self._at_home and news() != told)  # noqa: B023
-            telling = news()
+            await site.until(lambda: not self._at_home and to_report() != told)  # noqa: B023
+            telling = to_report()
             try:
                 if await site.call(home, REPORT, self.report(), self._name, backoff) is False:
                     await self._recall()
@@ -153,24 +154,26 @@ class Part:
         """The home has closed the job, or lost it. Either way, it knows how the job ends."""
         site, job = self._site, self._job
         if job.account is None:
-            ended = await site.call(job.charter.home, RECALL, job.directive(site.name), self._name)
+            ended = await site.call(
+                job.definition.home, RECALL, job.directive(site.name), self._name
+            )
             await site.propose(Follow(site.name, ended, 0, site.host.now_us()))
 
     async def _keep_working(self) -> None:
         """Work until cancelled, or until the site cannot go on and has said so."""
-        while self._objection is None:
+        while self._wanted_outcome is None:
             try:
                 await race(self._work(), self._watch_deadline())
             except Exception as error:
-                self._objection = self._judge(error)
-                if self._objection is None:
+                self._wanted_outcome = self._outcome_of(error)
+                if self._wanted_outcome is None:
                     await asyncio.sleep(RETRY_S)
         self.doing = "waiting for the home to end the job"
-        self._site.news.fire()
-        await self._site.propose(Withdraw(self._name, self._objection))
+        self._site.changed.fire()
+        await self._site.propose(Withdraw(self._name, self._wanted_outcome))
         await self._site.until(lambda: self._job.outcome)
 
-    def _judge(self, error: BaseException) -> Outcome | None:
+    def _outcome_of(self, error: BaseException) -> Outcome | None:
         """The ending that an error asks for, or None to try again."""
         while isinstance(error, BaseExceptionGroup):
             error = (error.subgroup(Refused) or error).exceptions[0]
@@ -184,15 +187,15 @@ class Part:
             named = f"site {site}" in str(error)
             return Outcome("refused", str(error) if named else f"site {site}: {error}")
         logger.error("job %s met an unexpected error", self._name, exc_info=error)
-        self._surprises += 1
-        if self._surprises < MAX_SURPRISES:
+        self._internal_errors += 1
+        if self._internal_errors < MAX_INTERNAL_ERRORS:
             return None
         # The error's text stays in this site's log, since nobody has checked what it reveals.
         node = self._site.host.config.node
         return Outcome(
             "failed",
-            f"site {site} met an internal error ({type(error).__name__}) {MAX_SURPRISES} times; "
-            f"see the log of its node {node}",
+            f"site {site} met an internal error ({type(error).__name__}) {MAX_INTERNAL_ERRORS} "
+            f"times; see the log of its node {node}",
         )
 
     async def _watch_deadline(self) -> None:
@@ -205,19 +208,18 @@ class Part:
         await site.until(lambda: self._job.outcome)
 
     async def _work(self) -> None:
-        site, charter = self._site, self._job.charter
-        if (arithmetic := site.host.log.arithmetic()) != charter.arithmetic:
+        site, definition = self._site, self._job.definition
+        if (arithmetic := site.host.log.arithmetic()) != definition.arithmetic:
             raise Refused(
                 f"site {site.name} has arithmetic {arithmetic}, and the job was submitted under "
-                f"{charter.arithmetic}; install the same release at every site, and submit again"
+                f"{definition.arithmetic}; install the same release at every site, and submit again"
             )
         exchange = self.exchange = site.border.exchange(self._name, *self._limits())
         await race(self._cut_and_compute(exchange), self._watch_bytes(exchange))
 
     async def _cut_and_compute(self, exchange: Exchange) -> None:
         site = self._site
-        cut = self._cut = await self._make_cut()
-        self._check_reloaded(cut)
+        cut = self._cut = await make_cut(site, self._job, self._note_step)
         if self._job.plan is None:
             await self._measure_links()
         self._capacity = site.capacity(cut)
@@ -230,80 +232,20 @@ class Part:
             self._tell_history(),
         )
 
-    def _check_reloaded(self, cut: Cut) -> None:
-        site = self._site
-        earliest_us = site.state.history.earliest_cutoffs_us.get(cut.dataset, 0)
-        if cut.cutoff_us < earliest_us and not self._job.promised:
-            raise Refused(
-                f"the cut of site {site.name} is from before its admin settled a loss, so it lacks "
-                "what was loaded or erased again; submit a new job that takes its present rows"
-            )
-
     async def _tell_history(self) -> None:
         """It takes a round trip, so it runs beside the computing."""
         if not self._remembered:
             await self._history.tell_all(self._name)
             self._remembered = True
-            self._site.news.fire()
+            self._site.changed.fire()
         await asyncio.Event().wait()
 
-    async def _make_cut(self) -> Cut:
-        site, charter = self._site, self._job.charter
-        request, name = charter.request, charter.model.spec.dataset
-        self._await(
-            "site",
-            f"site {charter.dataset_owner}'s declaration of dataset {name}",
-            f"If this lasts, run `farspan model create` again at site {charter.dataset_owner}.",
-        )
-        await site.until(lambda: any(dataset.name == name for dataset in site.rows.datasets()))
-        if (owner := site.rows.dataset(name).owner) != charter.dataset_owner:
-            raise Refused(
-                f"at site {site.name}, dataset {name} is the one that site {owner} declared, not "
-                f"site {charter.dataset_owner}'s; declare it again under another name"
-            )
-        for peer, delivery in site.deliveries("dataset", name).items():
-            if delivery.conflict:  # as when a restored owner added other items than it had lost
-                raise Refused(
-                    f"site {peer} rejects site {site.name}'s declaration of dataset {name} "
-                    f"({delivery.conflict}); declare it again under another name"
-                )
-        if site.name in request.keep_previous_cut:
-            return await site.rows.keep_previous_cut(name, self._name)
-        cutoff_us = self._job.cutoff_us
-        if request.cutoff_us is not None:
-            cutoff_us = request.cutoff_us
-            self._await("cutoff", "the job's cutoff time", "Wait, or submit without a cutoff.")
-            await self._until_logged(cutoff_us)
-        if label := request.wait_for_seal:
-            advice = f"Finish its load, then run `farspan rows seal {name} {label}` there."
-            self._await("seal", f"seal {label}", advice)
-            while (seal := site.rows.sealed(name, label)) is None:
-                await site.host.log.changed()
-            cutoff_us = max(cutoff_us, seal.time_us)
-        self.doing, self.obstacle = "cutting", None
-        failpoint("jobs.before_cut")
-        as_of_us = charter.submitted_us if request.cutoff_us is None else request.cutoff_us
-        cut = await site.rows.cut(name, cutoff_us, self._name, as_of_us)
-        failpoint("jobs.after_cut")
-        return cut
-
-    async def _until_logged(self, time_us: int) -> None:
-        """A cut ahead of the log would push later receipts past the next job's cutoff."""
-        site = self._site
-        while site.host.log.applied_time_us < time_us:
-            if (left_us := time_us - site.host.now_us()) >= 0:
-                await asyncio.sleep(min(left_us / 1e6, 5.0) + 0.001)
-            else:
-                await site.clocks.record()  # any entry moves the log's time
-
-    def _await(self, kind: Literal["site", "cutoff", "seal"], what: str, advice: str) -> None:
-        self.doing = f"waiting for {what}"
-        site = self._site.name
-        self.obstacle = Finding(kind, site, f"site {site} is {self.doing}", advice)
+    def _note_step(self, doing: str, obstacle: Finding | None) -> None:
+        self.doing, self.obstacle = doing, obstacle
 
     async def _measure_links(self) -> None:
         site = self._site
-        if worth_measuring(self._job.charter.estimate_bytes, len(site.sites)):
+        if worth_measuring(self._job.definition.estimate_bytes, len(site.sites)):
             self.doing = "measuring its links"
             await race(site.border.measure(self._name), asyncio.sleep(MEASURE_TIMEOUT_S))
 
@@ -317,27 +259,27 @@ class Part:
         site = self._site
         while True:
             self.needs_bytes = max(self.needs_bytes, await exchange.exhausted())
-            site.news.fire()
+            site.changed.fire()
             await site.until(lambda: self._job.allowances[site.name] >= self.needs_bytes)
             exchange.allow(self._job.allowances[site.name])
             await asyncio.sleep(0)
 
     async def _compute(self, exchange: Exchange, cut: Cut) -> None:
         """Hold the version, then go on serving the sites that still need this one's messages."""
-        site, charter, plan = self._site, self._job.charter, self._job.plan
+        site, definition, plan = self._site, self._job.definition, self._job.plan
         assert plan is not None
         order = self._order(plan, cut)
         self.doing = "comparing its history with the other sites"
         await site.until(self._history.checked)
-        if charter.parent is not None:
-            self.doing = f"copying version {charter.parent}"
-            await repair.obtain(site, charter, charter.parent)
+        if definition.parent is not None:
+            self.doing = f"copying version {definition.parent}"
+            await repair.obtain(site, definition, definition.parent)
         self.doing = "computing"
         failpoint("jobs.before_run")
         solution, blocks = await site.engine.run(order, exchange, self._note)
         manifest = Manifest(
             model=order.model,
-            version=charter.version,
+            version=definition.version,
             job=self._name,
             settings=order.settings,
             solution=solution,
@@ -345,7 +287,7 @@ class Part:
             parent=order.parent,
             warm=order.warm,
             coordinator=plan.coordinator,
-            kept_previous_cut=sorted(charter.request.keep_previous_cut),
+            kept_previous_cut=sorted(definition.request.keep_previous_cut),
             retired_sites=sorted(site.state.membership.retired()),
             timeline={site.name: self.progress.timeline if self.progress else []},
         )
@@ -362,7 +304,7 @@ class Part:
         await asyncio.Event().wait()
 
     def _order(self, plan: Plan, cut: Cut) -> Order:
-        charter, sites = self._job.charter, self._site.sites
+        definition, sites = self._job.definition, self._site.sites
         if sorted(plan.shares) != sites:
             raise Refused(
                 f"site {self._site.name} knows the sites {sites}, and the job's home knows "
@@ -373,12 +315,12 @@ class Part:
             sites=sites,
             coordinator=plan.coordinator,
             shares=[plan.shares[site] for site in sites],
-            model=charter.model.spec,
-            settings=charter.request.settings,
+            model=definition.model.spec,
+            settings=definition.request.settings,
             columns=plan.columns,
             cut=cut,
-            parent=charter.parent,
-            warm=charter.request.warm and charter.parent is not None,
+            parent=definition.parent,
+            warm=definition.request.warm and definition.parent is not None,
         )
 
     def _note(self, progress: Progress) -> None:
@@ -391,35 +333,35 @@ class Part:
         self.doing = doing
         self.trouble = self.obstacle = None
         self._since_s = time.monotonic()
-        self._site.news.fire()
+        self._site.changed.fire()
 
     async def _end(self) -> None:
-        site, charter, outcome = self._site, self._job.charter, self._job.outcome
+        site, definition, outcome = self._site, self._job.definition, self._job.outcome
         assert outcome is not None
         site.border.close(self._name)
         self.exchange = self.obstacle = None
         if outcome.committed:
             self.doing = "waiting for a second site to have the decision"
-            await site.until(lambda: self.witnessed)
+            await site.until(lambda: self.decision_shared)
             self.doing = "publishing"
-            await repair.obtain(site, charter, charter.version)
-            aged = (site.name, *charter.request.keep_previous_cut)
+            await repair.obtain(site, definition, definition.version)
+            aged = (site.name, *definition.request.keep_previous_cut)
             cutoff_us = min(outcome.cuts[each].cutoff_us for each in aged)
             await self._amend(cuts=outcome.cuts, cutoff_us=cutoff_us, losses=list(outcome.losses))
             await site.rows.keep_cut(self._name)
             failpoint("jobs.before_publish")
-            await site.versions.publish(charter.model.spec.name, charter.version)
+            await site.versions.publish(definition.model.spec.name, definition.version)
             failpoint("jobs.after_publish")
             with contextlib.suppress(NotFound):  # a wiped site may still lack the dataset
-                self._capacity = site.capacity(charter.model.spec.dataset)  # with measured links
+                self._capacity = site.capacity(definition.model.spec.dataset)  # with measured links
         else:
             await site.versions.discard(self._name)
-            self._objection = outcome
+            self._wanted_outcome = outcome
         self._reach(Stage.ENDED, "done")
         await site.rows.release(self._name)
 
     async def _amend(self, **fields: object) -> None:
-        versions, charter = self._site.versions, self._job.charter
-        manifest = versions.manifest(charter.model.spec.name, charter.version)
+        versions, definition = self._site.versions, self._job.definition
+        manifest = versions.manifest(definition.model.spec.name, definition.version)
         if manifest and manifest.job == self._name:
             await versions.amend(replace(manifest, **fields))

@@ -5,9 +5,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from farspan.jobs.chair import Chair
-from farspan.jobs.office import _placed
+from farspan.jobs.decider import Decider
 from farspan.jobs.protocol import Answer, Stage
+from farspan.jobs.runner import _placed
 from farspan.steady import Instant
 from tests.jobs.builders import SECOND_US, home_with_job, report
 
@@ -28,7 +28,7 @@ def test_calls_that_were_held_up_do_not_move_the_submission(delays_s, late_s):
         return Answer(heard, placed[-1] and report(Stage.CUT))
 
     host = SimpleNamespace(now_us=lambda: 60 * SECOND_US, steady=lambda: Instant(1, world.us))
-    news = SimpleNamespace(fire=lambda: None)
-    site = SimpleNamespace(name="a", state=log.state, call=call, host=host, news=news)
-    asyncio.run(Chair(site, "j", part=None)._tell("b", Instant(1, 0)))
+    changed = SimpleNamespace(fire=lambda: None)
+    site = SimpleNamespace(name="a", state=log.state, call=call, host=host, changed=changed)
+    asyncio.run(Decider(site, "j", participant=None)._tell("b", Instant(1, 0)))
     assert not delays_us and placed[-1] == Instant(2, int((700 + late_s) * SECOND_US))

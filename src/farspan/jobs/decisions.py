@@ -8,9 +8,10 @@ from farspan.border.api import ends_of_hop
 from farspan.errors import Refused
 from farspan.jobs import budget
 from farspan.jobs.api import Account
+from farspan.jobs.commands import Command, Decide, FixPlan, Grant, RecordAccount, Reinstate
 from farspan.jobs.planning import make_plan
 from farspan.jobs.protocol import Capacity, Outcome, Report, Stage
-from farspan.jobs.state import Command, Decide, Fix, Grant, Job, Reinstate, Tally
+from farspan.jobs.state import Job
 from farspan.specs import Cut
 
 # A link to or from the home still carries the last reports and the account itself after its count.
@@ -45,26 +46,26 @@ def deadline_outcome(job: Job, awaited: Collection[str]) -> Outcome:
     doing = f"waiting for site {', '.join(awaited)}" if awaited else "unfinished"
     return Outcome(
         "refused",
-        f"the deadline of {job.charter.request.deadline_s:g} s passed with the job {doing}. "
+        f"the deadline of {job.definition.request.deadline_s:g} s passed with the job {doing}. "
         "No job is computed without a site's rows; see `farspan status`, then submit again",
     )
 
 
-def next_ruling(
+def next_command(
     job: Job, reports: dict[str, Report], now_us: int, *, may_start: bool, awaited: Collection[str]
 ) -> Command | None:
     """The next command for the home's log, or None if it can only wait.
 
     `awaited` are the sites to name if the deadline has passed.
     """
-    name = job.charter.job
+    name = job.definition.job
     for report in reports.values():
         if report.outcome and report.outcome.committed and not job.committed:
             return Reinstate(name, report.outcome)
     if job.outcome is not None:
         if job.account or behind(job, reports, Stage.ENDED):
             return None
-        return Tally(name, _account(job, reports, now_us), _capacities(reports))
+        return RecordAccount(name, _account(job, reports, now_us), _capacities(reports))
     for _, report in sorted(reports.items()):
         if report.outcome and not report.outcome.committed:
             return Decide(name, report.outcome)
@@ -98,7 +99,7 @@ def _verdict(reports: dict[str, Report]) -> Outcome:
 
 
 def _grant(job: Job, reports: dict[str, Report]) -> Grant | None:
-    cap = job.charter.cap_bytes
+    cap = job.definition.cap_bytes
     for site, report in sorted(reports.items()):
         needs = max(report.needs_bytes, sum(report.sent_bytes.values()))
         if needs <= job.allowances[site]:
@@ -111,17 +112,19 @@ def _grant(job: Job, reports: dict[str, Report]) -> Grant | None:
                 f"{others:,}, which with the reserve would pass the job's byte cap of {cap:,}; "
                 "raise the cap, or ask for less accuracy or a lower k"
             )
-        return Grant(job.charter.job, site, allowance, budget.spendable(cap, len(job.allowances)))
+        return Grant(
+            job.definition.job, site, allowance, budget.spendable(cap, len(job.allowances))
+        )
     return None
 
 
-def _fix(job: Job, reports: dict[str, Report]) -> Fix:
+def _fix(job: Job, reports: dict[str, Report]) -> FixPlan:
     """The job is as wide as its widest cut, since a catalogue may be growing."""
-    charter, k = job.charter, job.charter.model.spec.k
+    definition, k = job.definition, job.definition.model.spec.k
     columns = max(cut.columns for cut in _cuts(reports).values())
-    estimate_bytes = charter.estimate_bytes * columns // max(1, charter.columns)
-    budget.admit(charter.cap_bytes, estimate_bytes, len(reports))
-    return Fix(charter.job, make_plan(charter.request, k, columns, _capacities(reports)))
+    estimate_bytes = definition.estimate_bytes * columns // max(1, definition.columns)
+    budget.admit(definition.cap_bytes, estimate_bytes, len(reports))
+    return FixPlan(definition.job, make_plan(definition.request, k, columns, _capacities(reports)))
 
 
 def _cuts(reports: dict[str, Report]) -> dict[str, Cut]:
@@ -133,7 +136,7 @@ def _capacities(reports: dict[str, Report]) -> dict[str, Capacity]:
 
 
 def _account(job: Job, reports: dict[str, Report], now_us: int) -> Account:
-    home = job.charter.home
+    home = job.definition.home
     links: dict[str, dict[str, int]] = {site: {} for site in sorted(reports)}
     for site, report in reports.items():
         for hop, size_bytes in report.sent_bytes.items():

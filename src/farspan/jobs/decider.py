@@ -1,4 +1,4 @@
-"""The home's conduct of a job: it keeps every site told, hears their reports, and rules."""
+"""The home's side of a job: it keeps every site told, hears their reports, and decides."""
 
 import asyncio
 import logging
@@ -6,11 +6,12 @@ import logging
 from farspan.concurrency import Backoff, race
 from farspan.errors import FarspanError, NotReady, Refused, Unavailable
 from farspan.failpoints import failpoint
-from farspan.jobs.part import MAX_SURPRISES, Part
+from farspan.jobs.commands import Command, Decide
+from farspan.jobs.decisions import behind, merged, next_command
+from farspan.jobs.participant import MAX_INTERNAL_ERRORS, Participant
 from farspan.jobs.protocol import DELAY_US, DIRECT, Directive, Outcome, Report, Stage, Timing
-from farspan.jobs.ruling import behind, merged, next_ruling
 from farspan.jobs.site import RETRY_S, Site
-from farspan.jobs.state import Command, Decide, Job
+from farspan.jobs.state import Job
 from farspan.steady import Instant
 
 FIRST_REMINDER_S = 5.0
@@ -20,13 +21,13 @@ CLOCK_CHECK_S = 0.25
 logger = logging.getLogger(__name__)
 
 
-class Chair:
+class Decider:
     """Runs on the home's leader. It keeps reports in memory only: a new leader asks again."""
 
-    def __init__(self, site: Site, name: str, part: Part) -> None:
+    def __init__(self, site: Site, name: str, participant: Participant) -> None:
         self._site = site
         self._name = name
-        self._part = part
+        self._participant = participant
         self._reports: dict[str, Report] = {}
         self._peers = sorted(self._job.allowances.keys() - {site.name})  # as at submission
 
@@ -37,8 +38,8 @@ class Chair:
     def hear(self, site: str, report: Report) -> None:
         self._reports[site] = merged(self._reports.get(site), report)
         if site != self._site.name and report.outcome and report.outcome.committed:
-            self._part.witnessed = True
-        self._site.news.fire()
+            self._participant.decision_shared = True
+        self._site.changed.fire()
 
     def joined(self, peer: str) -> bool:
         return peer in self._reports
@@ -58,29 +59,31 @@ class Chair:
         async with asyncio.TaskGroup() as tasks:
             for site in self._peers:
                 tasks.create_task(self._keep_told(site, accepted))
-            await self._rule()
+            await self._keep_deciding()
 
-    async def _rule(self) -> None:
+    async def _keep_deciding(self) -> None:
         while self._job.account is None:
-            if command := self._ruling():
-                step = type(command).__name__.lower()
+            if command := self._next_command():
+                step = str(command.__struct_config__.tag).lower()
                 failpoint(f"jobs.before_{step}")
                 await self._site.propose(command)
                 failpoint(f"jobs.after_{step}")
             else:
-                await self._site.news.wait(CLOCK_CHECK_S)
+                await self._site.changed.wait(CLOCK_CHECK_S)
 
-    def _ruling(self) -> Command | None:
+    def _next_command(self) -> Command | None:
         site, job = self._site, self._job
-        self._reports[site.name] = merged(self._reports.get(site.name), self._part.report())
+        self._reports[site.name] = merged(self._reports.get(site.name), self._participant.report())
         now_us = site.host.now_us()
         awaited = self._awaited() if now_us >= job.deadline_us else []
         may_start = site.state.may_start(site.name)
-        return next_ruling(job, self._reports, now_us, may_start=may_start, awaited=awaited)
+        return next_command(job, self._reports, now_us, may_start=may_start, awaited=awaited)
 
     def _awaited(self) -> list[str]:
         """Where one site is away every site lags, so name the unreachable ones if there are any."""
-        return sorted(self._site.unreachable() or self._part.waiting_for() or self.laggards())
+        return sorted(
+            self._site.unreachable() or self._participant.waiting_for() or self.laggards()
+        )
 
     async def _keep_told(self, peer: str, accepted: Instant) -> None:
         retired = self._site.until(lambda: peer not in self._job.allowances)
@@ -99,7 +102,7 @@ class Chair:
         A late site cuts the job's age ago, so too great an age would leave out saved rows.
         """
         site, backoff = self._site, Backoff(RETRY_S)
-        submitted, doubts, surprises = None, 0, 0
+        submitted, doubts, internal_errors = None, 0, 0
         while True:
             directive, asked_us = self._job.directive(peer), site.host.steady().us
             timing = Timing(max(0, asked_us - accepted.us), site.host.now_us(), submitted)
@@ -114,14 +117,14 @@ class Chair:
                 logger.warning(
                     "job %s: site %s did not take a directive: %s", self._name, peer, error
                 )
-                surprise = type(error) is FarspanError
-                surprises += surprise
+                internal = type(error) is FarspanError
+                internal_errors += internal
                 outcome = Outcome("refused", f"site {peer} rejects the job: {error}")
-                if directive.outcome and not (surprise or self._job.committed):
+                if directive.outcome and not (internal or self._job.committed):
                     self.hear(peer, Report(job=self._name, stage=Stage.ENDED, outcome=outcome))
                     return None
                 # It may have joined before, and then keeps its cut and version until it hears.
-                if not surprise or surprises >= MAX_SURPRISES:
+                if not internal or internal_errors >= MAX_INTERNAL_ERRORS:
                     await site.propose(Decide(self._name, outcome))
                 await backoff.wait(RETRY_S)
             else:

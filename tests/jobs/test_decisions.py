@@ -4,15 +4,15 @@ import pytest
 
 from farspan.errors import Refused
 from farspan.jobs import budget
+from farspan.jobs.commands import Decide, FixPlan, Grant, RecordAccount
+from farspan.jobs.decisions import merged, next_command
 from farspan.jobs.protocol import Outcome, Stage
-from farspan.jobs.ruling import merged, next_ruling
-from farspan.jobs.state import Decide, Fix, Grant, Tally
 from tests.jobs.builders import CAP_BYTES, SECOND_US, SITES, home_with_job, report
 
 
 def rule(job, reports, after_s=1, may_start=True):
     now_us = job.submitted_us + after_s * SECOND_US
-    return next_ruling(job, reports, now_us, may_start=may_start, awaited=["c"])
+    return next_command(job, reports, now_us, may_start=may_start, awaited=["c"])
 
 
 def everyone(stage, **fields):
@@ -25,7 +25,7 @@ def test_the_plan_waits_for_every_cut_and_takes_the_widest():
     assert rule(job, reports | {"c": report(Stage.JOINED)}) is None
     assert rule(job, reports, may_start=False) is None
     ruling = rule(job, reports | {"b": report(Stage.CUT, columns=1200)})
-    assert isinstance(ruling, Fix) and ruling.plan.columns == 1200
+    assert isinstance(ruling, FixPlan) and ruling.plan.columns == 1200
 
 
 def test_a_catalogue_that_outgrew_the_cap_refuses_the_job():
@@ -63,7 +63,7 @@ def test_the_account_waits_for_every_site():
     log.run(Decide("j", Outcome("committed")))
     assert rule(job, everyone(Stage.ENDED) | {"b": report(Stage.HELD)}) is None
     ruling = rule(job, everyone(Stage.ENDED, sent_bytes={"z": 10**6}), after_s=7)
-    assert isinstance(ruling, Tally) and ruling.account.seconds == 7
+    assert isinstance(ruling, RecordAccount) and ruling.account.seconds == 7
     assert ruling.account.wan_bytes == pytest.approx(3e6, rel=0.01)
 
 

@@ -1,0 +1,227 @@
+"""The commands of the jobs table. Each can be repeated. Tags and field names are stored."""
+
+from msgspec import Struct
+
+from farspan.jobs.api import Account, Consent, Model, Plan, SiteChange
+from farspan.jobs.history import Remembered, Told
+from farspan.jobs.membership import View
+from farspan.jobs.protocol import (
+    Capacity,
+    Directive,
+    Inventory,
+    Outcome,
+    Submission,
+    VersionName,
+)
+from farspan.jobs.state import Delivery
+from farspan.steady import Instant
+from farspan.versions.api import Loss, Settlement
+
+
+class Declare(Struct, tag=True):
+    """Add a model. Its home then sends it, and its dataset, to every site afresh."""
+
+    model: Model
+
+
+class Delete(Struct, tag=True):
+    """At the home: delete a model. Its name may be used again, but not its version numbers."""
+
+    model: Model
+
+
+class Delivered(Struct, tag=True):
+    """Note another site's answer to a declaration."""
+
+    topic: str
+    site: str
+    delivery: Delivery
+
+
+class Measured(Struct, tag=True):
+    """Remember sites' capacities, to plan from without asking them again."""
+
+    capacities: dict[str, Capacity]
+
+
+class Accept(Struct, tag=True, kw_only=True):
+    """At the home: number a job and open it."""
+
+    submission: Submission
+    dataset_owner: str
+    parent: int | None
+    cap_bytes: int
+    estimate_bytes: int
+    columns: int
+    arithmetic: str
+    allowances: dict[str, int]
+    plan: Plan | None  # kept only if there is room for the job to start
+    queue_limit: int
+    now_us: int
+    accepted: Instant | None = None
+
+
+class Follow(Struct, tag=True):
+    """Away from the home: take in a directive, joining the job if it is new."""
+
+    site: str
+    directive: Directive
+    age_us: int
+    now_us: int
+    cutoff_us: int | None = None  # counts if the job is new; at most the entry's own time
+
+
+class Reopen(Struct, tag=True):
+    """At the home: take back a job that another site has open, in order to end it everywhere."""
+
+    directive: Directive
+    allowances: dict[str, int]
+
+
+class OfferMark(Struct, tag=True):
+    """Mark this place in the log for another site, unless a mark is still on offer to it."""
+
+    peer: str
+
+
+class HearMark(Struct, tag=True):
+    """Take in how far another site has got."""
+
+    peer: str
+    told: Told
+    losses: tuple[Loss, ...]
+
+
+class CheckMark(Struct, tag=True):
+    """Compare this site's past with what another remembers. A loss refuses the open jobs."""
+
+    site: str
+    peer: str
+    remembered: Remembered
+    peers: list[str]
+
+
+class Settle(Struct, tag=True):
+    """Record the admin's word on this site's losses, so that it takes part in jobs again."""
+
+    settlement: Settlement
+    last_changes_us: dict[str, int]  # by dataset
+
+
+class GiveConsent(Struct, tag=True):
+    site: str
+    configured: list[str]
+    consent: Consent
+
+
+class WithdrawConsent(Struct, tag=True):
+    change: SiteChange
+
+
+class HearView(Struct, tag=True):
+    """Take in another site's consents, and the changes and deletions that it knows of."""
+
+    site: str
+    configured: list[str]
+    peer: str
+    view: View
+
+
+class CatchUp(Struct, tag=True):
+    """Take in another site's models and version numbers. Its datasets are here already."""
+
+    peer: str
+    inventory: Inventory
+
+
+class Fetched(Struct, tag=True):
+    """This site has the version that it wanted, or a later one."""
+
+    model: str
+    version: VersionName
+
+
+class _OnJob(Struct, tag=True):
+    job: str
+
+
+class FixPlan(_OnJob, tag="Fix"):
+    """At the home: fix the plan, once."""
+
+    plan: Plan
+
+
+class Grant(_OnJob):
+    """At the home: raise a site's allowance, if all still sum to at most `limit_bytes`."""
+
+    site: str
+    allowance_bytes: int
+    limit_bytes: int
+
+
+class KeepBlocks(_OnJob, tag="Shelter"):
+    """Keep another job's staged blocks for as long as this one is open."""
+
+    other: str
+
+
+class Promise(_OnJob):
+    """Give up the right to withdraw."""
+
+
+class Decide(_OnJob):
+    """At the home: end the job, once."""
+
+    outcome: Outcome
+
+
+class Reinstate(_OnJob):
+    """At the home: take back the decision to commit, which it lost and another site has."""
+
+    outcome: Outcome
+
+
+class Withdraw(_OnJob):
+    """End the job at this site without its home, which cannot commit it unless it promised."""
+
+    outcome: Outcome
+
+
+class RecordAccount(_OnJob, tag="Tally"):
+    """At the home: record what the job took, once."""
+
+    account: Account
+    capacities: dict[str, Capacity]
+
+
+class Close(_OnJob):
+    """Nothing is left to do for the job."""
+
+
+Command = (
+    Declare
+    | Delivered
+    | Measured
+    | Accept
+    | Follow
+    | FixPlan
+    | Grant
+    | KeepBlocks
+    | Promise
+    | Decide
+    | Withdraw
+    | RecordAccount
+    | Close
+    | Reopen
+    | Reinstate
+    | OfferMark
+    | HearMark
+    | CheckMark
+    | Settle
+    | CatchUp
+    | Fetched
+    | GiveConsent
+    | WithdrawConsent
+    | HearView
+    | Delete
+)

@@ -1,0 +1,84 @@
+"""Makes this site's cut for a job, once all that it waits for has come."""
+
+import asyncio
+from collections.abc import Callable
+from typing import Literal, TypeAlias
+
+from farspan.errors import Refused
+from farspan.failpoints import failpoint
+from farspan.jobs.api import Finding
+from farspan.jobs.protocol import Definition
+from farspan.jobs.site import Site
+from farspan.jobs.state import Job
+from farspan.specs import Cut
+
+OnStep: TypeAlias = Callable[[str, Finding | None], None]
+"""Is told what the site is doing, and what it needs from people meanwhile."""
+
+
+async def make_cut(site: Site, job: Job, on_step: OnStep) -> Cut:
+    """Gives the same cut each time."""
+    cut = await _cut_when_due(site, job, on_step)
+    earliest_us = site.state.history.earliest_cutoffs_us.get(cut.dataset, 0)
+    if cut.cutoff_us < earliest_us and not job.promised:
+        raise Refused(
+            f"the cut of site {site.name} is from before its admin settled a loss, so it lacks "
+            "what was loaded or erased again; submit a new job that takes its present rows"
+        )
+    return cut
+
+
+async def _cut_when_due(site: Site, job: Job, on_step: OnStep) -> Cut:
+    definition, request = job.definition, job.definition.request
+    name, owner = definition.model.spec.dataset, definition.dataset_owner
+
+    def waiting(kind: Literal["site", "cutoff", "seal"], what: str, advice: str) -> None:
+        cause = f"site {site.name} is waiting for {what}"
+        on_step(f"waiting for {what}", Finding(kind, site.name, cause, advice))
+
+    advice = f"If this lasts, run `farspan model create` again at site {owner}."
+    waiting("site", f"site {owner}'s declaration of dataset {name}", advice)
+    await site.until(lambda: any(dataset.name == name for dataset in site.rows.datasets()))
+    _check_same_dataset(site, definition)
+    if site.name in request.keep_previous_cut:
+        return await site.rows.keep_previous_cut(name, definition.job)
+    cutoff_us, as_of_us = job.cutoff_us, definition.submitted_us
+    if request.cutoff_us is not None:
+        cutoff_us = as_of_us = request.cutoff_us
+        waiting("cutoff", "the job's cutoff time", "Wait, or submit without a cutoff.")
+        await _until_logged(site, cutoff_us)
+    if label := request.wait_for_seal:
+        advice = f"Finish its load, then run `farspan rows seal {name} {label}` there."
+        waiting("seal", f"seal {label}", advice)
+        while (seal := site.rows.sealed(name, label)) is None:
+            await site.host.log.changed()
+        cutoff_us = max(cutoff_us, seal.time_us)
+    on_step("cutting", None)
+    failpoint("jobs.before_cut")
+    cut = await site.rows.cut(name, cutoff_us, definition.job, as_of_us)
+    failpoint("jobs.after_cut")
+    return cut
+
+
+def _check_same_dataset(site: Site, definition: Definition) -> None:
+    name = definition.model.spec.dataset
+    if (owner := site.rows.dataset(name).owner) != definition.dataset_owner:
+        raise Refused(
+            f"at site {site.name}, dataset {name} is the one that site {owner} declared, not "
+            f"site {definition.dataset_owner}'s; declare it again under another name"
+        )
+    for peer, delivery in site.deliveries("dataset", name).items():
+        if delivery.conflict:  # as when a restored owner added other items than it had lost
+            raise Refused(
+                f"site {peer} rejects site {site.name}'s declaration of dataset {name} "
+                f"({delivery.conflict}); declare it again under another name"
+            )
+
+
+async def _until_logged(site: Site, time_us: int) -> None:
+    """A cut ahead of the log would push later receipts past the next job's cutoff."""
+    while site.host.log.applied_time_us < time_us:
+        if (left_us := time_us - site.host.now_us()) >= 0:
+            await asyncio.sleep(min(left_us / 1e6, 5.0) + 0.001)
+        else:
+            await site.clocks.record()  # any entry moves the log's time

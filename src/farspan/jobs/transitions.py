@@ -1,0 +1,312 @@
+"""What each command does to the jobs table. No I/O and no clock."""
+
+import contextlib
+
+from msgspec.structs import replace
+
+from farspan.errors import Conflict, NotReady, Refused, TooLarge
+from farspan.jobs.api import Account, AgreedChange, Model
+from farspan.jobs.commands import (
+    Accept,
+    CatchUp,
+    CheckMark,
+    Close,
+    Command,
+    Decide,
+    Declare,
+    Delete,
+    Delivered,
+    Fetched,
+    FixPlan,
+    Follow,
+    GiveConsent,
+    Grant,
+    HearMark,
+    HearView,
+    KeepBlocks,
+    Measured,
+    OfferMark,
+    Promise,
+    RecordAccount,
+    Reinstate,
+    Reopen,
+    Settle,
+    Withdraw,
+    WithdrawConsent,
+)
+from farspan.jobs.protocol import (
+    Capacity,
+    Definition,
+    Inventory,
+    Outcome,
+)
+from farspan.jobs.state import Job, Jobs, topic
+from farspan.sitelog.table import Entry
+
+MAX_MODELS = 1000
+MAX_DELETED = 10_000  # names
+MAX_OPEN = 256  # with ended jobs, which stay open until every site has heard
+KEPT_JOBS = 1000  # closed jobs that a site remembers
+
+
+def apply(state: Jobs, command: Command, entry: Entry) -> None:
+    """Apply one command, or raise before changing anything."""
+    match command:
+        case Declare(model):
+            _declare(state, model)
+            state.deliveries.pop(topic("model", model.spec.name), None)
+            state.deliveries.pop(topic("dataset", model.spec.dataset), None)
+        case Delivered(key, site, delivery):
+            state.deliveries.setdefault(key, {})[site] = delivery
+        case Measured(capacities):
+            _remember(state, capacities, entry)
+        case RecordAccount(name, account, capacities) if job := state.open.get(name):
+            job.account = job.account or account
+            _remember(state, capacities, entry)
+        case FixPlan(name, plan) if job := state.open.get(name):
+            if job.outcome is None and state.may_start(job.definition.home):
+                job.plan = job.plan or plan
+        case Accept():
+            _accept(state, command, entry)
+        case Follow():
+            _follow(state, command, entry)
+        case Reopen():
+            _reopen(state, command, entry)
+        case OfferMark(peer):
+            state.history.offer(peer, entry.time_us)
+        case HearMark(peer, told, losses):
+            state.history.hear(peer, told, losses)
+        case CheckMark(site, peer, remembered, peers):
+            if state.history.check(site, peer, remembered, entry.time_us):
+                state.unasked = peers
+            for job in state.undecided():
+                job.outcome = None if job.promised else state.refusal()
+        case Settle(settlement, last_changes_us):
+            state.check_caught_up()
+            state.history.settle(replace(settlement, time_us=entry.time_us), last_changes_us)
+        case CatchUp(peer, inventory):
+            _catch_up(state, inventory)
+            state.unasked = [other for other in state.unasked if other != peer]
+        case Fetched(model, version):
+            if state.wanted.get(model) == version:
+                del state.wanted[model]
+        case GiveConsent() | HearView():
+            _change_sites(state, command, entry)
+        case WithdrawConsent(change):
+            state.membership.withdraw(change, entry.time_us)
+        case Delete(model):
+            _delete(state, model)
+        case Close(name):
+            if job := state.open.pop(name, None):
+                state.closed[name] = job
+            if len(state.closed) > KEPT_JOBS:
+                del state.closed[next(iter(state.closed))]
+        case _ if job := state.open.get(command.job):
+            _advance(job, command)
+
+
+def _remember(state: Jobs, capacities: dict[str, Capacity], entry: Entry) -> None:
+    if capacities:
+        state.capacities.update(capacities)
+        state.reported_us = entry.time_us
+
+
+def _declare(state: Jobs, model: Model) -> None:
+    name, model = model.spec.name, replace(model, home=state.membership.successor(model.home))
+    if model.first_version < state.first_versions.get(name, 1):
+        raise Conflict(f"model {name} was deleted; create it again")
+    if name not in state.models and len(state.models) >= MAX_MODELS:
+        raise TooLarge(f"model {name} would pass the limit of {MAX_MODELS} models")
+    _forget_before(state, name, model.first_version)
+    known = state.models.setdefault(name, model)
+    if known != model:
+        raise Conflict(
+            f"model {name} exists with home {known.home}, dataset {known.spec.dataset}, "
+            f"k = {known.spec.k} and {known.spec.weighting}; choose another name"
+        )
+
+
+def _delete(state: Jobs, model: Model) -> None:
+    name = model.spec.name
+    if state.models.get(name) != model:
+        return
+    state.check_caught_up()
+    for job in state.open.values():
+        if job.definition.model.spec.name == name:
+            kind, what = (NotReady, "reach every site") if job.outcome else (Conflict, "end")
+            raise kind(f"job {job.definition.job} of model {name} has yet to {what}")
+    if name not in state.first_versions and len(state.first_versions) >= MAX_DELETED:
+        raise TooLarge(f"models of {MAX_DELETED} names have been deleted, which is the limit")
+    _forget_before(state, name, max(model.first_version, state.highest_number(name)) + 1)
+
+
+def _forget_before(state: Jobs, name: str, first_version: int) -> None:
+    """Take note that the models of this name with earlier versions are deleted."""
+    if first_version > state.first_versions.get(name, 1):
+        state.first_versions[name] = first_version
+        _count(state, name, first_version - 1)
+        state.models.pop(name, None)
+        state.wanted.pop(name, None)
+        state.deliveries.pop(topic("model", name), None)
+
+
+def _change_sites(state: Jobs, command: GiveConsent | HearView, entry: Entry) -> None:
+    membership, site, configured = state.membership, command.site, command.configured
+    made = len(membership.changes)
+    if isinstance(command, GiveConsent):
+        membership.consent(site, replace(command.consent, time_us=entry.time_us), configured)
+    else:
+        membership.hear(command.peer, command.view, configured)
+        for name, first_version in command.view.first_versions.items():
+            _forget_before(state, name, first_version)
+    membership.make_agreed_changes(site, configured)
+    if new := membership.changes[made:]:
+        _follow_change(state, site, membership.members(configured), new[-1])
+
+
+def _follow_change(state: Jobs, site: str, members: list[str], agreed: AgreedChange) -> None:
+    """Move the retired sites' models, and end the jobs that were meant for the old sites."""
+    state.unasked = [other for other in members if other != site and site in members]
+    for name, model in state.models.items():
+        state.numbers[name] = state.highest_number(name)
+        state.models[name] = replace(model, home=state.membership.successor(model.home))
+    verb = "added" if agreed.change.action == "add" else "retired"
+    reason = f"site {', '.join(agreed.change.sites)} was {verb} during the job; submit a new one"
+    for job in state.open.values():
+        homeless = not {site, job.definition.home} <= set(members)
+        if homeless or job.definition.home == site or not job.promised:
+            job.outcome = job.outcome or Outcome("refused", reason)
+        if homeless:
+            job.account = job.account or Account(0.0, {})
+        job.allowances = {s: n for s, n in job.allowances.items() if s in (site, *members)}
+
+
+def _catch_up(state: Jobs, inventory: Inventory) -> None:
+    for model in inventory.models:
+        name = model.spec.name
+        _count(state, name, inventory.numbers.get(name, 0))
+        with contextlib.suppress(Conflict, TooLarge):  # the home's next declaration reports this
+            _declare(state, model)
+            if (latest := inventory.latest.get(name)) and latest.number >= model.first_version:
+                state.wanted[name] = max(latest, state.wanted.get(name, latest))
+
+
+def _count(state: Jobs, model: str, number: int) -> None:
+    state.numbers[model] = max(number, state.numbers.get(model, 0))
+
+
+def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
+    submission = command.submission
+    if state.submitted(submission):
+        return
+    if refusal := state.refusal():
+        raise Refused(refusal.reason)
+    state.check_caught_up()
+    if state.membership.sites not in (None, tuple(sorted(command.allowances))):
+        raise NotReady("the federation's sites have just changed")
+    model = state.model(submission.request.model)
+    if len(state.undecided(model.home)) >= command.queue_limit:
+        raise NotReady(
+            f"site {model.home} already has {command.queue_limit} unfinished jobs, which is its "
+            "limit; wait for one, or cancel it"
+        )
+    if len(state.open) >= MAX_OPEN:
+        raise NotReady(
+            f"site {model.home} has {MAX_OPEN} jobs whose ending some site has yet to hear, which "
+            "is the limit; `farspan status` names the site that is away"
+        )
+    number = state.numbers[model.spec.name] = state.numbers.get(model.spec.name, 0) + 1
+    definition = Definition(
+        job=submission.job,
+        model=model,
+        dataset_owner=command.dataset_owner,
+        request=submission.request,
+        submitter=submission.submitter,
+        version=number,
+        parent=command.parent,
+        submitted_us=command.now_us,
+        cap_bytes=command.cap_bytes,
+        estimate_bytes=command.estimate_bytes,
+        columns=command.columns,
+        arithmetic=command.arithmetic,
+    )
+    state.open[definition.job] = Job(
+        definition=definition,
+        submitted_us=command.now_us,
+        cutoff_us=entry.time_us,
+        allowances=command.allowances,
+        accepted=command.accepted,
+        plan=command.plan if state.may_start(model.home) else None,
+    )
+
+
+def _follow(state: Jobs, command: Follow, entry: Entry) -> None:
+    directive, definition = command.directive, command.directive.definition
+    job = state.find(definition.job)
+    if job is None:
+        _check_number_is_free(state, definition)
+        _declare(state, definition.model)
+        _count(state, definition.model.spec.name, definition.version)
+        job = state.open[definition.job] = Job(
+            definition=definition,
+            submitted_us=command.now_us - command.age_us,
+            cutoff_us=min(command.cutoff_us or entry.time_us, entry.time_us),
+            allowances={},
+            outcome=state.refusal(),
+        )
+    elif job.definition != definition:
+        raise Conflict(
+            f"job id {definition.job} is taken by a job of model {job.definition.model.spec.name}"
+        )
+    allowance = job.allowances.get(command.site, 0)
+    job.allowances[command.site] = max(allowance, directive.allowance_bytes)
+    job.plan = job.plan or directive.plan
+    if not job.committed:
+        job.outcome = directive.outcome or job.outcome
+    job.account = job.account or directive.account
+
+
+def _check_number_is_free(state: Jobs, definition: Definition) -> None:
+    model = definition.model.spec.name
+    for job in (state.open | state.closed).values():
+        other = job.definition
+        if job.committed and (other.model.spec.name, other.version) == (model, definition.version):
+            raise Conflict(
+                f"version {other.version} of model {model} came from job {other.job}, which site "
+                f"{definition.home} has forgotten; run `farspan status` there"
+            )
+
+
+def _reopen(state: Jobs, command: Reopen, entry: Entry) -> None:
+    directive, definition = command.directive, command.directive.definition
+    if (job := state.find(definition.job)) and job.definition == definition:
+        return
+    if definition.job in state.open:
+        raise NotReady(f"another job with the id {definition.job} has yet to end")
+    _count(state, definition.model.spec.name, definition.version)
+    state.closed.pop(definition.job, None)
+    forgotten = f"the job's home, site {definition.home}, lost its record of it; submit a new job"
+    state.open[definition.job] = Job(
+        definition=definition,
+        submitted_us=definition.submitted_us,
+        cutoff_us=entry.time_us,
+        allowances=command.allowances,
+        outcome=directive.outcome or Outcome("refused", forgotten),
+    )
+
+
+def _advance(job: Job, command: Command) -> None:
+    match command:
+        case Grant(_, site, allowance, limit) if allowance > job.allowances[site]:
+            if sum(job.allowances.values()) - job.allowances[site] + allowance <= limit:
+                job.allowances[site] = allowance
+        case KeepBlocks(_, other):
+            job.copied_job = other
+        case Promise() if job.outcome is None:
+            job.promised = True
+        case Decide(_, outcome):
+            job.outcome = job.outcome or outcome
+        case Reinstate(_, outcome):
+            job.outcome = outcome
+        case Withdraw(_, outcome) if not job.promised:
+            job.outcome = job.outcome or outcome
