@@ -57,8 +57,33 @@ work kept at a load of 45 to 100. The times are therefore pessimistic and noisy,
 Each erasure first started a rewrite at half of its deadline. One erasure a minute would then have kept the site rewriting
 for ever. Now one that has used three quarters of its time takes along all that have used half, so the default deadline costs at most four rewrites a day.
 
-## Counting changed rows
+## Counting changed rows (removed)
 
-The guard must tell 1 to 9 changed rows from 10, against every snapshot summarised before, including those whose rows are erased.
-Keeping a hash a row would take 56 MB a snapshot. Four tables of 512 sums take 8 KiB and fit in the site log, where the check is atomic. They can only
-undercount, which errs towards refusal.
+0.1.0 refused a snapshot that differed from an earlier one in 1 to 9 rows. A hash a row would have taken 56 MB a snapshot, so it kept
+four tables of 512 sums, in 8 KiB of the site log, which could only undercount. It refused ordinary quiet nights, and noise replaced it.
+
+## When both copies are lost
+
+A retry used to find its receipt and store nothing, so the dataset stayed blocked for good.
+
+| option | outcome |
+| --- | --- |
+| Drop the lost file | Older versions show through, erased ones included, and a version silently lacks rows. Rejected. |
+| Rewrite a batch's own file when its bytes come again | Built. The receipt has the digest. It first matched by id only; a loader that sent everything under new ids then stayed blocked, so it matches by content. |
+| Patch only the lost range of a merged file | Needs a file for each batch and lost range, and sums would count twice. Rejected on paper. |
+| Hold the resent batches, and swap them for every merged file of their period | Built. It is exact, since they get their old stamps. It is not offered after a finished erasure, whose rows it would put back on disk. |
+| A full load | Built. It needs no old file, so it always works. |
+
+## Full disks
+
+An erasure is a batch and a log entry, and both need room. A floor on free space would not hold against other programs, so each node
+keeps an allocated file and deletes it when an erasure finds the disk full. On three full 24 MB tmpfs mounts, a seal failed and
+three erasures were accepted in 0.1 s. Their rewrite ran once there was room: it needs up to a whole copy, which no reserve can hold.
+
+## Windows
+
+A day in each record would need a rewrite to drop it, and sums across days could never be folded. So days have separate files, and a
+shard adds them up. That makes `replace` mean "this day's part", which is also what reloading a day needs.
+
+Ending the window at the newest day loaded would let one mistyped year delete everything, and a quiet site keep old days for ever.
+So a job's submission time ends it, which is the same at every site. Deleting waits for a majority of the site's clocks.
