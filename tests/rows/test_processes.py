@@ -2,15 +2,20 @@
 
 import itertools
 import json
+import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
+from functools import partial
 
 import numpy as np
 import pytest
 
+from farspan import Client
 from farspan.cli import main
 from farspan.client.connection import Connection, url
 from farspan.client.rows import RowsClient
 from farspan.failpoints import Trap
+from farspan.jobs.api import JobRequest
 from farspan.rows.api import Receipt
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
@@ -22,14 +27,16 @@ def site(tmp_path):
         yield federation
 
 
-def test_the_commands(site, tmp_path, capsys):
-    def run(*words, code=0):
-        with pytest.raises(SystemExit) as ended:
-            main([*map(str, words), "--profile", str(site.profile("a"))])
-        printed = capsys.readouterr()
-        assert ended.value.code == code, printed
-        return printed.out + printed.err
+def command(profile, capsys, *words, code=0):
+    with pytest.raises(SystemExit) as ended:
+        main([*map(str, words), "--profile", str(profile)])
+    printed = capsys.readouterr()
+    assert ended.value.code == code, printed
+    return printed.out + printed.err
 
+
+def test_the_commands(site, tmp_path, capsys):
+    run = partial(command, site.profile("a"), capsys)
     items = tmp_path / "items.txt"
     items.write_bytes("\ufeff007\r\nNA\r\n".encode())
     assert "2 columns (named items)" in run("dataset", "create", "d", "--items", items)
@@ -91,3 +98,45 @@ def test_a_loader_leaves_a_node_that_died_without_hanging_up(site, entries):
         finally:
             site.kill("a")
     assert receipt.entries == entries
+
+
+def test_a_window_a_full_load_and_a_deletion_through_the_commands(tmp_path, capsys):
+    with Federation(tmp_path / "federation", sites=["a", "b"], wan=None, policy="open") as sites:
+        day_s, rng = 86_400, np.random.default_rng(0)
+        noon_s = day_s / 2 - time.time() % day_s
+        today = datetime.fromtimestamp(time.time() + noon_s, UTC).date()
+
+        def run(*words, at="a", code=0):
+            return command(sites.profile(at), capsys, *words, code=code)
+
+        def ingest(at, users, age, *options):
+            lines = [f"{user},{item},{rng.integers(1, 9)}" for user in users for item in range(6)]
+            (path := tmp_path / "plays.csv").write_text("\n".join(["user,item,value", *lines]))
+            run("ingest", "d", path, "--day", today - timedelta(age), *options, at=at)
+
+        def rows_on_night(night):
+            for name in sites.sites:
+                sites.skew_clock(name, offset_s=noon_s + night * day_s)
+            client = Client(sites.connect("a"))
+            job = client.jobs.submit(JobRequest(model="m")).job
+            return client.model("m", client.jobs.wait(job, 120).version).n_samples_
+
+        assert "window of 2 days" in run(
+            "dataset", "create", "d", "--columns", 6, "--window-days", 2
+        )
+        run("model", "create", "m", "--dataset", "d", "-k", 2)
+        ingest("a", range(500), 3)
+        ingest("a", range(30), 2)
+        ingest("a", range(20, 40), 0)
+        ingest("b", range(50), 1)
+        assert "--day" in run("ingest", "d", tmp_path / "plays.csv", code=2)
+        assert rows_on_night(0) == 40 + 50
+        ingest("b", range(10), 1, "--full")
+        assert rows_on_night(1) == 20 + 10
+
+        assert "--yes" in run("dataset", "delete", "d", code=2)
+        assert "model m" in run("dataset", "delete", "d", "--yes", code=2)
+        run("model", "delete", "m", "--yes")
+        run("dataset", "delete", "d", "--yes")
+        run("dataset", "create", "d", "--columns", 3)
+        assert json.loads(run("dataset", "show", "d", "--json", at="b"))["batches"] == 0

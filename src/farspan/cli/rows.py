@@ -77,6 +77,19 @@ def extend(
     show(dataset, as_json, _describe(dataset))
 
 
+@datasets.command()
+def delete(
+    name: str,
+    yes: Annotated[bool, typer.Option("--yes", help="Accept that every site's rows go.")] = False,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """At its owner: delete a dataset that no model uses, and its rows at every site."""
+    if not yes:
+        raise BadInput(f"every site would lose its rows of {name} for good; if so, pass --yes")
+    show(_client(profile).delete_dataset(name), as_json, f"deleted dataset {name}")
+
+
 @datasets.command("list")
 def list_datasets(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
     """List the datasets that this site knows."""

@@ -90,6 +90,10 @@ class RowsClient:
                 if self.dataset(name) == before:  # else another loader was quicker
                     raise
 
+    def delete_dataset(self, name: str) -> Dataset:
+        """Delete a dataset that no model uses, with every site's rows. For its owner's admin."""
+        return self._connection.call("DELETE", url("datasets", name), Dataset)
+
     def dataset(self, name: str) -> Dataset:
         return self._connection.call("GET", url("datasets", name), Dataset, hedge=True)
 

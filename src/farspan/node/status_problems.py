@@ -105,7 +105,8 @@ def _of_data(status: SiteStatus) -> Iterator[Problem]:
     for subject, unreadable, short in stores:
         if unreadable:
             cause = f"part of {subject} has no copy on a node that is up"
-            yield Problem("critical", subject, cause, "Start the nodes that are down.")
+            advice = "Start the nodes that are down. For lost rows, see `farspan dataset show`."
+            yield Problem("critical", subject, cause, advice)
         elif short:
             cause = f"part of {subject} has only one copy on nodes that are up"
             advice = "The site copies it again by itself. Stop no other node until then."

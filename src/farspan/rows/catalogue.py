@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from farspan.codec import exact
 from farspan.errors import BadInput, Conflict, Forbidden, NotFound, TooLarge
 from farspan.rows.api import MAX_ITEM_BYTES, MAX_ITEMS, Dataset, Items
-from farspan.rows.commands import Declare, Yield, check_generation, check_window
+from farspan.rows.commands.datasets import Declare, Yield, check_generation, check_window
 from farspan.rows.pages import Bytes
 from farspan.rows.resending import restore
 from farspan.rows.segment import digest_of, hash_keys

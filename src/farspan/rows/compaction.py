@@ -14,7 +14,7 @@ from farspan.concurrency import together
 from farspan.errors import NotFound, Refused, Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows import losses, retention, segment
-from farspan.rows.commands import Drop, Forget, Swap
+from farspan.rows.commands.upkeep import Drop, Forget, Swap
 from farspan.rows.expiry import Expiry
 from farspan.rows.records import SLOTS
 from farspan.rows.shards import Shards, overlapping, split, stored_bytes

@@ -8,7 +8,7 @@ from farspan.failpoints import failpoint
 from farspan.rows import losses, pages, segment
 from farspan.rows.api import Dataset, Receipt
 from farspan.rows.batch import MAX_BATCH_BYTES, Batch
-from farspan.rows.commands import Record
+from farspan.rows.commands.batches import Record
 from farspan.rows.expiry import day_of
 from farspan.rows.resending import take_again
 from farspan.rows.segment import Built

@@ -8,7 +8,7 @@ import time
 from farspan.config import COPIES
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows.commands import Recopied
+from farspan.rows.commands.upkeep import Recopied
 from farspan.rows.state import File
 from farspan.rows.store import CALL_TIMEOUT_S, Store, Whole
 from farspan.rows.timing import Timing

@@ -6,7 +6,8 @@ from contextlib import suppress
 from farspan.config import COPIES
 from farspan.errors import Unavailable
 from farspan.rows import losses
-from farspan.rows.commands import Recopied, Resent
+from farspan.rows.commands.batches import Resent
+from farspan.rows.commands.upkeep import Recopied
 from farspan.rows.pages import Bytes
 from farspan.rows.store import Store
 

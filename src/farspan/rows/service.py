@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from farspan.config import COPIES
 from farspan.errors import NotFound, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import commands, losses, retention, segment
+from farspan.rows import losses, retention, segment
 from farspan.rows.api import (
     ERASE_WITHIN_S,
     BlockingRow,
@@ -22,6 +22,9 @@ from farspan.rows.api import (
 )
 from farspan.rows.batch import Batch
 from farspan.rows.catalogue import Catalogues
+from farspan.rows.commands.batches import SetSeal
+from farspan.rows.commands.cuts import Keep, NoteBlocking, Pin, Release, SetQuarantine
+from farspan.rows.commands.datasets import Delete, Transfer
 from farspan.rows.compaction import Compactor
 from farspan.rows.expiry import day_of
 from farspan.rows.intake import Intake
@@ -70,7 +73,7 @@ class RowService:
     async def delete(self, name: str, first_generation: int) -> None:
         """Drop this site's rows and declaration of a dataset, if it is of an earlier generation."""
         await self.store.reserves.release_where_full()
-        await self.store.table.propose(commands.Delete(name, first_generation))
+        await self.store.table.propose(Delete(name, first_generation))
 
     def first_generations(self) -> dict[str, int]:
         """Of the names whose datasets were deleted. They only grow."""
@@ -78,7 +81,7 @@ class RowService:
 
     async def transfer(self, owner: str, heir: str) -> None:
         """Give all of one site's datasets to another."""
-        await self.store.table.propose(commands.Transfer(owner, heir))
+        await self.store.table.propose(Transfer(owner, heir))
 
     async def put(
         self,
@@ -97,7 +100,7 @@ class RowService:
 
     async def seal(self, dataset: str, label: str) -> Seal:
         """Say that a load is complete. Sealing a label again changes nothing."""
-        time_us = await self.store.table.propose(commands.SetSeal(dataset, label), int)
+        time_us = await self.store.table.propose(SetSeal(dataset, label), int)
         return Seal(dataset, label, time_us)
 
     def sealed(self, dataset: str, label: str) -> Seal | None:
@@ -116,7 +119,7 @@ class RowService:
         A window ends on the day of `as_of_us`, which should be the same at every site.
         """
         today = day_of(self.host.now_us() if as_of_us is None else as_of_us)
-        return await self._pin(commands.Pin(job, dataset, cutoff_us, False, today))
+        return await self._pin(Pin(job, dataset, cutoff_us, False, today))
 
     def cutoff_at(self, dataset: str, moment: Moment, wall_us: int) -> int:
         """A cutoff, near `wall_us`, for all that was acknowledged before a moment.
@@ -128,11 +131,11 @@ class RowService:
 
     async def keep_previous_cut(self, dataset: str, job: str) -> Cut:
         """Like `cut`, with the latest cut of a job that committed."""
-        return await self._pin(commands.Pin(job, dataset, None, keep_previous=True))
+        return await self._pin(Pin(job, dataset, None, keep_previous=True))
 
     async def keep_cut(self, job: str) -> None:
         """Make the cut of a job that has committed the previous one. Call it before `release`."""
-        await self.store.table.propose(commands.Keep(job))
+        await self.store.table.propose(Keep(job))
 
     def last_change_us(self, dataset: str) -> int:
         """The earliest cutoff that takes in every receipt and quarantine so far."""
@@ -148,7 +151,7 @@ class RowService:
         return list(self.store.state.pins)
 
     async def release(self, job: str) -> None:
-        await self.store.table.propose(commands.Release(job))
+        await self.store.table.propose(Release(job))
 
     def size_bound(self, cut: Cut | str) -> tuple[int, int]:
         """Upper bounds on the rows and entries of a cut, or of a dataset as it is now.
@@ -168,7 +171,7 @@ class RowService:
     async def note_blocking_row(self, job: str, cut: Cut, key_hash: int, reason: str) -> None:
         """Let this site's operator, and nobody else, find the row that stopped a job."""
         row = BlockingRow(job, cut.dataset, f"{int(key_hash):016x}", reason, 0)
-        await self.store.table.propose(commands.NoteBlocking(row))
+        await self.store.table.propose(NoteBlocking(row))
 
     async def blocking_rows(self, dataset: str) -> list[BlockingRow]:
         """The rows that lately stopped jobs, with their keys."""
@@ -187,7 +190,7 @@ class RowService:
         await self.host.log.sync()
         if not request.lift and await self._shards.key_of(dataset, key_hash) is None:
             raise NotFound(f"dataset {dataset} has no row with that key at this site")
-        change = commands.SetQuarantine(
+        change = SetQuarantine(
             dataset, f"{key_hash:016x}", by, request.reason, request.lift, self.host.steady()
         )
         return await self.store.table.propose(change, Quarantine)
@@ -232,7 +235,7 @@ class RowService:
             unreadable_days=sorted(filter(None, {ledger.segments[file].day for file in lost})),
         )
 
-    async def _pin(self, pin: commands.Pin) -> Cut:
+    async def _pin(self, pin: Pin) -> Cut:
         failpoint("rows.before_cut")
         cut = await self.store.table.propose(pin, Cut)
         failpoint("rows.after_cut")

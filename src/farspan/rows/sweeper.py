@@ -12,7 +12,7 @@ from farspan.concurrency import race
 from farspan.disk import sync_path
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows.commands import EndEpoch, Mark, Swept
+from farspan.rows.commands.upkeep import EndEpoch, Mark, Swept
 from farspan.rows.pages import unknown_format
 from farspan.rows.state import epoch_of
 from farspan.rows.store import COPY_PATTERN, Store, Whole

@@ -1,0 +1,37 @@
+"""The changes to the row service's table. Each is deterministic, and safe to apply twice."""
+
+from typing import Any
+
+from farspan.rows.commands.batches import Record, Resent, SetSeal
+from farspan.rows.commands.cuts import Keep, NoteBlocking, Pin, Release, SetQuarantine, Summarise
+from farspan.rows.commands.datasets import Declare, Delete, Transfer, Yield
+from farspan.rows.commands.upkeep import Drop, EndEpoch, Forget, Mark, Recopied, Swap, Swept
+from farspan.rows.state import State
+from farspan.sitelog.table import Entry
+
+Command = (
+    Declare
+    | Yield
+    | Delete
+    | Transfer
+    | Record
+    | Resent
+    | SetSeal
+    | Pin
+    | Keep
+    | Release
+    | Summarise
+    | NoteBlocking
+    | SetQuarantine
+    | Forget
+    | Drop
+    | Swap
+    | Mark
+    | Recopied
+    | EndEpoch
+    | Swept
+)
+
+
+def apply(state: State, command: Command, entry: Entry) -> Any:
+    return command.apply(state, entry)

@@ -1,0 +1,129 @@
+"""Compaction, repair and sweeping."""
+
+from datetime import date
+
+from msgspec import field
+
+from farspan.errors import Unavailable
+from farspan.rows import retention
+from farspan.rows.commands.base import Change, add_file, check_fresh
+from farspan.rows.state import File, Segment, State
+from farspan.sitelog.table import Entry
+
+KEPT_PURGES = 1000  # finished ones
+
+
+class Forget(Change):
+    """Give up history, so that compaction may fold it."""
+
+    dataset: str
+    horizon_us: int
+    erased_us: int
+
+    def apply(self, state: State, entry: Entry) -> None:
+        ledger = state.ledger(self.dataset)
+        ledger.erased_us = max(ledger.erased_us, self.erased_us)
+        ledger.horizon_us = max(ledger.horizon_us, self.horizon_us, self.erased_us)
+        if ledger.previous and ledger.previous.cutoff_us < ledger.erased_us:
+            ledger.previous = None
+
+
+class Drop(Change):
+    """Drop the days up to `expired`, and the segments that no readable cut needs."""
+
+    dataset: str
+    expired: date | None = None
+
+    def apply(self, state: State, entry: Entry) -> None:
+        ledger = state.ledger(self.dataset)
+        if self.expired:
+            ledger.expired = max(self.expired, ledger.expired or self.expired)
+            days = {day for day in ledger.days() if day and day <= self.expired}
+            state.drop(ledger, [file for file, s in ledger.segments.items() if s.day in days])
+        if ledger.previous and ledger.has_expired(ledger.previous.first_day):
+            ledger.previous = None
+        state.drop(ledger, retention.unused(state, ledger))
+        ledger.full_loads = retention.unfinished(ledger)
+
+
+class Swap(Change):
+    """One step of compaction: `outputs` take over the slots of `inputs` that are below `stop`."""
+
+    dataset: str
+    steps: int = field(name="generation")  # the ledger's, when this one was planned
+    inputs: list[str]
+    stop: int
+    outputs: list[tuple[File, Segment]]
+    compacted: tuple[int, int] | None  # on the last step of a full compaction
+    generation: int = field(default=0, name="dataset_generation")
+
+    def apply(self, state: State, entry: Entry) -> None:
+        ledger = state.ledger(self.dataset)
+        if (ledger.steps, ledger.dataset.generation) != (self.steps, self.generation):
+            raise Unavailable(f"another compaction of dataset {self.dataset} came first")
+        for file, _ in self.outputs:
+            check_fresh(state, file)
+        ledger.steps += 1
+        for name in self.inputs:
+            segment = ledger.segments[name]
+            segment.start = max(segment.start, self.stop)
+            if segment.start >= segment.stop:
+                del ledger.segments[name], state.files[name]
+        for file, segment in self.outputs:
+            ledger.segments[add_file(state, file)] = segment
+        if self.compacted:
+            ledger.compacted = self.compacted
+            while ledger.resent:  # nothing is lost any more, and they may hold erased rows
+                del state.files[ledger.resent.popitem()[1]]
+            for purge in ledger.purges.values():
+                if not purge.rewritten_index and purge.time_us <= self.compacted[1]:
+                    purge.rewritten_index, purge.rewritten_epoch = entry.index, state.epoch
+            finished = [name for name, purge in ledger.purges.items() if purge.rewritten_index]
+            for name in finished[:-KEPT_PURGES]:
+                del ledger.purges[name]
+
+
+class Mark(Change):
+    """A node's finding about its own copies, which are given as {file id: copy}."""
+
+    node: str
+    copies: dict[str, str]
+    damaged: bool
+
+    def apply(self, state: State, entry: Entry) -> None:
+        for name, copy in self.copies.items():
+            file = state.files.get(name)
+            if file and file.copies.get(self.node) == copy:
+                others = [node for node in file.damaged if node != self.node]
+                file.damaged = [*others, self.node] if self.damaged else others
+
+
+class Recopied(Change):
+    """Replace a file's copies with two that were just verified, unless they changed meanwhile."""
+
+    file: str
+    before: dict[str, str]
+    after: dict[str, str]
+
+    def apply(self, state: State, entry: Entry) -> None:
+        file = state.files.get(self.file)
+        new = set(self.after.values()) - set(self.before.values())
+        if file and file.copies == self.before and not any(map(state.expired, new)):
+            file.copies, file.damaged = self.after, []
+
+
+class EndEpoch(Change):
+    epoch: int
+
+    def apply(self, state: State, entry: Entry) -> None:
+        state.epoch = max(state.epoch, self.epoch + 1)
+
+
+class Swept(Change):
+    """The node has deleted every file that the log had retired by `index`."""
+
+    node: str
+    index: int
+
+    def apply(self, state: State, entry: Entry) -> None:
+        state.swept[self.node] = max(self.index, state.swept.get(self.node, 0))
