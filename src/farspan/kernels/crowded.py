@@ -26,7 +26,7 @@ from farspan.kernels.jit import (
     kernel,
 )
 from farspan.kernels.narrow import SLAB, Narrow, fixed_type, unit_of
-from farspan.kernels.runs import COLUMN_BLOCK, HOP, STEP, Crowded, Order
+from farspan.kernels.runs import HOP, STEP, Crowded, Order
 from farspan.kernels.values import multiple_at, size_bytes, whole_at
 from farspan.kernels.vectors import (
     FLOAT32,
@@ -67,7 +67,7 @@ def loadings(shards: Sequence[tuple[Crowded, Narrow]], strip: int, inverse: Arra
     """The compact sum of rint(X[slab, strip].T @ z[slab] * inverse[:, None]) over all slabs."""
     table = np.array([_line(shard, shard.by_column, z) for shard, z in shards])
     width, like = int(shards[0][0].shape[2]), shards[0][1].values
-    block, m, fixed = min(width, COLUMN_BLOCK), like.shape[1], fixed_type(like)
+    block, m, fixed = min(width, SLAB), like.shape[1], fixed_type(like)
     sizes, payload, end = np.empty(len(inverse), np.uint8), compact.room(len(inverse), m, fixed), 0
     for low in range(0, len(inverse), block):
         own = inverse[low : low + block]

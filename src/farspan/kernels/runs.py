@@ -17,7 +17,6 @@ from farspan.kernels.values import Values
 from farspan.kernels.vectors import item_bytes, prefetch_to_l2
 
 HOP, STEP = 255, 4
-COLUMN_BLOCK = 2048  # items whose sums stay in the near caches while all shards add to them
 _LEAST_FILL, _LEAST_RUN = 0.002, 4
 
 
@@ -32,7 +31,7 @@ class Crowded(NamedTuple):
     shape: Array  # rows, columns, strip width, the longest run, `Values.largest`
     unit: Array  # (1,) float64, by which all values are multiplied
     by_row: Order  # in blocks of SLAB rows
-    by_column: Order  # in blocks of COLUMN_BLOCK columns, or in strips if those are narrower
+    by_column: Order  # in blocks of SLAB columns, or in strips if those are narrower
 
     @classmethod
     def of(cls, arrays: Sequence[Array]) -> "Crowded":
@@ -64,7 +63,7 @@ def lay_out(shape: Array, indptr: Array, indices: Array, shrunk: Values) -> list
         own_values = np.empty(size if len(values) else 0, values.dtype)
         return Order(starts, lengths, np.empty(size, gap_type), own_values)
 
-    block = min(width, COLUMN_BLOCK)
+    block = min(width, SLAB)
     orders = room(columns, rows, SLAB), room(rows, columns, block)
     scratch = np.empty((3, SLAB), np.int64), np.empty((2, SLAB), np.int32)
     csr = indptr, indices, frozen(values)
