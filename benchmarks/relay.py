@@ -39,7 +39,7 @@ def parse_options():
 
 
 def run(federation, jobs, fail=None, after_s=0.0):
-    """Returns the job's seconds, the links' bytes, the meter's bytes and the blocks' digests."""
+    """Returns the job's seconds, the links' bytes, the meter's bytes and the result's digests."""
     before = settled_bytes(federation)
     if fail and not after_s:
         fail()
@@ -83,6 +83,7 @@ def main():
                 seconds, carried, metered, found = run(federation, jobs, fail, after_s)
                 ratios.append(seconds / usual_s)
                 right &= found == digests and metered >= carried
+                line += "" if found == digests else " | OTHER BITS"
                 line += (
                     f" | at {after_s:4.1f} s: {ratios[-1]:.2f}x, "
                     f"bytes {carried / usual_bytes:.2f}x, meter {metered / carried - 1:+.2%}"

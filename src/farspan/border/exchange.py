@@ -154,17 +154,19 @@ class Exchange:
     async def accept(self, name: MessageName, message: Message) -> None:
         """Store what arrived. Waiting for a disk is cheaper than fetching it again."""
         self._delivered_at[name.site] = monotonic()
+        refusal = None
         while not self._closed:
             try:
                 await self._index.put(name, message)
-                self._end(name)
-                return
             except Refused as error:
-                self._end(name, error)
-                return
+                refusal = error
             except Unavailable as error:
                 logger.warning("cannot store %s of job %s: %s", name, self.job, error)
                 await asyncio.sleep(STORE_RETRY_S)
+                continue
+            self._links[name.site].received(self, name, len(message.payload))
+            self._end(name, refusal)
+            return
 
     def close(self) -> None:
         self._closed = True
@@ -177,8 +179,6 @@ class Exchange:
             self._end(name, self._closed_error())
 
     def _end(self, name: MessageName, error: FarspanError | None = None) -> None:
-        if name.site in self._links:
-            self._links[name.site].received(self, name)
         if (pending := self._pending.pop(name, None)) is not None:
             pending.error = error
             pending.ended.set()

@@ -7,6 +7,7 @@ import io
 import socket
 import struct
 from collections.abc import Callable
+from time import monotonic
 from typing import NamedTuple
 
 from farspan.border.channel import READ_BUFFER_BYTES
@@ -25,6 +26,7 @@ ACCEPTED = b"HTTP/1.1 101 Switching Protocols\r\n\r\n"
 
 HANDSHAKE_BYTES = 6 * 2**10  # an upper bound, paid first; what is not used is given back
 GOODBYE_BYTES = 64  # a TLS alert that may follow a failed attempt
+LONGEST_GUESS_S = 2.0  # of the round trip: the answer may have waited for an election
 TIMEOUT_S = 3600.0  # long, because waiting is free and trying again is not
 
 FAILURES = (OSError, EOFError, ValueError, http.client.HTTPException, FarspanError)
@@ -36,6 +38,7 @@ class Connected(NamedTuple):
     node: str
     certificate: bytes
     number: int
+    round_trip_s: float  # a first guess
     sender: Sender
     reader: asyncio.StreamReader
     writer: asyncio.StreamWriter
@@ -98,12 +101,16 @@ class Handshake:
             who = self._identity.caller(certificate)
             if who.site != peer or "peer" not in who.roles:
                 raise Unavailable(f"{who.name} of site {who.site} answered")
+            asked_at = monotonic()
             writer.write(upgrade_request(peer, self._term, self._number, self._sender.via))
             while (head := await _read_head(reader)) == WAITING:
                 self.on_waiting()
             if head == ACCEPTED:
                 on_failure.pop_all()
-                return Connected(who.name, certificate, self._number, self._sender, reader, writer)
+                trip_s = min(monotonic() - asked_at, LONGEST_GUESS_S)
+                return Connected(
+                    who.name, certificate, self._number, trip_s, self._sender, reader, writer
+                )
             status, _, rest = head.partition(b"\r\n")
             headers = http.client.parse_headers(io.BytesIO(rest))
             size = min(int(headers.get("Content-Length", 0)), HANDSHAKE_BYTES)

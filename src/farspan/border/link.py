@@ -9,7 +9,6 @@ import itertools
 import logging
 import math
 import statistics
-from collections import Counter
 from collections.abc import Callable, Mapping
 from time import monotonic
 from typing import cast
@@ -18,6 +17,7 @@ import msgspec
 
 from farspan.border.api import LinkState, Purpose
 from farspan.border.channel import Rate
+from farspan.border.dealing import Dealer
 from farspan.border.demand import Demand
 from farspan.border.dial import Dialler
 from farspan.border.frames import decode
@@ -74,7 +74,7 @@ class Link:
         self._numbers = itertools.count()
         self._connections: dict[str | None, Requester] = {}  # by relay; None is the direct one
         self._dropped: list[int] = []  # connections whose end the other site may not know of
-        self._turns: Counter[tuple[str, int]] = Counter()  # requests dealt, by kind and round
+        self._dealer = Dealer()
         self._undealt = False  # whether some wanted message may be asked for on no connection
         self._gather_until = 0.0
         self._gateway: str | None = None  # the best guess
@@ -159,12 +159,15 @@ class Link:
             self.wake()
         names[name] = None
         self._demand.moved_at = monotonic()
-        if usable := self._usable():
-            self._ask(usable[self._next_turn(name) % len(usable)], receiver, name)
+        if direct := self._direct():
+            self._ask(direct, receiver, name)
+        elif ways := {each: each.round_trip_s for each in self._usable()}:
+            self._ask(self._dealer.choose(name, ways, self._usual_bytes_per_s()), receiver, name)
         else:
             self._undealt = True
 
-    def received(self, receiver: Receiver, name: MessageName) -> None:
+    def received(self, receiver: Receiver, name: MessageName, size_bytes: int) -> None:
+        self._dealer.note_size(name, size_bytes)
         self._demand.wanted.get(receiver, {}).pop(name, None)
         self._demand.moved_at = monotonic()
 
@@ -173,7 +176,7 @@ class Link:
             for connection in self._connections.values():
                 connection.forget(receiver)
         self._demand.cool(receiver.job)
-        self._turns.clear()
+        self._dealer.reset()
 
     async def run(self) -> None:
         try:
@@ -247,12 +250,15 @@ class Link:
         fast = [each for each, rate in zip(relayed, rates, strict=True) if (rate or floor) >= floor]
         return sorted(fast, key=lambda each: each.round_trip_s)
 
+    def _usual_bytes_per_s(self) -> float:
+        """The speed of the site's other links, or 0 if none is measured."""
+        others = [link.rate.bytes_per_s for link in self._links.values() if link is not self]
+        return statistics.median_high(list(filter(None, others)) or [0])
+
     def _thin_bytes_per_s(self) -> float | None:
         """The direct link's speed, if it has lately been far below that of the others."""
-        others = [link.rate.bytes_per_s for link in self._links.values() if link is not self]
-        usual = statistics.median_high(list(filter(None, others)) or [0])
         lately = self.rate.sustained_bytes_per_s
-        return lately if lately and lately < THIN_SHARE * usual else None
+        return lately if lately and lately < THIN_SHARE * self._usual_bytes_per_s() else None
 
     def _silent_gateway(self) -> str | None:
         """The gateway, if the direct connection to it is open but no longer answers."""
@@ -300,28 +306,25 @@ class Link:
     def _deal(self, newcomer: Requester | None = None) -> None:
         """Ask for the messages that no connection has been asked for.
 
-        While relays are connecting, each that is ready takes only its share.
+        While relays are connecting, each that is ready leaves the others their share.
         """
         if not (self._undealt and (usable := self._usable())):
             return
         gathering = not self._direct() and monotonic() < self._gather_until
         pending = self._relays.pending - (newcomer is not None) if gathering else 0
-        takers: list[Requester | None] = [*usable]
+        ways: dict[Requester | int, float] = {each: each.round_trip_s for each in usable}
         if pending > 0:
-            if newcomer not in usable:
+            if newcomer is None or newcomer not in usable:
                 return
-            takers = [newcomer, *[None] * pending]
+            ways = dict.fromkeys(range(pending), newcomer.round_trip_s + GATHER_S / 4)
+            ways[newcomer] = newcomer.round_trip_s
         self._undealt = pending > 0
-        self._turns.clear()
+        self._dealer.reset()
+        bytes_per_s = self._usual_bytes_per_s()
         for receiver, names in self._demand.wanted.items():
             for name in [name for name, asked_on in names.items() if asked_on is None]:
-                if taker := takers[self._next_turn(name) % len(takers)]:
-                    self._ask(taker, receiver, name)
-
-    def _next_turn(self, name: MessageName) -> int:
-        """A round's only message of a kind, which all wait for, so takes the nearest way."""
-        self._turns[name.kind, name.round] += 1
-        return self._turns[name.kind, name.round] - 1
+                if isinstance(way := self._dealer.choose(name, ways, bytes_per_s), Requester):
+                    self._ask(way, receiver, name)
 
     def _ask(self, connection: Requester, receiver: Receiver, name: MessageName) -> None:
         self._demand.wanted[receiver][name] = connection

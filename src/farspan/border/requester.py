@@ -39,7 +39,6 @@ from farspan.transport.api import Failure
 
 PONG_BYTES = wire_bytes(Pong(2**60))
 PING_BYTES = wire_bytes(Ping()) + PONG_BYTES
-ASSUMED_ROUND_TRIP_S = 1.0
 MAX_OPEN_CALLS = 1024
 STORING_BYTES = 16 * 2**20  # past this much that waits for the disk, reading stops
 STORING_MESSAGES = 64
@@ -83,6 +82,7 @@ class Requester:
         self.must_ping = True
         self.may_ping = True  # no ping is open
         self._host = host
+        self._guessed_trip_s = found.round_trip_s
         self._certificate = found.certificate
         self._on_change = on_change
         self._tasks = Tasks(on_failure=self.close)
@@ -97,7 +97,7 @@ class Requester:
 
     @property
     def round_trip_s(self) -> float:
-        return min(self.samples).round_trip_s if self.samples else ASSUMED_ROUND_TRIP_S
+        return min(self.samples).round_trip_s if self.samples else self._guessed_trip_s
 
     def idle(self) -> bool:
         """Whether no reply is due."""
