@@ -31,7 +31,7 @@ from farspan.border.frames import (
 )
 from farspan.border.handshake import upgrade_request
 from farspan.border.messages import CROSSING_KINDS, MAX_NUMBER
-from farspan.border.store import _hashed, _read_message, read_index, write_pack
+from farspan.border.store import _hashed, _read_message, packed, read_index, write_pack
 from farspan.config import split_address
 from farspan.errors import BadInput
 from tests.border.world import ECHO, collect, names, payload, publish, world
@@ -124,7 +124,8 @@ def test_damaged_frames_give_a_clear_error_in_bounded_memory(heads, packets):
 
 def test_a_damaged_pack_gives_the_right_bytes_or_none(tmp_path):
     rng, which = random.Random(0), names("a", 3)
-    write_pack(tmp_path, [(name, _hashed(payload(name, 40))) for name in which])
+    pack = packed("j", [(name, _hashed(payload(name, 40))) for name in which])
+    write_pack(tmp_path, pack.listing, [pack.payloads])
     (path,) = tmp_path.iterdir()
     whole, found = path.read_bytes(), 0
     for _ in range(1000):

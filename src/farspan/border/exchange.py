@@ -49,6 +49,7 @@ class Exchange:
         self._on_offer = on_offer
         self._index = MessageIndex(host, store, self.job, self._on_loss)
         self._offers: dict[MessageName, frozenset[str]] = {}
+        self._audiences: dict[frozenset[str], frozenset[str]] = {}  # so that equal ones are shared
         self._pending: dict[MessageName, _Pending] = {}
         self._delivered_at: dict[str, float] = {}
         self._damaged = asyncio.Event()
@@ -76,7 +77,8 @@ class Exchange:
         if sites and (name.site != self._site or name.kind not in CROSSING_KINDS):
             raise BadInput(f"{name} may not leave site {self._site}")
         if sites:
-            self._offers[name] = self._offers.get(name, sites) | sites
+            audience = self._offers.get(name, sites) | sites
+            self._offers[name] = self._audiences.setdefault(audience, audience)
         for site in sites:
             self._on_offer(site, self.job, name)
 
@@ -106,14 +108,20 @@ class Exchange:
 
     async def read(self, name: MessageName) -> bytes:
         """The stored bytes. If no copy is intact, `Unavailable`, and `has` turns false."""
-        return (await self.read_message(name)).payload
-
-    async def read_message(self, name: MessageName) -> Message:
         self._check_open()
         message = await self._index.read(name)
         if message is None:
             raise Unavailable(f"site {self._site} has no intact copy of {name} of job {self.job}")
-        return message
+        return message.payload
+
+    async def read_messages(self, names: Sequence[MessageName]) -> list[Message | None]:
+        """Several at once, which costs one trip to the disk. None stands for a lost one."""
+        self._check_open()
+        return await self._index.read_many(names)
+
+    def size_of(self, name: MessageName) -> int | None:
+        """Known once this gateway has put or read the message."""
+        return self._index.size_of(name)
 
     def waiting_for(self) -> dict[str, float]:
         """For each site, the seconds since it delivered, if a `fetch` has waited that long."""

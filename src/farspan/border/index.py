@@ -7,10 +7,10 @@ import asyncio
 import contextlib
 import itertools
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from farspan.border.messages import MessageName
-from farspan.border.store import KEEP, NAMES, READ, Message, Pack, Store, Where
+from farspan.border.store import KEEP, NAMES, READ, Message, Store, Where, packed
 from farspan.config import COPIES
 from farspan.errors import Refused, Unavailable
 from farspan.sitelog.host import Host
@@ -20,7 +20,7 @@ COPY_BATCH_MESSAGES = 1024
 UNWRITTEN_BYTES = 32 * 2**20  # past this, `put` waits for a disk
 TURN_BYTES = 64 * 2**20  # stored before the next node takes the copies
 SPARE_DISK_BYTES = 4 * 2**30  # for the gateway's site log, rows and scratch
-GATHER_S = 0.05
+GATHER_S = 0.1
 RETRY_S = 0.5
 
 
@@ -36,7 +36,7 @@ class MessageIndex:
         self._on_loss = on_loss
         self._node = host.config.node
         self._holders: dict[MessageName, set[str]] = {}
-        self._digests: dict[MessageName, bytes] = {}
+        self._known: dict[MessageName, tuple[bytes, int]] = {}  # digest and size
         self._unwritten: dict[MessageName, Message] = {}
         self._unwritten_bytes = 0
         self._put = asyncio.Event()
@@ -71,9 +71,9 @@ class MessageIndex:
 
     async def put(self, name: MessageName, message: Message) -> None:
         """Raises `Unavailable` only if memory is full and no node's disk takes more."""
-        if await self.has(name) and name not in self._digests:
+        if await self.has(name) and name not in self._known:
             await self.read(name)
-        first = self._digests.setdefault(name, message.digest)
+        first = self._remember(name, message)
         if first != message.digest:
             raise Refused(
                 f"{name} of job {self._job} came out in two ways, as seen at site "
@@ -100,12 +100,12 @@ class MessageIndex:
         for node in self._live_holders(name):
             message = None
             if node == self._node:
-                message = await self._store.read(where)
+                (message,) = await self._store.read_many(self._job, [name])
             else:
                 with contextlib.suppress(Unavailable):
                     message = await self._host.call_while_up(node, READ, where)
             if message is not None:
-                self._digests.setdefault(name, message.digest)
+                self._remember(name, message)
                 return message
             self._holders[name].discard(node)
             self._check(name)
@@ -113,6 +113,23 @@ class MessageIndex:
             return await self.read(name)
         self._on_loss(name)
         return None
+
+    async def read_many(self, names: Sequence[MessageName]) -> list[Message | None]:
+        await self._loaded.wait()
+        found = {name: self._unwritten[name] for name in names if name in self._unwritten}
+        here = [n for n in names if n not in found and self._node in self._holders.get(n, ())]
+        for name, message in zip(here, await self._store.read_many(self._job, here), strict=True):
+            if message is not None:
+                found[name] = message
+                self._remember(name, message)
+        return [found.get(name) or await self.read(name) for name in names]
+
+    def size_of(self, name: MessageName) -> int | None:
+        return self._known[name][1] if name in self._known else None
+
+    def _remember(self, name: MessageName, message: Message) -> bytes:
+        """Returns the digest that the message had when it was first seen."""
+        return self._known.setdefault(name, (message.digest, len(message.payload)))[0]
 
     def _live_holders(self, name: MessageName) -> list[str]:
         """This node first."""
@@ -159,7 +176,11 @@ class MessageIndex:
         problem = Unavailable("no other node is up to hold a copy")
         for node in nodes:
             try:
-                await self._host.call_while_up(node, KEEP, Pack(self._job, messages))
+                if node == self._node:
+                    await self._store.keep(self._job, messages)
+                else:
+                    pack = await self._host.io(packed, self._job, messages)
+                    await self._host.call_while_up(node, KEEP, pack)
             except Unavailable as error:
                 problem = error
                 self._turn += node != self._node

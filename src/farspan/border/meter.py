@@ -5,6 +5,7 @@ import contextlib
 import secrets
 from collections import Counter
 from collections.abc import Sequence
+from time import monotonic
 from typing import NamedTuple
 
 from farspan.border import accounts
@@ -18,6 +19,7 @@ from farspan.sitelog.table import Table
 
 # A gateway that dies takes its unspent lease with it, so leases stay small beside the job.
 LEASE_SHARE = 1 / 32
+LEASE_S = 0.5  # but at speed they last this long, since each costs the keepers a sync
 MIN_LEASE_BYTES = 256 * 2**10
 MAX_LEASE_BYTES = 32 * 2**20
 RESERVE_LEASE_BYTES = 4 * 2**10
@@ -45,6 +47,8 @@ class Meter:
         self._waiting_bytes = 0  # of sends that wait for a lease
         self._blocked_bytes = 0  # of sends that wait for a higher allowance
         self._leasing: asyncio.Task[None] | None = None
+        self._last_lease = (monotonic(), 0)  # when it was asked for, and what was spent by then
+        self._paced_bytes = 0  # what `LEASE_S` takes at the recent pace
         self._changed = Wakeup()
         self._closed = False
         self._settled = False
@@ -166,7 +170,7 @@ class Meter:
         """The holding to ask for, once less than half of a lease is left."""
         needed = self._spent_bytes + self._waiting_bytes
         ahead = min(
-            max(MIN_LEASE_BYTES, int(LEASE_SHARE * needed)),
+            max(MIN_LEASE_BYTES, int(LEASE_SHARE * needed), self._paced_bytes),
             MAX_LEASE_BYTES,
             int(LEASE_SHARE * self._allowance_bytes),
             self._allowance_bytes - self._used_bytes() - self._waiting_bytes,
@@ -180,6 +184,12 @@ class Meter:
     def _top_up(self) -> None:
         idle = self._leasing is None or self._leasing.done()
         if idle and not self._settled and (wanted := self._next_lease_bytes()):
+            (asked_at, before), self._last_lease = (
+                self._last_lease,
+                (monotonic(), self._spent_bytes),
+            )
+            lasted = (monotonic() - asked_at) / LEASE_S
+            self._paced_bytes = int((self._spent_bytes - before) / max(lasted, 1 / 4))
             self._leasing = self._host.spawn(self._lease(wanted))
 
     async def _lease(self, wanted_bytes: int) -> None:

@@ -25,7 +25,7 @@ from farspan.transport.api import Failure, Method
 MAX_WANTS = 2**19
 MAX_WANTED_JOBS = 1024
 MAX_OPEN_CALL_BYTES = 2 * MAX_MESSAGE_BYTES
-BATCH_BYTES = 512 * 2**10  # one lease check and one ledger write cover this much
+BATCH_BYTES = 2**20  # one lease check and one ledger write cover this much
 BATCH_MESSAGES = 512
 GATHER_S = 0.005  # after a small batch, so that a trickle of messages does not cost a write each
 
@@ -148,17 +148,20 @@ class Responder:
     async def _next_batch(
         self, exchange: Exchange, ready: deque[tuple[MessageName, int]]
     ) -> list[Transfer]:
-        transfers: list[Transfer] = []
+        batch: list[tuple[MessageName, int]] = []
         size_bytes = 0
-        while ready and size_bytes < BATCH_BYTES and len(transfers) < BATCH_MESSAGES:
-            name, ticket = ready.popleft()
-            try:
-                message = await exchange.read_message(name)
-            except Unavailable:  # lost: the want stands until it is offered again
+        while ready and size_bytes < BATCH_BYTES and len(batch) < BATCH_MESSAGES:
+            batch.append(ready.popleft())
+            size_bytes += exchange.size_of(batch[-1][0]) or BATCH_BYTES // 8
+        transfers = []
+        messages = await exchange.read_messages([name for name, _ in batch])
+        for (name, ticket), message in zip(batch, messages, strict=True):
+            if message is None:  # lost: the want stands until it is offered again
                 self._wants.setdefault(exchange.job, {})[name] = ticket
-                continue
-            transfers.append(Transfer(Data(ticket), message, name))
-            size_bytes += len(message.payload)
+                if exchange.is_offered(name, self._peer):
+                    self.offered(exchange.job, name)
+            else:
+                transfers.append(Transfer(Data(ticket), message, name))
         return transfers
 
     def _on_call(self, call: Call, payload: bytes) -> None:

@@ -12,11 +12,12 @@ import shutil
 import struct
 import time
 from collections import OrderedDict
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeAlias
 
 import msgspec
+import numpy as np
 from msgspec import Struct
 
 from farspan.border.frames import Count, decode
@@ -52,9 +53,15 @@ class Where(Struct, frozen=True, array_like=True):
     name: MessageName
 
 
+_Listing: TypeAlias = list[tuple[MessageName, Count, bytes]]  # name, size and digest
+
+
 class Pack(Struct, frozen=True, array_like=True):
+    """Spare copies on their way to another node. An array travels without being encoded."""
+
     job: Name
-    messages: list[tuple[MessageName, Message]]
+    listing: _Listing
+    payloads: np.ndarray
 
 
 class _Place(NamedTuple):
@@ -64,10 +71,9 @@ class _Place(NamedTuple):
     digest: bytes
 
 
-_Listing = list[tuple[MessageName, Count, bytes]]
 _Index = dict[MessageName, _Place]
 
-KEEP = Method[Pack, None]("border.keep", Pack, None)
+KEEP = Method[Pack, None]("border.keep_pack", Pack, None)
 NAMES = Method[str, list[MessageName]]("border.names", Name, list[MessageName])
 READ = Method[Where, Message | None]("border.read", Where, Message | None)
 
@@ -88,23 +94,35 @@ class Store:
         self._cache: OrderedDict[Where, Message] = OrderedDict()
         self._cache_bytes = 0
         self._max_cache_bytes = min(MAX_CACHE_BYTES, CACHE_SHARE * host.config.memory_bytes)
-        host.rpc.serve(KEEP, self._keep)
+        host.rpc.serve(KEEP, self._keep_spare)
         host.rpc.serve(NAMES, self._names)
-        host.rpc.serve(READ, self.read)
+        host.rpc.serve(READ, self._read)
 
-    async def read(self, where: Where) -> Message | None:
-        """This node's copy, or None if it has no intact one."""
-        if where in self._cache:
-            return self._cache[where]
-        index = await self._index(where.job)
-        if (place := index.get(where.name)) is None:
-            return None
-        message = await self._host.io(_read_message, place)
-        if message is not None:
-            self._remember(where, message)
-        elif index.get(where.name) is place:
-            del index[where.name]
-        return message
+    async def read_many(self, job: str, names: Sequence[MessageName]) -> list[Message | None]:
+        """This node's copies. None stands for one that it does not have intact."""
+        found = {name: self._cache.get(Where(job, name)) for name in names}
+        if all(found.values()):
+            return [found[name] for name in names]
+        index = await self._index(job)
+        places = {name: index[name] for name in found if not found[name] and name in index}
+        messages = await self._host.io(lambda: [*map(_read_message, places.values())])
+        for (name, place), message in zip(places.items(), messages, strict=True):
+            found[name] = message
+            if message is not None:
+                self._remember(Where(job, name), message)
+            elif index.get(name) is place:
+                del index[name]
+        return [found[name] for name in names]
+
+    async def keep(self, job: str, messages: list[tuple[MessageName, Message]]) -> None:
+        """Store the gateway's own copies, which it will soon read."""
+        index = await self._index(job)
+        payloads = [message.payload for _, message in messages]
+        index.update(
+            await self._host.io(write_pack, self._folder / job, listing_of(messages), payloads)
+        )
+        for name, message in messages:
+            self._remember(Where(job, name), message)
 
     def _remember(self, where: Where, message: Message) -> None:
         self._forget(where)
@@ -134,24 +152,33 @@ class Store:
     async def _names(self, job: str) -> list[MessageName]:
         return list(await self._index(job))
 
-    async def _keep(self, pack: Pack) -> None:
-        index = await self._index(pack.job)
-        index.update(await self._host.io(write_pack, self._folder / pack.job, pack.messages))
-        for name, message in pack.messages:
-            self._remember(Where(pack.job, name), message)
+    async def _read(self, where: Where) -> Message | None:
+        return (await self.read_many(where.job, [where.name]))[0]
+
+    async def _keep_spare(self, pack: Pack) -> None:
+        index, folder = await self._index(pack.job), self._folder / pack.job
+        index.update(await self._host.io(write_pack, folder, pack.listing, [pack.payloads]))
 
     def _forget(self, where: Where) -> None:
         if (message := self._cache.pop(where, None)) is not None:
             self._cache_bytes -= message.memory_bytes
 
 
-def write_pack(folder: Path, messages: list[tuple[MessageName, Message]]) -> _Index:
+def listing_of(messages: list[tuple[MessageName, Message]]) -> _Listing:
+    return [(name, len(message.payload), message.digest) for name, message in messages]
+
+
+def packed(job: str, messages: list[tuple[MessageName, Message]]) -> Pack:
+    payloads = b"".join([message.payload for _, message in messages])
+    return Pack(job, listing_of(messages), np.frombuffer(payloads, np.uint8))
+
+
+def write_pack(folder: Path, listing: _Listing, payloads: Sequence[Any]) -> _Index:
     path = folder / f"{time.time_ns():020d}-{secrets.token_hex(4)}.pack"
-    listing = [(name, len(message.payload), message.digest) for name, message in messages]
     listed = _hashed(msgspec.msgpack.encode(listing))
     header = HEADER.pack(MAGIC, VERSION, len(listed.payload), listed.digest)
     failpoint("border.before_store")
-    write_atomically(path, header, listed.payload, *(message.payload for _, message in messages))
+    write_atomically(path, header, listed.payload, *payloads)
     failpoint("border.after_store")
     return _places(path, HEADER.size + len(listed.payload), listing)
 
