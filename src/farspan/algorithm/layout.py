@@ -8,7 +8,7 @@ from farspan.specs import SolverSettings
 SCOUTS = 4
 _STRIP_BYTES = 8 * 2**20
 _WIDEST_STRIP = 2**14  # that the kernels take
-_USUAL_STRIPS, _FEWEST_STRIPS = 32, 8
+_MANY_STRIPS, _USUAL_STRIPS, _FEWEST_STRIPS = 96, 32, 8
 _SMALL_JOB_VALUES = 2**23
 _EASY_EIGENPROBLEM, _MOST_BLOCKS = 1024, 8
 _WIDEST_MERGE = 3072  # all sites' summaries side by side; their Gram matrix takes 75 MB
@@ -83,6 +83,8 @@ class Layout:
     def strip_width(self) -> int:
         """Columns in a strip, a power of two."""
         fitting = min(_WIDEST_STRIP, _STRIP_BYTES // (4 * self.width))
+        if self.columns > _MANY_STRIPS * fitting:  # their calls would cost more than their memory
+            fitting = min(_WIDEST_STRIP, 2 * fitting)
         # More strips share out better, but each costs some thirty calls a round at every site.
         worth_its_calls = min(_STRIP_BYTES // (8 * self.width), self.columns // _FEWEST_STRIPS)
         widest = min(fitting, max(self.columns // _USUAL_STRIPS, worth_its_calls))

@@ -13,7 +13,7 @@ from farspan.arrays import Array
 from farspan.concurrency import both, together
 from farspan.dataflow.blocks import Block, Deferred, cached, gram_rows, mixed, parts_of, stored
 from farspan.dataflow.messages import Split
-from farspan.dataflow.parts import Parts, total
+from farspan.dataflow.parts import Parts, in_runs, total
 from farspan.dataflow.site import Arrays, Site
 from farspan.kernels import products
 from farspan.kernels.dense import rescale, weighted_sum
@@ -21,7 +21,7 @@ from farspan.kernels.products import Narrow
 from farspan.sums.strips import StripCode
 
 _AWAITED_STRIPS = 64
-_NODES_AT_ONCE = 8  # that one strip's parts are gathered from
+_VALUES_PER_CALL = 2**21  # of a product; a call costs about as much as that many
 _HEADROOM_BITS = 4  # in a sum; an uncentred column is up to sqrt(OFF_CENTRE + 1) times as long
 
 
@@ -176,6 +176,20 @@ class Rows:
 
         return total(self.site, name, self._tiles.units, term)
 
+    async def _sizes(self) -> Array:
+        """Powers of two just above each item's typical entry, and above its length: (2, D)."""
+        columns = self.columns
+
+        def of_strip(strip: int) -> Array:
+            sizes = np.array([columns.entry_size(strip), columns.length(strip)], np.float32)
+            powers: Array = np.ldexp(np.sign(sizes), np.frexp(sizes)[1])
+            return powers
+
+        def of_all() -> Array:
+            return np.hstack([of_strip(strip) for strip in range(self.layout.strips)])
+
+        return await self.site.shared.run("item sizes", lambda: self.site.compute(of_all))
+
     def reported_gram(
         self, name: str, old: Sequence[Block], new: Sequence[Block], precise: bool
     ) -> Callable[[], Awaitable[tuple[Array, float]]]:
@@ -203,7 +217,8 @@ class Rows:
         site, columns = self.site, self.columns
         integer = np.dtype(np.int64 if np.dtype(precision.dtype).kind == "f" else np.int32)
         factors = np.ones(z.width) if factors is None else factors
-        nodes = sorted(set(self.shard_holders))
+        term_bits = precision.bits + rows.bit_length() // 2  # a score is about 1 / sqrt(rows)
+        fineness = np.ldexp(1.0, [[-term_bits], [_HEADROOM_BITS - 8 * integer.itemsize]])
 
         async def round_scores(shard: int) -> Arrays:
             make = await z.part(shard)
@@ -215,35 +230,31 @@ class Rows:
         async def rounded(shard: int) -> Deferred:
             return partial(products.widen, Narrow(*await operands(shard)))
 
-        def grid(strip: int) -> Array:
-            fine = np.ldexp(columns.entry_size(strip) / np.sqrt(max(rows, 1)), -precision.bits)
-            safe = np.ldexp(columns.length(strip), _HEADROOM_BITS - 8 * integer.itemsize)
-            steps: Array = np.ldexp(1.0, np.frexp(np.maximum(fine, safe))[1]) * (safe > 0)
+        def grid(strip: int, sizes: Array) -> Array:
+            steps: Array = (sizes[:, self.layout.span(strip)] * fineness).max(axis=0)
             return steps
 
-        def multiply(pairs: list[tuple[Arrays, Narrow]], strip: int) -> Arrays:
-            steps = grid(strip) / self._scale
-            return products.loadings(pairs, strip, np.where(steps > 0, steps, np.inf))
-
-        async def on_this_node(strip: int) -> Arrays:
-            pairs = zip(await self._tiles.local(), await operands.local(), strict=True)
-            return await site.compute(multiply, [(x, Narrow(*z)) for x, z in pairs], strip)
+        async def on_this_node(strips: list[int]) -> list[Arrays]:
+            shards = zip(await self._tiles.local(), await operands.local(), strict=True)
+            pairs, sizes = [(x, Narrow(*z)) for x, z in shards], await self._sizes()
+            return await site.compute(
+                lambda: [products.loadings(pairs, s, grid(s, sizes) / self._scale) for s in strips]
+            )
 
         async def part(strip: int) -> Deferred:
-            turn, sums = strip % len(nodes), await score_sums()
-            order = nodes[turn:] + nodes[:turn]
-            parts = await site.each(order, lambda n: site.ask(n, name, strip), _NODES_AT_ONCE)
+            sums, sizes, parts = await score_sums(), await self._sizes(), await gather(strip)
 
             def add_up() -> Array:
                 whole = np.zeros((self.layout.items(strip), z.width), integer)
                 for own in parts:
                     products.add_loadings(whole, own)
-                steps = grid(strip).astype(self.float_type)
+                steps = grid(strip, sizes).astype(self.float_type)
                 return rescale(whole, steps, factors, columns.centre(strip), sums * factors)
 
             return add_up
 
         operands = Parts(site, f"operands of {name}", self.shard_holders, round_scores)
         score_sums = total(site, f"sums of {name}", operands.units, score_sum)
-        site.define(name, on_this_node)
+        run = max(1, _VALUES_PER_CALL // (self.layout.strip_width * z.width))
+        gather = in_runs(site, name, self.split.holders, self.shard_holders, run, on_this_node)
         return Product(Block(z.width, part), Block(z.width, rounded, operands.drop))

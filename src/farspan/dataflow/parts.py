@@ -72,6 +72,42 @@ def on_every_node(site: Site, name: str, make: Make) -> Callable[[int], Awaitabl
     return lambda unit: together(site.ask(node, name, unit) for node in site.nodes)
 
 
+def in_runs(
+    site: Site,
+    name: str,
+    holders: list[str],
+    nodes: Iterable[str],
+    length: int,
+    make: Callable[[list[int]], Awaitable[list[Arrays]]],
+) -> Callable[[int], Awaitable[list[Arrays]]]:
+    """Like `on_every_node` for some nodes, but a holder asks for a run of its units in one call."""
+    nodes, runs, fetched = sorted(set(nodes)), dict[int, list[int]](), dict[int, list[Arrays]]()
+    for holder in set(holders):
+        own = [unit for unit, node in enumerate(holders) if node == holder]
+        for first in range(0, len(own), length):
+            runs |= dict.fromkeys(run := own[first : first + length], run)
+
+    async def answer(first: int) -> Arrays:
+        return [array for part in await make(runs[first]) for array in part]
+
+    async def fetch(run: list[int]) -> None:
+        turn = run[0] % len(nodes)  # so that no node is always asked first
+        replies = await together(
+            site.ask(node, name, run[0]) for node in nodes[turn:] + nodes[:turn]
+        )
+        each = len(replies[0]) // len(run)
+        for place, unit in enumerate(run):
+            fetched[unit] = [reply[place * each :][:each] for reply in replies]
+
+    async def get(unit: int) -> list[Arrays]:
+        while unit not in fetched:
+            await site.shared.run((name, runs[unit][0]), lambda: fetch(runs[unit]), keep=False)
+        return fetched.pop(unit)
+
+    site.define(name, answer)
+    return get
+
+
 Term = Callable[[int], Awaitable[Callable[[], Array]]]
 """Fetches a unit's inputs, and returns the work that makes its term of a sum."""
 

@@ -2,8 +2,8 @@
 
 from typing import NamedTuple
 
-_LIBRARY_BYTES, _COLUMN_BYTES = 200 * 2**20, 24
-_STRIP_TASK_ARRAYS = 4  # strip-sized arrays that a task holds, on average
+_LIBRARY_BYTES, _COLUMN_BYTES = 200 * 2**20, 32
+_STRIP_TASK_ARRAYS = 3  # strip-sized arrays that a task holds, on average
 _TASKS_PER_THREAD = 2  # since half of them wait for other nodes
 _WORK_SHARES = 4  # tasks of two kinds at once, their transfers, and gaps in the heap
 
