@@ -2,7 +2,7 @@
 
     python benchmarks/relay.py [--links 15] [--columns 50000] [--thin 1] [--uplink]
 
-Each link fails once before the submission and once during the job, with a usual run before both.
+Each link fails once before the submission and once during the job, after a usual run.
 Every run must give the usual run's bits, and a meter no lower than the links' count.
 """
 
@@ -63,7 +63,7 @@ def main():
         Federation(options.folder or folder, options.sites, wan=wan, policy="open") as federation,
     ):
         jobs = load(federation, options)
-        digests, ratios, right = run(federation, jobs)[3], [], True
+        digests, usuals_s, faulty_s, right = run(federation, jobs)[3], [], [], True
         pairs = list(itertools.combinations(federation.sites, 2))
         for pair in rng.sample(pairs, min(options.links, len(pairs))):
 
@@ -78,18 +78,21 @@ def main():
                 jobs.plan(JobRequest(model="m"))
 
             usual_s, usual_bytes, *_ = run(federation, jobs)
+            usuals_s.append(usual_s)
             line = f"{'-'.join(pair):20} usual {usual_s:5.1f} s"
             for after_s in (0.0, usual_s * rng.uniform(0.2, 0.8)):
                 seconds, carried, metered, found = run(federation, jobs, fail, after_s)
-                ratios.append(seconds / usual_s)
+                faulty_s.append(seconds)
                 right &= found == digests and metered >= carried
                 line += "" if found == digests else " | OTHER BITS"
                 line += (
-                    f" | at {after_s:4.1f} s: {ratios[-1]:.2f}x, "
+                    f" | at {after_s:4.1f} s: {seconds:4.1f} s, "
                     f"bytes {carried / usual_bytes:.2f}x, meter {metered / carried - 1:+.2%}"
                 )
                 forget_faults()
             print(line, flush=True)
+    ratios = [seconds / statistics.median(usuals_s) for seconds in faulty_s]
+    print("against the median usual run:", end=" ")
     print(f"median {statistics.median(ratios):.2f}x, worst {max(ratios):.2f}x, right: {right}")
     sys.exit(0 if right and max(ratios) <= TARGET else 1)
 

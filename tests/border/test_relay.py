@@ -166,6 +166,20 @@ def test_a_site_that_nobody_reaches_is_waited_for_at_little_cost(tmp_path, monke
     uvloop.run(scenario())
 
 
+def test_a_site_that_is_no_member_is_neither_dialled_nor_asked_to_relay(tmp_path):
+    async def scenario():
+        async with world(tmp_path, "abcd") as w:
+            for site in w.cluster.sites.values():
+                for border in site.services.values():
+                    border.members = lambda: "abc"
+            w.links.change(BOTH_WAYS, cut=True)
+            a, b, _ = [await w.exchange(site) for site in "abc"]
+            await trade(a, b, 20, 100_000)
+            assert not any(size for pair, size in w.links.sent_bytes().items() if "d" in pair)
+
+    uvloop.run(scenario())
+
+
 def test_a_tunnel_needs_a_pass(tmp_path):
     async def scenario():
         async with world(tmp_path, "abc") as w:

@@ -40,17 +40,26 @@ class Gateway:
     """Links to the other sites, their connections to us, and each job's meter and exchange."""
 
     def __init__(
-        self, host: Host, table: Table[BorderState, Command], store: Store, ledger: Ledger, tap: Tap
+        self,
+        host: Host,
+        table: Table[BorderState, Command],
+        store: Store,
+        ledger: Ledger,
+        tap: Tap,
+        is_member: Callable[[str], bool],
     ) -> None:
         self.exchanges: dict[str, Exchange] = {}
         self.meters: dict[str, Meter] = {}  # by account
         self.links: dict[str, Link] = {}
         for peer in host.config.peers:
-            self.links[peer] = Link(host, Sender(host, ledger, tap, peer), self.links, self.meter)
+            self.links[peer] = Link(
+                host, Sender(host, ledger, tap, peer), self.links, self.meter, is_member
+            )
         self.unended_jobs: list[str] | None = None
         self._host = host
         self._table = table
         self._store = store
+        self._is_member = is_member
         self._responders: dict[str, dict[Origin, Responder]] = {p: {} for p in self.links}
         self._used_at: dict[str, float] = {}
         self._closed = False
@@ -81,8 +90,8 @@ class Gateway:
         return self.meters[name]
 
     def warm(self, job: str | None) -> None:
-        for link in self.links.values():
-            link.warm(job)
+        for site in filter(self._is_member, self.links):
+            self.links[site].warm(job)
 
     def open_exchange(self, job: str) -> Exchange:
         if job not in self.exchanges:

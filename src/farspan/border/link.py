@@ -61,12 +61,14 @@ class Link:
         sender: Sender,
         links: Mapping[str, "Link"],
         meter_of: Callable[[str | None], Meter],
+        is_member: Callable[[str], bool],
     ) -> None:
         self.sender = sender
         self.rate = Rate()  # of the direct link
         self._host = host
         self._term = host.log.term
         self._links = links
+        self._is_member = is_member
         self._meter_of = meter_of
         self._demand = Demand(meter_of)
         self._dialler = Dialler(host, sender, self)
@@ -355,7 +357,7 @@ class Link:
                 self._down_since = self._down_since or monotonic()
             self._dialler.advance(self._silent_gateway())
         thin = None if self._seems_cut() else direct and self._thin_bytes_per_s()
-        if expected and (thin or self._seems_cut()):
+        if expected and (thin or self._seems_cut()) and self._is_member(self.sender.peer):
             self._relays.advance(self._candidates(), (thin or 0) / THIN_SHARE)
         else:
             self._relays.rest()
@@ -375,7 +377,7 @@ class Link:
         return [
             Candidate(site, peers[site][node], link._ask_to_relay)
             for _, site, node, link in sorted(reached)
-            if site not in used and node in peers[site]
+            if site not in used and node in peers[site] and self._is_member(site)
         ][: max(0, MAX_RELAYS - len(used))]
 
     async def _ask_to_relay(

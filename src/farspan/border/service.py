@@ -45,6 +45,8 @@ class Border:
     """The one way out of a site. All that passes is metered, capped and in the audit ledger."""
 
     def __init__(self, host: Host) -> None:
+        self.members: Callable[[], Collection[str]] = lambda: host.config.sites
+        """The sites that take part now. Others are dialled only for a call, and never relay."""
         self._host = host
         self._table = host.log.table("border", BorderState, Command, BorderState(), accounts.apply)
         self._store = Store(host)
@@ -177,8 +179,8 @@ class Border:
         gateway.warm(job)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(WARM_TIMEOUT_S):
-                for link in gateway.links.values():
-                    await link.measured()
+                for site in filter(self._is_member, gateway.links):
+                    await gateway.links[site].measured()
 
     async def measure(self, job: str | None = None) -> None:
         """Pull `PROBE_BYTES` from each site whose speed is unknown. Jobs measure it for free."""
@@ -187,7 +189,11 @@ class Border:
             with contextlib.suppress(FarspanError):
                 await self.call(site, PROBE, None, job=job, timeout_s=WARM_TIMEOUT_S)
 
-        await asyncio.gather(*(probe(s) for s, to in self.links().items() if not to.bytes_per_s))
+        unknown = [site for site, link in self.links().items() if not link.bytes_per_s]
+        await asyncio.gather(*map(probe, filter(self._is_member, unknown)))
+
+    def _is_member(self, site: str) -> bool:
+        return site in self.members()
 
     def _leading(self) -> Gateway:
         if self._gateway is None:
@@ -195,7 +201,9 @@ class Border:
         return self._gateway
 
     async def _lead(self) -> None:
-        self._gateway = Gateway(self._host, self._table, self._store, self._ledger, self._tap)
+        self._gateway = Gateway(
+            self._host, self._table, self._store, self._ledger, self._tap, self._is_member
+        )
         self._changed.fire()
         try:
             await self._gateway.run()
@@ -258,7 +266,8 @@ class Border:
     async def _offer_relay(self, source: str, request: RelayRequest) -> RelayOffer:
         """Answer once this site reaches the target."""
         links = self._leading().links
-        if request.target == source or request.target not in links:
+        ends = {source, request.target}
+        if len(ends & links.keys() & set(self.members())) < 2:
             raise BadInput(f"site {self._host.config.site} cannot relay to {request.target}")
         link = links[request.target]
         node = await link.confirm(request.job)

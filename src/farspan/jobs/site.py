@@ -63,6 +63,7 @@ class Site:
         self.engine = engine
         self.name = host.config.site
         self._table = host.log.table("jobs", Jobs, Command, Jobs(), apply)
+        border.members = lambda: self.sites
         self.clocks = Clocks(host)
         self.copying: defaultdict[tuple[str, int], Copying] = defaultdict(Copying)
         self.changed = Wakeup()
