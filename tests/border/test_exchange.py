@@ -141,6 +141,8 @@ def test_calls_overtake_bulk_and_links_are_measured(tmp_path):
             await publish(a, names("a", 1), 10_000_000, "b")
             fetching = asyncio.create_task(b.fetch(names("a", 1)[0]))
             await eventually(lambda: w.carried() > 500_000)
+            border._gateway.links["a"].heard_from(await w.cluster["a"].leader(), None)  # it pings
+            await asyncio.sleep(0.2)
             await border.call("a", ECHO, b"urgent", job="j")
             assert not fetching.done() and w.carried() < 6_000_000
             await fetching

@@ -107,6 +107,10 @@ class Channel(Generic[Head]):
         if self.closed:
             self._refund_queued()
 
+    @property
+    def urgent_frames(self) -> int:
+        return len(self._urgent)
+
     async def room(self) -> None:
         """Wait until the queue is short enough to add to."""
         while self._queued_bytes > QUEUED_BYTES and not self.closed:

@@ -78,8 +78,7 @@ class Responder:
                 elif isinstance(head, Call):
                     self._on_call(head, payload)
                 elif isinstance(head, Ping):
-                    await self._channel.room()
-                    self._channel.send(Pong(self._host.now_us()))  # the ping paid for it
+                    self._on_ping()
                 elif isinstance(head, Forget):
                     self._wants.pop(head.job, None)
                     self._ready.get(head.job, deque()).clear()
@@ -105,6 +104,12 @@ class Responder:
         self._ready[job].append((name, wants.pop(name)))
         if not wants:
             del self._wants[job]
+
+    def _on_ping(self) -> None:
+        """The pong overtakes bulk. Waiting for room here would hold up every later request."""
+        if self._channel.urgent_frames > 2 * MAX_OPEN_CALLS:
+            raise BadInput("it sends pings and reads no pongs")
+        self._channel.send(Pong(self._host.now_us()))  # the ping paid for it
 
     def _on_want(self, want: Want) -> None:
         site = self._host.config.site
