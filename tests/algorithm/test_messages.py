@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from farspan.border.messages import CROSSING_KINDS
-from farspan.codec.exact import pack
+from farspan.codec.exact import describe, pack
 from farspan.dataflow.local import LocalSite
 from farspan.dataflow.messages import Message
 from farspan.errors import Refused
@@ -57,13 +57,14 @@ def test_damaged_arrays_are_refused_or_keep_their_form_in_bounded_memory():
     address, payload = next(
         (a, p) for a, p in crossings(JOBS[0]).items() if a[:3] == ("moments", 0, 0)
     )
-    rng, refused, forms = random.Random(0), 0, [("i8", 2), ("i8", 512), ("f8", 512), ("f8", 512)]
+    rng, refused = random.Random(0), 0
+    forms = [(dtype, *shape) for dtype, shape in describe(payload)]
     tracemalloc.start()
     try:
         for _ in range(5000):
             try:
                 arrays = Message(address, damaged(payload[:80], rng) + payload[80:]).arrays(*forms)
-                assert [len(array) for array in arrays] == [2, 512, 512, 512]
+                assert [len(array) for array in arrays] == [4, 700, 2, 700, 2, 700]
             except Refused:
                 refused += 1
         assert tracemalloc.get_traced_memory()[1] < 2**22

@@ -5,6 +5,9 @@ import pytest
 import scipy.sparse as sp
 
 from farspan.algorithm import moments
+from farspan.dataflow.messages import Message
+from farspan.dataflow.site import Address
+from farspan.kernels.tally import Tally
 from farspan.specs import Weighting
 from farspan.weighting import weigh
 
@@ -23,12 +26,12 @@ def matrix(rows, dtype=np.float32):
 
 
 def site_tallies(shards, nodes):
-    parts = [moments.shard_part(x.indices, x.data, COLUMNS, WIDTH) for x in shards]
+    parts = [moments.shard_part(x.indptr, x.indices, x.data, COLUMNS, WIDTH) for x in shards]
     return [
         moments.site_tally(
-            [moments.strip_part({s: parts[s] for s in node}, strip, span) for node in nodes],
+            [moments.band_part({s: parts[s] for s in node}, band, span) for node in nodes],
         )
-        for strip, span in enumerate(SPANS)
+        for band, span in enumerate(SPANS)
     ]
 
 
@@ -38,7 +41,9 @@ def test_moments_are_right_and_do_not_depend_on_where_shards_are():
     ]
     shards[1].data += 1e9 * (shards[1].indices == 4)
     shards[3].data, shards[4].data = np.rint(shards[3].data), np.rint(shards[4].data)
-    summed = [moments.shard_part(x.indices, x.data, COLUMNS, WIDTH)[-1].size > 0 for x in shards]
+    summed = [
+        moments.shard_part(x.indptr, x.indices, x.data, COLUMNS, WIDTH)[-1].size > 0 for x in shards
+    ]
     assert summed == [False, True, False, False, True]
 
     count, total, spread = found = np.hstack(site_tallies(shards, [range(5)]))
@@ -49,10 +54,37 @@ def test_moments_are_right_and_do_not_depend_on_where_shards_are():
     assert np.hstack(site_tallies(shards, [[4, 1], [3], [2, 0]])).tobytes() == found.tobytes()
 
 
+def test_ones_are_counted_among_other_values_and_past_a_byte():
+    shards = [matrix(rows) for rows in (30, 1500, 41, 900, 8)]
+    for x in shards[:2] + shards[3:4]:
+        x.data = np.broadcast_to(np.float32(1), x.nnz)
+    shards[2].data, shards[4].data = np.rint(shards[2].data), np.ones(shards[4].nnz)
+    count, total, spread = found = np.hstack(site_tallies(shards, [range(5)]))
+    dense = np.ma.masked_equal(np.vstack([x.toarray() for x in shards]), 0)
+    assert np.array_equal(count, dense.count(axis=0)) and count.max() > 2000
+    assert np.array_equal(total, dense.sum(axis=0).filled(0))
+    np.testing.assert_allclose(spread, (dense.var(axis=0) * count).filled(0), atol=1e-9)
+    assert np.hstack(site_tallies(shards, [[4, 1], [3], [2, 0]])).tobytes() == found.tobytes()
+
+
 @pytest.mark.parametrize("column", [-1, COLUMNS])
-def test_a_column_out_of_range_never_reaches_the_unchecked_loops(column):
+@pytest.mark.parametrize(("rows", "value"), [(1, 1), (1, 2.5), (1000, 1), (2000, 2)])
+def test_a_column_out_of_range_never_reaches_the_unchecked_loops(column, rows, value):
+    entries = np.arange(rows + 1), np.r_[np.zeros(rows - 1, int), column], np.full(rows, value)
     with pytest.raises(ValueError, match="column"):
-        moments.shard_part(np.array([column]), np.ones(1), COLUMNS, WIDTH)
+        moments.shard_part(*entries, COLUMNS, WIDTH)
+
+
+@pytest.mark.parametrize("unit", [1, 0.25, 2.0**-1060, 2.0**900, 1.1])
+def test_a_tally_crosses_whole_and_small_if_it_holds_multiples(unit):
+    rng, items = np.random.default_rng(0), 4096
+    count = rng.integers(70_000, 70_016, items)
+    total = (count + rng.integers(-8, 8, items)) * unit
+    own = Tally(count, total, rng.integers(0, 16, items) * (1.3 * 1.3))
+    payload = moments.pack_tally(own, np.arange(4), False, 1.3)
+    found = moments.unpack_tally(Message(Address("moments", 0, 0, "a"), payload), items)[1]
+    assert np.array_equal(found, own)
+    assert len(payload) < 1.7 * items or unit not in (1, 0.25)
 
 
 def test_log1p_of_counts_has_the_bits_that_it_has_among_other_values():

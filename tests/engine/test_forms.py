@@ -34,7 +34,7 @@ def test_a_job_ends_with_a_refusal_that_names_the_author(tmp_path, monkeypatch):
         await store(site, address, payload)
 
     def fit(sites):
-        with pytest.raises(Refused, match=r"b's moments message .* is malformed: it has i8 \["):
+        with pytest.raises(Refused, match=r"b's moments message .* is malformed: it has i\d \["):
             Run(sites, split(tastes(600, 9000), (0.5, 0.5)), 3).fit()
 
     async def main():

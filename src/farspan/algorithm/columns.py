@@ -23,12 +23,15 @@ def _power_of_two(sixteenths: Array) -> Array:
     return power
 
 
-def decode_strip(message: Message, layout: Layout) -> list[Array]:
-    """One strip's "mean" message, in the form that `Columns` takes."""
-    span = layout.span(message.address.part)
-    sizes, spread, total, level, full, count = unpack_mean(message, span.stop - span.start)
-    count_bits = np.frexp(count)[1].astype(np.int8)
-    return [sizes, spread, total, level, full.astype(np.int64) + span.start, count_bits]
+def decode_band(message: Message, layout: Layout) -> list[Array]:
+    """One band's "mean" message, in the form that `Columns` takes."""
+    span = layout.band(message.address.part)
+    sizes, spread, level, full, count, mean = unpack_mean(message, span.stop - span.start)
+    mean /= max(int(sizes[0]), 1)
+    count_bits = np.frexp(count.astype(np.float64))[1].astype(np.int8)
+    levels, counts = np.unique(level[level != UNUSED], return_counts=True)
+    full = full.astype(np.int64) + span.start
+    return [sizes, spread, mean, level, full, count_bits, levels, counts]
 
 
 class Columns:
@@ -38,18 +41,18 @@ class Columns:
     others are centred by rank-one corrections.
     """
 
-    def __init__(self, strips: Sequence[Sequence[Array]], layout: Layout) -> None:
-        sizes, *fields = zip(*strips, strict=True)
+    def __init__(self, bands: Sequence[Sequence[Array]], layout: Layout) -> None:
+        sizes, *fields, levels, level_counts = zip(*bands, strict=True)
         spreads, self.mean, self.level, full, self._count_bits = map(np.concatenate, fields)
         self._layout = layout
         self.rows, self.entries, self.smallest_site_rows = map(int, sizes[0][:3])
         self.private_sites, self.masking_sites = map(int, sizes[0][3:])
         self.total_spread = float(spreads.sum())
-        self.mean /= max(self.rows, 1)
         self.used: Array = self.level != UNUSED
         self.full: Array = full[self.used[full]]
-        counts = np.bincount(self.level.view(np.uint16) ^ np.uint16(2**15))[1:]
-        self._levels: Array = np.flatnonzero(counts) + 1 + UNUSED
+        places = np.concatenate(levels).astype(np.intp) - UNUSED
+        counts = np.bincount(places, np.concatenate(level_counts)).astype(np.int64)
+        self._levels: Array = np.flatnonzero(counts) + UNUSED
         self._counts: Array = counts[counts > 0]
         self.used_count = int(counts.sum())
         top = median = 0

@@ -39,12 +39,12 @@ class Job:
         warm = self.warm and self.has_parent and self.settings.method != "textbook"
         return Layout(self.columns, self.model.k, self.settings, self.model.k * warm)
 
-    def split(self, site: Site) -> Split:
-        """Each strip's holder and owner. A site's own strips cost more, so they are dealt first."""
-        owners = [site.sites[place] for place in deal(self.layout.strips, self.shares)]
+    def split(self, site: Site, parts: int) -> Split:
+        """Each part's holder and owner. A site's own parts cost more, so they are dealt first."""
+        owners = [site.sites[place] for place in deal(parts, self.shares)]
         if self.layout.textbook:
             owners = [self.coordinator] * len(owners)
-        order = sorted(range(len(owners)), key=lambda strip: owners[strip] != site.name)
+        order = sorted(range(len(owners)), key=lambda part: owners[part] != site.name)
         return Split(site.place(order), owners)
 
 

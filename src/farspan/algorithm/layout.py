@@ -9,6 +9,7 @@ SCOUTS = 4
 _STRIP_BYTES = 8 * 2**20
 _WIDEST_STRIP = 2**14  # that the kernels take
 _MANY_STRIPS, _USUAL_STRIPS, _FEWEST_STRIPS = 96, 32, 8
+_NARROWEST_BAND, _WIDEST_BAND, _USUAL_BANDS = 2**14, 2**16, 8
 _SMALL_JOB_VALUES = 2**23
 _EASY_EIGENPROBLEM, _MOST_BLOCKS = 1024, 8
 _WIDEST_MERGE = 3072  # all sites' summaries side by side; their Gram matrix takes 75 MB
@@ -102,6 +103,21 @@ class Layout:
     def span(self, strip: int) -> slice:
         """A strip's columns."""
         return slice(strip * self.strip_width, strip * self.strip_width + self.items(strip))
+
+    @property
+    def band_width(self) -> int:
+        """Columns in a band: whole strips, whose moments travel together."""
+        usual = _power_of_two_from(self.columns / _USUAL_BANDS)
+        return min(max(usual, _NARROWEST_BAND, self.strip_width), _WIDEST_BAND)
+
+    @property
+    def bands(self) -> int:
+        """The number of bands."""
+        return -(-self.columns // self.band_width)
+
+    def band(self, band: int) -> slice:
+        """A band's columns."""
+        return slice(band * self.band_width, min((band + 1) * self.band_width, self.columns))
 
 
 def deal(count: int, weights: list[int]) -> list[int]:

@@ -1,4 +1,7 @@
-"""Each column's count, sum and spread: of a shard, of a site, and of the federation."""
+"""Each column's count, sum and spread: of a shard, of a site, and of the federation.
+
+They take a few bytes a column, so they travel in bands, which are wider than strips.
+"""
 
 from collections.abc import Mapping, Sequence
 from itertools import pairwise
@@ -6,82 +9,100 @@ from itertools import pairwise
 import numpy as np
 
 from farspan.arrays import Array
+from farspan.codec import multiples
 from farspan.codec.exact import pack
+from farspan.codec.multiples import INTEGERS, narrowest
 from farspan.dataflow.messages import Message
 from farspan.dataflow.site import Arrays
-from farspan.kernels.tally import Tally, add_powers, by_strip, tally
+from farspan.kernels.tally import (
+    CARRY,
+    Tally,
+    add_counts,
+    add_powers,
+    by_band,
+    count_long_rows,
+    tally,
+)
 
 UNUSED = -(2**15)  # the level of a column that does not vary
 OFF_CENTRE = 16  # a column's squared mean over its variance, past which it is centred explicitly
-_LOOSE_ENTRIES = 4  # for each column, up to which a shard's entries take less room than its sums
+# Entries for each column, up to which a shard keeps them rather than their sums.
+_LOOSE_ENTRIES, _LOOSE_ONES = 4, 2
+_NO_VALUES = np.empty(0, np.bool_)  # stands for ones
 
 
 def _small_integers(values: Array) -> Array | None:
-    if values.strides == (0,) and len(values):
-        return np.ones(len(values), np.int8) if values[0] == 1 else None
     small = values.clip(-127, 127).astype(np.int8)
     return small if np.array_equal(small, values) else None
 
 
-def shard_part(indices: Array, values: Array, columns: int, strip_width: int) -> Arrays:
-    """What the moments need of a shard: its entries by strip if they are few, or else their sums.
+def shard_part(
+    indptr: Array, indices: Array, values: Array, columns: int, band_width: int
+) -> Arrays:
+    """What the moments need of a shard: its entries by band if they are few, or else their sums.
 
-    That is (where strips start, columns within the strip, values, sums (columns, 3)). Small
-    integers come as int8, and their sums are those of `add_powers`. Others' are a `Tally`.
+    That is (where bands start, columns within the band, values, sums). Ones have no values, and
+    their sums are those of `count_long_rows`. Other small integers come as int8, and their sums
+    (columns, 3) are those of `add_powers`. Others' are a `Tally`.
     """
+    if ((values[:1] if values.strides == (0,) else values) == 1).all():
+        if len(indices) <= _LOOSE_ONES * columns:
+            return *by_band(indices, None, columns, band_width)[:2], _NO_VALUES, _NO_VALUES
+        starts, carries, counts = count_long_rows(indptr, indices, columns, band_width)
+        return starts, carries, _NO_VALUES, counts
     small = _small_integers(values)
-    starts, items, values = by_strip(
-        indices, values if small is None else small, columns, strip_width
+    starts, items, values = by_band(
+        indices, values if small is None else small, columns, band_width
     )
     if len(items) <= _LOOSE_ENTRIES * columns:
         return starts, items, values, np.empty((0, 3))
     whole = np.zeros((columns, 3), np.float64 if small is None else np.int64)
-    for strip, (start, stop) in enumerate(pairwise(starts)):
-        own = whole[strip * strip_width :][:strip_width]
+    for band, (start, stop) in enumerate(pairwise(starts)):
+        own = whole[band * band_width :][:band_width]
         if small is None:
             own.T[:] = tally(items[start:stop], values[start:stop], len(own))
         else:
             add_powers(items[start:stop], values[start:stop], own)
-    whole = whole if small is None else _narrowest(whole)
+    whole = whole if small is None else narrowest(whole)
     return np.zeros_like(starts), items[:0].copy(), values[:0].copy(), whole
 
 
-def _narrowest(integers: Array) -> Array:
-    return integers.astype(np.min_scalar_type(-1 - abs(integers).max(initial=0)))
+def band_part(parts: Mapping[int, Arrays], band: int, span: slice) -> Arrays:
+    """One band of a node's shards' parts.
 
-
-def strip_part(parts: Mapping[int, Arrays], strip: int, span: slice) -> Arrays:
-    """One strip of a node's shards' parts.
-
-    Integers add up in any order, so their sums come first. Then come the other shards, as
-    (shard, entries, columns of tally) and their arrays.
+    Integers add up in any order, so their sums come first: the counts of the shards of ones, and
+    any powers. Then come the other shards, as (shard, entries, columns of tally) and their arrays.
     """
-    powers = np.zeros((span.stop - span.start, 3), np.int64)
-    sizes, fields, loose = [], [], []
+    width, integers = span.stop - span.start, any(p[2].dtype == np.int8 for p in parts.values())
+    ones, powers = np.zeros(width, np.int64), np.zeros((width * integers, 3), np.int64)
+    sizes, fields = [], []
     for shard, (starts, items, values, whole) in parts.items():
-        part = slice(*starts[strip : strip + 2].tolist())
-        if values.dtype != np.int8:
+        part = slice(*starts[band : band + 2].tolist())
+        if values.dtype == _NO_VALUES.dtype:
+            add_counts(items[part], CARRY if len(whole) else 1, ones)
+            if len(whole):
+                ones += whole[span]
+        elif values.dtype != np.int8:
             fields.append((items[part], values[part], whole[span]))
             sizes.append((shard, part.stop - part.start, len(whole[span])))
         elif len(whole):
             powers += whole[span]
         else:
-            loose.append((items[part], values[part]))
-    if loose:
-        all_items, all_values = map(np.concatenate, zip(*loose, strict=True))
-        add_powers(all_items, all_values, powers)
+            add_powers(items[part], values[part], powers)
     rest = [np.array(sizes), *map(np.concatenate, zip(*fields, strict=True))] if sizes else []
-    return [_narrowest(powers), *rest]
+    return [narrowest(ones), narrowest(powers), *rest]
 
 
 def site_tally(parts: Sequence[Arrays]) -> Tally:
-    """Add up every node's `strip_part`, in the order of the shards wherever those are."""
-    powers: Array = np.array([part[0] for part in parts], np.int64).sum(axis=0)
-    count, total, squares = powers.T
+    """Add up every node's `band_part`, in the order of the shards wherever those are."""
+    ones: Array = np.array([part[0] for part in parts]).sum(axis=0, dtype=np.int64)
+    count = total = squares = ones
+    if powers := [part[1] for part in parts if len(part[1])]:
+        count, total, squares = ones + np.array(powers).sum(axis=0, dtype=np.int64).T
     total = total.astype(np.float64)
     tallies = [Tally(count, total, np.maximum(squares - total * (total / count.clip(1)), 0))]
     shards = {}
-    for sizes, items, values, whole in (part[1:] for part in parts if len(part) > 1):
+    for sizes, items, values, whole in (part[2:] for part in parts if len(part) > 2):
         entry = column = 0
         for shard, entries, columns in sizes.tolist():
             part, own = slice(entry, entry + entries), whole[column : column + columns]
@@ -115,27 +136,33 @@ def _shorten(x: Array) -> Array:
     return shortened
 
 
-def pack_tally(own: Tally, size: Array, counts_only: bool) -> bytes:
-    """One site's moments of one strip, with its (rows, entries, is private, wants masks)."""
+def pack_tally(own: Tally, size: Array, counts_only: bool, value: float = 1) -> bytes:
+    """One site's moments of one band, with its (rows, entries, is private, wants masks).
+
+    Spreads take less room if they are multiples of the square of `value`.
+    """
     zeros = np.zeros(len(own.entries))
-    total, spread = (zeros, zeros) if counts_only else (own.total, _shorten(own.spread))
-    return pack(size, own.entries, total, spread)
+    total, spread = (zeros, zeros) if counts_only else (own.total, own.spread)
+    spreads = multiples.of_unit(spread, value * value) or multiples.of(_shorten(spread))
+    return pack(size, narrowest(own.entries), *multiples.of(total, own.entries), *spreads)
 
 
 def unpack_tally(message: Message, items: int) -> tuple[Array, Tally]:
     """The inverse of `pack_tally`."""
-    size, *fields = message.arrays(("i8", 4), ("i8", items), ("f8", items), ("f8", items))
-    return size, Tally(*fields)
+    forms = ("i8", 4), (INTEGERS, items), *2 * multiples.forms(items)
+    size, count, total_unit, total, *spread = message.arrays(*forms)
+    total = multiples.value(total_unit, total, count)
+    return size, Tally(count.astype(np.int64), total, multiples.value(*spread))
 
 
 def pool(messages: Sequence[Message], items: int) -> tuple[Array, Tally]:
-    """Every site's size, and their joint tally of one strip."""
+    """Every site's size, and their joint tally of one band."""
     sizes, tallies = zip(*(unpack_tally(message, items) for message in messages), strict=True)
     return np.array(sizes), _merge(tallies)
 
 
 def pack_mean(sizes: Array, joint: Tally, centre: bool) -> bytes:
-    """What every site needs to know about one strip. A spread is at most 2 ** (its level / 2)."""
+    """What every site needs to know about one band. A spread is at most 2 ** (its level / 2)."""
     (rows, entries, *policies), (count, total, spread) = sizes.sum(axis=0), joint
     square = total * (total / np.maximum(count, 1))
     spread = spread + square * (1 - count / max(rows, 1) if centre else 1)
@@ -149,14 +176,15 @@ def pack_mean(sizes: Array, joint: Tally, centre: bool) -> bytes:
     return pack(
         np.array([rows, entries, smallest, *policies]),
         np.array([spread.sum()]),
-        np.where(full, total, _shorten(total)),
         level,
         np.flatnonzero(full).astype(np.uint16),
-        count,
+        narrowest(count),
+        *multiples.of(np.where(full, total, _shorten(total)), count),
     )
 
 
 def unpack_mean(message: Message, items: int) -> list[Array]:
-    """The arrays of `pack_mean`."""
-    full = "u2", range(items + 1)
-    return message.arrays(("i8", 5), ("f8", 1), ("f8", items), ("i2", items), full, ("i8", items))
+    """The sizes, the sum of spreads, the levels, the full columns, the counts and the totals."""
+    forms = ("i8", 5), ("f8", 1), ("i2", items), ("u2", range(items + 1)), (INTEGERS, items)
+    *fields, factors, total = message.arrays(*forms, *multiples.forms(items))
+    return [*fields, multiples.value(factors, total, fields[-1])]

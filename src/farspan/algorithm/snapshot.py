@@ -6,7 +6,7 @@ from functools import partial
 import numpy as np
 
 from farspan.algorithm import moments
-from farspan.algorithm.columns import Columns, decode_strip
+from farspan.algorithm.columns import Columns, decode_band
 from farspan.algorithm.job import Job, Shard, Source
 from farspan.algorithm.layout import shard_count
 from farspan.algorithm.privacy import sizes
@@ -26,7 +26,7 @@ from farspan.kernels.tally import Tally
 from farspan.weighting import inverse_frequency, weigh
 
 _PLAIN_OCTAVES = 30  # values whose scale is within this many of 1 are stored as they are
-_AWAITED_STRIPS = 64
+_AWAITED_BANDS = 64
 _BUILD_BYTES_PER_ENTRY = 24
 
 
@@ -38,7 +38,8 @@ class Snapshot:
         self._job = job
         self._layout = job.layout
         self._source = source
-        self._split = job.split(site)
+        self._split = job.split(site, job.layout.strips)
+        self._bands = job.split(site, job.layout.bands)
         self.idf: Array | None = None
         self._private = job.policy != "open"
         self._most_amplitude: float | None = None
@@ -70,8 +71,8 @@ class Snapshot:
 
         combine = partial(moments.pack_mean, centre=layout.settings.centre)
         own, means = self._pool(("moments", "mean"), tallies, size, combine, survey)
-        strips = await self._all_strips(means, partial(decode_strip, layout=layout))
-        columns = await site.compute(Columns, strips, layout)
+        bands = await self._all_bands(means, partial(decode_band, layout=layout))
+        columns = await site.compute(Columns, bands, layout)
         tallies.drop()
         if columns.rows < 2:
             raise Refused(f"the snapshot has {columns.rows} rows, and a variance needs 2 or more")
@@ -87,7 +88,7 @@ class Snapshot:
                 2 * self._task_bytes(count),
             )
         scale = columns.scale if plain and not layout.textbook else 1.0
-        shares = Parts(site, "shares", self._split.holders, partial(self._shares, own, means))
+        shares = self._shares(own, means)
         return Rows(site, self._job, self._split, columns, int(size[0]), tiles, scale, shares)
 
     async def guard(self, rows: Rows) -> Guard:
@@ -142,7 +143,7 @@ class Snapshot:
             return await site.compute(RowSizes.of, *rows[1:], factors)
 
         def tally(rows: Shard) -> Arrays:
-            part = moments.shard_part(rows.indices, rows.values, layout.columns, layout.strip_width)
+            part = moments.shard_part(*rows[1:], layout.columns, layout.band_width)
             return [np.array([len(rows.key_hashes), len(rows.indices)]), *part]
 
         async def make_tally(shard: int) -> Arrays:
@@ -195,59 +196,79 @@ class Snapshot:
         combine: Callable[[Array, Tally], bytes],
         survey: Survey | None,
     ) -> tuple[Channel, Channel]:
-        """Have each strip's owner `combine` the sites' sizes and their joint tally."""
+        """Have each band's owner `combine` the sites' sizes and their joint tally."""
         site, layout = self._site, self._layout
         size = np.r_[size, self._private, self._job.policy == "masked"]
 
-        def encode(strip: int, parts: list[Arrays]) -> bytes:
-            own, span = moments.site_tally(parts), layout.span(strip)
+        def encode(band: int, parts: list[Arrays]) -> bytes:
+            own, value = moments.site_tally(parts), survey.usual_amplitude if survey else 1
             if survey:
-                own = self._noise(survey).on_tally(own, span, size[0], survey.usual_amplitude)
-            return moments.pack_tally(own, size, counts_only=kinds[0] == "fill")
+                own = self._noise(survey).on_tally(own, layout.band(band), size[0], value)
+            return moments.pack_tally(own, size, kinds[0] == "fill", value)
 
-        async def on_this_node(strip: int) -> Arrays:
+        async def on_this_node(band: int) -> Arrays:
             parts = zip(tallies.units, await tallies.local(), strict=True)
             own = {shard: part[1:] for shard, part in parts}
-            return await site.compute(moments.strip_part, own, strip, layout.span(strip))
+            return await site.compute(moments.band_part, own, band, layout.band(band))
 
-        async def send(strip: int) -> bytes:
-            return await site.compute(encode, strip, await by_node(strip))
+        async def send(band: int) -> bytes:
+            return await site.compute(encode, band, await by_node(band))
 
-        async def answer(strip: int, messages: list[Message]) -> bytes:
-            return await site.compute(lambda: combine(*moments.pool(messages, layout.items(strip))))
+        async def answer(band: int, messages: list[Message]) -> bytes:
+            items = self._band_items(band)
+            return await site.compute(lambda: combine(*moments.pool(messages, items)))
 
         by_node = on_every_node(site, f"{kinds[0]} by node", on_this_node)
-        return exchange(site, kinds, 0, self._split, send, answer)
+        return exchange(site, kinds, 0, self._bands, send, answer)
+
+    def _band_items(self, band: int) -> int:
+        span = self._layout.band(band)
+        return int(span.stop - span.start)
 
     async def _count_idf(self, tallies: Parts, size: Array) -> None:
         def combine(sizes: Array, joint: Tally) -> bytes:
             return pack(inverse_frequency(joint.entries, int(sizes[:, 0].sum())))
 
         def decode(message: Message) -> Arrays:
-            return message.arrays(("f4", self._layout.items(message.address.part)))
+            return message.arrays(("f4", self._band_items(message.address.part)))
 
         survey = await sizes.survey(self._site, 0, self._sizes) if self._private else None
         _, answers = self._pool(("fill", "idf"), tallies, size, combine, survey)
-        self.idf = np.concatenate([idf for (idf,) in await self._all_strips(answers, decode)])
+        self.idf = np.concatenate([idf for (idf,) in await self._all_bands(answers, decode)])
 
-    def _all_strips(
+    def _all_bands(
         self, channel: Channel, decode: Callable[[Message], Arrays]
     ) -> Awaitable[list[Arrays]]:
-        async def one(strip: int) -> Arrays:
-            return await self._site.compute(decode, await channel.read(strip))
+        async def one(band: int) -> Arrays:
+            return await self._site.compute(decode, await channel.read(band))
 
-        return self._site.each(range(self._layout.strips), one, _AWAITED_STRIPS)
+        return self._site.each(range(self._layout.bands), one, _AWAITED_BANDS)
 
-    async def _shares(self, own: Channel, means: Channel, strip: int) -> Arrays:
-        items = self._layout.items(strip)
-        tally, mean = await own.read(strip, self._site.name), await means.read(strip)
+    def _shares(self, own: Channel, means: Channel) -> Parts:
+        """The site's part of each item's entries, by strip."""
+        site, layout, name = self._site, self._layout, "shares from a band"
 
-        def divide() -> Array:
+        def divide(tally: Message, mean: Message) -> Arrays:
+            items = self._band_items(mean.address.part)
             counts = moments.unpack_tally(tally, items)[1].entries
-            shares: Array = counts / np.maximum(moments.unpack_mean(mean, items)[-1], 1)
-            return shares.astype(np.float32)
+            return [(counts / moments.unpack_mean(mean, items)[-2].clip(1)).astype(np.float32)]
 
-        return [await self._site.compute(divide)]
+        async def of_band(band: int) -> Arrays:
+            return await site.compute(
+                divide, await own.read(band, site.name), await means.read(band)
+            )
+
+        async def from_band(strip: int) -> Arrays:
+            band, start = divmod(layout.span(strip).start, layout.band_width)
+            return [(await bands(band))[0][start : start + layout.strip_width]]
+
+        async def of_strip(strip: int) -> Arrays:
+            holder = bands.holders[layout.span(strip).start // layout.band_width]
+            return await site.ask(holder, name, strip)
+
+        bands = Parts(site, "shares of bands", self._bands.holders, of_band)
+        site.define(name, from_band)
+        return Parts(site, "shares", self._split.holders, of_strip)
 
 
 def centred(rows: Shard, columns: Columns) -> tuple[Array, Array, Array]:

@@ -20,7 +20,7 @@ MAX_UNPACKED_BYTES = 2**30
 
 Length = int | range
 Form = tuple[str, *tuple[Length, ...]]
-"""An array's type, such as "f8", then the lengths that its axes may have."""
+"""An array's type, such as "f8" or "i1 or i2", then the lengths that its axes may have."""
 
 
 class Message(NamedTuple):
@@ -55,7 +55,7 @@ def arrays_of(payload: bytes, *forms: Form) -> list[Array]:
         fits = len(shape) == len(allowed) and all(
             length in each for length, each in zip(shape, allowed, strict=True)
         )
-        if dtype != wanted or not fits:
+        if dtype not in wanted.split(" or ") or not fits:
             raise BadInput(f"it has {dtype} {list(shape)} where {wanted} {lengths} belongs")
     return exact.unpack(payload, MAX_UNPACKED_BYTES)
 

@@ -1,11 +1,13 @@
-"""Per-column counts, sums and spreads of entries, a strip at a time so that they stay cached."""
+"""Per-column counts, sums and spreads of entries, a band at a time so that they stay cached."""
 
 from typing import NamedTuple
 
 import numpy as np
 
 from farspan.kernels.jit import Array, check_output, element, frozen, kernel
-from farspan.kernels.vectors import append
+from farspan.kernels.vectors import append, prefetch
+
+CARRY = 256
 
 
 class Tally(NamedTuple):
@@ -16,23 +18,49 @@ class Tally(NamedTuple):
     spread: Array
 
 
-def by_strip(
-    indices: Array, values: Array, columns: int, strip_width: int
+def by_band(
+    indices: Array, values: Array | None, columns: int, band_width: int
 ) -> tuple[Array, Array, Array]:
-    """Where each strip starts, then the entries' columns within their strip, and their values.
+    """Where each band starts, then the entries' columns within their band, and any values.
 
-    The entries of a strip keep their order. `strip_width` is a power of two.
+    The entries of a band keep their order. `band_width` is a power of two, up to 2 ** 16.
     """
-    _check(indices, values, columns)
-    starts = np.zeros(-(-columns // strip_width) + 2, np.int64)
-    items, moved = np.empty(len(indices), np.uint16), np.empty(len(indices), values.dtype)
-    bits = int(strip_width).bit_length() - 1
-    _by_strip(frozen(indices, np.int32), frozen(values), bits, starts, items, moved)
+    _check(indices, indices if values is None else values, columns)
+    values = np.empty(0, np.int8) if values is None else values
+    starts = np.zeros(-(-columns // band_width) + 2, np.int64)
+    items, moved = np.empty(len(indices), np.uint16), np.empty(len(values), values.dtype)
+    bits = int(band_width).bit_length() - 1
+    _by_band(frozen(indices, np.int32), frozen(values), bits, starts, items, moved)
     return starts[:-1], items, moved
 
 
+def count_long_rows(
+    indptr: Array, indices: Array, columns: int, band_width: int
+) -> tuple[Array, Array, Array]:
+    """Each column's count modulo `CARRY`, as bytes, after the carries in the form of `by_band`.
+
+    The indices of each row must ascend. They are read once, and not copied.
+    """
+    if indptr[0] or indptr[-1] != len(indices) or (np.diff(indptr) < 0).any():
+        raise ValueError(f"the rows' ends do not rise from 0 to the {len(indices)} entries")
+    starts, counts = np.zeros(-(-columns // band_width) + 1, np.int64), np.zeros(columns, np.uint8)
+    carries, places = np.empty(len(indices) // CARRY, np.uint16), indptr[:-1].astype(np.int64)
+    ends = frozen(indptr[1:], np.int64)
+    _count_long_rows(places, ends, frozen(indices, np.int32), band_width, starts, carries, counts)
+    if (places != ends).any():
+        raise ValueError(f"a row's columns do not ascend within 0 to {columns - 1}")
+    return starts, carries[: starts[-1]].copy(), counts
+
+
+def add_counts(items: Array, weight: int, counts: Array) -> None:
+    """Add `weight` to each entry's column of the int64 `counts`."""
+    _check(items, items, len(counts))
+    check_output("counts", counts[None], (1, len(counts)), np.dtype(np.int64))
+    _add_counts(frozen(items, np.uint16), weight, counts)
+
+
 def tally(items: Array, values: Array, width: int) -> Tally:
-    """The moments of each of a strip's columns, summed in the order given."""
+    """The moments of each of a band's columns, summed in the order given."""
     _check(items, values, width)
     found = Tally(np.zeros(width, np.int64), np.zeros(width), np.zeros(width))
     _tally(frozen(items, np.uint16), frozen(values), np.empty(width), *found)
@@ -54,20 +82,58 @@ def _check(indices: Array, values: Array, columns: int) -> None:
 
 
 @kernel
-def _by_strip(
+def _by_band(
     indices: Array, values: Array, bits: int, starts: Array, items: Array, moved: Array
 ) -> None:
     counts, places = starts[2:], starts[1:]
     for column in indices:
         counts[np.uint32(column >> bits)] += 1
-    for strip in range(1, len(counts)):
-        counts[strip] += counts[strip - 1]
+    for band in range(1, len(counts)):
+        counts[band] += counts[band - 1]
     for entry, column in enumerate(indices):
         own = np.uint32(column >> bits)
         place = np.uint64(places[own])
         places[own] += 1
         append(items, place, column & (1 << bits) - 1)
-        append(moved, place, element(values, entry))
+        if len(values):
+            append(moved, place, element(values, entry))
+
+
+@kernel
+def _count_long_rows(
+    places: Array,
+    ends: Array,
+    indices: Array,
+    band_width: int,
+    starts: Array,
+    carries: Array,
+    counts: Array,
+) -> None:
+    carried = 0
+    for band in range(len(starts) - 1):
+        low = band * band_width
+        own = counts[low : low + band_width]
+        for row in range(len(ends)):
+            place, end = places[row], ends[row]
+            ahead = places[min(row + 2, len(ends) - 1)]
+            while place < end:
+                item = np.uint64(element(indices, place) - low)
+                if item >= np.uint64(len(own)):
+                    break
+                prefetch(indices, ahead)
+                own[item] += 1
+                if own[item] == 0:
+                    carries[carried] = item
+                    carried += 1
+                place, ahead = place + 1, ahead + 1
+            places[row] = place
+        starts[band + 1] = carried
+
+
+@kernel
+def _add_counts(items: Array, weight: int, counts: Array) -> None:
+    for item in items:
+        counts[item] += weight
 
 
 @kernel

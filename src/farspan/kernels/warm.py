@@ -30,9 +30,11 @@ def compile_products(dtype: str) -> None:
 def compile_passes() -> None:
     """Run the single passes over entries and dense matrices."""
     row, ones = np.arange(_SIDE, dtype=np.int32), np.ones(_SIDE, np.float32)
-    tally.by_strip(row, ones, _SIDE, _SIDE)
-    _, items, moved = tally.by_strip(row, ones.astype(np.int8), _SIDE, _SIDE)
+    tally.by_band(row, ones, _SIDE, _SIDE)
+    _, items, moved = tally.by_band(row, ones.astype(np.int8), _SIDE, _SIDE)
     tally.add_powers(items, moved, np.zeros((_SIDE, 3), np.int64))
+    tally.count_long_rows(np.array([0, _SIDE]), row, _SIDE, _SIDE)
+    tally.add_counts(items, 1, np.zeros(_SIDE, np.int64))
     tally.tally(items, ones, _SIDE)
     rows.rewrite((np.arange(2), row, ones), row[:0], row[:0], ones[:0], 1.0, np.float32)
     matmul.add_product(np.zeros((_SIDE, 1), np.float32), ones[:, None], ones[:1, None])
