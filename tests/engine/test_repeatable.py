@@ -41,10 +41,13 @@ def test_work_that_moves_mid_job_gives_the_same_bits(tmp_path, reference, victim
     with Federation(tmp_path, 3, wan=None, policy="open") as federation:
         run, site = Run(federation, MATRICES, 24), federation.sites[0]
         leader = federation.leader(site)
-        trap = Trap("sleep", at_hit=40, times=100, sleep_s=0.02)
+        federation.arm(site, leader)
+        run.fit()
+        messages = federation.arm(site, leader).hits["engine.after_message"]
+        trap = Trap("sleep", at_hit=round(0.42 * messages), times=100, sleep_s=0.02)
         federation.arm(site, leader, {"engine.after_message": trap})
         job = run.submit()
-        while federation.arm(site, leader).hits.get("engine.after_message", 0) < 70:
+        while federation.arm(site, leader).hits["engine.after_message"] < 1.89 * messages:
             time.sleep(0.02)
         worker = next(node for node in federation.nodes(site) if node != leader)
         federation.kill(site, leader if victim == "leader" else worker)
