@@ -20,6 +20,7 @@ from farspan.errors import BadInput
 from farspan.sums.strip_gram import StripGram
 
 _GRAM_BITS = 18
+_SHARED_OVERLAP_COLUMNS = 50_000  # under it, the coordinator measures B'B sooner than it is sent
 _ANY = range(2**17)
 
 
@@ -78,6 +79,9 @@ class Consultations:
         self._decider = decider
         self._asked: list[tuple[Channel, Callable[[list[Message]], Decision]]] = []
         self._decided = 0
+        self._measurers = rows.split
+        if rows.layout.columns < _SHARED_OVERLAP_COLUMNS:
+            self._measurers = rows.split._replace(owners=[rows.coordinator] * rows.layout.strips)
         self._probes = [
             plain_probes(rows),
             random_directions(rows, "weighted probes", WEIGHTED_PROBES, key=3, weighted=True),
@@ -96,19 +100,21 @@ class Consultations:
             parts = await parts_of([block.strips for block in [*old, *new]], strip)
             return partial(gram_rows, parts[: len(old)], parts[len(old) :], precise)
 
-        def encode(scatter_rows: Array, noise: float, overlap_rows: Array) -> bytes:
+        def encode(scatter_rows: Array, noise: float, overlap_rows: list[Array]) -> bytes:
             bits = FULL_BITS if precise else _GRAM_BITS
-            return pack(*rounded_gram(scatter_rows, bits), overlap_rows, np.array(noise))
+            return pack(*rounded_gram(scatter_rows, bits), np.array(noise), *overlap_rows)
 
         async def send(_: int) -> bytes:
             reported, overlap_rows = await both(scatter(), overlap.own())
             return await site.compute(encode, *reported, overlap_rows)
 
         def decide(messages: list[Message]) -> Decision:
-            sites = [message.arrays(*forms(*shape), overlap.form, ("f8",)) for message in messages]
+            sites = [
+                message.arrays(*forms(*shape), ("f8",), *overlap.forms) for message in messages
+            ]
             scatter_rows = sum((Rounded(*own[:3]).value() for own in sites), np.zeros(shape))
-            overlap_rows = overlap.add_up([own[3] for own in sites])
-            return self._decider.decide(scatter_rows, overlap_rows, sum(float(s[4]) for s in sites))
+            overlap_rows = overlap.add_up([own[4:] for own in sites])
+            return self._decider.decide(scatter_rows, overlap_rows, sum(float(s[3]) for s in sites))
 
         async def answer(_: int, __: list[Message]) -> bytes:
             for grams, work in self._asked[
@@ -121,7 +127,9 @@ class Consultations:
         scores = [block.scores for block in old], [block.scores for block in new]
         scatter = rows.reported_gram(f"scatter {round}", *scores, precise)
         exponent = -FULL_BITS if precise else -_GRAM_BITS  # directions have about unit length
-        overlap = StripGram(site, f"overlap {round}", rows.split, overlap_term, shape, exponent)
+        overlap = StripGram(
+            site, f"overlap {round}", self._measurers, overlap_term, shape, exponent
+        )
         grams, answers = exchange(
             site, ("gram", "ritz"), round, whole(site, rows.coordinator), send, answer
         )

@@ -241,10 +241,10 @@ async def _merge(rows: Rows, summary: Block, old_means: Parts | None) -> tuple[D
         return lambda: inner(a := make(), a)
 
     async def send_gram(_: int) -> bytes:
-        return await site.compute(pack, await gram.own())
+        return await site.compute(pack, *await gram.own())
 
     def solve(messages: list[Message]) -> bytes:
-        joint = gram.add_up([message.arrays(gram.form)[0] for message in messages])
+        joint = gram.add_up([message.arrays(*gram.forms) for message in messages])
         return _merged_mix(matrices.mirrored(joint), summary.width, rank, bits)
 
     summaries = Channel(site, "summary", 0, split)

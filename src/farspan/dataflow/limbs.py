@@ -7,19 +7,17 @@ exactly, so nodes and sites may sum any subset first.
 import numpy as np
 
 from farspan.arrays import Array
+from farspan.kernels.dense import add_digits
 
 LIMB_BITS = 44
 _LIMB = float(2**LIMB_BITS)
 
 
-def to_limbs(x: Array, limbs: int) -> Array:
-    """`x` as (limbs, *x.shape) integers. Up to 2**19 such terms may be added."""
-    out, rest = np.empty((limbs, *x.shape), np.int64), x.astype(np.float64)
-    for limb in range(limbs):
-        out[limb] = whole = np.rint(rest)
-        rest -= whole
-        rest *= _LIMB
-    return out
+def add_limbs(total: Array | None, x: Array, limbs: int, scale: float = 1.0) -> Array:
+    """Add x * scale to a sum (limbs, *x.shape), or start one. It takes up to 2**19 terms."""
+    total = np.zeros((limbs, *x.shape), np.int64) if total is None else total
+    add_digits(total, x, scale, _LIMB)
+    return total
 
 
 def from_limbs(total: Array) -> Array:

@@ -7,7 +7,7 @@ import numpy as np
 
 from farspan.arrays import Array
 from farspan.concurrency import together
-from farspan.dataflow.limbs import from_limbs, to_limbs
+from farspan.dataflow.limbs import add_limbs, from_limbs
 from farspan.dataflow.site import Arrays, Make, Site
 
 
@@ -133,16 +133,15 @@ def total(
 
 
 def total_limbs(
-    site: Site, name: str, units: list[int], term: Term, limbs: int
+    site: Site, name: str, units: list[int], term: Term, limbs: int, scale: float = 1.0
 ) -> Callable[[], Awaitable[Array]]:
-    """`total`, before its limbs become a float."""
+    """`total` times `scale`, before its limbs become a float."""
 
     async def on_this_node(_: int) -> Arrays:
         sums: list[Array] = []  # one for each task that runs at once
 
         def add(work: Callable[[], Array], earlier: Array | None) -> Array:
-            own = to_limbs(work(), limbs)
-            return own if earlier is None else np.add(own, earlier, out=own)
+            return add_limbs(earlier, work(), limbs, scale)
 
         async def one(unit: int) -> None:
             work = await term(unit)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from farspan.kernels.jit import Array, frozen, kernel
+from farspan.kernels.jit import Array, check_output, frozen, kernel
 
 
 def column_squares(a: Array, row_weights: Array) -> Array:
@@ -27,6 +27,24 @@ def rescale(
     vectors = (frozen(vector, out.dtype) for vector in (row_scale, column_scale, left, right))
     _rescale(frozen(integers), *vectors, out)
     return out
+
+
+def add_digits(total: Array, x: Array, scale: float, base: float) -> None:
+    """Add the nearest integer to x * scale to total[0], and each further digit to the next."""
+    check_output(
+        "total", digits := total.reshape(len(total), x.size), (len(total), x.size), np.dtype("i8")
+    )
+    _add_digits(digits, frozen(x, np.float64).reshape(-1), scale, base)
+
+
+@kernel
+def _add_digits(total: Array, x: Array, scale: float, base: float) -> None:
+    for place in range(len(x)):
+        rest = x[place] * scale
+        for digit in range(len(total)):
+            whole = np.rint(rest)
+            total[digit, place] += np.int64(whole)
+            rest = (rest - whole) * base
 
 
 @kernel

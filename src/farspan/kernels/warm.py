@@ -44,5 +44,6 @@ def compile_passes() -> None:
     hadamard.hadamard(table)
     draws = np.zeros((hadamard.RUN, 1), np.int8)
     hadamard.add_mixed(table.copy(), draws, table, row[None], ones[:2], ones, ones[:1])
+    dense.add_digits(np.zeros((1, _SIDE), np.int64), ones, 1.0, 1.0)
     dense.column_squares(ones[:, None], ones)
     dense.rescale(row[:, None], ones, ones[:1], ones, ones[:1])

@@ -7,7 +7,7 @@ import numpy as np
 from farspan.arrays import Array
 from farspan.codec.matrices import fold, unfold
 from farspan.dataflow.blocks import Deferred
-from farspan.dataflow.limbs import LIMB_BITS, from_limbs
+from farspan.dataflow.limbs import LIMB_BITS
 from farspan.dataflow.messages import Form, Split
 from farspan.dataflow.parts import total_limbs
 from farspan.dataflow.site import Site
@@ -30,27 +30,33 @@ class StripGram:
         exponent: int,
     ) -> None:
         self._site = site
-        self._shape = shape
         self._exponent = exponent - len(split.owners).bit_length() // 2
-        self.form: Form = ("u8", 2, *shape)
+        self._below = np.tri(*shape, shape[1] - shape[0], dtype=bool)
+        count = int(self._below.sum())
+        self.forms: list[Form] = [("u4", count), ("u8", range(0, count + 1, count))]
+        here = [s for s, at in enumerate(zip(*split, strict=True)) if at == (site.node, site.name)]
+        scale = float(np.ldexp(1.0, -self._exponent - LIMB_BITS))
+        self._limbs = total_limbs(site, name, here, term, 2, scale)
 
-        async def rounded(strip: int) -> Deferred:
-            make = await term(strip)
-            return lambda: np.rint(make() * np.ldexp(1.0, -self._exponent)) * 2.0**-LIMB_BITS
+    async def own(self) -> list[Array]:
+        """This site's part, as arrays of `forms`: the low 32 bits, and the rest unless it is 0."""
 
-        here = [
-            s for s, place in enumerate(zip(*split, strict=True)) if place == (site.node, site.name)
-        ]
-        self._limbs = total_limbs(site, name, here, rounded, limbs=2)
+        def split(limbs: Array) -> list[Array]:
+            high, low = (np.broadcast_to(limb, self._below.shape)[self._below] for limb in limbs)
+            word = low.astype(np.int32).astype(np.int64)
+            rest = (low - word >> 32) + (high << LIMB_BITS - 32)
+            return [fold(word).astype(np.uint32), fold(rest if rest.any() else rest[:0])]
 
-    async def own(self) -> Array:
-        """This site's part, as an array of `form`."""
-        rows, columns = self._shape
-        limbs = await self._limbs() + np.zeros((2, rows, columns), np.int64)
-        return await self._site.compute(lambda: fold(np.tril(limbs, columns - rows)))
+        limbs = await self._limbs()
+        return await self._site.compute(split, limbs if len(limbs) == 2 else np.zeros(2, np.int64))
 
-    def add_up(self, parts: Sequence[Array]) -> Array:
+    def add_up(self, parts: Sequence[Sequence[Array]]) -> Array:
         """The sum of all sites' parts."""
-        limbs = sum(map(unfold, parts[1:]), unfold(parts[0]))
-        total: Array = from_limbs(limbs) * np.ldexp(1.0, self._exponent + LIMB_BITS)
+        low, high = np.zeros((2, len(parts[0][0])), np.int64)
+        for word, rest in parts:
+            low += unfold(word.astype(np.uint64))
+            high += unfold(rest) if len(rest) else 0
+        total = np.zeros(self._below.shape)
+        total[self._below] = (high + (low >> 32)) * 2.0**32 + (low & 2**32 - 1)
+        total *= np.ldexp(1.0, self._exponent)
         return total
