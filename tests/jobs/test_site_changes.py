@@ -4,6 +4,7 @@ import asyncio
 import json
 import subprocess
 import sys
+from functools import partial
 
 import pytest
 import scipy.sparse
@@ -18,6 +19,11 @@ from farspan.sim.federation import Federation
 from farspan.specs import ModelSpec
 from tests.jobs.stage import COLUMNS, SITES, on_stage
 from tests.support.site import eventually
+
+
+def delete_dataset(stage, site):
+    call = stage.cluster[site].connect().call
+    return asyncio.to_thread(call, "DELETE", url("datasets", "d"), Dataset)
 
 
 async def retire(stage, site, heir=None):
@@ -102,10 +108,7 @@ async def test_a_deleted_model_goes_everywhere_and_its_numbers_are_not_used_agai
 
 @on_stage()
 async def test_a_deleted_dataset_goes_everywhere_and_its_rows_never_come_back(stage):
-    def delete(site):
-        call = stage.cluster[site].connect().call
-        return asyncio.to_thread(call, "DELETE", url("datasets", "d"), Dataset)
-
+    delete = partial(delete_dataset, stage)
     with pytest.raises(Conflict, match="model m uses"):
         await delete("a")
     await stage.jobs["a"].delete_model("m")
@@ -120,6 +123,28 @@ async def test_a_deleted_dataset_goes_everywhere_and_its_rows_never_come_back(st
     await stage.jobs["a"].wait_declared("m")
     await stage.put("b", "new")
     assert (await stage.commit("j")).solution.rows == 1
+
+
+@pytest.mark.parametrize("columns", [COLUMNS - 1, COLUMNS + 1])
+@on_stage()
+async def test_deleting_what_a_wiped_site_declared_by_mistake_spares_the_others(stage, columns):
+    await stage.commit("j1")
+    await asyncio.gather(stage.stop("a"), stage.stop("b"))
+    await stage.lose("c")
+    await stage.rows["c"].create_dataset("d", columns=columns)
+    await stage.jobs["c"].create_model(ModelSpec(name="m", dataset="d", k=3))
+    with pytest.raises(NotReady, match="yet to answer"):
+        await delete_dataset(stage, "c")
+    await asyncio.gather(stage.start("a"), stage.start("b"))
+    await eventually(lambda: stage.table("c").history.losses and not stage.table("c").unasked)
+    await eventually(lambda: len(stage.table("c").deliveries.get("model/m", ())) == 2)
+    await delete_dataset(stage, "c")
+    await stage.jobs["c"].delete_model("m")
+    await stage.operator["c"].resume(Resume(rows="lost"))
+    await stage.jobs["a"].create_model(ModelSpec(name="m", dataset="d", k=2))
+    await stage.jobs["a"].wait_declared("m")
+    manifest = await stage.commit("j2")
+    assert (manifest.solution.rows, manifest.parent) == (2, 1)
 
 
 def test_a_site_joins_running_nodes_once_every_site_has_consented(tmp_path):

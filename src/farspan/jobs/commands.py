@@ -30,6 +30,14 @@ class Delete(Struct, tag=True):
     model: Model
 
 
+class Disown(Struct, tag=True):
+    """Give up a declaration that every other site rejects, and fetch theirs."""
+
+    kind: str
+    name: str
+    peers: list[str]
+
+
 class Delivered(Struct, tag=True):
     """Note another site's answer to a declaration."""
 
@@ -224,4 +232,5 @@ Command = (
     | WithdrawConsent
     | HearView
     | Delete
+    | Disown
 )

@@ -65,13 +65,14 @@ def _check_same_dataset(site: Site, definition: Definition) -> None:
     if (owner := site.rows.dataset(name).owner) != definition.dataset_owner:
         raise Refused(
             f"at site {site.name}, dataset {name} is the one that site {owner} declared, not "
-            f"site {definition.dataset_owner}'s; declare it again under another name"
+            f"site {definition.dataset_owner}'s; delete one, or declare it under another name"
         )
     for peer, delivery in site.deliveries("dataset", name).items():
         if delivery.conflict:  # as when a restored owner added other items than it had lost
             raise Refused(
                 f"site {peer} rejects site {site.name}'s declaration of dataset {name} "
-                f"({delivery.conflict}); declare it again under another name"
+                f"({delivery.conflict}); delete one of the two, and run `farspan model create` "
+                "again, or declare it under another name"
             )
 
 

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from farspan.concurrency import Backoff, race
-from farspan.errors import FarspanError, Forbidden, Unavailable
+from farspan.errors import Conflict, FarspanError, Forbidden, Unavailable
 from farspan.jobs.api import Model, ModelStatus, Spread
 from farspan.jobs.commands import Declare, Delivered, Measured
 from farspan.jobs.protocol import Capacity
@@ -84,7 +84,8 @@ class Declarations:
             )
             try:
                 for kind, name in list(self._due(peer)):
-                    generation = self._site.generation(kind, name)
+                    if (generation := self._site.generation(kind, name)) is None:
+                        continue  # deleted meanwhile
                     delivery = await self._deliver(kind, name, peer, backoff)
                     delivery = replace(delivery, generation=generation)
                     await self._site.propose(Delivered(topic(kind, name), peer, delivery))
@@ -128,7 +129,10 @@ class Declarations:
         )
 
     async def _adopt_dataset(self, peer: str, piece: bytes) -> int:
-        return (await self._site.rows.adopt(peer, piece)).columns
+        dataset = await self._site.rows.adopt(peer, piece)
+        if dataset.owner != peer:
+            raise Conflict(f"site {dataset.owner} has declared dataset {dataset.name} already")
+        return dataset.columns
 
     async def _adopt_model(self, peer: str, model: Model) -> Capacity | None:
         """Also connect to every site, so that the model's first job finds the links measured."""

@@ -10,13 +10,14 @@ from msgspec import Meta
 
 from farspan.border.service import Border
 from farspan.concurrency import first_of, wait_at_most
-from farspan.errors import BadInput, Conflict, Forbidden, Unavailable
+from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.jobs import repair
 from farspan.jobs.admission import Admission
 from farspan.jobs.api import MAX_WAIT_S, Finding, JobRequest, JobStatus, Model, Prediction, Why
 from farspan.jobs.catch_up import CatchingUp
-from farspan.jobs.commands import Declare, Delete
+from farspan.jobs.commands import Declare
 from farspan.jobs.declarations import Declarations
+from farspan.jobs.deletion import delete_dataset, delete_model
 from farspan.jobs.extension import Extensions
 from farspan.jobs.protocol import CANCEL, SUBMIT, Submission
 from farspan.jobs.runner import JobRunner
@@ -148,27 +149,11 @@ class JobService:
         return json_response(self._declarations.status(spec.name))
 
     async def _delete_model(self, request: web.Request) -> web.Response:
-        site, name = self._site, path_name(request, "model")
-        await self._host.log.sync()
-        if name in site.state.models or name not in site.state.first_versions:
-            model = site.state.model(name)
-            if model.home != site.name:
-                raise Forbidden(f"only its home, site {model.home}, can delete model {name}")
-            await site.propose(Delete(model))
-        await site.versions.drop_before(name, site.state.first_versions.get(name, 1))
+        await delete_model(self._site, path_name(request, "model"))
         return await self._list_models(request)
 
     async def _delete_dataset(self, request: web.Request) -> web.Response:
-        site, name = self._site, path_name(request, "dataset")
-        await self._host.log.sync()
-        site.state.check_caught_up()
-        dataset = site.rows.dataset(name)
-        if dataset.owner != site.name:
-            raise Forbidden(f"only its owner, site {dataset.owner}, can delete dataset {name}")
-        if users := [m for m in self.models() if site.state.model(m).spec.dataset == name]:
-            raise Conflict(f"model {', '.join(users)} uses dataset {name}; delete that first")
-        await site.rows.delete(name, dataset.generation + 1)
-        return json_response(dataset)
+        return json_response(await delete_dataset(self._site, path_name(request, "dataset")))
 
     async def _list_models(self, _request: web.Request) -> web.Response:
         await self._host.log.sync()

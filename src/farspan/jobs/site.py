@@ -1,6 +1,7 @@
 """The services of one site, as the parts of this package share them."""
 
 import asyncio
+import contextlib
 import math
 import statistics
 from collections import defaultdict
@@ -12,7 +13,7 @@ from farspan.border.api import LinkState, Purpose
 from farspan.border.exchange import Exchange
 from farspan.border.service import Border
 from farspan.concurrency import Backoff, Wakeup, wait_at_most
-from farspan.errors import Forbidden, Refused, Unavailable
+from farspan.errors import Forbidden, NotFound, Refused, Unavailable
 from farspan.jobs.clocks import Clocks
 from farspan.jobs.commands import Command
 from farspan.jobs.protocol import Capacity, Link
@@ -86,16 +87,20 @@ class Site:
         """Whether both sites are members, and know of the same changes of sites."""
         return {self.name, peer} <= set(self.sites) and self.state.membership.agrees(peer)
 
-    def generation(self, kind: str, name: str) -> int:
-        """A number that rises when a dataset or model of this name is deleted."""
-        if kind == "dataset":
-            return self.rows.first_generations().get(name, 0)
-        return self.state.first_versions.get(name, 1) - 1
+    def generation(self, kind: str, name: str) -> int | None:
+        """Of a dataset or model that is this site's to declare. A deletion raises it."""
+        with contextlib.suppress(NotFound):
+            if kind == "dataset" and (dataset := self.rows.dataset(name)).owner == self.name:
+                return dataset.generation
+            if kind == "model" and (model := self.state.model(name)).home == self.name:
+                return model.first_version - 1
+        return None
 
     def deliveries(self, kind: str, name: str) -> dict[str, Delivery]:
         """Each site's answer to this site's declaration of a dataset or model."""
         answers = self.state.deliveries.get(topic(kind, name), {}).items()
-        return {peer: d for peer, d in answers if d.generation == self.generation(kind, name)}
+        generation = self.generation(kind, name)
+        return {peer: answer for peer, answer in answers if answer.generation == generation}
 
     def serve(
         self,

@@ -16,6 +16,7 @@ from farspan.jobs.commands import (
     Declare,
     Delete,
     Delivered,
+    Disown,
     Fetched,
     FixPlan,
     Follow,
@@ -94,6 +95,11 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             _change_sites(state, command, entry)
         case WithdrawConsent(change):
             state.membership.withdraw(change, entry.time_us)
+        case Disown(kind, name, peers):
+            state.unasked = peers
+            state.deliveries.pop(topic(kind, name), None)
+            if kind == "model":
+                state.models.pop(name, None)
         case Delete(model):
             _delete(state, model)
         case Close(name):

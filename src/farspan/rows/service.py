@@ -70,10 +70,10 @@ class RowService:
         """Take in what `site` exported. It should go on from the answer's `columns`."""
         return await self.catalogues.adopt(site, payload)
 
-    async def delete(self, name: str, first_generation: int) -> None:
+    async def delete(self, name: str, first_generation: int, everywhere: bool = True) -> None:
         """Drop this site's rows and declaration of a dataset, if it is of an earlier generation."""
         await self.store.reserves.release_where_full()
-        await self.store.table.propose(Delete(name, first_generation))
+        await self.store.table.propose(Delete(name, first_generation, everywhere))
 
     def first_generations(self) -> dict[str, int]:
         """Of the names whose datasets were deleted. They only grow."""

@@ -80,6 +80,7 @@ class Delete(Change):
 
     dataset: str
     first_generation: int
+    everywhere: bool = True  # if not, this site may take that generation from another
 
     def apply(self, state: State, entry: Entry) -> None:
         name, ledger = self.dataset, state.ledgers.get(self.dataset)
@@ -95,7 +96,7 @@ class Delete(Change):
             state.pins = {job: cut for job, cut in state.pins.items() if cut.dataset != name}
             state.blocking = [row for row in state.blocking if row.dataset != name]
             deletion = replace(deletion, clock_us=ledger.clock_us)
-        first_generation = max(deletion.first_generation, self.first_generation)
+        first_generation = max(deletion.first_generation, self.first_generation * self.everywhere)
         state.deletions[name] = replace(deletion, first_generation=first_generation)
 
 
