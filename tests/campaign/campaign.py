@@ -11,7 +11,18 @@ from farspan.sim.federation import Federation
 from tests.campaign.data import key_prefix
 from tests.campaign.facts import Facts
 from tests.campaign.faults import Saboteur, fail_points
-from tests.campaign.record import Change, Disk, Fault, Open, Put, Read, Record, Twin, Wave
+from tests.campaign.record import (
+    Change,
+    Disk,
+    Fault,
+    LoopError,
+    Open,
+    Put,
+    Read,
+    Record,
+    Twin,
+    Wave,
+)
 from tests.campaign.twin import configure, run_twins
 from tests.campaign.validators import VALIDATORS
 from tests.campaign.workload import HEAL_S, Workload
@@ -104,9 +115,11 @@ def describe(folder: Path) -> str:
             lines.append(f"{disaster.kind} {site}: {lost} receipts lost, mended in {took_s:.0f} s")
     lines += [f"{change.change.action} {change.site}" for change in record.of(Change)]
     if faults:
+        loops = [error.loop for error in record.of(LoopError)]
         missed = sorted(set(fail_points()) - fired)
         lines += [
             f"faults: {len(faults)}: {_tally(fault.kind for fault in faults)}",
+            f"loops: {len(loops)} errors in {len(set(loops))} loops",
             f"fail points: {len(fired)} fired, {len(missed)} not: {' '.join(missed[:12])}",
         ]
     return "\n".join(lines)

@@ -106,12 +106,17 @@ class Facts:
 
     @cached_property
     def submissions(self) -> dict[str, tuple[float, float]]:
-        """When each job was first sent, and when its submission first succeeded."""
+        """When each job was first sent, and when its submission first succeeded.
+
+        If a disaster took the answer, that is when any site first knew of it.
+        """
         first_s, spans = {}, {}
         for submit in self.record.of(Submit):
             first_s.setdefault(submit.job, submit.start_s)
             if submit.status:
                 spans.setdefault(submit.job, (first_s[submit.job], submit.end_s))
+        for event in self.statuses:
+            spans.setdefault(event.job, (first_s[event.job], event.end_s))
         return spans
 
     @cached_property

@@ -19,7 +19,7 @@ from farspan.failpoints import Trap
 from farspan.jobs.api import SiteChange
 from farspan.sim.federation import Federation
 from tests.campaign.admin import Admin, insist
-from tests.campaign.record import Fault, Record
+from tests.campaign.record import Fault, LoopError, Record
 from tests.campaign.workload import Workload, unmended
 
 LANES = 2  # that draw from `WEIGHTS`; one more at each site sets traps
@@ -33,6 +33,7 @@ LONGEST_HOLD_S = 8.0
 MEAN_GAP_S = 3.0
 TRAP_WAIT_S = 25.0  # some points are passed once in a job
 POLL_S = 0.2
+LOOP_TRIES = 4  # an error that a loop has met counts as this many
 STEPS = {"jobs": ("fix", "grant", "decide", "tally"), "sitelog": ("write", "checkpoint")}
 AFTER_A_LOSS = ("recopy", "place", "checkpoint")  # steps that only a lost disk brings on soon
 
@@ -58,6 +59,7 @@ class Saboteur:
         self._locks: defaultdict[tuple[str, ...], threading.Lock] = defaultdict(threading.Lock)
         self._tried: Counter[str] = Counter()
         self._fired: Counter[str] = Counter()
+        self._loop_tries: Counter[str] = Counter()
         self._copied: set[tuple[str, str]] = set()
 
     def run(self, faults: int, disasters: int = 0) -> None:
@@ -70,7 +72,7 @@ class Saboteur:
         self._faults_a_disaster = faults / max(1, len(self._disasters))
         lanes: list[Callable[[random.Random], None]] = [self._strike] * LANES
         lanes += [lambda chance, s=site: self._trap(chance, s) for site in self._federation.sites]
-        lanes.append(self._change_or_lose_a_site)
+        lanes += [self._change_or_lose_a_site, self._break_loops]
         with ThreadPoolExecutor(len(lanes)) as pool:
             list(pool.map(self._lane, range(len(lanes)), lanes))
         for site in self._federation.sites:
@@ -104,7 +106,8 @@ class Saboteur:
             self._goal, self._disasters = 0, []
 
     def _done(self) -> bool:
-        return len(self._record.of(Fault)) >= self._goal and not self._disasters
+        untried = self._goal and min(self._loop_tries.values(), default=0) < LOOP_TRIES
+        return len(self._record.of(Fault)) >= self._goal and not (self._disasters or untried)
 
     @contextmanager
     def _fault(
@@ -239,6 +242,13 @@ class Saboteur:
                     federation.snapshot(site)
                     federation.resume(site)
                 time.sleep(2 * LONGEST_HOLD_S * chance.random())
+            survivor, *lost = chance.sample(nodes, 3)
+            if (
+                kind == "loss of two disks" and chance.random() < 0.5
+            ):  # they alone have the last rows
+                with self._locks["levers", site]:
+                    federation.isolate(site, survivor)
+                time.sleep(LONGEST_HOLD_S * chance.random())
             reload = kind != "wipe of the site" and chance.random() < 0.5
             with admin.surviving(kind, reload), self._holding_all(site):
                 with self._locks["levers", site]:
@@ -247,10 +257,10 @@ class Saboteur:
                     elif kind == "wipe of the site":
                         federation.wipe(site)
                     else:
-                        lost = chance.sample(nodes, 2)
                         for step in (federation.kill, federation.wipe):
                             for node in lost:
                                 step(site, node)
+                        federation.isolate(site, survivor, isolated=False)
                 if kind == "loss of two disks":
                     admin.recover()
             self._copied -= {(site, node) for node in nodes}  # those disks are of another log
@@ -310,6 +320,28 @@ class Saboteur:
         for node in armed:
             with self._holding(site, node):
                 self._arm(site, node, point, None, held=True)
+
+    def _break_loops(self, chance: random.Random) -> None:
+        """At each site's leader, end one of the permanent loops that have been tried least."""
+        federation, tries = self._federation, self._loop_tries
+        for site in federation.sites:
+            with suppress(Unavailable):
+                node = federation.health(site, chance.choice(federation.nodes(site))).leader
+                if node is None or self._locks[site, node].locked():
+                    continue
+                report = federation.arm(site, node)
+                running = sorted(name for name in report.hits if name.startswith("loop."))
+                tries.update(dict.fromkeys(running, 0))
+                # A node stops, as it should, if an essential loop fails again and again.
+                if spared := [name for name in running if report.fired.get(name, 0) < 2]:
+                    loop = min(chance.sample(spared, len(spared)), key=tries.__getitem__)
+                    tries[loop] += 1
+                    federation.arm(site, node, {loop: Trap("raise")})
+                    time.sleep(POLL_S)
+                    fired = federation.arm(site, node, {loop: None}).fired.get(loop, 0)
+                    if fired > report.fired.get(loop, 0):
+                        tries[loop] += LOOP_TRIES - 1
+                        self._record.add(LoopError(site=site, node=node, loop=loop))
 
     def _arm(
         self, site: str, node: str, point: str, trap: Trap | None, held: bool = False

@@ -131,6 +131,13 @@ class Fault(Event, kw_only=True):
     detail: str = ""
 
 
+class LoopError(Event, kw_only=True):
+    """An error ended one of a node's permanent loops."""
+
+    node: str
+    loop: str
+
+
 class Disaster(Event, kw_only=True):
     """A site lost more than one disk at `struck_s`. By `end_s` its admin had mended it."""
 
@@ -163,7 +170,7 @@ class Disk(Event, kw_only=True):
 E = TypeVar("E", bound=Event)
 AnyEvent = (
     Setup | Put | Recall | Submit | Poll | Cancel | Wave | Open | Witness | Read | Content | Twin
-    | Fault | Disaster | Change | Goal | Disk
+    | Fault | LoopError | Disaster | Change | Goal | Disk
 )  # fmt: skip
 
 

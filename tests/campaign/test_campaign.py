@@ -18,6 +18,7 @@ from tests.campaign.record import (
     Event,
     Fault,
     Goal,
+    LoopError,
     Open,
     Poll,
     Put,
@@ -51,6 +52,8 @@ def test_the_campaign_reaches_what_it_checks(folder):
     assert len(facts.versions) >= 4
     assert [disaster.kind for disaster in facts.disasters()] == list(DISASTERS)
     assert any(content.manifest.losses for content in facts.versions.values())
+    ended = {error.loop for error in record.of(LoopError)}
+    assert {"loop.sitelog.write", "loop.border.gateway", "loop.jobs.run"} <= ended
     reasons = [status.reason or "" for status in facts.endings.values()]
     assert any("byte cap" in reason for reason in reasons)
     assert any("deadline" in reason and facts.setup.sites[-1] in reason for reason in reasons)
