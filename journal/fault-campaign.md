@@ -80,6 +80,25 @@ Apart from seed 107's finding, the other jobs were cancelled, or met their short
 Of 58 fail points, only `sitelog.after_checkpoint` never fired; `tests/sitelog/test_site.py` fires it.
 At `9d75ead`, each of the ten broken builds was caught by its validator.
 
+## The runs for 0.1.0
+
+These are all the runs on commit `a055d95`, side by side on a 32-core AMD Zen 4 machine. Each had
+`--faults 200` and took about 7 minutes. Every committed version had its twin's bits.
+
+| run | faults | batches | jobs committed, of all | of those, warm | most of a tight cap used | findings |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--seed 301` | 203 | 4,269 | 29 of 41 | 5 | 91% | none |
+| `--seed 302 --sites 6` | 204 | 8,089 | 28 of 40 | 7 | 92% | none |
+| `--seed 303 --sites 2 --nodes 5` | 204 | 2,854 | 36 of 49 | 10 | 78% | none |
+
+Of the other 37 jobs, 20 met their tight cap, 8 met their short deadline, and 9 were cancelled. None of
+the 327 cuts was early or late. Each of the ten broken builds was caught by its validator.
+
+The same commit ran for 6.9 minutes on six sites of three Zen 5 virtual machines, 80 to 250 ms apart
+(`--seed 311 --clocks-move`). It met 17 power losses, 8 partitions, 6 pauses, 12 clock steps and 3 full
+disks, with no finding. 7,363 batches were saved, and 45 of 61 jobs committed, each with the bits of its
+twin on the Zen 4. At most 93% of a tight cap was used.
+
 ## An excuse that outlived its reason
 
 `saved` did not look for late cuts in any job near a clock's step, counting the step's size as time
@@ -89,3 +108,19 @@ a delay of its own size in the job's first notice, so the validator now allows t
 Of those 327 cuts, 294 now get no allowance, 32 get 0.5 or 5 s, and one gets 60.5 s. None used any.
 
 In those runs all 20 jobs with a tight cap were refused, so none shows a job that commits just under its cap.
+
+## Losing whole sites
+
+A site's receipts are no longer one list, so the record counts each site's **lives**. A version is replayed
+from the life that its manifest claims by the losses it lists. One that hid a loss would be replayed from the
+old life, and fail `saved` as well as `losses_are_declared`.
+
+- **Loaders stop for a moment** before a site is lost, and get an answer to every batch. Otherwise a batch
+  without an answer could be in a version, and gone before anyone could ask. Jobs, readers and other faults go on.
+- **Two lost disks lost no receipt** in the first four tries, since the third node was always up to date. Now
+  it is isolated first half of the time, and the next runs lost 21 and 9.
+- **The excuses are narrow:** only for a job, read or wave that overlaps the mending, and mostly only at that
+  site. One wave's links carried 106% of its cap while a site copied lost blocks outside any job.
+
+It found that a site could become a founder without consent ([changing sites](changing-sites.md)), and two
+versions whose bits differed from their twins'. That stopped once the ownership of strips was kept out of the bits.

@@ -69,3 +69,24 @@ all messages at one to three sites, at random points, and all gave the same bits
 
 A loss in round 20 replays 20 rounds of one node's share. Messages stay on disk until the job ends,
 which is little for the fast method and 54 GB a round for the textbook method at 1M x 200.
+
+## What a lost node cost in 0.1.0
+
+From `benchmarks/failover.py`. These figures are from before commit `843997a`, when rounds were slower. The node stays down. The goal is two rounds plus 10 s, beyond what its absence from the start would cost
+for the rest of the job. Simulated times vary by several seconds with the machine's other load.
+
+| job | without loss | goal | extra time, worst last |
+| --- | --- | --- | --- |
+| simulated, 300,000 x 100,000, k = 100, 3 rounds | 16 s | 15.4 s | 8 losses: none to 3.1 s |
+| simulated, 600,000 rows, 12 rounds, loss in round 1 | 35 s | 14.8 s | none, 3.7, 14.8 and 15.3 s |
+| the same, loss in round 11 | 35 s | 14.8 s | 5.8, 8.4, 9.8 and 21.3 s |
+| deployed, 50M entries, 12 rounds, a follower's power loss in round 10 | 51 s | 16.4 s | 7.6 s in that round; one trial |
+
+The deployed line had six sites of three one-core AMD Zen 5 virtual machines, with 80 to 250 ms and
+50 Mbit/s between sites.
+
+The lost node's share of every earlier round is computed again, so the cost grows with the round. The
+last line's 7.6 s is 2.4 rounds. With rounds of minutes, a loss that late would miss the goal.
+
+A loader has its next receipt 1.5 to 1.9 s after its site's leader is killed, and 1.6 to 3.0 s after
+the leader freezes (15 trials each).
