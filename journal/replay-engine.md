@@ -1,5 +1,7 @@
 # Messages are the only checkpoint
 
+This is the engine of 0.1.0. [One loop over lazy parts](one-loop.md) replaced it, and kept the idea.
+
 ## The problem
 
 At 40M x 8M and k = 200, a site's job state is about 45 GB: W, the previous move and the forecast
