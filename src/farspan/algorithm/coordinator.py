@@ -9,6 +9,7 @@ from farspan.algorithm.decision import Columnwise, Decision
 from farspan.algorithm.layout import Layout
 from farspan.algorithm.privacy.floor import Floor
 from farspan.algorithm.ritz import Gram, Spectrum
+from farspan.algorithm.search import Search
 from farspan.arrays import Array, reciprocal
 from farspan.codec.exact import pack
 from farspan.codec.matrices import Rounded, rounded
@@ -56,6 +57,7 @@ class Coordinator:
         self._layout = layout
         self._columns = columns
         self._room = room
+        self._search = Search(layout, columns.used_count)
         self._scatter, self._overlap = Gram(), Gram()
         self._history: list[Spectrum] = []
         self._precise = precise_from_the_start(layout)
@@ -71,10 +73,15 @@ class Coordinator:
         values, mix = self._best(unit)
         now = ritz.spectrum(self._scatter, self._overlap, values, mix)
         floor = Floor(noise, self._columns, layout)
-        verdict = stop.judge([*self._history, floor.removed_from(now)], self._room, layout)
+        fragile = not self._precise and self._fragile(now.values, mix)
+        evidence = self._search.evidence(
+            now, mix, 0 if fragile else stop.sought(now.values, layout)
+        )
+        history = [*self._history, floor.removed_from(now)]
+        verdict = stop.judge(history, self._room, layout, evidence)
         missed, unmet, wanted = floor.amend(verdict, [*self._history, now])
         remedy = None if self._history else floor.remedy(now)
-        if not self._precise and self._fragile(now.values, mix):
+        if fragile:
             self._precise, unmet = True, "the last round must be measured more precisely"
         if remedy == "averaging" or stops(len(self._history), unmet, layout, MOST_ROUNDS):
             last = final(now, mix[:, : layout.k], missed, self._columns)
@@ -87,6 +94,7 @@ class Coordinator:
         restart = []
         if len(mix) + len(wanted) > layout.most_basis:
             restart = self._restart(moves, wanted, allowed)
+        self._search.extend(wanted)
         inverse = reciprocal(now.values[wanted])
         chance = np.sqrt(self._columns.trace / self._columns.rows * inverse)
         mix_payload, forecast = self._ask_for(wanted, allowed)
@@ -187,6 +195,7 @@ class Coordinator:
         kept = packed[0].value()
         self._scatter, self._overlap = self._scatter.mixed(kept), self._overlap.mixed(kept)
         self._scouting = np.r_[np.arange(layout.width), wanted] >= layout.m
+        self._search.restart(kept)
         self._mix = np.eye(kept.shape[1], layout.width)
         self._told, self._known = np.eye(layout.width), np.zeros_like(self._mix)
         return [pack(*each) for each in packed]

@@ -1,11 +1,13 @@
 """How a job is divided. Everything here follows from the snapshot and the settings alone."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 from farspan.specs import SolverSettings
 
 SCOUTS = 4
+_PRODUCT_WIDTH = 32  # products cost as much as the next multiple of this
+_MOST_WIDENING = 128
 _STRIP_BYTES = 8 * 2**20
 _WIDEST_STRIP = 2**14  # that the kernels take
 _MANY_STRIPS, _USUAL_STRIPS, _FEWEST_STRIPS = 96, 32, 8
@@ -34,6 +36,7 @@ class Layout:
     k: int
     settings: SolverSettings
     inherited: int = 0  # leading directions of the start that come from the parent version
+    flat: bool = False  # whether the merge has shown a flat spectrum, which calls for more spares
 
     @property
     def textbook(self) -> bool:
@@ -54,11 +57,15 @@ class Layout:
     def m(self) -> int:
         """The directions that the rounds refine: k and some spares, fewer after a warm start."""
         spares = 0 if self.textbook else max(8, self.k // (8 if self.inherited else 4))
-        return min(self.columns, self.k + spares)
+        spares += self.flat * min(self.k + spares + self.scouts, _MOST_WIDENING)
+        over = (self.k + spares + self.scouts) % _PRODUCT_WIDTH
+        return min(self.columns, self.k + spares - over * (over <= spares // 4))
 
     @property
     def scouts(self) -> int:
         """Directions that start from noise and look for what the merged start cannot see."""
+        if self.inherited and self.small:  # its rounds are mostly a search, and bytes are cheap
+            return 4 * SCOUTS
         return 0 if self.textbook else SCOUTS
 
     @property
@@ -83,6 +90,8 @@ class Layout:
     @cached_property
     def strip_width(self) -> int:
         """Columns in a strip, a power of two."""
+        if self.flat:  # which is known only after the strips are in use
+            return replace(self, flat=False).strip_width
         fitting = min(_WIDEST_STRIP, _STRIP_BYTES // (4 * self.width))
         if self.columns > _MANY_STRIPS * fitting:  # their calls would cost more than their memory
             fitting = min(_WIDEST_STRIP, 2 * fitting)

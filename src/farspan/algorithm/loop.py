@@ -47,7 +47,7 @@ async def refine(
     """
     first = await start.begin(rows, source)
     state = State(first.basis, precise=precise_from_the_start(rows.layout), spent=first.drop)
-    coordinator = Consultations(rows, Coordinator(rows.layout, rows.columns, first.room))
+    coordinator = Consultations(rows, Coordinator(first.layout, rows.columns, first.room))
     for round in count():
         old, new = state.basis[: state.measured], state.basis[state.measured :]
         decision = await coordinator.ask(old, new, state.precise)

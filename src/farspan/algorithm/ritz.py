@@ -13,6 +13,7 @@ PROBES = PLAIN_PROBES + WEIGHTED_PROBES
 
 _INDEPENDENT = {False: 1e-3, True: 1e-4}  # the least new part of a unit vector, squared
 _SHORTEST_SQUARE = {False: 1e-3, True: 1e-9}  # shorter basis vectors are not measured well enough
+_FAINT = 1e-6  # of the largest value; below it, a mix that cancels can make a value of its errors
 _CHUNK = 256
 _MOST_CANCELLING = 30
 
@@ -72,7 +73,10 @@ def eigenpairs(scatter: Array, unit: Array, count: int) -> tuple[Array, Array]:
     Past the data's rank the values are rounding errors, so the mixes that cancel least go first.
     """
     values, vectors = np.linalg.eigh(unit.T @ scatter @ unit)
-    real = values > NULL * values.max(initial=0)
+    zero = NULL * values.max(initial=0)
+    real = values > zero
+    faint = real & (values < zero / NULL * _FAINT)
+    real[faint] = values[faint] > zero / 10 * np.square(unit @ vectors[:, faint]).sum(axis=0)
     values, null = values[real][::-1][:count], unit @ vectors[:, ~real]
     vectors = unit @ vectors[:, real][:, ::-1][:, :count]
     if len(values) < count:

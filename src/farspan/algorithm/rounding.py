@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.algorithm.layout import Layout
+from farspan.algorithm.stop import USUAL_LOSS
 from farspan.arrays import Array
 
 
@@ -55,11 +56,12 @@ def errors(share: float, residuals: Array, lengths: Array, gaps: Array, layout: 
     racing = k if layout.inherited else m  # a warm job's spares cannot catch up
     evened = np.sqrt(residuals[:racing] * np.sqrt(np.square(residuals[:k]).mean()))
     sizes = np.r_[np.minimum(evened, _MOST_EASING * residuals[:racing]), residuals[racing:]]
-    gaps = np.maximum(gaps, max(gaps[k - 1], min(4 * layout.settings.loss, _USUAL_GAP)))
+    loss = min(layout.settings.loss, USUAL_LOSS)
+    gaps = np.maximum(gaps, max(gaps[k - 1], 4 * loss))
     crowding = np.maximum(1, _USUAL_GAP / gaps)
     shares = np.maximum(share / crowding, _FINEST_ERROR)
     shares[m:] = min(_SCOUT_ERROR, shares[m - 1])
-    floor = _FLOOR * np.sqrt(layout.settings.loss / crowding) * lengths
+    floor = _FLOOR * np.sqrt(loss / crowding) * lengths
     allowed: Array = shares * np.maximum(sizes, floor)
     return allowed
 

@@ -1,12 +1,14 @@
 """The start: each site's truncated SVD, and their merge through one Gram matrix."""
 
 from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
 from farspan.algorithm.job import Source
+from farspan.algorithm.layout import Layout
 from farspan.algorithm.ritz import PLAIN_PROBES
 from farspan.algorithm.rounding import COARSE, EXACT, rounding
 from farspan.algorithm.rows import Directions, Origin, Product, Rows
@@ -26,6 +28,7 @@ _MOST_CANCELLING = 1e4  # in a whitening, beyond which its Gram matrix needs flo
 _MOST_CHANCE = 100  # a row's squared length over the weak eigenvalues, for coarse products
 _MERGE_BITS = 11
 _ITEMS_PER_DIRECTION, _GAIN_PER_PASS = 3000, 30  # that two passes cope with, and each further one
+_FLAT, _FLAT_ROOM = 0.93, 2  # the last spare's eigenvalue and the room, over the kth, in the merge
 _LOCAL_ERROR = 0.2
 _TREND_NOISE = 2**-3  # keeps that scout alive when the mean stands still
 _BYTE_RMS = 74
@@ -35,6 +38,7 @@ class Start(NamedTuple):
     """The first blocks of the basis. The scouts are its last columns."""
 
     basis: list[Directions]
+    layout: Layout  # the job's, with more spares if the spectrum is flat
     room: float  # about the largest eigenvalue of a direction that every summary is blind to
     drop: Sequence[Block]  # once the basis has its scores
 
@@ -100,8 +104,8 @@ async def begin(rows: Rows, source: Source) -> Start:
     parent = _parent(rows, source) if rows.layout.inherited else None
     summary, spent = await _local_svd(rows, [parent[0].scores] if parent else [])
     source.begin("merge")
-    merged, room = await _merge(rows, summary, parent[1] if parent else None)
-    return Start([parent[0], merged] if parent else [merged], room, spent)
+    merged, layout, room = await _merge(rows, summary, parent[1] if parent else None)
+    return Start([parent[0], merged] if parent else [merged], layout, room, spent)
 
 
 def _parent(rows: Rows, source: Source) -> tuple[Directions, Parts]:
@@ -215,10 +219,13 @@ def _iterate(rows: Rows, number: int, product: Product, level: float) -> Directi
     return Directions(w, Block(width, shifted, drop))
 
 
-async def _merge(rows: Rows, summary: Block, old_means: Parts | None) -> tuple[Directions, float]:
+async def _merge(
+    rows: Rows, summary: Block, old_means: Parts | None
+) -> tuple[Directions, Layout, float]:
     """The top singular vectors of all sites' summaries side by side, and then the scouts."""
     site, layout, code, split = rows.site, rows.layout, rows.code, rows.split
-    rank, width = layout.merged_rank, layout.merged_rank + layout.scouts
+    may_widen = not (layout.inherited or layout.textbook or rows.columns.private_sites)
+    layouts = layout, replace(layout, flat=may_widen)
     side, errors = len(site.sites) * summary.width, rounding(layout)
     bits = FULL_BITS if layout.textbook else _MERGE_BITS
 
@@ -245,7 +252,7 @@ async def _merge(rows: Rows, summary: Block, old_means: Parts | None) -> tuple[D
 
     def solve(messages: list[Message]) -> bytes:
         joint = gram.add_up([message.arrays(*gram.forms) for message in messages])
-        return _merged_mix(matrices.mirrored(joint), summary.width, rank, bits)
+        return _merged_mix(matrices.mirrored(joint), summary.width, layouts, bits)
 
     summaries = Channel(site, "summary", 0, split)
     summaries.send_to_owners(send_summary)
@@ -256,8 +263,12 @@ async def _merge(rows: Rows, summary: Block, old_means: Parts | None) -> tuple[D
     _, answer = exchange(
         site, kinds, 0, coordinator, send_gram, lambda _, m: site.compute(solve, m)
     )
-    *packed, room = (await answer.read(0)).arrays(*matrices.forms(side, rank), ("f8",))
+    ranks = range(layout.merged_rank, layouts[1].merged_rank + 1)
+    *packed, room = (await answer.read(0)).arrays(*matrices.forms(side, ranks), ("f8",))
     mix = Rounded(*packed).value()
+    layout = layouts[mix.shape[1] > layout.merged_rank]
+    rank, width = layout.merged_rank, layout.merged_rank + layout.scouts
+    room = room + np.ldexp(len(site.sites) * np.sqrt(summary.width), exponent)  # its rounding
 
     def encode_start(strip: int, make: Deferred) -> bytes:
         a = combine([make], mix)
@@ -287,20 +298,25 @@ async def _merge(rows: Rows, summary: Block, old_means: Parts | None) -> tuple[D
     blank = np.r_[~mix.any(axis=0), np.ones(layout.scouts, bool)]
     starts = Channel(site, "start", 0, split)
     starts.send_to_all(send_start, summaries)
-    return rows.directions("start", width, start), float(room)
+    return rows.directions("start", width, start), layout, float(room)
 
 
-def _merged_mix(gram: Array, each: int, rank: int, bits: int) -> bytes:
+def _merged_mix(gram: Array, each: int, layouts: tuple[Layout, Layout], bits: int) -> bytes:
     """The mix that gives the stack's top unit singular vectors, and the room to bury a direction.
 
-    A direction that a summary lacks is weaker at that site than the summary's weakest.
+    A direction that a summary lacks is weaker at that site than the summary's weakest. The
+    second layout is for a spectrum that is flat, and of which the summaries hold little.
     """
-    values, mix = principal_axes(gram, rank)
-    lengths = np.sqrt(np.maximum(np.diag(gram), 0))
-    mix = np.pad(mix, ((0, 0), (0, rank - len(values))))
-    rounded = matrices.rounded(mix, reciprocal(lengths), np.full(rank, 2.0**-bits))
+    rank, wide = (layout.merged_rank for layout in layouts)
+    values, mix = principal_axes(gram, wide)
     spans = (slice(first, first + each) for first in range(0, len(gram), each))
     room = sum(max(np.linalg.eigvalsh(gram[span, span])[0], 0) for span in spans)
+    if rank < wide == len(values):
+        kth, last = np.square(values[[layouts[0].k - 1, rank - 1]])
+        rank = wide if last > _FLAT * kth and room > _FLAT_ROOM * kth else rank
+    lengths = np.sqrt(np.maximum(np.diag(gram), 0))
+    mix = np.pad(mix, ((0, 0), (0, wide - len(values))))[:, :rank]
+    rounded = matrices.rounded(mix, reciprocal(lengths), np.full(rank, 2.0**-bits))
     return pack(*rounded, np.array(room, np.float64))
 
 

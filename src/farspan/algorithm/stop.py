@@ -1,4 +1,7 @@
-"""Decides when the accuracy contract is met, and which directions need another step."""
+"""Decides when the accuracy contract is met, and which directions need another step.
+
+journal/stop-rule.md has the trials behind the constants.
+"""
 
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -9,13 +12,20 @@ from farspan.algorithm.layout import Layout
 from farspan.algorithm.ritz import Spectrum
 from farspan.arrays import Array, reciprocal
 
+USUAL_LOSS = 1e-3  # a larger one relaxes only the total, not what each component must meet
 _VARIANCE_ERROR, _IN_SPAN, _SINE_SQUARED = 0.02, 1.1, 0.03  # the contract's limits
-_MARGIN = 2  # on each of those, since the probes measure a square to about a quarter
-_TAIL_ERROR = 0.1  # of the loadings, with rare items weighted up, at the default loss
-_SETTLED = 0.02  # of `loss`: a component with less to gain takes no step
-_REACH = 1.2  # how many residuals above its value a spare or scout may end
-_ROOMY = 0.6  # of eigenvalue k; under 1, since the local SVDs have not converged
-_CAUGHT_UP, _RESTLESS = 0.9, 0.15  # a scout's value over the last spare's, and its residual
+_MARGIN = 2  # on an estimate, since the probes measure a square to about a quarter
+_SHARES = 0.5, 1.2  # the least and most of the gap's estimate that the rate's may make it
+_FEW = 1.5  # with few components, the probes' errors do not average out
+_MOST_WEIGHT = 4  # of a component over the median one, so that none can drown the others
+_TAIL_RESIDUAL, _TAIL_ROUNDS = 0.045, 4  # with rare items weighted up: the median item is 10% off
+_SETTLED = 0.02  # of the loss: a component with less to gain takes no step
+
+_REACH = 1.2  # how many residuals above its value a spare or scout may end, if there is room
+_NEAREST = 1.02  # a search for a direction closer to eigenvalue k would take too long
+_NO_ROOM = 0.55  # of a direction's eigenvalue: with less room, the summaries have seen it
+_EVIDENCE_AT_FULL_ROOM, _AMPLE_EVIDENCE = 2, 30  # the scouts have a 1 in 500 chance to miss that
+_PROOF = 100  # evidence that outweighs a restless spare
 
 
 class Verdict(NamedTuple):
@@ -26,9 +36,9 @@ class Verdict(NamedTuple):
     wanted: Array  # whether each direction should take another step
 
 
-def gaps(values: Array, layout: Layout) -> Array:
-    """How far each value is above the last spare's, relatively."""
-    gap: Array = np.maximum(1 - values[layout.m - 1] * reciprocal(values), 0)
+def gaps(values: Array, layout: Layout, rise: float = 0) -> Array:
+    """How far each value is above the last spare's, relatively, once that has risen by a share."""
+    gap: Array = np.maximum(1 - values[layout.m - 1] * (1 + rise) * reciprocal(values), 0)
     return gap
 
 
@@ -39,46 +49,74 @@ def to_gain(residuals: Array, gap: Array) -> Array:
     return gain
 
 
-def judge(history: Sequence[Spectrum], room: float, layout: Layout) -> Verdict:
-    """Every test is relative to a component's own eigenvalue, so none can drown the others."""
-    k, m, loss, now = layout.k, layout.m, layout.settings.loss, history[-1]
-    values, gap = now.values, gaps(now.values, layout)
-    real, bar = values > 0, values[k - 1]
-    gain = to_gain(now.residuals, gap)
-    missed = float(gain[:k].mean() * (1 + 1 / k))
-    clear = values[:k] > (_IN_SPAN - _VARIANCE_ERROR) * values[min(k, m - 1)]
-    slack = max(1, loss / 1e-3) / _MARGIN
-    lagging = gain[:k] > slack * np.where(clear, _SINE_SQUARED * gap[:k], 1).clip(
-        0, _VARIANCE_ERROR
-    )
-    tail = np.sqrt(np.square(now.weighted_residuals * reciprocal(now.weighted_lengths))[:k].mean())
-    climb = values - history[-4].values if len(history) > 8 else np.inf
-    rising = (
-        values + np.minimum(values * _REACH * now.residuals, climb)
-        > _harmless(values, layout) * bar
-    )
-    behind = (values < _CAUGHT_UP * values[m - 1]) & (now.residuals > _RESTLESS)
-    roomy = room > _ROOMY * bar
+def sought(values: Array, layout: Layout) -> float:
+    """The eigenvalue of the direction that the scouts should rule out."""
+    return max(_harmless(values, layout), _NEAREST) * float(values[layout.k - 1])
 
-    refine = real & (gain > _SETTLED * loss)
-    refine[k:] = real[k:]
-    search = real & (np.arange(len(values)) >= k)
+
+def judge(history: Sequence[Spectrum], room: float, layout: Layout, evidence: float) -> Verdict:
+    """First the components must converge, and then nothing outside may be able to overtake them.
+
+    `room` is as in `start.Start`, and `evidence` as in `search.Search`.
+    """
+    k, m, loss, now = layout.k, layout.m, layout.settings.loss, history[-1]
+    values, real = now.values, now.values > 0
+    gap = gaps(values, layout, now.residuals[k:m].mean() / 2 if m > k else 0)[:k]
+    gain = to_gain(now.residuals[:k], gap)
+    missed = _missed(history, gain)
     if len(history) < 2:
         return Verdict(missed, "no round has run", real)
+
+    def again(unmet: str, components: Array | bool) -> Verdict:
+        return Verdict(missed, unmet, real & np.r_[np.broadcast_to(components, k), real[k:]])
+
     if missed > loss:
         unmet = f"it still misses about {missed:.2g} of the variance, and {loss:g} is allowed"
-        return Verdict(missed, unmet, refine)
-    if tail > _TAIL_ERROR * np.sqrt(max(1, loss / 1e-3)):
-        return Verdict(missed, "the loadings of rare items have not settled", real)
-    search[:k] = lagging
-    if lagging.any():
-        unmet = f"the variance of component {int(lagging.argmax()) + 1} is still rising"
-        return Verdict(missed, unmet, search)
-    if rising[k:].any():
-        return Verdict(missed, f"another direction may yet overtake component {k}", search)
-    if roomy and behind[m:].all() and real[m:].any():
-        return Verdict(missed, "the scouts are still looking for a buried direction", search)
+        return again(unmet, gain > _SETTLED * min(loss, USUAL_LOSS))
+    tail = np.square(now.weighted_residuals * reciprocal(now.weighted_lengths))[:k].mean()
+    if len(history) <= _TAIL_ROUNDS and tail > _TAIL_RESIDUAL**2 * max(1, loss / USUAL_LOSS):
+        return again("the loadings of rare items have not settled", True)
+    clear = values[:k] > (_IN_SPAN - _VARIANCE_ERROR) * values[min(k, m - 1)]
+    allowed = np.where(clear, _SINE_SQUARED * gap, 1).clip(0, _VARIANCE_ERROR / _MARGIN)
+    behind = gain > allowed / _MARGIN  # these step too, or they would lag a round later
+    if (gain > allowed).any():
+        lagging = int((gain > allowed).argmax()) + 1
+        return again(f"the variance of component {lagging} is still rising", behind)
+    if real[k - 1] and real[k:].any() and not _searched(history, room, layout, evidence):
+        return again(f"another direction may yet overtake component {k}", behind)
     return Verdict(missed, None, real)
+
+
+def _missed(history: Sequence[Spectrum], gain: Array) -> float:
+    """The gap's estimate, corrected by what the last halving of the squared residuals gained."""
+    k, now = len(gain), history[-1]
+    values = now.values[:k]
+    if not values[0]:
+        return 0.0
+    even = np.minimum(values, _MOST_WEIGHT * np.median(values[values > 0]))
+    by_gap = max(gain @ values / values.sum(), gain @ even / even.sum())
+    left, by_rate = np.square(now.residuals[:k]) @ even, np.inf
+    for before in history[:-1]:
+        if (was := np.square(before.residuals[:k]) @ even) > 2 * left:
+            gained = (values - before.values[:k]) * reciprocal(values) @ even / even.sum()
+            by_rate = _MARGIN * gained * left / (was - left)
+    return float(np.clip(by_rate, *np.multiply(_SHARES, by_gap)) * (1 + _FEW / k))
+
+
+def _searched(history: Sequence[Spectrum], room: float, layout: Layout, evidence: float) -> bool:
+    """Whether a direction that would break the contract should have shown itself by now."""
+    k, now, rounds = layout.k, history[-1], len(history) - 1
+    if evidence > _PROOF and rounds > 1:
+        return True
+    harmless = _harmless(now.values, layout)
+    excess = max(room / sought(now.values, layout) - _NO_ROOM, 0) / (1 - _NO_ROOM)
+    rise = _REACH * now.residuals if excess else to_gain(now.residuals, gaps(now.values, layout))
+    if (now.values * (1 + rise))[k:].max() > harmless * now.values[k - 1]:
+        return False
+    # Scouts leave the noise in three rounds. A parent has had those, and a night adds little.
+    fewest = 3 if not layout.inherited else 2 if harmless < _IN_SPAN - _VARIANCE_ERROR else 1
+    needed = _EVIDENCE_AT_FULL_ROOM * excess * excess * excess if rounds >= fewest else np.inf
+    return bool(evidence >= min(needed, _AMPLE_EVIDENCE))
 
 
 def _harmless(values: Array, layout: Layout) -> float:

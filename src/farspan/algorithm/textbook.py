@@ -21,11 +21,12 @@ from farspan.errors import Refused
 MOST_ROUNDS = 300
 _CAUTION = 4  # the residuals' recent rate is better than their later one
 _SLOWEST_RATE = 0.999
+_LAST_GAP = 0.005  # by the last round, only directions about this near a component are left in it
 
 
 async def refine(rows: Rows, source: Source) -> Components:
     """Replace W by C W (W'CW)^-1, round after round."""
-    (w,), _, spent = await start.begin(rows, source)
+    (w,), _, _, spent = await start.begin(rows, source)
     coordinator, captured = Consultations(rows, _Coordinator(rows)), []
     for round in count():
         decision = await coordinator.ask([], [w], precise=True)
@@ -88,8 +89,9 @@ class _Coordinator:
         missed, unmet = None, "too few rounds have run to estimate the error"
         if len(self._residuals) >= 2:
             rate = (now.residuals * reciprocal(self._residuals[-1])).clip(0, _SLOWEST_RATE)
-            gain = stop.to_gain(now.residuals, (1 - rate) / _CAUTION)
-            missed, loss = float(gain.mean()), layout.settings.loss
+            patience = np.square(len(self._residuals) / MOST_ROUNDS) * _LAST_GAP
+            gain = stop.to_gain(now.residuals, np.maximum((1 - rate) / _CAUTION, patience))
+            missed, loss = float(gain.mean()), min(layout.settings.loss, stop.USUAL_LOSS)
             unmet = "" if missed < loss and gain.max() < 3 * loss else f"it misses {missed:.2g}"
         last = stops(len(self._residuals), unmet, layout, MOST_ROUNDS)
         self._residuals.append(now.residuals)
