@@ -17,6 +17,7 @@ import scipy.sparse as sp
 
 from farspan.heap import keep_freed_memory
 from farspan.kernels import products
+from farspan.kernels.narrow import SLAB
 
 CASES = {  # shards, rows of each, columns, entries a row, Zipf or equal popularity, m
     "fill-1%": (1, 32768, 65536, 655, False, 254),
@@ -103,7 +104,8 @@ def run(name: str, options: argparse.Namespace, start_line: Barrier) -> tuple[np
     parts = (
         x[:, :STRIP_WIDTH].T.astype(float) @ products.widen(z) for x, z in zip(xs, zs, strict=True)
     )
-    np.testing.assert_allclose(total, 256 * sum(parts), atol=count + 1)
+    roundings = count * -(-rows // SLAB)
+    np.testing.assert_allclose(total, 256 * sum(parts), rtol=1e-5, atol=roundings / 2 + 1)
 
     entries = sum(x.nnz for x in xs)
     size_bytes = sum(array.nbytes for tiles, _ in pairs for array in tiles)

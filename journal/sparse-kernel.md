@@ -1,5 +1,7 @@
 # The sparse kernel
 
+These float32 kernels are in commit fb59941. [Narrow products](integer-products.md) replaced them.
+
 **Problem.** Each round multiplies every shard twice, X W and X' Z, by 84 to 254 dense columns. scipy
 does that at about 2 GFLOP/s a core. The bits must also be the same on every CPU and for every way of
 grouping strips into calls, and the data comes in two shapes: 1% filled, and 100 Zipf entries a row
