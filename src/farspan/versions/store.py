@@ -18,7 +18,7 @@ from farspan.disk import remove_leftovers, sync_path, write_durably, writing_to
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.kernels.jit import Array, address, kernel
-from farspan.versions.block import HEADER_BYTES, digest_of, intact
+from farspan.versions.block import HEADER_BYTES, Records, digest_of, intact
 
 CACHED_JOB_BYTES = 2**27
 _SPARE_DISK_SHARE = 0.2
@@ -31,16 +31,27 @@ _preadv2 = types.ExternalFunction(
 
 
 @kernel
-def _read_cached(descriptors: Array, offsets: Array, vector: Array) -> bool:
-    """Fill `vector`, a struct iovec that moves along, unless a read would wait for the disk.
+def _read_each(descriptors: Array, offsets: Array, vector: Array, flags: int, whole: Array) -> None:
+    """Read into `vector`, a struct iovec that moves along, and note which reads were whole.
 
     `os.preadv` would give up the interpreter lock at each call, and ctypes costs three times this.
     """
     for i in range(len(offsets)):
-        if _preadv2(descriptors[i], vector.ctypes, 1, offsets[i], _RWF_NOWAIT) != vector[1]:
-            return False
+        whole[i] = _preadv2(descriptors[i], vector.ctypes, 1, offsets[i], flags) == vector[1]
+        if flags and not whole[i]:
+            return
         vector[0] += vector[1]
-    return True
+
+
+def _read(descriptors: list[int], wanted: "Wanted", flags: int) -> tuple[Records, Array]:
+    """The records, and whether each is whole and intact."""
+    count, size = len(descriptors), 4 * wanted.words
+    records, whole = np.empty((count, wanted.words), "<u4"), np.zeros(count, bool)
+    positions = np.array(wanted.positions, np.int64).reshape(count)
+    vector = np.array([address(records), size], np.int64)
+    offsets = HEADER_BYTES + size * positions
+    _read_each(np.array(descriptors, np.int32), offsets, vector, flags, whole)
+    return records, whole & intact(records, positions)
 
 
 def file_name(job: str, digest: str) -> str:
@@ -145,24 +156,18 @@ class BlockStore:
             files = [self._open[name] for name in wanted.files]  # held, so that none closes
         except KeyError:
             return None
-        records, size = np.empty((len(files), wanted.words), "<u4"), 4 * wanted.words
-        descriptors = np.array([file.fd for file in files], np.int32)
-        positions = np.array(wanted.positions, np.int64)
-        vector = np.array([address(records), size], np.int64)
-        whole = len(positions) == len(files) and _read_cached(
-            descriptors, HEADER_BYTES + size * positions, vector
-        )
-        return Found(records.tobytes(), []) if whole and intact(records, positions).all() else None
+        records, good = _read([file.fd for file in files], wanted, _RWF_NOWAIT)
+        return Found(records.tobytes(), []) if good.all() else None
 
     def records(self, wanted: Wanted) -> Found:
         """The records, from disk if need be."""
-        records = np.empty((len(wanted.files), wanted.words), "<u4")
-        size, whole = 4 * wanted.words, np.zeros(len(records), bool)
-        for i, (name, position) in enumerate(zip(wanted.files, wanted.positions, strict=True)):
+        files: dict[str, _Descriptor] = {}
+        for name in set(wanted.files):
             with contextlib.suppress(OSError):
-                descriptor, offset = self._descriptor(name), HEADER_BYTES + position * size
-                whole[i] = os.preadv(descriptor.fd, [records[i].data], offset) == size
-        failed = np.flatnonzero(~(whole & intact(records, np.array(wanted.positions))))
+                files[name] = self._descriptor(name)
+        descriptors = [files[name].fd if name in files else -1 for name in wanted.files]
+        records, good = _read(descriptors, wanted, 0)
+        failed = np.flatnonzero(~good)
         for name in {wanted.files[i] for i in failed}:
             self._close(name)
             with contextlib.suppress(Unavailable):
