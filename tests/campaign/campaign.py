@@ -63,6 +63,8 @@ def simulate(
         saboteur = Saboteur(federation, workload, record)
         workload.while_a_node_lags(saboteur.follower_isolated(names[-1]))
         workload.while_cut_off(names[-1], saboteur.cut_off(names[-1]))
+        if sites > 2:
+            workload.while_a_link_is_cut(saboteur.link_cut(names[0], names[-1]))
         workload.while_one_site_cannot_hold(saboteur.unable_to_hold(names[-1]))
         with workload.running():
             saboteur.run(faults, disasters)

@@ -14,9 +14,11 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager, suppre
 from pathlib import Path
 
 import farspan
+from farspan.client.connection import url
 from farspan.errors import Unavailable
 from farspan.failpoints import Trap
 from farspan.jobs.api import SiteChange
+from farspan.node.status_api import SiteStatus
 from farspan.sim.federation import Federation
 from tests.campaign.admin import Admin, insist
 from tests.campaign.record import Fault, LoopError, Record
@@ -26,13 +28,15 @@ LANES = 2  # that draw from `WEIGHTS`; one more at each site sets traps
 WEIGHTS = {
     "kill": 4, "stop": 1, "pause": 3, "wipe": 2, "roll back": 2, "restart site": 1,
     "restart all": 0.3, "isolate": 2, "isolate one way": 1, "cut": 2, "cut one way": 1, "slow": 1,
-    "skew clock": 1.5, "fill disk": 2,
+    "skew clock": 1.5, "fill disk": 2, "relay": 2,
 }  # fmt: skip
 DISASTERS = ("restore of the site", "wipe of the site", "loss of two disks")
 LONGEST_HOLD_S = 8.0
 MEAN_GAP_S = 3.0
 TRAP_WAIT_S = 25.0  # some points are passed once in a job
 POLL_S = 0.2
+RELAY_WAIT_S = 8.0  # a link is relayed only while something waits on it
+RELAY_FAULTS = ("kill", "stop", "pause", "isolate", "fill disk")
 LOOP_TRIES = 4  # an error that a loop has met counts as this many
 STEPS = {"jobs": ("fix", "grant", "decide", "tally"), "sitelog": ("write", "checkpoint")}
 AFTER_A_LOSS = ("recopy", "place", "checkpoint")  # steps that only a lost disk brings on soon
@@ -82,6 +86,11 @@ class Saboteur:
     def cut_off(self, site: str) -> AbstractContextManager[None]:
         federation = self._federation
         return self._fault("cut off", site, "", lambda: federation.cut(site), federation.heal)
+
+    def link_cut(self, site: str, other: str) -> AbstractContextManager[None]:
+        federation = self._federation
+        cut, heal = lambda: federation.cut(site, other), federation.heal
+        return self._fault("cut", site, "", cut, heal, other)
 
     def follower_isolated(self, site: str) -> AbstractContextManager[None]:
         leader = self._federation.leader(site)
@@ -142,12 +151,40 @@ class Saboteur:
             self._lose_disk(kind, site, node)
         elif kind in ("restart site", "restart all"):
             self._restart(kind, [site] if kind == "restart site" else federation.sites, hold_s)
+        elif kind == "relay":
+            self._strike_a_relay(chance, hold_s)
         elif kind in ("cut", "cut one way", "slow"):
             with self._locks["links",], self._link_fault(kind, site, chance):
                 time.sleep(2 * hold_s)
         else:
             with self._holding(site, node), self._node_fault(kind, site, node, chance):
                 time.sleep(hold_s)
+
+    def _strike_a_relay(self, chance: random.Random, hold_s: float) -> None:
+        """Cut one link, wait until a third site carries it, and then hit that site's gateway."""
+        site, other = chance.sample(self._workload.members, 2)
+        with self._locks["links",], self.link_cut(site, other), suppress(Unavailable):
+            until_s = time.monotonic() + RELAY_WAIT_S
+            while not (relays := self._relays(site, other)):
+                if time.monotonic() > until_s:
+                    return
+                time.sleep(POLL_S)
+            relay = chance.choice(relays)
+            node = self._federation.health(
+                relay, chance.choice(self._federation.nodes(relay))
+            ).leader
+            if node is None or self._locks[relay, node].locked():
+                return
+            kind = chance.choice(RELAY_FAULTS)
+            self._record.add(Fault(kind="relay hit", site=relay, node=node, detail=kind))
+            with self._holding(relay, node), self._node_fault(kind, relay, node, chance):
+                time.sleep(hold_s)
+            time.sleep(LONGEST_HOLD_S / 2)  # so that the ends must find a relay again
+
+    def _relays(self, site: str, other: str) -> list[str]:
+        connection = self._federation.connect(site)
+        status = connection.call("GET", url("status"), SiteStatus, timeout_s=3)
+        return status.links[other].via if other in status.links else []
 
     def _link_fault(
         self, kind: str, site: str, chance: random.Random

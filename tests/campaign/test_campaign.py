@@ -52,6 +52,9 @@ def test_the_campaign_reaches_what_it_checks(folder):
     assert len(facts.versions) >= 4
     assert [disaster.kind for disaster in facts.disasters()] == list(DISASTERS)
     assert any(content.manifest.losses for content in facts.versions.values())
+    cut = next(fault for fault in record.of(Fault) if fault.kind == "cut")
+    waves = [w for w in record.of(Wave) if cut.start_s < w.start_s and w.end_s < cut.end_s]
+    assert [facts.endings[wave.jobs[0]].state for wave in waves] == ["committed"]
     ended = {error.loop for error in record.of(LoopError)}
     assert {"loop.sitelog.write", "loop.border.gateway", "loop.jobs.run"} <= ended
     reasons = [status.reason or "" for status in facts.endings.values()]

@@ -157,6 +157,11 @@ class Workload:
             for address in self.clients[site].connection.addresses:
                 self._open(self._at_node(site, address), self._plain.model)
 
+    def while_a_link_is_cut(self, fault: AbstractContextManager[None]) -> None:
+        """A job must commit through a relay, before the link heals."""
+        with fault:
+            self._wave([(self.sites[0], self._plain, None)])
+
     def while_one_site_cannot_hold(self, fault: AbstractContextManager[None]) -> None:
         """Read at the home while only it holds a version, and then cancel that job."""
         home, job, request = self.sites[0], self._job_id(), self._plain
