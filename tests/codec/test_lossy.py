@@ -117,7 +117,7 @@ def test_the_bits_are_pinned():
     a, item_scale = uneven(0, 1500, 37), (np.arange(1500) % 7).astype(np.float32)
     payload = lossy.encode(a, item_scale, 2.0 ** (np.arange(37) % 24))
     digest = hashlib.sha256(payload + lossy.decode(payload, item_scale, 37).tobytes())
-    assert digest.hexdigest()[:16] == "45743d931b640b58"
+    assert digest.hexdigest()[:16] == "2065c0e60b363fe2"
 
 
 def test_damage_another_shape_and_another_version_are_named():
@@ -149,7 +149,9 @@ def mutated(rng, body):
     return bytes(body)
 
 
-@pytest.mark.parametrize(("n", "m", "share"), [(60, 21, 0.3), (3, 300, 0), (400, 1, 0.01)])
+@pytest.mark.parametrize(
+    ("n", "m", "share"), [(60, 21, 0.3), (3, 300, 0), (400, 1, 0.01), (900, 80, 0.3)]
+)
 def test_fuzzed_bodies_with_a_right_checksum_are_refused_or_finite(n, m, share):
     rng, a, item_scale = np.random.default_rng(m), uneven(1, n, m), np.ones(n, np.float32)
     body = lossy.encode(a, item_scale, share * norms(a))[START_BYTES:]
@@ -170,12 +172,30 @@ def test_fuzzed_bodies_with_a_right_checksum_are_refused_or_finite(n, m, share):
     assert refused > 2000
 
 
+@pytest.mark.parametrize("m", [3, 37, 254])
 @pytest.mark.parametrize("error", [1e3, np.inf])
-def test_decoding_into_an_array_overwrites_it_or_adds_to_it(error):
-    a, scale = uneven(0, 200, 37), np.ones(200, np.float32)
-    payload = lossy.encode(a, scale, np.full(37, error))
-    decoded, out = lossy.decode(payload, scale, 37), a.copy()
-    assert np.array_equal(lossy.decode(payload, scale, 37, out, add=True), a + decoded)
-    assert lossy.decode(payload, scale, 37, out) is out and np.array_equal(out, decoded)
+def test_decoding_into_an_array_overwrites_it_or_adds_to_it(error, m):
+    a, scale = uneven(0, 201, m), np.ones(200, np.float32)
+    payload, whole = lossy.encode(a[:-1], scale, np.full(m, error)), a.copy()
+    decoded, out = lossy.decode(payload, scale, m), whole[:-1]
+    assert np.array_equal(lossy.decode(payload, scale, m, out, add=True), a[:-1] + decoded)
+    assert lossy.decode(payload, scale, m, out) is out and np.array_equal(out, decoded)
+    assert np.array_equal(whole[-1], a[-1])
     with pytest.raises(ValueError):
-        lossy.decode(payload, scale, 37, out[:199])
+        lossy.decode(payload, scale, m, out[:199])
+
+
+def test_rare_huge_values_that_the_counts_miss_come_back():
+    rng = np.random.default_rng(0)
+    a = rng.standard_normal((8192, 100), np.float32)
+    a[rng.integers(300, 8192, 60), rng.integers(0, 100, 60)] = np.geomspace(10, 3e5, 60)
+    decoded, bits = round_trip(a, np.full(100, 25.0))
+    assert np.abs(decoded - a).max() < 2 and bits / a.size < 2.2
+
+
+def test_a_few_fine_columns_cost_the_others_nothing():
+    a = np.random.default_rng(0).standard_normal((4096, 70), np.float32)
+    fine = np.isin(np.arange(70), [5, 66, 67, 68, 69])
+    error = np.where(fine, 0.01, 0.4) * norms(a)
+    apart = sum(round_trip(a[:, own], error[own])[1] for own in (fine, ~fine))
+    assert round_trip(a, error)[1] < 1.01 * apart

@@ -1,100 +1,95 @@
-"""Tables for a tabled asymmetric numeral system (tANS), one for each context.
+"""Tables for a range asymmetric numeral system (rANS). Both ends build them from the header.
 
-A level is coded as a token and some plain bits. Levels below 8 are their own token. Larger ones
-share two tokens an octave and send the rest plainly. Any level but 0 adds its sign.
-A payload carries each context's token weights, and both ends build the same tables from those.
+A context's table has 16 entries, eight tokens for each grid, so it fits one register.
 """
+
+from typing import NamedTuple
 
 import numpy as np
 
-from farspan.codec.bits import bit_length
-from farspan.kernels.jit import Array, inlined, kernel
+from farspan.codec.contexts import CLASSES, CONTEXTS
+from farspan.codec.header import Header
+from farspan.codec.tokens import SLOTS, TOKENS
+from farspan.kernels.jit import Array, aligned, kernel
 
-SLOT_BITS = 10
-SLOTS = 1 << SLOT_BITS
-TOKENS = 42
-TOKEN_BITS = 6
-OWN_TOKENS = 8
-ROW_CONTEXT = 60  # codes row classes, which have no plain bits; the contexts below it code levels
-CONTEXTS = ROW_CONTEXT + 1
+CLASS_SLOT_BITS = 11
+FIRST_BITS = 7  # plain bits that a state can take along with their token
+WIDE = 255  # the first level, as a byte, of a token that needs its int32 entries
 
-_SPREAD_STEP = SLOTS // 2 + SLOTS // 8 + 3  # odd, so it visits every slot
+# Where a context's bytes and its int32 numbers start. A token's gap is the slots that it lacks.
+LAST_SLOT, FIRST_SLOT, GAP, BITS, SMALL_LEVEL, BYTES = range(0, 96, 16)
+LEVEL, SIZES, INVERSE, NUMBERS = range(0, 64, 16)
+_NO_LEVEL = 1 << 30
 
 
-@inlined
-def _plain_bits(context: int, token: int) -> int:
-    if token == 0 or context == ROW_CONTEXT:
-        return 0
-    return 1 if token < OWN_TOKENS else (token >> 1) - 1
+class Tables(NamedTuple):
+    """`SIZES` are plain bits << 16 | gap << 8 | first slot, and `INVERSE` is float32 1 / slots."""
+
+    small: Array  # uint8 (CONTEXTS * BYTES,)
+    numbers: Array  # int32 (CONTEXTS * NUMBERS,)
+    class_starts: Array  # (CLASSES + 1,)
+    slot_classes: Array
+
+
+def build(header: Header) -> Tables:
+    """A table that the header leaves unused holds zeros."""
+    small, numbers = aligned(CONTEXTS * BYTES, np.uint8), aligned(CONTEXTS * NUMBERS, np.int32)
+    small[:] = numbers[:] = 0
+    classes = np.zeros(CLASSES + 1, np.int64), np.zeros(1 << CLASS_SLOT_BITS, np.uint8)
+    _fill(header.extras, header.weights, header.class_weights, small, numbers, *classes)
+    return Tables(small, numbers, *classes)
 
 
 @kernel
-def _share_slots(weights: Array, shares: Array, slot_tokens: Array) -> bool:
-    """Deal a context's slots to its tokens by squared weight. False if the context is unused."""
+def _share_slots(weights: Array, slots: int, shares: Array) -> bool:
+    """Deal slots by squared weight, and one at least to any weight. False if there is none."""
     total = 0
-    for token in range(TOKENS):
-        total += weights[token] * weights[token]
+    for weight in weights:
+        total += weight * weight
     if total == 0:
         return False
-    spare = SLOTS
-    for token in range(TOKENS):
-        fair = (weights[token] * weights[token] * SLOTS + total // 2) // total
-        shares[token] = max(1, fair) if weights[token] else 0
+    spare = slots
+    for token, weight in enumerate(weights):
+        shares[token] = max(1, (weight * weight * slots + total // 2) // total) if weight else 0
         spare -= shares[token]
     while spare:
         largest = 0
-        for token in range(TOKENS):
+        for token in range(len(weights)):
             largest = token if shares[token] > shares[largest] else largest
         change = max(spare, -(shares[largest] // 2))
         shares[largest] += change
         spare -= change
-    slot = 0
-    for token in range(TOKENS):
-        for _ in range(shares[token]):
-            slot_tokens[slot] = token
-            slot = (slot + _SPREAD_STEP) & (SLOTS - 1)
     return True
 
 
 @kernel
-def build_encoder(weights: Array, scratch: Array, cells: Array, successors: Array) -> None:
-    """Fill the encoder's tables. A state is a slot plus SLOTS.
-
-    A cell is one token of one context. Its entry is: share << 21 | where its successors start in
-    the context << 10 | most state bits to shed << 5 | plain bits.
-    """
-    shares, places, slot_tokens = scratch[0], scratch[1], scratch[2]
-    for context in range(CONTEXTS):
-        if not _share_slots(weights[context], shares, slot_tokens):
+def _fill(
+    extras: Array,
+    weights: Array,
+    class_weights: Array,
+    small: Array,
+    numbers: Array,
+    class_starts: Array,
+    slot_classes: Array,
+) -> None:
+    shares = class_starts[1:]
+    for table in range(len(weights)):
+        if not _share_slots(weights[table], np.int64(SLOTS), shares):
             continue
-        place = 0
+        slot = level = 0
+        own, wide = small[(table >> 1) * BYTES :], numbers[(table >> 1) * NUMBERS :]
         for token in range(TOKENS):
-            most = SLOT_BITS + 1 - bit_length(shares[token])
-            sizes = most << 5 | _plain_bits(context, token)
-            cells[context << TOKEN_BITS | token] = shares[token] << 21 | place << 10 | sizes
-            places[token] = context * SLOTS + place
-            place += shares[token]
-        for slot in range(SLOTS):
-            own = np.uint64(slot_tokens[slot])
-            successors[np.uint64(places[own])] = SLOTS + slot
-            places[own] += 1
-
-
-@kernel
-def build_decoder(weights: Array, scratch: Array, entries: Array) -> None:
-    """Fill the decoder's table, which starts as zeros.
-
-    A slot's entry is: first next slot << 22 | token << 16 | state bits << 8 | all bits to read.
-    """
-    shares, templates, slot_tokens = scratch[0], scratch[1], scratch[2]
-    for context in range(CONTEXTS):
-        if not _share_slots(weights[context], shares, slot_tokens):
-            continue
-        for token in range(TOKENS):
-            templates[token] = token << 16 | _plain_bits(context, token)
-        for slot in range(SLOTS):
-            own = np.uint64(slot_tokens[slot])
-            bits = SLOT_BITS + 1 - bit_length(shares[own])
-            first = (shares[own] << bits) - SLOTS
-            entries[context * SLOTS + slot] = (first << 22) + templates[own] + bits * 0x101
-            shares[own] += 1
+            at, share, extra = (table & 1) * TOKENS + token, shares[token], extras[table, token]
+            bits, gap = extra + (level + extra > 0), SLOTS - max(share, 1)
+            own[LAST_SLOT + at], own[FIRST_SLOT + at] = slot + share - 1, slot
+            own[GAP + at], own[BITS + at] = gap, min(bits, FIRST_BITS)
+            own[SMALL_LEVEL + at] = WIDE if bits > FIRST_BITS else min(level, WIDE)
+            wide[LEVEL + at] = level if share else _NO_LEVEL
+            wide[SIZES + at] = bits << 16 | gap << 8 | slot & SLOTS - 1
+            wide[INVERSE + at] = np.float32(1 / max(share, 1)).view(np.int32)
+            slot, level = slot + share, level + (1 << extra)
+    if _share_slots(class_weights, len(slot_classes), shares):
+        for row_class in range(CLASSES):
+            class_starts[row_class + 1] += class_starts[row_class]
+            for slot in range(class_starts[row_class], class_starts[row_class + 1]):
+                slot_classes[slot] = row_class

@@ -10,15 +10,15 @@ import zlib
 
 import numpy as np
 
-from farspan.codec import ans, header, steps, stream, trellis
+from farspan.codec import ans, contexts, header, steps, stream, tokens, trellis
 from farspan.errors import BadInput
 from farspan.kernels.jit import Array, aligned, check_output, frozen
 from farspan.kernels.lanes import LANES
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 _START = struct.Struct("<BI")  # version, checksum
-_SPARE_BYTES = 80  # for the coder states, and for reading a vector at a time
+_FINE_VALUES, _FINE_WIDTH = 2**18, 32  # from which more contexts repay their tables and classes
 
 
 def encode(a: Array, item_scale: Array, error: Array) -> bytes:
@@ -45,13 +45,19 @@ def encode(a: Array, item_scale: Array, error: Array) -> bytes:
 
     costs = np.full((width // LANES, trellis.STATES, LANES), np.inf, np.float32)
     costs[:, 0] = 0
-    words = aligned(count * width, np.int32).reshape(count, width)
+    words = aligned((count + 1) * width, np.int32).reshape(-1, width)[:count]
     count = trellis.search(a, rows, weights, 1 / _steps(codes[0]), costs, words)
     if count == 0:
         return seal(b"", n, m)
     words, root_sums = words[:count], np.empty(count, np.int32)
-    trellis.trace(costs, np.empty(width, np.int32), words, root_sums)
-    return seal(_code(words, rows[:count], root_sums, codes[0, :m], item_scale), n, m)
+    roots = np.zeros(width, np.float32)
+    trellis.trace(costs, np.empty(width, np.int32), words, root_sums, roots)
+    front = _model(words, root_sums, roots[:m], np.count_nonzero(item_scale > 0) - count)
+    front.codes[:] = codes[0, :m]
+    buffer = np.empty(header.most_bytes(m) + 8, np.uint8)
+    head = buffer[: header.write(buffer, *front)]
+    rest = stream.write(words, rows[:count], root_sums, item_scale, front, ans.build(front))
+    return seal(b"".join([head.data, rest.data]), n, m)
 
 
 def decode(
@@ -62,7 +68,7 @@ def decode(
     It is written into `out`, if that is given, or with `add` it is added to `out`.
     """
     item_scale = frozen(item_scale, np.float32)
-    n, width = len(item_scale), _padded(m)
+    n = len(item_scale)
     body = unseal(payload, n, m)
     if out is None:
         out, add = np.empty((n, m), np.float32), False
@@ -72,17 +78,13 @@ def decode(
             out.fill(0)
         return out
 
-    front = stream.MAX_SYMBOL_BYTES * (m + 1) + _SPARE_BYTES
-    buffer = np.zeros(front + len(body) + _SPARE_BYTES, np.uint8)
-    buffer[front:-_SPARE_BYTES] = body
-    codes, weights = np.zeros(width, np.int32), np.zeros((ans.CONTEXTS, ans.TOKENS), np.int64)
-    start = header.read(buffer, front, codes[:m], weights)
-    end = 8 * (front + len(body) - 1) + body[-1].bit_length() - 1
-    if 0 <= 8 * start <= end:
-        entries = np.zeros(ans.CONTEXTS * ans.SLOTS, np.int32)
-        ans.build_decoder(weights, np.empty((3, ans.SLOTS), np.int64), entries)
-        model = _steps(codes), item_scale, np.ones(width, np.float32)
-        if stream.read(buffer, start, end, entries, *model, np.zeros(width, np.int32), out, add):
+    front = header.Header.blank(m)
+    head = np.frombuffer(bytes(body[: header.most_bytes(m)]) + bytes(16), np.uint8)
+    start, runs = header.read(head, *front)
+    if runs and start <= len(body):
+        front = front.with_runs(runs)
+        model = front, ans.build(front), _steps(front.codes), item_scale
+        if stream.read(body[start:], *model, out, add):
             return out
     raise BadInput(f"a coded strip of {len(payload)} bytes holds no finite {n} x {m} matrix")
 
@@ -105,21 +107,23 @@ def unseal(payload: bytes, n: int, m: int) -> memoryview:
     return body
 
 
-def _code(
-    words: Array, rows: Array, root_sums: Array, codes: Array, item_scale: Array
-) -> memoryview:
-    m, counts = len(codes), np.zeros((ans.CONTEXTS, 1 << ans.TOKEN_BITS), np.int64)
-    stream.to_cells(words, root_sums, m, np.ones(words.shape[1], np.float32), counts.ravel())
-    counts[ans.ROW_CONTEXT, 0] = np.count_nonzero(item_scale > 0) - len(rows)
-    header.weigh(counts)
-    cells = np.zeros(counts.size, np.int32)
-    successors = np.empty(ans.CONTEXTS * ans.SLOTS, np.int32)
-    ans.build_encoder(counts, np.empty((3, ans.SLOTS), np.int64), cells, successors)
-    buffer = np.empty(_most_bytes(len(item_scale), m), np.uint8)
-    start = header.write(buffer, codes, counts)
-    tables = cells, successors, np.empty(2 * LANES, np.int32)
-    end = stream.write(words, rows, root_sums, m, item_scale, *tables, buffer, start)
-    return buffer[:end].data
+def _model(words: Array, root_sums: Array, roots: Array, dropped_rows: int) -> header.Header:
+    """All of the header but its codes. Each row's sum of roots becomes its class."""
+    m, tables = len(roots), 2 * contexts.CONTEXTS
+    front = header.Header.blank(m)
+    per_octave = 4 if len(words) * m >= _FINE_VALUES and m >= _FINE_WIDTH else 2
+    front.class_weights[0] = dropped_rows
+    contexts.classify(root_sums, m, per_octave, front.class_weights)
+    front.class_weights[:] = (np.sqrt(front.class_weights).astype(np.int64) + 1) >> 1
+    cut = per_octave, front.starts, front.offsets, np.empty((3, m + 1))
+    front = front.with_runs(contexts.cut_runs(roots / len(words), *cut))
+
+    ends, counts = np.zeros((tables, LANES), np.int32), np.zeros(tables * contexts.BINS, np.int64)
+    scratch = np.zeros(LANES + contexts.CONTEXTS, np.int32)
+    contexts.count_levels(words, root_sums, front.starts, front.offsets, ends, counts, scratch)
+    sums = np.empty((3, contexts.BINS + 1))
+    tokens.choose(counts, ends.max(axis=1), front.extras, front.weights, sums)
+    return front
 
 
 def _checksum(body: bytes | memoryview, n: int, m: int) -> int:
@@ -127,8 +131,7 @@ def _checksum(body: bytes | memoryview, n: int, m: int) -> int:
 
 
 def _most_bytes(n: int, m: int) -> int:
-    header_bytes = header.MAX_NUMBER_BYTES * (m + ans.CONTEXTS * (ans.TOKENS + 1))
-    return header_bytes + stream.MAX_SYMBOL_BYTES * n * (m + 1) + _SPARE_BYTES
+    return header.most_bytes(m) + 2 * stream.most_words(n, m)
 
 
 def _padded(m: int) -> int:
@@ -136,4 +139,4 @@ def _padded(m: int) -> int:
 
 
 def _steps(codes: Array) -> Array:
-    return (codes << steps.CODE_SHIFT).view(np.float32)
+    return (codes << steps.CODE_SHIFT).astype(np.int32).view(np.float32)

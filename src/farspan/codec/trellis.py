@@ -115,10 +115,11 @@ def search(
 
 
 @kernel
-def trace(costs: Array, states: Array, words: Array, root_sums: Array) -> None:
+def trace(costs: Array, states: Array, words: Array, root_sums: Array, roots: Array) -> None:
     """Follow the best paths backwards. A word becomes level << 2 | odd grid << 1 | sign.
 
     `root_sums` gets each row's sum of the square roots of its sizes, in 1 / ROOT_UNIT.
+    Each column's sum of them is added to the float32 `roots`.
     """
     width = words.shape[1]
     for j in range(0, width, LANES):
@@ -137,5 +138,7 @@ def trace(costs: Array, states: Array, words: Array, root_sums: Array) -> None:
             below = ((word >> 9) + odd) >> 1
             level = below + ((below ^ parity) & 1)
             store(words, index * width + j, level << 2 | odd << 1 | word >> 8 & minimum(level, 1))
-            total = total + to_int(square_root(size_of(level, odd)) * ROOT_UNIT)
+            root = square_root(size_of(level, odd))
+            store(roots, j, load(roots, j, 64) + root)
+            total = total + to_int(root * ROOT_UNIT)
         root_sums[index] = lane_sum(total)

@@ -118,34 +118,6 @@ from_bits = _unary(_INTS, _FLOATS, ir.IRBuilder.bitcast)
 repeated = _unary(types.int32, _INTS, lambda builder, value, _: spread(builder, value, LANES))
 
 
-@operation
-def gather(_: Any, table: Any, indices: Any) -> Any:
-    """table[indices] for a table of 32-bit integers."""
-
-    def build(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
-        base = context.make_array(table)(context, builder, arguments[0]).data
-        zeros = ir.Constant(context.get_value_type(_INTS), None)
-        pointers = builder.gep(base, [arguments[1]], source_etype=zeros.type.element)
-        pointers.type = ir.VectorType(base.type, LANES)  # llvmlite expects a single index
-        every = ir.Constant(ir.VectorType(ir.IntType(1), LANES), [1] * LANES)
-        name = f"llvm.masked.gather.{suffix(_INTS)}.v{LANES}p0"
-        return call_llvm(builder, name, zeros.type, pointers, ir.IntType(32)(1), every, zeros)
-
-    return _INTS(table, _INTS), build
-
-
-def _running_sums(builder: Any, value: Any, kind: Any) -> Any:
-    for distance in (1, 2, 4, 8):
-        sources = [lane - distance if lane >= distance else LANES for lane in range(LANES)]
-        moved = builder.shuffle_vector(value, ir.Constant(kind, None), ir.Constant(kind, sources))
-        value = builder.add(value, moved)
-    return value
-
-
-running_sums = _unary(_INTS, _INTS, _running_sums)
-last_lane = _unary(
-    _INTS, types.int32, lambda builder, value, kind: builder.extract_element(value, kind(LANES - 1))
-)
 lane_numbers = _unary(
     types.int32,
     _INTS,
