@@ -17,7 +17,9 @@ import scipy.sparse as sp
 
 from farspan.heap import keep_freed_memory
 from farspan.kernels import products
+from farspan.kernels.jit import aligned
 from farspan.kernels.narrow import SLAB
+from farspan.kernels.records import Records, record_bytes
 
 CASES = {  # shards, rows of each, columns, entries a row, Zipf or equal popularity, m
     "fill-1%": (1, 32768, 65536, 655, False, 254),
@@ -58,7 +60,12 @@ def random_narrow(rows: int, m: int, dtype: str) -> products.Narrow:
     rng = np.random.default_rng(rows)
     a = rng.standard_normal((min(rows, 65536), m)) * rng.lognormal(0, 0.5, (min(rows, 65536), 1))
     values, scale = products.narrow(a, dtype)
-    return products.Narrow(values[np.arange(rows) % 65536], np.resize(scale, rows))
+    size = record_bytes(m, dtype)
+    memory = aligned(rows * size, np.uint8).reshape(rows, size)
+    records = Records.over(memory, np.empty(rows, np.float32), m, dtype)
+    for low in range(0, rows, 65536):
+        records.put(low, products.Narrow(values[: rows - low], scale[: rows - low]))
+    return records
 
 
 def timings(works: list[Callable[[], object]], start_line: Barrier) -> np.ndarray:
@@ -90,8 +97,9 @@ def run(name: str, options: argparse.Namespace, start_line: Barrier) -> tuple[np
             products.scores(tiles, w)
 
     def loadings() -> None:
+        of_strip = products.prepare_loadings(pairs)
         for low in range(0, columns, STRIP_WIDTH):
-            products.loadings(pairs, low // STRIP_WIDTH, grid[low : low + STRIP_WIDTH])
+            of_strip(low // STRIP_WIDTH, grid[low : low + STRIP_WIDTH])
 
     some = xs[0][:3].astype(float)
     used = np.unique(some.indices)

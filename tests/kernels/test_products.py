@@ -4,6 +4,7 @@ import scipy.sparse as sp
 
 from farspan.kernels.device import CPU
 from farspan.kernels.products import Narrow, add_loadings, lay_out, loadings, narrow, scores, widen
+from farspan.kernels.records import Records, packed
 
 KINDS = ["binary", "counts", "real", "double"]
 
@@ -26,6 +27,10 @@ def dense(rng, rows, m, dtype, spread=0.5):
     return narrow(rng.standard_normal((rows, m)) * rng.lognormal(0, spread, (rows, 1)), dtype)
 
 
+def as_records(a, place):
+    return Records.over(*map(place, packed(a)), a.values.shape[1], a.values.dtype)
+
+
 def summed(pairs, grid, width, groups=None, device=CPU):
     """All strips' loadings, with the shards in these groups."""
     like = pairs[0][1].values
@@ -45,6 +50,7 @@ def check_products(rng, xs, width, m, dtype, spread=0.5, place=lambda array: arr
         tiles, x = [place(array) for array in tiled(x, width)], x.astype(float)
         z = scores(tiles, w)
         assert z.dtype == widen(w).dtype
+        assert (z == scores(tiles, as_records(w, place))).all()
         assert (abs(z - x @ widen(w)) <= 16 * eps * (abs(x) @ abs(widen(w)))).all()
         z = Narrow(*map(place, dense(rng, x.shape[0], m, dtype, spread)))
         pairs.append((tiles, z))
@@ -56,6 +62,7 @@ def check_products(rng, xs, width, m, dtype, spread=0.5, place=lambda array: arr
     slabs = sum(-(-x.shape[0] // 4096) for x in xs)
     assert (error <= slabs / 2 * grid[:, None] + 16 * eps * bound).all()
     assert (total == summed(pairs, grid, width, [[pair] for pair in pairs[::-1]])).all()
+    assert (total == summed([(x, as_records(z, place)) for x, z in pairs], grid, width)).all()
 
 
 def product_bits(m=43, dtype=np.int8, device=CPU):

@@ -17,7 +17,9 @@ from farspan.dataflow.parts import Parts, in_runs, total
 from farspan.dataflow.site import Arrays, Site
 from farspan.kernels import products
 from farspan.kernels.dense import rescale, weighted_sum
+from farspan.kernels.device import OfStrip
 from farspan.kernels.products import Narrow
+from farspan.kernels.records import SPARE_ROWS, Records, on_a_line, packed, record_bytes
 from farspan.sums.strips import StripCode
 
 _AWAITED_STRIPS = 64
@@ -114,19 +116,20 @@ class Rows:
             return lambda: products.widen(make())
 
         async def collect() -> tuple[Narrow, Array]:
-            values = await site.allocate((layout.columns, width), dtype)
-            scale = np.empty(layout.columns, np.float32)
+            shape = layout.columns + SPARE_ROWS, record_bytes(width, dtype)
+            memory = on_a_line(await site.allocate(shape, np.uint8), layout.columns)
+            whole = Records.over(memory, np.empty(layout.columns, np.float32), width, dtype)
 
             def place(strip: int, make: Callable[[], Narrow]) -> Array:
-                own, span = make(), layout.span(strip)
-                values[span], scale[span] = own.values, own.scale * np.float32(self._scale)
+                own, first = make(), layout.span(strip).start
+                whole.put(first, Narrow(own.values, own.scale * np.float32(self._scale)))
                 return weighted_sum(own.values, own.scale * self.columns.centre(strip))
 
             async def one(strip: int) -> Array:
                 return await site.compute(place, strip, await part(strip))
 
             shifts = await site.each(range(layout.strips), one, _AWAITED_STRIPS)
-            return Narrow(values, scale), np.sum(shifts, axis=0)
+            return whole, np.sum(shifts, axis=0)
 
         def multiply(tiles: Arrays, w: Narrow, shift: Array) -> Array:
             z = products.scores(tiles, w)
@@ -222,24 +225,39 @@ class Rows:
 
         async def round_scores(shard: int) -> Arrays:
             make = await z.part(shard)
-            return await site.compute(lambda: products.narrow(make(), precision.dtype))
+            return await site.compute(lambda: packed(products.narrow(make(), precision.dtype)))
+
+        def unpacked(part: Arrays) -> Records:
+            return Records.over(part[0], part[1], z.width, precision.dtype)
 
         async def score_sum(shard: int) -> Deferred:
-            return partial(weighted_sum, *await operands(shard))
+            return partial(weighted_sum, *unpacked(await operands(shard)))
 
         async def rounded(shard: int) -> Deferred:
-            return partial(products.widen, Narrow(*await operands(shard)))
+            return partial(products.widen, unpacked(await operands(shard)))
 
         def grid(strip: int, sizes: Array) -> Array:
             steps: Array = (sizes[:, self.layout.span(strip)] * fineness).max(axis=0)
             return steps
 
-        async def on_this_node(strips: list[int]) -> list[Arrays]:
+        async def prepare() -> OfStrip:
             shards = zip(await self._tiles.local(), await operands.local(), strict=True)
-            pairs, sizes = [(x, Narrow(*z)) for x, z in shards], await self._sizes()
             return await site.compute(
-                lambda: [products.loadings(pairs, s, grid(s, sizes) / self._scale) for s in strips]
+                products.prepare_loadings, [(x, unpacked(z)) for x, z in shards]
             )
+
+        async def on_this_node(strips: list[int]) -> list[Arrays]:
+            of_strip, sizes = (
+                await site.shared.run(("prepared", name), prepare),
+                await self._sizes(),
+            )
+            return await site.compute(
+                lambda: [of_strip(strip, grid(strip, sizes) / self._scale) for strip in strips]
+            )
+
+        def drop() -> None:
+            site.shared.forget(("prepared", name))
+            operands.drop()
 
         async def part(strip: int) -> Deferred:
             sums, sizes, parts = await score_sums(), await self._sizes(), await gather(strip)
@@ -257,4 +275,4 @@ class Rows:
         score_sums = total(site, f"sums of {name}", operands.units, score_sum)
         run = max(1, _VALUES_PER_CALL // (self.layout.strip_width * z.width))
         gather = in_runs(site, name, self.split.holders, self.shard_holders, run, on_this_node)
-        return Product(Block(z.width, part), Block(z.width, rounded, operands.drop))
+        return Product(Block(z.width, part), Block(z.width, rounded, drop))

@@ -8,7 +8,7 @@ small multiples of their units. Otherwise it is one chain of fused multiply-adds
 """
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import cache
 
 import numpy as np
@@ -26,6 +26,7 @@ from farspan.kernels.jit import (
     kernel,
 )
 from farspan.kernels.narrow import SLAB, Narrow, fixed_type, unit_of
+from farspan.kernels.records import like, row_bytes
 from farspan.kernels.runs import HOP, STEP, Crowded, Order
 from farspan.kernels.values import multiple_at, size_bytes, whole_at
 from farspan.kernels.vectors import (
@@ -59,21 +60,27 @@ def scores(shard: Crowded, w: Narrow, z: Array) -> None:
     table = np.array([_line(shard, shard.by_row, w)])
     for top in range(0, len(z), SLAB):
         own = z[top : top + SLAB]
-        sums = _multiply(table, w.values, top, SLAB, ones[: len(own)], z.dtype)
+        sums = _multiply(table, like(w), top, SLAB, ones[: len(own)], z.dtype)
         own[:] = sums[:, : z.shape[1]]
 
 
-def loadings(shards: Sequence[tuple[Crowded, Narrow]], strip: int, inverse: Array) -> list[Array]:
-    """The compact sum of rint(X[slab, strip].T @ z[slab] * inverse[:, None]) over all slabs."""
-    table = np.array([_line(shard, shard.by_column, z) for shard, z in shards])
-    width, like = int(shards[0][0].shape[2]), shards[0][1].values
-    block, m, fixed = min(width, SLAB), like.shape[1], fixed_type(like)
-    sizes, payload, end = np.empty(len(inverse), np.uint8), compact.room(len(inverse), m, fixed), 0
-    for low in range(0, len(inverse), block):
-        own = inverse[low : low + block]
-        sums = _multiply(table, like, strip * width + low, block, own, np.dtype(fixed))
-        end = compact.append_all(sums, m, sizes[low:], payload, end)
-    return compact.finished(sizes, payload, end)
+class Loadings:
+    """The compact sums of rint(X[slab, strip].T @ z[slab] * inverse[:, None]) over all slabs."""
+
+    def __init__(self, shards: Sequence[tuple[Crowded, Narrow]]) -> None:
+        self._shards = shards  # whose addresses the table holds
+        self._table = np.array([_line(shard, shard.by_column, z) for shard, z in shards])
+        self._width, self._like = int(shards[0][0].shape[2]), like(shards[0][1])
+
+    def __call__(self, strip: int, inverse: Array) -> Iterator[list[Array]]:
+        block, m, fixed = min(self._width, SLAB), self._like.shape[1], fixed_type(self._like)
+        sizes, payload = np.empty(len(inverse), np.uint8), compact.room(len(inverse), m, fixed)
+        first, end = strip * self._width, 0
+        for low in range(0, len(inverse), block):
+            own = inverse[low : low + block]
+            sums = _multiply(self._table, self._like, first + low, block, own, np.dtype(fixed))
+            end = compact.append_all(sums, m, sizes[low:], payload, end)
+        yield compact.finished(sizes, payload, end)
 
 
 def weight_limit(shard: Crowded) -> int:
@@ -86,7 +93,7 @@ def weight_limit(shard: Crowded) -> int:
 
 
 _STARTS, _BLOCKS, _LENGTHS, _TARGETS, _GAPS, _VALUES, _VALUE_BYTES = range(7)
-_UNIT, _WEIGHT_LIMIT, _DENSE, _SCALE, _SOURCES = range(7, 12)
+_UNIT, _WEIGHT_LIMIT, _DENSE, _SCALE, _SOURCES, _ROW_BYTES = range(7, 13)
 
 
 def _line(shard: Crowded, order: Order, dense: Narrow) -> tuple[int, ...]:
@@ -96,6 +103,7 @@ def _line(shard: Crowded, order: Order, dense: Narrow) -> tuple[int, ...]:
         *(address(starts), starts.shape[1], address(lengths), lengths.shape[1]),
         *(address(gaps), address(values), size_bytes(values)),
         *(address(shard.unit), weight_limit(shard), *map(address, dense), len(dense.scale)),
+        row_bytes(dense),
     )
 
 
@@ -157,7 +165,8 @@ def _kernel(lanes: int, whole: bool) -> Compiled:
         out_bytes = item_bytes(fixed) if rounded else item_bytes(inverse)
         for shard, line in enumerate(table):
             gaps, wide_gaps = array_at(line[_GAPS], UINT8), array_at(line[_GAPS], UINT16)
-            values, size, dense = line[_VALUES], line[_VALUE_BYTES], array_at(line[_DENSE], like)
+            values, size, dense = line[_VALUES], line[_VALUE_BYTES], array_at(line[_DENSE], panel)
+            stride = line[_ROW_BYTES] // item_bytes(like)
             for top in range(0, line[_SOURCES], SLAB):
                 sources, slab = min(SLAB, line[_SOURCES] - top), top // SLAB
                 scale = array_at(line[_SCALE] + 4 * top, FLOAT32)
@@ -173,27 +182,27 @@ def _kernel(lanes: int, whole: bool) -> Compiled:
                         pairs = not quads
 
                 for source in range(sources):
-                    at = (top + source) * m + low
-                    _fetch(dense, at + 16 * m, lanes)
-                    if at + lanes <= line[_SOURCES] * m:
+                    at = (top + source) * stride + low
+                    _fetch(dense, at + 16 * stride, lanes)
+                    if at + lanes <= (line[_SOURCES] - 1) * stride + m:
                         row = load_lanes(dense, at, lanes)
                     else:
                         for lane in range(min(lanes, m - low)):
-                            panel[source * lanes + lane] = dense[top + source, low + lane]
+                            panel[source * lanes + lane] = element(dense, at + lane)
                         row = load_lanes(panel, source * lanes, lanes)
                     if whole:
                         row = for_quads(row) if quads else for_pairs(row) if pairs else row
                     store(panel, source * lanes, row)
 
-                later = array_at(line[_DENSE] + (top + SLAB) * m * item_bytes(like), like)
+                later = array_at(line[_DENSE] + (top + SLAB) * line[_ROW_BYTES], panel)
                 if top + SLAB >= line[_SOURCES]:
-                    later = array_at(table[min(shard + 1, len(table) - 1), _DENSE], like)
+                    later = array_at(table[min(shard + 1, len(table) - 1), _DENSE], panel)
                 lengths = array_at(line[_LENGTHS] + 2 * (slab * line[_TARGETS] + first), UINT16)
                 entry = element(array_at(line[_STARTS], INT64), slab * line[_BLOCKS] + block)
                 each, fetched = (sources << 16) // targets, 0
                 for target in range(targets):
                     while fetched << 16 < each * (target + 1):
-                        _fetch(later, fetched * m + low, lanes)
+                        _fetch(later, fetched * stride + low, lanes)
                         fetched += 1
                     to = target * width + low
                     coming = array_at(out + (to + 2 * width) * out_bytes, UINT8)

@@ -1,18 +1,21 @@
 """Where the products run. Every device gives the CPU's bits."""
 
-from collections.abc import Sequence
-from functools import partial
+from collections.abc import Callable, Sequence
+from itertools import chain
 from typing import Protocol
 
 import numpy as np
 
 from farspan.kernels import compact, crowded, thin
 from farspan.kernels.jit import Array
-from farspan.kernels.narrow import Narrow, fixed_type, read_only
+from farspan.kernels.narrow import Narrow, fixed_type
+from farspan.kernels.records import in_place
 from farspan.kernels.runs import Crowded
 from farspan.kernels.thin import Thin
 
 Shard = Thin | Crowded
+OfStrip = Callable[[int, Array], list[Array]]
+"""A compact result, from a strip and a number for each of its items. Any thread may ask."""
 
 
 class Device(Protocol):
@@ -23,9 +26,7 @@ class Device(Protocol):
     def scores(self, shard: Shard, w: Narrow, z: Array) -> None:
         """z = X @ w."""
 
-    def loadings(
-        self, shards: Sequence[tuple[Shard, Narrow]], strip: int, inverse: Array
-    ) -> list[Array]:
+    def loadings(self, shards: Sequence[tuple[Shard, Narrow]]) -> OfStrip:
         """The compact sum of the rounded parts of X[:, strip].T @ z * inverse[:, None]."""
 
 
@@ -34,30 +35,28 @@ class Cpu:
 
     def scores(self, shard: Shard, w: Narrow, z: Array) -> None:
         if isinstance(shard, Crowded):
-            crowded.scores(shard, read_only(w), z)
+            crowded.scores(shard, in_place(w), z)
         else:
-            thin.scores(shard, read_only(w), z)
+            thin.scores(shard, in_place(w), z)
 
-    def loadings(
-        self, shards: Sequence[tuple[Shard, Narrow]], strip: int, inverse: Array
-    ) -> list[Array]:
-        merged, crowds, parts = [], [], []
-        for x, z in shards:
-            if isinstance(x, Crowded):
-                crowds.append((x, read_only(z)))
-            elif thin.better_alone(x, z, strip, len(inverse)):
-                parts.append(partial(thin.loadings, [(x, read_only(z))]))
-            else:
-                merged.append((x, read_only(z)))
-        parts += [partial(thin.loadings, merged)] if merged else []
-        parts += [partial(crowded.loadings, crowds)] if crowds else []
-        if len(parts) == 1:
-            return parts[0](strip, inverse)
+    def loadings(self, shards: Sequence[tuple[Shard, Narrow]]) -> OfStrip:
+        thins = [(x, in_place(z)) for x, z in shards if isinstance(x, Thin)]
+        crowds = [(x, in_place(z)) for x, z in shards if isinstance(x, Crowded)]
+        kinds: list[thin.Loadings | crowded.Loadings] = [thin.Loadings(thins)] if thins else []
+        kinds += [crowded.Loadings(crowds)] if crowds else []
         like = shards[0][1].values
-        total = np.zeros((len(inverse), like.shape[1]), fixed_type(like))
-        for part in parts:
-            compact.add(total, part(strip, inverse))
-        return compact.of(total, like.shape[1])
+
+        def of_strip(strip: int, inverse: Array) -> list[Array]:
+            parts = (part for kind in kinds for part in kind(strip, inverse))
+            first, second = next(parts), next(parts, None)
+            if second is None:
+                return first
+            total = np.zeros((len(inverse), like.shape[1]), fixed_type(like))
+            for part in chain([first, second], parts):
+                compact.add(total, part)
+            return compact.of(total, like.shape[1])
+
+        return of_strip
 
 
 CPU = Cpu()

@@ -1,9 +1,9 @@
 """The two sparse products of a pass, behind one interface.
 
-The dense side is narrow: a few bits a value, and one scale a row. A result depends on the shards'
-entries and the dense side alone, and not on the device, the threads or how shards are grouped.
-Calls are single-threaded and release the GIL. A device may keep a copy of the arrays that it is
-given for as long as they live, so they must not change afterwards.
+The dense side is narrow: a few bits a value, and one scale a row. Thin shards are fastest if it
+comes as `Records`. A result depends on the shards' entries and the dense side alone, and not on the
+device, the threads or how shards are grouped. Calls are single-threaded and release the GIL. A
+device may keep a copy of the arrays that it is given while they live, so they must not change.
 """
 
 from collections.abc import Sequence
@@ -11,12 +11,22 @@ from collections.abc import Sequence
 import numpy as np
 
 from farspan.kernels import compact, runs, thin
-from farspan.kernels.device import CPU, Device, Shard
+from farspan.kernels.device import CPU, Device, OfStrip, Shard
 from farspan.kernels.jit import Array, frozen
 from farspan.kernels.narrow import Narrow, check, narrow, real_type, widen
 from farspan.kernels.values import shrink
 
-__all__ = ["Narrow", "Tiles", "add_loadings", "lay_out", "loadings", "narrow", "scores", "widen"]
+__all__ = [
+    "Narrow",
+    "Tiles",
+    "add_loadings",
+    "lay_out",
+    "loadings",
+    "narrow",
+    "prepare_loadings",
+    "scores",
+    "widen",
+]
 
 MAX_ROWS, MAX_STRIP_WIDTH = 1 << thin.ROW_BITS, 1 << thin.ITEM_BITS
 
@@ -63,21 +73,30 @@ def loadings(
     fits int32, or int64 if z is float. The result is compact, for `add_loadings`: it leaves out
     items without entries, and holds each row in the narrowest integers that fit it.
     """
-    like = shards[0][1].values
+    return prepare_loadings(shards, device)(strip, grid)
+
+
+def prepare_loadings(shards: Sequence[tuple[Tiles, Narrow]], device: Device = CPU) -> OfStrip:
+    """`loadings` as a function of the strip and the grid, which does no work for each shard."""
+    like, (_, columns, width) = shards[0][1].values, shards[0][0][0][:3].tolist()
     for tiles, z in shards:
-        rows, columns, width = tiles[0][:3].tolist()
-        if strip < 0 or not 0 < len(grid) == min(width, columns - strip * width):
-            raise ValueError(f"strip {strip} of {columns} columns does not have {len(grid)} items")
-        if width != shards[0][0][0][2]:
-            raise ValueError(f"a shard's strips are {width} wide, unlike the first's")
+        rows, *shape = tiles[0][:3].tolist()
+        if shape != [columns, width]:
+            raise ValueError(f"a shard's columns and strip width, {shape}, differ from the first's")
         check(z, rows)
         if z.values.dtype != like.dtype or z.values.shape[1:] != like.shape[1:]:
             raise ValueError(f"scores {z.values.dtype} {z.values.shape} differ from the first's")
-    if not like.shape[1]:
-        return compact.of(np.empty((len(grid), 0), np.int32), 0)
-    grid = grid.astype(real_type(like))
-    inverse = np.divide(1, grid, out=np.zeros_like(grid), where=grid > 0)
-    return device.loadings([(_shard(tiles), z) for tiles, z in shards], strip, inverse)
+    multiply = device.loadings([(_shard(tiles), z) for tiles, z in shards])
+
+    def of_strip(strip: int, grid: Array) -> list[Array]:
+        if strip < 0 or not 0 < len(grid) == min(width, columns - strip * width):
+            raise ValueError(f"strip {strip} of {columns} columns does not have {len(grid)} items")
+        if not like.shape[1]:
+            return compact.of(np.empty((len(grid), 0), np.int32), 0)
+        grid = grid.astype(real_type(like))
+        return multiply(strip, np.divide(1, grid, out=np.zeros_like(grid), where=grid > 0))
+
+    return of_strip
 
 
 def add_loadings(total: Array, part: Sequence[Array]) -> None:

@@ -4,10 +4,9 @@ Scores read the shard as CSR. Loadings read it by strip, as ascending keys that 
 above its row.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import cache
-from itertools import pairwise
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -22,11 +21,13 @@ from farspan.kernels.jit import (
     inlined,
     kernel,
 )
-from farspan.kernels.narrow import Narrow, fixed_type, real_type
+from farspan.kernels.narrow import Narrow, fixed_type
+from farspan.kernels.records import like, row_bytes, scale_offset
 from farspan.kernels.values import Values, multiple_at, size_bytes
 from farspan.kernels.vectors import (
     FLOAT32,
     FLOAT64,
+    INT64,
     UINT32,
     append,
     array_at,
@@ -78,41 +79,47 @@ def lay_out(shape: Array, indptr: Array, indices: Array, shrunk: Values) -> Thin
 
 def scores(shard: Thin, w: Narrow, z: Array) -> None:
     """z = X @ w."""
-    csr = frozen(shard.indptr), frozen(shard.indices)
+    csr, (half, spans) = (frozen(shard.indptr), frozen(shard.indices)), spans_of(z.shape[1])
     values = address(shard.values), size_bytes(shard.values), float(shard.unit[0])
-    half, spans = spans_of(z.shape[1])
-    _scores(half)(*csr, *values, *w, spans, z)
+    dense, stride, offset = address(w.values), row_bytes(w), scale_offset(w)
+    scales = (dense + offset, stride) if offset >= 0 else (address(w.scale), 4)
+    _scores(half)(*csr, *values, like(w), dense, stride, *scales, spans, z)
 
 
-def loadings(shards: Sequence[tuple[Thin, Narrow]], strip: int, inverse: Array) -> list[Array]:
-    """The compact sum of rint(X[:, strip].T @ z * inverse[:, None]) over the pairs (X, z).
+class Loadings:
+    """The compact sums of rint(X[:, strip].T @ z * inverse[:, None]) over some pairs (X, z).
 
-    The shards' entries are merged by item, so that each row of the result is written once.
+    The shards' entries are merged by item, so that each row of a result is written once.
     """
-    like, m = shards[0][1].values, shards[0][1].values.shape[1]
-    fixed = fixed_type(like)
-    table = np.array([_places(shard, z, strip) for shard, z in shards], np.int64)
-    ends = np.zeros(len(inverse) + 1, np.int64)
-    _count_items(table, ends[1:])
-    payload, most = compact.room(int(np.count_nonzero(ends)), m, fixed), int(ends.max())
-    np.cumsum(ends, out=ends)
-    room = min(int(ends[-1]), _MERGED_ENTRIES + most) + _AHEAD
-    merged = np.empty(room, np.int64), np.empty(room, real_type(like))
-    sizes, sums, end = np.zeros(len(inverse), np.uint8), np.empty(m, fixed), 0
-    half, spans = spans_of(m)
-    cuts = np.searchsorted(ends, np.arange(0, ends[-1], _MERGED_ENTRIES), "right") - 1
-    for low, high in pairwise([*dict.fromkeys(cuts.tolist()), len(inverse)]):
-        places = ends[low:high] - ends[low]
-        _merge(table, low, m * like.itemsize, places, *merged)
-        own = inverse[low:high], sizes[low:high]
-        end = _loadings(half)(places, *merged, like, spans, *own, sums, payload, end)
-    return compact.finished(sizes, payload, end)
 
+    def __init__(self, shards: Sequence[tuple[Thin, Narrow]]) -> None:
+        self._shards = shards  # whose addresses the table holds
+        self._table = np.array([_line(shard, z) for shard, z in shards], np.int64)
+        self._entries = np.diff([shard.starts for shard, _ in shards]).T.copy()
+        self._like, self._rows = like(shards[0][1]), sum(len(z.scale) for _, z in shards)
+        offsets = {scale_offset(z) for _, z in shards}
+        self._scale_offset = offsets.pop() if len(offsets) == 1 else -1
+        large = np.array([z.values.nbytes >= _ALONE_BYTES for _, z in shards])
+        width = min(shards[0][0].shape[1:])
+        self._alone = large & (self._entries >= _ALONE_ENTRIES * width)
 
-def better_alone(shard: Thin, z: Narrow, strip: int, items: int) -> bool:
-    """Whether a shard reads its scores so often that they should have the caches to themselves."""
-    entries = int(shard.starts[strip + 1] - shard.starts[strip])
-    return entries >= _ALONE_ENTRIES * items and z.values.nbytes >= _ALONE_BYTES
+    def __call__(self, strip: int, inverse: Array) -> Iterator[list[Array]]:
+        """A shard that reads its scores often has the caches to itself, and its own sum."""
+        alone = self._alone[strip]
+        for shard in np.flatnonzero(alone):
+            yield self._sum([shard], strip, inverse)
+        if not alone.all():
+            yield self._sum(~alone, strip, inverse)
+
+    def _sum(self, shards: Any, strip: int, inverse: Array) -> list[Array]:
+        m, fixed, items = self._like.shape[1], fixed_type(self._like), len(inverse)
+        entries, (half, spans) = int(self._entries[strip, shards].sum()), spans_of(m)
+        merged = np.empty(2 * (min(entries, max(_MERGED_ENTRIES, self._rows)) + _AHEAD), np.int64)
+        sizes, payload = np.zeros(items, np.uint8), compact.room(min(entries, items), m, fixed)
+        scratch = np.zeros(items, np.int64), merged, np.empty(m, fixed)
+        dense = self._like, self._scale_offset, spans
+        end = _loadings(half)(self._table[shards], strip, *dense, inverse, *scratch, sizes, payload)
+        return compact.finished(sizes, payload, end)
 
 
 @cache
@@ -123,14 +130,13 @@ def spans_of(m: int) -> tuple[int, Array]:
     return half, frozen(np.arange(count + 1) * m // count)
 
 
-def _places(shard: Thin, z: Narrow, strip: int) -> tuple[int, ...]:
-    """A line of the table through which one call reads all shards."""
-    start, stop = shard.starts[strip : strip + 2].tolist()
-    arrays = shard.keys, shard.key_values, shard.unit, *z
-    return start, stop, *map(address, arrays), size_bytes(shard.key_values)
+def _line(shard: Thin, z: Narrow) -> tuple[int, ...]:
+    """A line of the table through which one call reads all shards. It fills in the first two."""
+    arrays = shard.starts, shard.keys, shard.key_values, shard.unit, *z
+    return 0, 0, *map(address, arrays), size_bytes(shard.key_values), row_bytes(z)
 
 
-_START, _STOP, _KEYS, _VALUES, _UNIT, _DENSE, _SCALE, _VALUE_BYTES = range(8)
+_START, _STOP, _STARTS, _KEYS, _VALUES, _UNIT, _DENSE, _SCALE, _VALUE_BYTES, _ROW_BYTES = range(10)
 
 
 @kernel
@@ -194,6 +200,11 @@ def _fetch(dense: Array, offset: int, count: int, half: int) -> None:
     prefetch_to_l2(dense, offset + count - 1)
 
 
+@inlined
+def _float_at(address: int) -> np.float32:
+    return array_at(address, FLOAT32)[0]  # type: ignore[no-any-return]
+
+
 @cache
 def _scores(half: int) -> Compiled:
     lanes = 2 * half
@@ -205,8 +216,11 @@ def _scores(half: int) -> Compiled:
         values: int,
         size: int,
         unit: float,
-        w: Array,
-        scale: Array,
+        like: Array,
+        dense: int,
+        stride: int,
+        scale: int,
+        scale_stride: int,
         spans: Array,
         z: Array,
     ) -> None:
@@ -216,51 +230,56 @@ def _scores(half: int) -> Compiled:
                 low, count, total = spans[span], spans[span + 1] - spans[span], blank(z, lanes)
                 for entry in range(indptr[row], indptr[row + 1]):
                     later = element(indices, min(entry + _AHEAD, last))
-                    _fetch(w, later * m + low, count, half)
-                    prefetch_to_l2(scale, later)
+                    _fetch(array_at(dense + later * stride, like), low, count, half)
+                    prefetch_to_l2(array_at(scale + later * scale_stride, FLOAT32), 0)
                     column = element(indices, entry)
-                    factor = multiple_at(values, size, entry) * unit * element(scale, column)
-                    dense = converted(load_span(w, column * m + low, count, half), z)
-                    total = multiply_add(factor, dense, total)
+                    factor = multiple_at(values, size, entry) * unit
+                    factor *= _float_at(scale + column * scale_stride)
+                    own = load_span(array_at(dense + column * stride, like), low, count, half)
+                    total = multiply_add(factor, converted(own, z), total)
                 store_span(z, row * m + low, count, total)
 
     return run
 
 
-@kernel
-def _count_items(table: Array, counts: Array) -> None:
-    for shard in range(len(table)):
-        keys = array_at(table[shard, _KEYS], UINT32)
-        for entry in range(table[shard, _START], table[shard, _STOP]):
+@inlined
+def _count_items(table: Array, strip: int, counts: Array) -> None:
+    for line in table:
+        keys, starts = array_at(line[_KEYS], UINT32), array_at(line[_STARTS], INT64)
+        line[_START], line[_STOP] = element(starts, strip), element(starts, strip + 1)
+        for entry in range(line[_START], line[_STOP]):
             counts[np.uint32(element(keys, entry) >> ROW_BITS)] += 1
 
 
-@kernel
-def _merge(
-    table: Array, low: int, row_bytes: int, places: Array, sources: Array, factors: Array
-) -> None:
-    """Move the entries of the items from `low` on to their `places`, which become their ends.
+@inlined
+def _merge(table: Array, low: int, scaled: bool, counts: Array, merged: Array) -> int:
+    """Sort the next items' entries into `merged`. Their counts become their ends there.
 
-    A source is twice the address of a row of z, plus 1 if its shard has no more of that item.
+    An entry is its source and its factor. A source is twice the address of a row of z, plus 1 if
+    its shard has no more of that item. Returns the first item that is left.
     """
+    high = low
+    total, factors = 0, merged.view(np.float64)
+    while high < len(counts) and (not total or total + counts[high] <= _MERGED_ENTRIES):
+        counts[high], total, high = total, total + counts[high], high + 1
     for line in table:
-        entry, stop, dense = line[_START], line[_STOP], line[_DENSE]
+        entry, stop, dense, stride = line[_START], line[_STOP], line[_DENSE], line[_ROW_BYTES]
         keys, scale = array_at(line[_KEYS], UINT32), array_at(line[_SCALE], FLOAT32)
         values, size, unit = line[_VALUES], line[_VALUE_BYTES], array_at(line[_UNIT], FLOAT64)[0]
-        while entry < stop:
-            prefetch(scale, element(keys, min(entry + _AHEAD // 2, stop - 1)) & _ROW_MASK)
-            key = element(keys, entry)
-            item, row = (key >> ROW_BITS) - low, key & _ROW_MASK
-            if item >= len(places):
-                break
-            value = multiple_at(values, size, entry) * unit
+        while entry < stop and element(keys, entry) >> ROW_BITS < high:
+            key, factor = element(keys, entry), multiple_at(values, size, entry) * unit
+            item, row = np.uint32(key >> ROW_BITS), key & _ROW_MASK
+            if scaled:
+                prefetch(scale, element(keys, min(entry + _AHEAD // 2, stop - 1)) & _ROW_MASK)
+                factor *= element(scale, row)
             entry += 1
-            last = entry == stop or (element(keys, entry) ^ key) > _ROW_MASK
-            place = np.uint64(element(places, item))
-            places[np.uint64(item)] += 1
-            sources[place] = 2 * (dense + row * row_bytes) + last
-            factors[place] = value * element(scale, row)
+            last = (entry == stop) | ((element(keys, min(entry, stop - 1)) ^ key) > _ROW_MASK)
+            place = 2 * counts[item]
+            counts[item] += 1
+            merged[np.uint64(place)] = 2 * (dense + row * stride) + last
+            factors[np.uint64(place + 1)] = factor
         line[_START] = entry
+    return high
 
 
 @cache
@@ -269,33 +288,41 @@ def _loadings(half: int) -> Compiled:
 
     @kernel
     def run(
-        ends: Array,
-        sources: Array,
-        factors: Array,
+        table: Array,
+        strip: int,
         like: Array,
+        offset: int,
         spans: Array,
         inverse: Array,
-        sizes: Array,
+        ends: Array,
+        merged: Array,
         sums: Array,
+        sizes: Array,
         payload: Array,
-        end: int,
     ) -> int:
-        stop = 0
+        _count_items(table, strip, ends)
+        factors, high, stop, end = merged.view(np.float64), 0, 0, 0
         for item in range(len(ends)):
+            if item == high:
+                high, stop = _merge(table, item, offset < 0, ends, merged), 0
             start, stop = stop, ends[item]
             if start == stop:
                 continue
             for span in range(len(spans) - 1):
                 low, count = spans[span], spans[span + 1] - spans[span]
-                total, part = blank(sums, lanes), blank(factors, lanes)
+                total, part = blank(sums, lanes), blank(inverse, lanes)
                 for entry in range(start, stop):
-                    _fetch(array_at(element(sources, entry + _AHEAD) >> 1, like), low, count, half)
-                    source = element(sources, entry)
-                    dense = load_span(array_at(source >> 1, like), low, count, half)
-                    part = multiply_add(element(factors, entry), converted(dense, factors), part)
+                    later = element(merged, 2 * (entry + _AHEAD)) >> 1
+                    _fetch(array_at(later, like), low, count, half)
+                    source, factor = element(merged, 2 * entry), element(factors, 2 * entry + 1)
+                    if offset >= 0:
+                        prefetch_to_l2(array_at(later + offset, FLOAT32), 0)
+                        factor *= _float_at((source >> 1) + offset)
+                    own = load_span(array_at(source >> 1, like), low, count, half)
+                    part = multiply_add(factor, converted(own, inverse), part)
                     if source & 1:
                         total = total + converted(part * inverse[item], sums)
-                        part = blank(factors, lanes)
+                        part = blank(inverse, lanes)
                 store_span(sums, low, count, total)
             sizes[item] = size = compact.append(sums, 0, len(sums), payload, end)
             end += size * len(sums)
