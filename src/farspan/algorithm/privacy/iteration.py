@@ -38,7 +38,9 @@ _AFFORDABLE = np.inf, 0.08, 0.002
 _LONG = 0.99  # the quantile of a row's entries, above which more entries count as more exposure
 _AVERAGED_COLD, _AVERAGED_WARM = 5, 3  # passes
 _MOST_PASSES = 40
-_STILL_EMERGING = 0.85  # the noise's share of W over its last one
+_PROGRESS = 0.9  # of the last pass's move, or of its share of noise
+_QUIET = 0.005  # a share of noise that a shift may raise
+_SHIFT = 0.45  # of the last spare's value; taking it off doubles the rate on a flat spectrum
 
 
 class Pass(NamedTuple):
@@ -69,8 +71,8 @@ async def iterate(
         z = _directions(rows, f"pass {number}", now.w).scores
         measure = _measure(rows, guard, number, z, units)
         agreed = await agree(rows, guard, number, measure, _UNCAPPED)()
-        if averaged <= 1 and number:
-            level = _level(now.noise_share, agreed.caps, level)
+        if number >= opening - 1 and averaged <= 1:
+            level = max(level, _level(now.noise_share, agreed.caps, level))
         cap = float(agreed.caps[level])
         product = _product(rows, guard, number, now.w, z, units, agreed, cap)
         before, now = now, await _next(rows, number, now, product, units, cap, max(averaged, 1))
@@ -80,9 +82,8 @@ async def iterate(
 
         if number + 1 >= opening:
             history.append(float(now.values[: layout.k].sum()))
-        settled = now.moved < 2 * now.noise_share + layout.settings.loss / 4
-        settled &= now.noise_share > _STILL_EMERGING * before.noise_share or number < opening
-        if averaged or (settled and number + 1 >= opening) or number >= _MOST_PASSES:
+        settled = number >= opening and _settled(before, now, layout.settings.loss)
+        if averaged or settled or number >= _MOST_PASSES:
             averaged += 1
         if averaged > 1:
             check(now.noise_share)
@@ -93,6 +94,12 @@ async def iterate(
     residuals = [float(np.sqrt(max(now.moved, 0)))] * layout.k
     quality = Quality(missed_estimate=0.0, residuals=residuals, history=history)
     return Components(w, now.values[: layout.k], quality, _directions(rows, "result", w).scores)
+
+
+def _settled(before: Pass, now: Pass, loss: float) -> bool:
+    """Whether only noise still moves W, so that averaging should begin."""
+    moving = loss / 4 < now.moved < _PROGRESS * before.moved
+    return not moving and now.noise_share > _PROGRESS * before.noise_share
 
 
 def _first(rows: Rows, source: Source) -> Block:
@@ -227,6 +234,8 @@ async def _next(
         fresh += np.square(1 - part) * last.fresh
     deviations = np.sqrt(fresh + np.square(noise.LASTING) * variances).astype(np.float32)
 
+    shift = _SHIFT * last.values[-1] * (last.noise_share < _QUIET and averaged == 1)
+
     def blend(new: Deferred, old: Deferred | None) -> Array:
         lines: Array = new() * (scales * np.float32(part))
         return lines if old is None else lines + np.float32(1 - part) * old()
@@ -235,12 +244,12 @@ async def _next(
         old = await last.lines.part(strip) if last.lines and averaged > 1 else None
         return partial(blend, await product.part(strip), old)
 
-    def shrunk(make: Deferred) -> tuple[Array, Array]:
+    def shrunk(w: Deferred, make: Deferred) -> tuple[Array, Array]:
         gains = shrink.gains((a := make()) / deviations)
-        return a * gains, gains
+        return a * gains - np.float32(shift) * w() if shift else a * gains, gains
 
     def measure(w: Deferred, make: Deferred) -> Array:
-        a, gains = shrunk(make)
+        a, gains = shrunk(w, make)
         kept = np.square(gains).sum(axis=0, dtype=np.float64) * np.square(deviations, dtype="f8")
         return np.vstack([inner(w(), make()), inner(w(), a), inner(a, a, precise=True), kept])
 
@@ -248,8 +257,8 @@ async def _next(
         return partial(measure, await last.w.part(strip), await lines.part(strip))
 
     async def shrunk_part(strip: int) -> Deferred:
-        make = await lines.part(strip)
-        return lambda: shrunk(make)[0]
+        w, make = await last.w.part(strip), await lines.part(strip)
+        return lambda: shrunk(w, make)[0]
 
     async def solve() -> bytes:
         return pack(*await site.compute(_solve, await sums(), k), compress=False)
@@ -262,7 +271,9 @@ async def _next(
         site, f"directions {number}", rows.split.holders, mixed([Block(m, shrunk_part)], mix)
     )
     turned = mixed([lines], turn)._replace(drop=lines.drop)
-    return Pass(w, values, float(shares[0]), float(shares[1]), turned, fresh @ np.square(turn))
+    return Pass(
+        w, values + shift, float(shares[0]), float(shares[1]), turned, fresh @ np.square(turn)
+    )
 
 
 def _solve(sums: Array, k: int) -> tuple[Array, Array, Array, Array]:

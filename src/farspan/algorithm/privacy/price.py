@@ -28,7 +28,9 @@ from farspan.dataflow.site import Arrays
 
 _USUAL = 0.9  # the quantile of the rows whose parts these sums' noise covers
 _FOLDS = 128  # numbers that the probed residuals are folded into; their length is good to 6%
-_GAP = 0.35  # of the way from eigenvalue k down to chance: where a residual is taken to lie
+# A residual is taken to lie this share of the way from eigenvalue k down to chance: after the main
+# loop, and after subspace iteration, which leaves more of the nearest directions.
+_GAPS = 0.35, 0.2
 _HEAVIEST = 128  # rows that a site looks at
 _SAME_ROW = 0.75  # a cosine of two rows' probes that chance gives once in a million
 
@@ -140,7 +142,9 @@ class Appraisal:
         """The folded residuals, what the site's heavy rows would gain, and its heaviest group."""
         rows, guard, site, k = self._rows, self._guard, self._rows.site, len(values)
         least = max(values.min(), 1e-6 * values.max())
-        gaps = np.maximum(values - least, 0) + _GAP * least * headroom(values, trace, rows.columns)
+        gaps = np.maximum(values - least, 0) + _GAPS[self._weights is None] * least * headroom(
+            values, trace, rows.columns
+        )
         scales = np.sqrt(reciprocal(gaps))
 
         async def along_term(strip: int) -> Deferred:
@@ -180,8 +184,8 @@ class Appraisal:
         def combine(parts: Array) -> Array:
             sums = parts.sum(axis=0)
             residuals = np.square(sums[:-2]).mean() / PLAIN_PROBES
-            # A residual that is long for its gap gains its length, and not its square over the gap.
-            residuals *= 2 / (1 + np.sqrt(1 + 4 * residuals / (gaps.sum() or 1)))
+            # A residual that is long for its gap gains at most twice its length.
+            residuals *= 2 / (1 + np.sqrt(1 + residuals / (gaps.sum() or 1)))
             # At worst, the sites' heaviest groups are copies of each other.
             groups = _gain(values, sums[-1:]) - _gain(values, parts[:, -1])
             return np.array([residuals + sums[-2] + max(groups, 0)])

@@ -18,17 +18,15 @@ from farspan.dataflow.blocks import cached, mixed
 from farspan.errors import Refused
 from farspan.sums.coded import CodedSum
 
-_SURE_SHARE = 0.5  # of the noise's share of W, which the final price is sure to exceed
-
 
 async def solve(rows: Rows, guard: Guard, job: Job, source: Source) -> Components:
     """Refuses the job if its price is over the limit."""
     limit, weights, found = job.max_privacy_cost, None, None
 
     def check(noise_share: float) -> None:
-        """A small job goes on, since it soon knows the whole price."""
-        if _SURE_SHARE * noise_share > limit and not rows.layout.small:
-            raise _refusal(f"at least {_SURE_SHARE * noise_share:.2%}", limit, 1)
+        """The whole price is twice that or more. A small job goes on, as it soon knows it."""
+        if noise_share > limit and not rows.layout.small:
+            raise _refusal(f"at least {noise_share:.2%}", limit, 1)
 
     if not _needs_averaging(rows):
         own = PrivateRows(rows, guard)

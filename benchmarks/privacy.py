@@ -1,0 +1,99 @@
+"""What the private policy costs against exact PCA, and what it says that it costs.
+
+    python benchmarks/privacy.py gowalla.npz -k 64 --seeds 3 --recall
+    python benchmarks/privacy.py zipf:400000:80000:100 equal:100000:10000:100:binary -k 8 64
+
+Data is a scipy matrix, split in order among six uneven sites, or POPULARITY:ROWS:COLUMNS:LENGTH
+with an optional kind of values. Jobs run in this process, with the cluster's bits.
+"""
+
+import farspan.node.pinning  # noqa: F401, I001
+
+import argparse
+from itertools import pairwise
+
+import numpy as np
+import scipy.sparse as sp
+
+from farspan.inputs.generate import Recipe, matrix
+from farspan.report.accuracy import check, exact_pca
+from farspan.sim.inprocess import fit
+from farspan.specs import SolverSettings
+
+SHARES = 0.30, 0.22, 0.17, 0.14, 0.10, 0.07
+HELD_OUT, HIDDEN, LISTED = 0.1, 0.2, 20  # of the rows, of their items, and items recommended
+
+
+def load(name):
+    if name.endswith(".npz"):
+        rows = sp.csr_array(sp.load_npz(name))
+        ends = np.rint(np.cumsum([0, *SHARES]) * rows.shape[0]).astype(int)
+        return [rows[start:stop] for start, stop in pairwise(ends)]
+    popularity, rows, columns, length, *values = name.split(":")
+    kind = {"values": values[0]} if values else {}
+    recipe = Recipe(int(rows), int(columns), int(length), popularity, **kind)
+    return [matrix(recipe, site) for site in range(recipe.sites)]
+
+
+def hold_out(matrices):
+    rng = np.random.default_rng(0)
+    held = [rng.random(rows.shape[0]) < HELD_OUT for rows in matrices]
+    pairs = list(zip(matrices, held, strict=True))
+    return [rows[~out] for rows, out in pairs], sp.vstack([rows[out] for rows, out in pairs], "csr")
+
+
+def recall(rows, components, mean):
+    """The mean share of a row's hidden items that its other items bring into its list."""
+    w, mean, shares = components.astype(np.float32), mean.astype(np.float32), []
+    for seed in range(3):
+        hidden = rows.copy()
+        hidden.data *= np.random.default_rng(seed).random(rows.nnz) < HIDDEN
+        tested = (hidden != 0).sum(axis=1) > 0
+        known, hidden = (rows - hidden)[tested], (hidden != 0)[tested].toarray()
+        scores = (known @ w.T - w @ mean) @ w + mean
+        scores[known.nonzero()] = -np.inf
+        listed = np.argpartition(-scores, LISTED, axis=1)[:, :LISTED]
+        shares.append(np.take_along_axis(hidden, listed, 1).sum(axis=1) / hidden.sum(axis=1))
+    return np.concatenate(shares).mean()
+
+
+def measure(matrices, held, truth, k, seed, options):
+    settings, result = SolverSettings(seed=seed, max_privacy_cost=1), None
+    for night in range(options.nights):
+        result = fit(
+            matrices, k, settings, policy=options.policy, secret=seed, parent=result, warm=night > 0
+        )
+    solution, kinds = result.solution, result.mail.bytes_by_kind()
+    accuracy = check(matrices, result.components, solution.explained_variance, result.mean, truth)
+    loop = "averaged" if "total" in kinds else "masked" if "masked" in kinds else "coded"
+    words = (
+        f"true cost {accuracy.missed:.3%}, reported {solution.quality.privacy_cost:.3%}; {loop}, "
+        f"{solution.rounds} rounds, {result.bits_per_entry:.0f} bits per entry; worst variance "
+        f"{accuracy.variance_error:.1%} off, worst angle {accuracy.angle_degrees:.1f} degrees"
+    )
+    if held is not None:
+        exact = recall(held, truth.components[:k], truth.mean)
+        words += f"; recall {recall(held, result.components, result.mean) / exact:.3f} of exact"
+    return words
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("data", nargs="+")
+    parser.add_argument("-k", type=int, nargs="+", required=True)
+    parser.add_argument("--policy", choices=["private", "masked", "open"], default="private")
+    parser.add_argument("--seeds", type=int, default=1)
+    parser.add_argument("--nights", type=int, default=1, help="each starts from the last")
+    parser.add_argument("--recall", action="store_true", help="on a tenth of the rows, held out")
+    options = parser.parse_args()
+    for name in options.data:
+        matrices, held = hold_out(load(name)) if options.recall else (load(name), None)
+        truth = exact_pca(matrices, max(options.k))
+        for k in options.k:
+            for seed in range(options.seeds):
+                words = measure(matrices, held, truth, k, seed, options)
+                print(f"{name}, k = {k}: {words}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
