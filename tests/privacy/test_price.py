@@ -1,0 +1,140 @@
+"""The reported cost is honest, and a job that accepts any cost is never refused for privacy."""
+
+import numpy as np
+import pytest
+import scipy.sparse as sp
+
+from farspan.algorithm.layout import Layout
+from farspan.errors import Refused
+from farspan.inputs.generate import Recipe, matrix
+from farspan.report.accuracy import check
+from farspan.sim.inprocess import fit
+from farspan.specs import SolverSettings, Weighting
+
+ANY_COST = SolverSettings(max_privacy_cost=1)
+
+
+def generated(*shape, sites=4, **fields):
+    recipe = Recipe(*shape, sites=sites, **{"tastes": 20} | fields)
+    return [matrix(recipe, site) for site in range(sites)]
+
+
+def with_bots(matrices, count, length, value):
+    bots = np.zeros((count, matrices[0].shape[1]), np.float32)
+    bots[:, np.random.default_rng(0).permutation(bots.shape[1])[:length]] = value
+    return [
+        sp.vstack([rows, bots[site :: len(matrices)]], "csr") for site, rows in enumerate(matrices)
+    ]
+
+
+def form(result):
+    kinds = result.mail.bytes_by_kind()
+    return "averaged" if "total" in kinds else "masked" if "masked" in kinds else "coded"
+
+
+def assert_honest(matrices, result, **options):
+    solution = result.solution
+    cost, found = solution.quality.privacy_cost, (result.components, solution.explained_variance)
+    accuracy = check(matrices, *found, result.mean, privacy_cost=cost, **options)
+    assert accuracy.passes, (accuracy, cost)
+    return accuracy
+
+
+CROWDED, MIDDLING, SMALL = (
+    generated(60_000, 400, 20),
+    generated(20_000, 1500, 30),
+    generated(1500, 2000, 20),
+)
+
+
+@pytest.mark.parametrize(
+    ("matrices", "policy", "expected"),
+    [
+        (CROWDED, "private", "coded"),
+        (CROWDED, ["open", "private", "open", "open"], "coded"),
+        (CROWDED, ["open", "masked", "private", "private"], "averaged"),
+        (MIDDLING, "private", "masked"),
+        (MIDDLING, ["open", "private", "private", "private"], "masked"),
+    ],
+)
+def test_crowded_rows_need_no_acceptance_cold_or_warm(matrices, policy, expected):
+    cold = fit(matrices, 8, policy=policy)
+    for result in cold, fit(matrices, 8, policy=policy, parent=cold, warm=True):
+        assert form(result) == expected
+        assert_honest(matrices, result)
+        pooled = sp.vstack(matrices).astype(float)
+        variance = pooled.power(2).mean(axis=0).sum() - np.square(pooled.mean(axis=0)).sum()
+        assert result.solution.total_variance == pytest.approx(variance, rel=0.002)
+        along = (pooled @ result.components.T).var(axis=0)
+        np.testing.assert_allclose(result.solution.explained_variance, along, rtol=0.01)
+
+
+HARD = {
+    "small": SMALL,
+    "flat": generated(6000, 1500, 15, "equal", tastes=400),
+    "one loud bot": with_bots(CROWDED, 1, 40, 1e4),
+    "copies of a long bot": with_bots(MIDDLING, 24, 700, 1),
+    "tiny sites": [SMALL[0], SMALL[1][:1], SMALL[2][:0], SMALL[3][:3]],
+    "two rows": [SMALL[0][:1], SMALL[1][:1]],
+    "one site": SMALL[:1],
+    "rows without entries": [SMALL[0], 0 * SMALL[1], 0 * SMALL[2]],
+    "narrow": generated(5000, 20, 4),
+    "as many columns as components": generated(500, 8, 3),
+    "far from zero": [sp.csr_array(rows[:300, :60].toarray() + 1e4) for rows in SMALL],
+    "minute": [rows.astype(float) * 1e-40 for rows in SMALL],
+    "huge": [rows.astype(float) * 1e30 for rows in SMALL],
+}
+
+
+@pytest.mark.parametrize("name", HARD)
+def test_the_cost_is_never_understated(name):
+    result = fit(HARD[name], 8, ANY_COST, policy="private")
+    assert_honest(HARD[name], result)
+    assert result.solution.rows == sum(rows.shape[0] for rows in HARD[name])
+
+
+@pytest.mark.parametrize(
+    "fields", [{"method": "textbook", "rounds": 4}, {"method": "float32"}, {"centre": False}]
+)
+@pytest.mark.parametrize("matrices", [SMALL, MIDDLING], ids=["small", "middling"])
+def test_every_method_is_private(matrices, fields):
+    result = fit(matrices, 8, SolverSettings(max_privacy_cost=1, **fields), policy="private")
+    assert form(result) != "coded" and result.solution.rounds == fields.get(
+        "rounds", result.solution.rounds
+    )
+    assert_honest(matrices, result, centre=fields.get("centre", True))
+
+
+def test_counts_for_idf_are_noised_and_scaled_rows_pass():
+    weighting = Weighting(idf=True, row_norm="unit")
+    sent = [
+        fit(SMALL, 4, ANY_COST, weighting=weighting, policy=p).mail for p in ("open", "private")
+    ]
+    fills = [address for address in sent[0].payloads if address.kind == "fill"]
+    assert fills and all(sent[0].payloads[a][64:] != sent[1].payloads[a][64:] for a in fills)
+
+
+def test_a_repeat_of_small_data_with_another_seed_tells_nothing_new():
+    first, second = (
+        fit(SMALL, 32, SolverSettings(seed=seed, max_privacy_cost=1), policy="private").mail
+        for seed in (1, 2)
+    )
+    large = [address for address in first.payloads if address.kind in ("moments", "masked")]
+    assert large and all(first.payloads[address] == second.payloads[address] for address in large)
+
+
+def test_a_quiet_site_does_not_reuse_its_masks_or_noise_on_other_values():
+    changed = [SMALL[0][1:], *SMALL[1:]]
+    first, second = (fit(rows, 32, ANY_COST, policy="private").mail for rows in (SMALL, changed))
+    keys = [
+        address
+        for address in first.payloads
+        if address.kind == "caps" and address in second.payloads
+    ]
+    assert keys and all(first.payloads[a][-32:] != second.payloads[a][-32:] for a in keys)
+
+
+def test_a_large_job_is_refused_before_its_last_pass(monkeypatch):
+    monkeypatch.setattr(Layout, "small", False)
+    with pytest.raises(Refused, match=r"at least \d.*--max-privacy-cost 1, .*open"):
+        fit(SMALL, 32, policy="private")
