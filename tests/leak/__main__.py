@@ -45,6 +45,7 @@ def arguments():
     parser.add_argument("--secret", type=int, default=0, help="the seed of the sites' secrets")
     parser.add_argument("--starts", type=int, default=1500, help="of each search")
     parser.add_argument("--no-processes", action="store_true", help="skip the check of the taps")
+    parser.add_argument("--no-model", action="store_true", help="search only the messages")
     return parser.parse_args()
 
 
@@ -104,9 +105,9 @@ class Trial:
         seen = np.concatenate(self.members[1:] if masked else [self.members[self.victim]])
         self.sought = self.joining if options.joining else seen
         epoch = parent.version // VERSIONS_PER_EPOCH if warm else 0
-        layers = 0, epoch, 0, 0 if options.joining else None
         present = joined or not options.joining
         for product in products:
+            layers = 0, epoch, 0, product.name, 0 if options.joining else None
             rows = self.rows[seen], self.rows[self.sought]
             stack = stack_of(product, *rows, present, self.last.mean, layers)
             self.collection.add(stack)
@@ -140,6 +141,8 @@ class Trial:
         guesses += search(self.collection.evidence(counts), self.options.starts)
         numbers = np.arange(len(self.held))
         found = {"messages": mark(guesses, self.rows, np.isin(numbers, self.sought), self.held)}
+        if self.options.no_model:
+            return found
         w, everyone = self.last.components, self.rows[~self.held]
         model = of_model(w, self.last.solution.explained_variance, everyone)
         guesses = [*map(standing_out, abs(w)), *search(model, self.options.starts)]

@@ -19,6 +19,7 @@ class Marks(NamedTuple):
     shared_half: int = 0
     short_whole: int = 0  # of 2 to 4 items, which no other row has all of
     fragment: tuple[int, int] = (0, 0)  # the most items of a row in a solo guess, and its length
+    rebuilt: tuple = ()  # the first few solo rows, each with its length and its items found
 
     def __str__(self):
         return (
@@ -51,7 +52,10 @@ def mark(guesses, rows, *groups):
     def of(group):
         own = group[row]
         fragments = zip(count[own & solo].tolist(), lengths[row[own & solo]].tolist(), strict=True)
+        on = own & solo & half
+        found = dict(sorted(zip(row[on].tolist(), count[on].tolist(), strict=True)))
+        rebuilt = tuple((r, int(lengths[r]), items) for r, items in found.items())[:8]
         counts = (len(np.unique(row[own & kind])) for kind in kinds)
-        return Marks(*counts, max(fragments, default=(0, 0)))
+        return Marks(*counts, max(fragments, default=(0, 0)), rebuilt)
 
     return [of(group) for group in groups]

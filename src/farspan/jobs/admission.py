@@ -15,7 +15,7 @@ from farspan.jobs.protocol import CANCEL, SUBMIT, SURVEY, Capacity, Outcome, Sub
 from farspan.jobs.runner import JobRunner
 from farspan.jobs.site import CALL_TIMEOUT_S, Site
 from farspan.rows.api import Dataset
-from farspan.runtime.estimate import estimate
+from farspan.runtime.estimate import estimate, most_masked_bytes
 
 JOIN_WAIT_S = 2.5
 """How long a submission waits for the sites to join. Those that do cut before it returns."""
@@ -145,7 +145,9 @@ class Admission:
         typical_bytes = estimate(columns, model.spec.k, len(sites), request.settings).bytes
         precedent = self._precedent(request)
         estimate_bytes = precedent.bytes_at(columns) if precedent else typical_bytes
-        cap_bytes = request.cap_bytes or budget.default_cap(max(estimate_bytes, typical_bytes))
+        masked_bytes = most_masked_bytes(columns, model.spec.k, len(sites), request.settings)
+        default_bytes = budget.default_cap(max(estimate_bytes, typical_bytes), masked_bytes)
+        cap_bytes = request.cap_bytes or default_bytes
         budget.admit(cap_bytes, estimate_bytes, len(sites))
         return estimate_bytes, cap_bytes
 

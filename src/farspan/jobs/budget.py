@@ -8,9 +8,9 @@ DEFAULT_CAP_TIMES = 10
 DEFAULT_CAP_EXTRA_BYTES = 256 * 10**6
 
 
-def default_cap(estimate_bytes: int) -> int:
-    """Stops a runaway job, and no ordinary one."""
-    return DEFAULT_CAP_TIMES * estimate_bytes + DEFAULT_CAP_EXTRA_BYTES
+def default_cap(estimate_bytes: int, masked_bytes: int = 0) -> int:
+    """Stops a runaway job, and no ordinary one, even if it needs masks."""
+    return max(DEFAULT_CAP_TIMES * estimate_bytes, masked_bytes) + DEFAULT_CAP_EXTRA_BYTES
 
 
 def spendable(cap_bytes: int, sites: int) -> int:

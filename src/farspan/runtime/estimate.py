@@ -7,6 +7,7 @@ from farspan.specs import SolverSettings
 
 _BITS_PER_ROUND = {"fast": 3.8, "float32": 64.0, "textbook": 128.0}  # per value, up and down
 _TYPICAL_ROUNDS = {"fast": 3, "float32": 3, "textbook": 30}
+_MASKED_BYTES, _MOST_MASKED = 3, 32  # per value, up and down; and passes
 
 
 class Estimate(Struct, frozen=True):
@@ -23,3 +24,9 @@ def estimate(columns: int, k: int, sites: int, settings: SolverSettings) -> Esti
     large = columns * (6 + width * (rounds + 1) * _BITS_PER_ROUND[settings.method] / 8)
     small = width * width * (10 * (rounds + 1) + 0.6 * sites * sites) + 30_000
     return Estimate(int((sites - 1) * (large + small)), rounds)
+
+
+def most_masked_bytes(columns: int, k: int, sites: int, settings: SolverSettings) -> int:
+    """What a private job may come to if its noise is dear, which no site knows beforehand."""
+    width = min(columns, Layout(columns, k, settings).width)
+    return (sites - 1) * columns * width * _MASKED_BYTES * (_MOST_MASKED + (settings.rounds or 0))

@@ -19,7 +19,7 @@ from farspan.algorithm.privacy.agreement import Agreement, agree, grid, noise_sh
 from farspan.algorithm.privacy.guard import Guard
 from farspan.algorithm.privacy.sizes import RowSizes, over_shards
 from farspan.algorithm.publish import Components
-from farspan.algorithm.rounding import EXACT, LADDER
+from farspan.algorithm.rounding import EXACT, Precision
 from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array, reciprocal
 from farspan.codec.exact import pack
@@ -37,9 +37,10 @@ _UNCAPPED = 0.25, 0.9, 0.99
 _AFFORDABLE = np.inf, 0.08, 0.002
 _LONG = 0.99  # the quantile of a row's entries, above which more entries count as more exposure
 _AVERAGED_COLD, _AVERAGED_WARM = 5, 3  # passes
-_MOST_PASSES = 40
+_MOST_PASSES = 24  # before averaging
 _PROGRESS = 0.9  # of the last pass's move, or of its share of noise
 _QUIET = 0.005  # a share of noise that a shift may raise
+_PRECISION = Precision("int8", 12)  # capped scores are far shorter than their bound
 _SHIFT = 0.45  # of the last spare's value; taking it off doubles the rate on a flat spectrum
 
 
@@ -51,7 +52,7 @@ class Pass(NamedTuple):
     noise_share: float  # of the first k directions, by their values
     moved: float  # the same share, of what lies outside the last W
     lines: Block | None = None  # the average product, turned as `w` is
-    fresh: Array | None = None  # the variance of its fresh noise in each column
+    fresh: Array | None = None  # the variance of its varying noise in each column
 
 
 async def iterate(
@@ -83,6 +84,7 @@ async def iterate(
         if number + 1 >= opening:
             history.append(float(now.values[: layout.k].sum()))
         settled = number >= opening and _settled(before, now, layout.settings.loss)
+        settled |= bool(layout.inherited) and now.noise_share > _AFFORDABLE[1]
         if averaged or settled or number >= _MOST_PASSES:
             averaged += 1
         if averaged > 1:
@@ -200,7 +202,7 @@ def _product(
         lines = make().astype(np.float32, copy=False)
         if table is not None:
             key = agreed.fresh.derive(cap)
-            guard.noise.on_lines(lines, rows.layout.span(strip), key, table, share)
+            guard.noise.on_lines(lines, rows.layout.span(strip), name, key, table, share)
         return lines
 
     async def noised(strip: int) -> Deferred:
@@ -213,7 +215,7 @@ def _product(
         site.shared.forget(f"table {number}")
 
     name, factors = f"pass {number}", np.full(w.width, agreed.longest / cap)
-    precision = EXACT if rows.layout.textbook else LADDER[0]
+    precision = EXACT if rows.layout.textbook else _PRECISION
     exact = rows.loadings(name, Block(w.width, capped), columns.rows, precision, factors)
     folded = guard.noise.folded(site, name, rows.layout, rows.own_strips, w)
     terms = Terms(agreed.masks, partial(grid, rows, agreed.longest / cap), np.ones(w.width))
@@ -228,7 +230,7 @@ async def _next(
     site, m, k, part = rows.site, rows.layout.m, rows.layout.k, 1 / averaged
     scales = (units * cap).astype(np.float32)
     variances = np.square(units * cap * total_deviation(rows))
-    fresh = np.square(part * noise.FRESH) * variances
+    fresh = np.square(part * noise.VARYING) * variances
     if averaged > 1:
         assert last.fresh is not None
         fresh += np.square(1 - part) * last.fresh

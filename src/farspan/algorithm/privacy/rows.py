@@ -7,6 +7,7 @@ A site adds all of the noise itself, unless the sums are masked.
 
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
+from itertools import count
 from typing import NamedTuple
 
 import numpy as np
@@ -55,6 +56,7 @@ class PrivateRows(Rows):
             sizes.quantile(guard.survey.lengths, _FULL_WEIGHT) if guard.private else np.inf
         )
         self._masked = False
+        self._agreements = count()
         self._folds: dict[Block, Callable[[], Awaitable[Array]]] = {}
         self._caps: list[tuple[Callable[[], Awaitable[Cap]], int]] = []
         self._terms: Callable[[], Awaitable[Terms]]
@@ -117,7 +119,7 @@ class PrivateRows(Rows):
             lines, units = make(), own.unit * factors
             if own.unit:
                 lines, key = lines.astype(np.float32, copy=False), own.fresh.derive(factors)
-                guard.noise.on_lines(lines, self.layout.span(strip), key, drawn_from, units)
+                guard.noise.on_lines(lines, self.layout.span(strip), name, key, drawn_from, units)
             if own.unit and not masked:
                 lines *= shrink.line_gains(lines, noise.LEVEL * units)[:, None]
             return lines
@@ -196,7 +198,7 @@ class PrivateRows(Rows):
     def _shared_cap(
         self, measure: Callable[[], Awaitable[Array]], steadying: float, factors: Array
     ) -> Callable[[], Awaitable[Cap]]:
-        agreed = agreement.agree(self, self._guard, len(self._caps), measure, [_UNCAPPED])
+        agreed = agreement.agree(self, self._guard, next(self._agreements), measure, [_UNCAPPED])
 
         async def cap() -> Cap:
             (most,), _, _, fresh = await agreed()
