@@ -15,7 +15,7 @@ from farspan.sums.masked import Masks, public_key
 
 ITEMS, WIDTH = 20_000, 6
 SITE = Noise(Key.for_rehearsal(0, "a"), 0, np.zeros(4))
-FOLD = np.random.default_rng(0).normal(size=(noise.BUCKETS, WIDTH))
+FOLD = np.linalg.qr(np.random.default_rng(0).normal(size=(noise.BUCKETS, WIDTH)))[0]
 
 
 def drawn(site, covered, mix=None, start=0, name="first"):

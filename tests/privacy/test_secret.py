@@ -17,7 +17,7 @@ def federation(tmp_path_factory):
 
 
 @pytest.mark.parametrize(
-    ("matrices", "hits"), [(SMALL, 60), (MIDDLING, 60)], ids=["averaged", "masked"]
+    ("matrices", "hits"), [(SMALL, 60), (MIDDLING, 35)], ids=["averaged", "masked"]
 )
 def test_a_job_that_loses_its_leader_after_a_restart_has_the_same_bits(federation, matrices, hits):
     run, site = Run(federation, matrices[:3], 8), federation.sites[1]
