@@ -117,7 +117,7 @@ def test_the_bits_are_pinned():
     a, item_scale = uneven(0, 1500, 37), (np.arange(1500) % 7).astype(np.float32)
     payload = lossy.encode(a, item_scale, 2.0 ** (np.arange(37) % 24))
     digest = hashlib.sha256(payload + lossy.decode(payload, item_scale, 37).tobytes())
-    assert digest.hexdigest()[:16] == "2065c0e60b363fe2"
+    assert digest.hexdigest()[:16] == "02f3fc413223f9e7"
 
 
 def test_damage_another_shape_and_another_version_are_named():

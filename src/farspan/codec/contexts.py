@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from farspan.codec.steps import AHEAD
 from farspan.codec.trellis import ROOT_UNIT
 from farspan.kernels.jit import Array, element, inlined, kernel
 from farspan.kernels.lanes import LANES, bits_of, lane_numbers, maximum, to_float, where
@@ -20,7 +21,7 @@ BIN_ZERO = (127 << 3) - 1  # takes a float32's top bits to its bin
 
 _LOWEST_MEAN = 2.0**-6
 _RUN_BITS = 0.6  # that a run must save in each row, to be worth its time
-_COUNTED_VECTORS, _SAMPLING = 256, 7  # after the first vectors of a context, a sample is counted
+_COUNTED_VALUES, _SAMPLING = 4096, 7  # after the first rows of a class, a sample is counted
 
 
 @inlined
@@ -84,33 +85,29 @@ def count_levels(
     classes: Array,
     starts: Array,
     offsets: Array,
-    ends: Array,
+    tops: Array,
     counts: Array,
     scratch: Array,
 ) -> None:
     """Estimate the flat `counts` (CONTEXTS, 2 grids, BINS), which start as zeros, like the rest.
 
-    The largest of `ends` (CONTEXTS, 2, LANES) is exact: one past the highest level. `scratch` is
-    int32 (LANES + CONTEXTS,). One vector past the end of `words` is read.
+    The largest of `tops` (CONTEXTS, LANES), over 4, is exactly one past the highest level.
+    `scratch` is int32 (LANES + CLASSES,). One vector past the end of `words` is read.
     """
     width, seen = words.shape[1], scratch[LANES:]
-    for index in range(len(words)):
+    counted = max(_COUNTED_VALUES // width, _SAMPLING)
+    for index, row_class in enumerate(classes):
+        turn = element(seen, row_class) + 1
+        seen[row_class] = turn = counted if turn == counted + _SAMPLING else turn
+        weight = _SAMPLING if turn == counted else turn < counted
         for run in range(len(offsets)):
-            context = context_of(classes[index], offsets[run])
-            at, lanes = index * width + starts[run], starts[run + 1] - starts[run]
-            word = load(words, at, 64)
-            prefetch(words, at + 4 * width)
-            level, odd = word >> 2, word >> 1 & 1
-            end, even = where(lane_numbers(0) < lanes, level + 1, 0), odd - 1
-            place = 2 * LANES * context
-            store(ends, place, maximum(load(ends, place, 64), end & even))
-            store(ends, place + LANES, maximum(load(ends, place + LANES, 64), end - (end & even)))
-            seen[context] += 1
-            if seen[context] == _COUNTED_VECTORS + _SAMPLING:
-                seen[context] = _COUNTED_VECTORS
-            if seen[context] <= _COUNTED_VECTORS:
-                weight = _SAMPLING if seen[context] == _COUNTED_VECTORS else 1
-                bins = maximum((bits_of(to_float(level)) >> BIN_SHIFT) - BIN_ZERO, 0)
-                store(scratch, 0, bins + odd * BINS + 2 * BINS * context)
+            context, start = context_of(row_class, element(offsets, run)), element(starts, run)
+            word, lanes = load(words, index * width + start, 64), element(starts, run + 1) - start
+            prefetch(words, index * width + start + AHEAD)
+            top = where(lane_numbers(0) < lanes, word + 4, 0)
+            store(tops, context * LANES, maximum(load(tops, context * LANES, 64), top))
+            if weight:
+                bins = maximum((bits_of(to_float(word >> 2)) >> BIN_SHIFT) - BIN_ZERO, 0)
+                store(scratch, 0, bins + (word >> 1 & 1) * BINS + 2 * BINS * context)
                 for lane in range(lanes):
                     counts[np.uint64(element(scratch, lane))] += weight

@@ -10,14 +10,16 @@ import numpy as np
 
 from farspan.kernels.jit import Array, inlined, kernel
 from farspan.kernels.lanes import LANES, absolute, bits_of, lane_max, maximum, minimum, repeated
-from farspan.kernels.vectors import load, load_first, store
+from farspan.kernels.vectors import load, load_first, prefetch, store
 
 CODE_SHIFT = 20
 OCTAVE = 8
 LOWEST_CODE, HIGHEST_CODE = OCTAVE, 254 * OCTAVE  # the normal float32 numbers
+UNIT_CODE = 127 * OCTAVE
 SYMBOL_BITS = 20
 LARGEST_VALUE = 2.0**120
 SAMPLE_ROWS = 256
+AHEAD = 1024  # values that are fetched before they are needed
 
 _AIM = 1.03  # of the squared error: a little too much, since the search rounds down
 _SAMPLE_TOLERANCE = 1.3
@@ -54,6 +56,7 @@ def survey(a: Array, item_scale: Array, rows: Array, weights: Array, peaks: Arra
             weight = np.float32(min(1 / np.float64(item_scale[row]), LARGEST_VALUE * 128))
             top = repeated(0)
             for j in range(0, a.shape[1], LANES):
+                prefetch(a, row * a.shape[1] + j + AHEAD)
                 size = bits_of(absolute(row_part(a, row, j) * weight))
                 store(peaks, j, maximum(size, load(peaks, j, 64)))
                 top = maximum(top, size)
@@ -62,66 +65,80 @@ def survey(a: Array, item_scale: Array, rows: Array, weights: Array, peaks: Arra
     return count
 
 
+@inlined
+def likely_error(size: Any) -> Any:
+    """The squared error in steps of values of this size, as measured on the trellis.
+
+    Those under half a step are dropped, and larger ones are off by half a step on average.
+    """
+    return minimum(size * size, 0.25)
+
+
 @kernel
 def _forecast_errors(
     a: Array, rows: Array, weights: Array, stride: int, codes: Array, scratch: Array
 ) -> None:
-    """Put each column's likely squared error, in squared steps, in scratch[1].
-
-    As measured on the trellis, values under half a step are dropped, and larger ones are off by
-    half a step on average.
-    """
+    """Put the sum of each column's `likely_error` in scratch[1]."""
     inverse, totals = scratch[0], scratch[1]
     for j in range(len(codes)):
         inverse[j], totals[j] = 1 / step_of(codes[j]), 0
     for index in range(0, len(rows), stride):
         for j in range(0, a.shape[1], LANES):
+            prefetch(a, rows[min(index + stride, len(rows) - 1)] * a.shape[1] + j)
             x = absolute(row_part(a, rows[index], j) * weights[index]) * load(inverse, j, 64)
-            store(totals, j, load(totals, j, 64) + minimum(x * x, 0.25))
+            store(totals, j, load(totals, j, 64) + likely_error(x))
 
 
 @inlined
-def _excess(scratch: Array, codes: Array, error: Array, j: int, share: float) -> Any:
+def _excess(errors: Array, codes: Array, error: Array, j: int, share: float) -> Any:
     ratio = np.float64(step_of(codes[j])) / error[j]
-    return scratch[1, j] * ratio * ratio / share
+    return errors[j] * ratio * ratio / share
+
+
+@inlined
+def _finest(peak_bits: int) -> Any:
+    return max((peak_bits >> CODE_SHIFT) + 1 - SYMBOL_BITS * OCTAVE, LOWEST_CODE)
 
 
 @kernel
 def choose(
-    a: Array, rows: Array, weights: Array, peaks: Array, error: Array, codes: Array, scratch: Array
+    a: Array,
+    rows: Array,
+    weights: Array,
+    stride: int,
+    peaks: Array,
+    error: Array,
+    codes: Array,
+    scratch: Array,
 ) -> None:
-    """Bisect for each column's code in codes[0]. The other rows of `codes` are scratch.
-
-    A sample of rows is tried first, and all rows decide if the sample turns out to mislead.
-    """
+    """Bisect for each column's code in codes[0], on a sample of rows. The rest is scratch."""
     low, high, middle = codes[0], codes[1], codes[2]
-    for stride in (max(1, len(rows) // SAMPLE_ROWS), np.int64(1)):
-        share = ((len(rows) + stride - 1) // stride) / len(rows)
+    share = ((len(rows) + stride - 1) // stride) / len(rows)
+    for j in range(len(error)):
+        high[j] = max((peaks[j] >> CODE_SHIFT) + OCTAVE + 1, LOWEST_CODE) + 1  # gives only zeros
+        safe = code_of(min(2 * error[j] / np.sqrt(len(rows)), LARGEST_VALUE * 4))
+        low[j] = min(max(safe, _finest(peaks[j])), high[j] - 1)
+        high[j] = min(high[j], low[j] + _MOST_COARSENING + 1)
+    while True:
+        unsettled = False
         for j in range(len(error)):
-            peak = peaks[j] >> CODE_SHIFT
-            high[j] = max(peak + OCTAVE + 1, LOWEST_CODE) + 1  # rounds the column to zeros
-            safe = code_of(min(2 * error[j] / np.sqrt(len(rows)), LARGEST_VALUE * 4))
-            low[j] = min(max(safe, peak + 1 - SYMBOL_BITS * OCTAVE, LOWEST_CODE), high[j] - 1)
-            high[j] = min(high[j], low[j] + _MOST_COARSENING + 1)
-        while True:
-            unsettled = False
-            for j in range(len(error)):
-                middle[j] = (low[j] + high[j]) >> 1
-                unsettled |= middle[j] > low[j]
-            if not unsettled:
-                break
-            _forecast_errors(a, rows, weights, stride, middle, scratch)
-            for j in range(len(error)):
-                if _excess(scratch, middle, error, j, share) <= _AIM:
-                    low[j] = middle[j]
-                else:
-                    high[j] = max(middle[j], low[j] + 1)
-        if stride == 1:
+            middle[j] = (low[j] + high[j]) >> 1
+            unsettled |= middle[j] > low[j]
+        if not unsettled:
             return
-        _forecast_errors(a, rows, weights, np.int64(1), low, scratch)
-        misled = False
+        _forecast_errors(a, rows, weights, stride, middle, scratch)
         for j in range(len(error)):
-            finest = low[j] <= max((peaks[j] >> CODE_SHIFT) + 1 - SYMBOL_BITS * OCTAVE, LOWEST_CODE)
-            misled |= not finest and _excess(scratch, low, error, j, 1.0) > _SAMPLE_TOLERANCE
-        if not misled:
-            return
+            if _excess(scratch[1], middle, error, j, share) <= _AIM:
+                low[j] = middle[j]
+            else:
+                high[j] = max(middle[j], low[j] + 1)
+
+
+@kernel
+def misled(errors: Array, codes: Array, peaks: Array, error: Array) -> bool:
+    """Whether the likely `errors` of all rows show that a sample gave too coarse a step."""
+    found = False
+    for j in range(len(error)):
+        over = _excess(errors, codes, error, j, 1.0) > _SAMPLE_TOLERANCE
+        found |= over and codes[j] > _finest(peaks[j])
+    return found

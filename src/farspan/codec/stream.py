@@ -36,6 +36,7 @@ from farspan.codec.shuffles import (
     int_at,
     store_reversed,
 )
+from farspan.codec.steps import AHEAD
 from farspan.codec.tokens import SLOT_BITS, SLOTS, TOKENS
 from farspan.codec.trellis import next_state, size_of
 from farspan.kernels.jit import Array, aligned, element, frozen, inlined, kernel
@@ -59,7 +60,6 @@ _LOW = 1 << _STATE_BITS - _WORD_BITS  # the least state, and the one that the en
 _MOST_TURNS = 8
 _VALUES_PER_TURN = 2**15  # a vector of states costs about 48 bytes
 _INFINITY_BITS = 0x7F800000
-_AHEAD = 1024  # values of the output that are fetched before they are written
 _FEW_RUNS = 3  # up to which one loop does all stages
 # What the decoder keeps for each run: its steps, the first token of each lane's grid, its trellis
 # states, and what the last stage found.
@@ -254,7 +254,7 @@ def _emit(
     store(runs, own + _PATH, next_state(path, found >> 1))
     value = bits_of(size_of(found >> 1, path & 1) * step * scale)
     signed, lanes = from_bits(value | found << 31), element(starts, run + 1) - element(starts, run)
-    prefetch(out, place + _AHEAD)
+    prefetch(out, place + AHEAD)
     if not add and place + LANES <= out.size:
         store(out, place, signed)  # what spills past the run is written again
     elif add and lanes == LANES:

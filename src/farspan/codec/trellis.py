@@ -8,7 +8,10 @@ Each vector lane is one column, and paths run down the rows.
 
 from typing import Any
 
-from farspan.codec.steps import row_part
+import numpy as np
+
+from farspan.codec.shuffles import int_at
+from farspan.codec.steps import AHEAD, likely_error, row_part
 from farspan.kernels.jit import Array, inlined, kernel, pasted
 from farspan.kernels.lanes import (
     LANES,
@@ -35,6 +38,26 @@ _DEAD_ROW_BITS = 0x3F99999A  # 1.2 steps: a row with nothing larger is dropped
 # What a path pays for bits, in squared steps: by size up to a limit, and for a zero on the odd
 # grid, where zeros are rarer.
 _SIZE_PRICE, _PRICED_SIZE, _ODD_ZERO_PRICE = 0.35, 6, 0.25
+_PERIODIC = 8  # whole steps from which prices repeat, every four
+_REBASED_ROWS = 256  # costs are made small again this often, so that float32 holds them
+
+
+def _price_lines() -> Array:
+    """By a value's whole steps: (slope, intercept) in its fraction, as the bits of float32.
+
+    These are the prices of the nearest odd level on the even grid, and of the nearest even and odd
+    ones on the odd grid, less that of the nearest even level on the even grid.
+    """
+    whole, (odd, parity) = np.arange(LANES), np.divmod(np.arange(4)[:, None], 2)
+    below = (whole + odd) >> 1
+    size = np.maximum(2 * (below + ((below ^ parity) & 1)) - odd, 0)
+    bits = np.minimum(size, _PRICED_SIZE) * _SIZE_PRICE + odd * (size == 0) * _ODD_ZERO_PRICE
+    lines = np.stack([2 * (whole - size), np.square(whole - size) + bits], axis=1)
+    table: Array = (lines[1:] - lines[0]).astype(np.float32).ravel().view(np.int32)
+    return table
+
+
+_PRICE_LINES = _price_lines()
 
 
 @inlined
@@ -49,16 +72,17 @@ def size_of(level: Any, odd: Any) -> Any:
 
 
 @inlined
-def _prices(x: Any, whole: Any, odd: int) -> Any:
-    """The price of the nearest even and the nearest odd level on one grid."""
-    below = (whole + odd) >> 1
-    low, high = size_of(below, odd), size_of(below + 1, odd)
-    down = (x - low) * (x - low) + minimum(low, _PRICED_SIZE) * _SIZE_PRICE
-    up = (x - high) * (x - high) + minimum(high, _PRICED_SIZE) * _SIZE_PRICE
-    if odd:
-        down = where(below > 0, down, down + _ODD_ZERO_PRICE)
-    swap = (below & 1) > 0
-    return where(swap, up, down), where(swap, down, up)
+def _price(line: int, whole: Any, fraction: Any) -> Any:
+    slope = from_bits(int_at(_PRICE_LINES, 2 * line * LANES, whole))
+    return slope * fraction + from_bits(int_at(_PRICE_LINES, (2 * line + 1) * LANES, whole))
+
+
+@inlined
+def _rebase(costs: Array) -> None:
+    for at in range(0, costs.size, STATES * LANES):
+        base = load(costs, at, 64)
+        for place in range(at, at + STATES * LANES, LANES):
+            store(costs, place, load(costs, place, 64) - base)
 
 
 @pasted
@@ -70,44 +94,50 @@ def _merge(costs: Array, at: int, state: int, by_even: Any, by_odd: Any) -> Any:
 
 @kernel
 def search(
-    a: Array, rows: Array, weights: Array, inverse: Array, costs: Array, words: Array
+    a: Array, rows: Array, weights: Array, inverse: Array, costs: Array, words: Array, errors: Array
 ) -> int:
     """Run the paths forwards, keeping in `rows` only those that are not dropped. Returns how many.
 
     A word gets a value's whole steps, its sign, and the way into each state. `costs` is
-    (vectors, STATES, LANES), and starts as 0 for state 0 and infinity for the rest.
+    (vectors, STATES, LANES), and starts as 0 for state 0 and infinity for the rest. Each
+    column's `likely_error` is added to `errors`.
     """
     count, width = 0, words.shape[1]
     for index in range(len(rows)):
         row, weight, top = rows[index], weights[index], repeated(0)
         for j in range(0, width, LANES):
-            top = maximum(
-                top, bits_of(absolute(row_part(a, row, j) * weight) * load(inverse, j, 64))
-            )
+            prefetch(a, row * a.shape[1] + j + AHEAD)
+            x = absolute(row_part(a, row, j) * weight) * load(inverse, j, 64)
+            store(errors, j, load(errors, j, 64) + likely_error(x))
+            top = maximum(top, bits_of(x))
         if lane_max(top) < _DEAD_ROW_BITS:
             continue
+        if count % _REBASED_ROWS == 0:
+            _rebase(costs)
         for j in range(0, width, LANES):
             signed = row_part(a, row, j) * weight * load(inverse, j, 64)
-            x, at = absolute(signed), j * STATES
-            whole = to_int(x)
-            even0, even1 = _prices(x, whole, 0)
-            odd0, odd1 = _prices(x, whole, 1)
-            # Costs are kept relative to one state, so that float32 holds them for any length.
-            base = load(costs, at, 64)
-            c1, c2 = load(costs, at + LANES, 64) - base, load(costs, at + 2 * LANES, 64) - base
-            c3, c4 = load(costs, at + 3 * LANES, 64) - base, load(costs, at + 4 * LANES, 64) - base
-            c5, c6 = load(costs, at + 5 * LANES, 64) - base, load(costs, at + 6 * LANES, 64) - base
-            c7 = load(costs, at + 7 * LANES, 64) - base
+            whole, at = to_int(absolute(signed)), j * STATES
+            phase, fraction = (
+                minimum(whole, whole & 3 | _PERIODIC),
+                absolute(signed) - to_float(whole),
+            )
+            even1 = _price(0, phase, fraction)
+            odd0, odd1 = _price(1, phase, fraction), _price(2, phase, fraction)
+            c0, c1 = load(costs, at, 64), load(costs, at + LANES, 64)
+            c2, c3 = load(costs, at + 2 * LANES, 64), load(costs, at + 3 * LANES, 64)
+            c4, c5 = load(costs, at + 4 * LANES, 64), load(costs, at + 5 * LANES, 64)
+            c6, c7 = load(costs, at + 6 * LANES, 64), load(costs, at + 7 * LANES, 64)
             choices = (
-                _merge(costs, at, 0, even0, c4 + even1)
-                | _merge(costs, at, 1, c2 + even0, c6 + even1)
-                | _merge(costs, at, 2, c4 + even0, even1)
-                | _merge(costs, at, 3, c6 + even0, c2 + even1)
+                _merge(costs, at, 0, c0, c4 + even1)
+                | _merge(costs, at, 1, c2, c6 + even1)
+                | _merge(costs, at, 2, c4, c0 + even1)
+                | _merge(costs, at, 3, c6, c2 + even1)
                 | _merge(costs, at, 4, c3 + odd0, c7 + odd1)
                 | _merge(costs, at, 5, c1 + odd0, c5 + odd1)
                 | _merge(costs, at, 6, c7 + odd0, c3 + odd1)
                 | _merge(costs, at, 7, c5 + odd0, c1 + odd1)
             )
+            prefetch(words, count * width + j + AHEAD)
             store(words, count * width + j, whole << 9 | bits_of(signed) >> 31 << 8 | choices)
         rows[count] = row
         count += 1
