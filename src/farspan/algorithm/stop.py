@@ -15,6 +15,7 @@ from farspan.arrays import Array, reciprocal
 USUAL_LOSS = 1e-3  # a larger one relaxes only the total, not what each component must meet
 _VARIANCE_ERROR, _IN_SPAN, _SINE_SQUARED = 0.02, 1.1, 0.03  # the contract's limits
 _MARGIN = 2  # on an estimate, since the probes measure a square to about a quarter
+_MOST_TO_GAIN = 0.75 * _VARIANCE_ERROR  # for one component, by the gap's estimate
 _SHARES = 0.5, 1.2  # the least and most of the gap's estimate that the rate's may make it
 _FEW = 1.5  # with few components, the probes' errors do not average out
 _MOST_WEIGHT = 4  # of a component over the median one, so that none can drown the others
@@ -25,7 +26,7 @@ _REACH = 1.2  # how many residuals above its value a spare or scout may end, if 
 _NEAREST = 1.02  # a search for a direction closer to eigenvalue k would take too long
 _NO_ROOM = 0.55  # of a direction's eigenvalue: with less room, the summaries have seen it
 _EVIDENCE_AT_FULL_ROOM, _AMPLE_EVIDENCE = 2, 30  # the scouts have a 1 in 500 chance to miss that
-_PROOF = 100  # evidence that outweighs a restless spare
+_PROOF = 100  # evidence that is enough in any case, unless a spare is rising to that level
 
 
 class Verdict(NamedTuple):
@@ -61,8 +62,10 @@ def judge(history: Sequence[Spectrum], room: float, layout: Layout, evidence: fl
     """
     k, m, loss, now = layout.k, layout.m, layout.settings.loss, history[-1]
     values, real = now.values, now.values > 0
-    gap = gaps(values, layout, now.residuals[k:m].mean() / 2 if m > k else 0)[:k]
-    gain = to_gain(now.residuals[:k], gap)
+    gap = gaps(values, layout, now.residuals[k:m].mean() / 2 if m > k else 0)
+    gain = to_gain(now.residuals, gap)
+    next_value = min((values * (1 + gain / _MARGIN))[min(k, m - 1)], values[k - 1])
+    gap, gain = gap[:k], gain[:k]
     missed = _missed(history, gain)
     if len(history) < 2:
         return Verdict(missed, "no round has run", real)
@@ -76,8 +79,8 @@ def judge(history: Sequence[Spectrum], room: float, layout: Layout, evidence: fl
     tail = np.square(now.weighted_residuals * reciprocal(now.weighted_lengths))[:k].mean()
     if len(history) <= _TAIL_ROUNDS and tail > _TAIL_RESIDUAL**2 * max(1, loss / USUAL_LOSS):
         return again("the loadings of rare items have not settled", True)
-    clear = values[:k] > (_IN_SPAN - _VARIANCE_ERROR) * values[min(k, m - 1)]
-    allowed = np.where(clear, _SINE_SQUARED * gap, 1).clip(0, _VARIANCE_ERROR / _MARGIN)
+    clear = values[:k] > (_IN_SPAN - _VARIANCE_ERROR) * next_value
+    allowed = np.where(clear, _SINE_SQUARED * gap, 1).clip(0, _MOST_TO_GAIN)
     behind = gain > allowed / _MARGIN  # these step too, or they would lag a round later
     if (gain > allowed).any():
         lagging = int((gain > allowed).argmax()) + 1
@@ -106,12 +109,13 @@ def _missed(history: Sequence[Spectrum], gain: Array) -> float:
 def _searched(history: Sequence[Spectrum], room: float, layout: Layout, evidence: float) -> bool:
     """Whether a direction that would break the contract should have shown itself by now."""
     k, now, rounds = layout.k, history[-1], len(history) - 1
-    if evidence > _PROOF and rounds > 1:
-        return True
-    harmless = _harmless(now.values, layout)
-    excess = max(room / sought(now.values, layout) - _NO_ROOM, 0) / (1 - _NO_ROOM)
+    harmless, level = _harmless(now.values, layout), sought(now.values, layout)
+    excess = max(room / level - _NO_ROOM, 0) / (1 - _NO_ROOM)
     rise = _REACH * now.residuals if excess else to_gain(now.residuals, gaps(now.values, layout))
-    if (now.values * (1 + rise))[k:].max() > harmless * now.values[k - 1]:
+    reach = (now.values * (1 + rise))[k:].max()
+    if evidence > _PROOF and rounds > 1:
+        return bool(reach <= level)
+    if reach > harmless * now.values[k - 1]:
         return False
     # Scouts leave the noise in three rounds. A parent has had those, and a night adds little.
     fewest = 3 if not layout.inherited else 2 if harmless < _IN_SPAN - _VARIANCE_ERROR else 1

@@ -21,7 +21,7 @@ from farspan.errors import Refused
 MOST_ROUNDS = 300
 _CAUTION = 4  # the residuals' recent rate is better than their later one
 _SLOWEST_RATE = 0.999
-_LAST_GAP = 0.005  # by the last round, only directions about this near a component are left in it
+_LEAST_OVERLAP = 0.04
 
 
 async def refine(rows: Rows, source: Source) -> Components:
@@ -89,10 +89,20 @@ class _Coordinator:
         missed, unmet = None, "too few rounds have run to estimate the error"
         if len(self._residuals) >= 2:
             rate = (now.residuals * reciprocal(self._residuals[-1])).clip(0, _SLOWEST_RATE)
-            patience = np.square(len(self._residuals) / MOST_ROUNDS) * _LAST_GAP
-            gain = stop.to_gain(now.residuals, np.maximum((1 - rate) / _CAUTION, patience))
+            gain = stop.to_gain(now.residuals, (1 - rate) / _CAUTION)
             missed, loss = float(gain.mean()), min(layout.settings.loss, stop.USUAL_LOSS)
             unmet = "" if missed < loss and gain.max() < 3 * loss else f"it misses {missed:.2g}"
+            if now.residuals[-1] > _settled(layout.k, len(self._residuals)):
+                unmet = f"another direction may yet overtake component {layout.k}"
         last = stops(len(self._residuals), unmet, layout, MOST_ROUNDS)
         self._residuals.append(now.residuals)
         return replace(final(now, mix, missed, self._rows.columns), final=last)
+
+
+def _settled(k: int, rounds: int) -> float:
+    """A residual of component k that leaves no place for a slightly stronger direction.
+
+    One that is stronger by k times the loss would break the contract, and shows only as that
+    excess times its overlap. Among many components it matters less, and rounds raise its overlap.
+    """
+    return _LEAST_OVERLAP * k * stop.USUAL_LOSS * (1 + k * k / 256) * (1 + rounds * rounds / 1e4)

@@ -5,7 +5,7 @@ from msgspec import Struct
 from farspan.algorithm.layout import Layout
 from farspan.specs import SolverSettings
 
-_BITS_PER_ROUND = {"fast": 3.8, "float32": 64.0, "textbook": 128.0}  # per value, up and down
+_BITS_PER_ROUND = {"fast": 3.5, "float32": 64.0, "textbook": 128.0}  # per value, up and down
 _TYPICAL_ROUNDS = {"fast": 3, "float32": 3, "textbook": 30}
 _MASKED_BYTES, _MOST_MASKED = 3, 32  # per value, up and down; and passes
 

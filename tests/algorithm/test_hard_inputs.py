@@ -1,0 +1,37 @@
+"""A quick share of the trials in `trials.py`."""
+
+import numpy as np
+import pytest
+
+from farspan.algorithm.layout import Layout
+from farspan.inputs.generate import Recipe, matrix
+from farspan.report.accuracy import check
+from farspan.sim.inprocess import fit
+from farspan.specs import SolverSettings
+from tests.algorithm import hard_inputs
+from tests.algorithm.trials import trial
+
+
+def passes(sites, result, loss=1e-3):
+    variances = result.solution.explained_variance
+    return check(sites, result.components, variances, result.mean, loss=loss).passes
+
+
+@pytest.mark.parametrize("seed", range(2 * len(hard_inputs.FAMILIES)))
+def test_each_family_meets_the_contract_cold_and_warm(seed):
+    outcome = trial(seed, most_k=12)
+    assert outcome.verdict == "met", outcome
+
+
+def test_a_loose_loss_leaves_each_components_limits_as_they_are():
+    sites = hard_inputs.flat_noise(np.random.default_rng(0), 20, 3)
+    assert passes(sites, fit(sites, 20, SolverSettings(loss=0.1)), loss=0.1)
+
+
+def test_a_flat_spectrum_gets_a_wider_block_and_takes_fewer_rounds(monkeypatch):
+    recipe = Recipe(2400, 12_000, 300, "equal", sites=4, values="real", tastes=24)
+    sites = [matrix(recipe, site) for site in range(recipe.sites)]
+    wide = fit(sites, 12)
+    monkeypatch.setattr(Layout, "m", 20)
+    assert passes(sites, wide)
+    assert wide.solution.rounds < fit(sites, 12).solution.rounds
