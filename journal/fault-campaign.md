@@ -119,6 +119,8 @@ old life, and fail `saved` as well as `losses_are_declared`.
   without an answer could be in a version, and gone before anyone could ask. Jobs, readers and other faults go on.
 - **Two lost disks lost no receipt** in the first four tries, since the third node was always up to date. Now
   it is isolated first half of the time, and the next runs lost 21 and 9.
+- **A build that misses restores passed,** because its one restore came before the next batch. Now a batch
+  always follows the backup.
 - **The excuses are narrow:** only for a job, read or wave that overlaps the mending, and mostly only at that
   site. One wave's links carried 106% of its cap while a site copied lost blocks outside any job.
 
