@@ -120,7 +120,10 @@ old life, and fail `saved` as well as `losses_are_declared`.
 - **Two lost disks lost no receipt** in the first four tries, since the third node was always up to date. Now
   it is isolated first half of the time, and the next runs lost 21 and 9.
 - **A build that misses restores passed,** because its one restore came before the next batch. Now a batch
-  always follows the backup.
+  always follows the backup. It passed once more, probably because the backup held a mark that was still on
+  offer, which that mistake does not affect. The broken build now misses every restore, and is caught.
+- **The twin mixed up two periods** with the same sites, when the added site was also the retired one, and gave
+  27 false findings. The same record is clean now that it also goes by `retired_sites`.
 - **The excuses are narrow:** only for a job, read or wave that overlaps the mending, and mostly only at that
   site. One wave's links carried 106% of its cap while a site copied lost blocks outside any job.
 

@@ -36,8 +36,8 @@ MISTAKES = {
     "a-restored-site-goes-unnoticed": Mistake(
         "losses_are_declared",
         "jobs/history.py",
-        "or remembered == self.offered",
-        "or remembered <= self.offered",
+        "remembered.epoch < self.offered.epoch",
+        "remembered.epoch <= self.offered.epoch",
     ),
     "publishes-before-the-commit": Mistake(
         "whole",

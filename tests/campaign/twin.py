@@ -63,10 +63,12 @@ def _repeat(
         home.jobs.create_model(replace(model, dataset=name))
     for client in clients.values():
         insist("the dataset", partial(client.rows.dataset, name))
+    changes = [agreed.change for agreed in OperatorClient(home.connection).sites().changes]
+    retired = sorted(site for change in changes if change.heir for site in change.sites)
     for (of, version), content in facts.versions.items():
-        if of != name or content.manifest.cuts.keys() != clients.keys():
-            continue
         manifest = content.manifest
+        if (of, manifest.cuts.keys(), manifest.retired_sites) != (name, clients.keys(), retired):
+            continue
         with facts.record.during(Twin(model=name, version=version)) as twin:
             for site, rows in facts.snapshot(manifest).items():
                 absent = np.setdiff1d(np.arange(KEYS), rows.keys)

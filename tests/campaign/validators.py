@@ -283,7 +283,7 @@ def retries_act_once(facts: Facts) -> Findings:
 def jobs_end_once(facts: Facts) -> Findings:
     """All sites agree on whether a job committed, and none changes its mind."""
     ended = defaultdict(list)
-    retired = {change.site for change in facts.record.of(Change)} - set(facts.setup.candidates)
+    retired = {each.site for each in facts.record.of(Change) if each.change.action == "retire"}
     for event in facts.lasting_statuses:
         home = event.status.home  # the decision may be gone with it before some site has heard
         if event.status.ended and not (home in retired and facts.job_disturbed(event.job, home)):
