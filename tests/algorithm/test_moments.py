@@ -8,8 +8,9 @@ from farspan.algorithm import moments
 from farspan.dataflow.messages import Message
 from farspan.dataflow.site import Address
 from farspan.kernels.tally import Tally
-from farspan.specs import Weighting
-from farspan.weighting import weigh
+from farspan.sim.inprocess import fit
+from farspan.specs import SolverSettings, Weighting
+from farspan.weighting import inverse_frequency, weigh
 
 COLUMNS, WIDTH = 300, 128
 SPANS = [slice(start, min(start + WIDTH, COLUMNS)) for start in range(0, COLUMNS, WIDTH)]
@@ -65,6 +66,21 @@ def test_ones_are_counted_among_other_values_and_past_a_byte():
     assert np.array_equal(total, dense.sum(axis=0).filled(0))
     np.testing.assert_allclose(spread, (dense.var(axis=0) * count).filled(0), atol=1e-9)
     assert np.hstack(site_tallies(shards, [[4, 1], [3], [2, 0]])).tobytes() == found.tobytes()
+
+
+@pytest.mark.parametrize("idf", [False, True])
+def test_a_job_has_the_right_mean_and_variance_in_every_band(idf):
+    rng, columns = np.random.default_rng(0), 600_000
+    x = sp.random_array((900, columns), density=1e-4, format="lil", rng=rng)
+    x[:, 2**17 - 1] = 1e4 + 30 * rng.standard_normal((900, 1))  # a full column, last in its band
+    x = x.tocsr().astype(np.float32)
+    result = fit([x[:500], x[500:]], 1, SolverSettings(rounds=1), weighting=Weighting(idf=idf))
+    x = x.astype(float)
+    if idf:
+        x = x * inverse_frequency(np.bincount(x.indices, minlength=columns), 900)
+    np.testing.assert_allclose(result.mean, x.mean(axis=0), rtol=1e-6)
+    variance = (x.power(2).sum() - 900 * np.square(x.mean(axis=0)).sum()) / 899
+    assert result.solution.total_variance == pytest.approx(variance, rel=1e-5)
 
 
 @pytest.mark.parametrize("column", [-1, COLUMNS])
