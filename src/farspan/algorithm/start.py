@@ -27,6 +27,9 @@ _NEGLIGIBLE = 1e-12  # share of the largest eigenvalue
 _MOST_CANCELLING = 1e4  # in a whitening, beyond which its Gram matrix needs float64
 _MOST_CHANCE = 100  # a row's squared length over the weak eigenvalues, for coarse products
 _MERGE_BITS = 11
+_MERGE_PASSES = 8  # which leave the top k within 0.1% of an exact merge's
+_EASY_MERGE = 700  # a smaller Gram matrix is decomposed exactly within 0.1 s
+_EVEN_LENGTHS = 100  # float32 copes with summaries within this factor
 _ITEMS_PER_DIRECTION, _GAIN_PER_PASS = 3000, 30  # that two passes cope with, and each further one
 _FLAT, _FLAT_ROOM = 0.93, 2  # the last spare's eigenvalue and the room, over the kth, in the merge
 _LOCAL_ERROR = 0.2
@@ -96,6 +99,21 @@ def principal_axes(gram: Array, count: int) -> tuple[Array, Array]:
     squares, axes = squares[::-1][:count], axes[:, ::-1][:, :count]
     values = np.sqrt(np.where(squares > _NEGLIGIBLE * abs(squares[0]), squares, 0))
     return values, axes * reciprocal(values)
+
+
+def _top_axes(gram: Array, count: int) -> tuple[Array, Array]:
+    """About `principal_axes`, by subspace iteration in float32, in a third of the time.
+
+    All sites wait for the merge, and its weakest directions are only spares.
+    """
+    short = (gram / gram.trace()).astype(np.float32)
+    y = random_bytes((len(gram), count), 0).astype(np.float32)
+    for _ in range(_MERGE_PASSES):
+        y = combine([lambda: short], y)
+        y = combine([partial(np.asarray, y)], principal_axes(inner(y, y, True), count)[1])
+    y = y.astype(np.float64)
+    values, mix = principal_axes(y.T @ (gram @ y), count)
+    return values, y @ mix
 
 
 async def begin(rows: Rows, source: Source) -> Start:
@@ -308,13 +326,15 @@ def _merged_mix(gram: Array, each: int, layouts: tuple[Layout, Layout], bits: in
     second layout is for a spectrum that is flat, and of which the summaries hold little.
     """
     rank, wide = (layout.merged_rank for layout in layouts)
-    values, mix = principal_axes(gram, wide)
+    lengths = np.sqrt(np.maximum(np.diag(gram), 0))
+    even = lengths.max() < _EVEN_LENGTHS * lengths.min() and bits < FULL_BITS
+    quick = even and len(gram) > max(_EASY_MERGE, 2 * wide)
+    values, mix = (_top_axes if quick else principal_axes)(gram, wide)
     spans = (slice(first, first + each) for first in range(0, len(gram), each))
     room = sum(max(np.linalg.eigvalsh(gram[span, span])[0], 0) for span in spans)
     if rank < wide == len(values):
         kth, last = np.square(values[[layouts[0].k - 1, rank - 1]])
         rank = wide if last > _FLAT * kth and room > _FLAT_ROOM * kth else rank
-    lengths = np.sqrt(np.maximum(np.diag(gram), 0))
     mix = np.pad(mix, ((0, 0), (0, wide - len(values))))[:, :rank]
     rounded = matrices.rounded(mix, reciprocal(lengths), np.full(rank, 2.0**-bits))
     return pack(*rounded, np.array(room, np.float64))
