@@ -16,7 +16,7 @@ from farspan.kernels.vectors import load, load_first, multiply_add, prefetch, st
 
 _LANES = 16
 _ROWS = 6  # of a tile
-_PANEL = 64 if "+avx512f" in (config.CPU_FEATURES or get_host_cpu_features()) else _LANES
+PANEL = 64 if "+avx512f" in (config.CPU_FEATURES or get_host_cpu_features()) else _LANES
 _DEPTH = 256  # terms that are added while a panel is in the cache
 _BLOCK = 20 * _ROWS  # rows that pass all panels while they are in the cache
 
@@ -39,6 +39,15 @@ def _run(out: Array, a: Array, transposed: bool, b: Array, lower: bool) -> None:
     strides = (1, rows) if transposed else (depth, 1)
     panels = aligned(_DEPTH * (b.shape[1] + _LANES), np.float32)
     _multiply(out, a.reshape(-1), *strides, b, lower, panels)
+
+
+@pasted
+def store_within(out: Array, at: int, vector: Any, count: int, lanes: int) -> None:
+    """`store_first`, without the mask where it can: with AVX2, AMD's masked stores are slow."""
+    if count >= lanes:
+        store(out, at, vector)
+    else:
+        store_first(out, at, vector, count)
 
 
 @pasted
@@ -80,12 +89,12 @@ def _tile(out: Array, a: Any, row: int, column: int, depth: int, panels: Array, 
         s4 = multiply_add(element(values, at + r4 * row_stride), terms, s4)
         s5 = multiply_add(element(values, at + r5 * row_stride), terms, s5)
         at, place = at + term_stride, place + size // 4
-    store_first(out, r0 * n + column, s0, left)
-    store_first(out, r1 * n + column, s1, left)
-    store_first(out, r2 * n + column, s2, left)
-    store_first(out, r3 * n + column, s3, left)
-    store_first(out, r4 * n + column, s4, left)
-    store_first(out, r5 * n + column, s5, left)
+    store_within(out, r0 * n + column, s0, left, size // 4)
+    store_within(out, r1 * n + column, s1, left, size // 4)
+    store_within(out, r2 * n + column, s2, left, size // 4)
+    store_within(out, r3 * n + column, s3, left, size // 4)
+    store_within(out, r4 * n + column, s4, left, size // 4)
+    store_within(out, r5 * n + column, s5, left, size // 4)
 
 
 @kernel
@@ -93,7 +102,7 @@ def _multiply(
     out: Array, a: Array, row_stride: int, term_stride: int, b: Array, lower: bool, panels: Array
 ) -> None:
     n = b.shape[1]
-    wide = (n + _LANES - 1) // 64 * 64 if _PANEL == 64 else 0  # columns in panels of 64
+    wide = (n + _LANES - 1) // 64 * 64 if PANEL == 64 else 0  # columns in panels of 64
     for first in range(0, len(b), _DEPTH):
         depth = min(_DEPTH, len(b) - first)
         source = a, first * term_stride, row_stride, term_stride
