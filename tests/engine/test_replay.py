@@ -126,19 +126,24 @@ def test_these_rows_need_a_third_local_pass():
     ("victim", "point", "shares"),
     [
         pytest.param(
-            Federation.leader, "after_message", (0.25, 0.3, 0.45), id="leader-local-svd-and-merge"
+            Federation.leader,
+            "engine.after_message",
+            (0.25, 0.3, 0.45),
+            id="leader-local-svd-and-merge",
         ),
         pytest.param(
-            Federation.leader, "after_message", (0.1, 0.7, 0.95), id="leader-other-phases"
+            Federation.leader, "engine.after_message", (0.1, 0.6, 0.7), id="leader-other-phases"
         ),
-        pytest.param(a_worker, "spill", (0.1, 0.25, 0.4), id="worker-early"),
-        pytest.param(a_worker, "spill", (0.55, 0.7, 0.85), id="worker-late"),
+        pytest.param(a_worker, "engine.spill", (0.1, 0.25, 0.4), id="worker-early"),
+        pytest.param(a_worker, "engine.spill", (0.55, 0.7, 0.85), id="worker-late"),
+        pytest.param(
+            Federation.leader, "versions.before_write", (0, 0.2, 0.5), id="leader-publish"
+        ),
     ],
 )
 def test_a_node_of_each_site_dies(references, cramped, hits, victim, point, shares, warm):
     federation, run = cramped
     victims = [(site, victim(federation, site)) for site in federation.sites]
-    point = f"engine.{point}"
     for node, share in zip(victims, shares, strict=True):
         federation.arm(*node, {point: Trap("crash", at_hit=hits(point, share, warm))})
     try:

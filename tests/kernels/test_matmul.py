@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from farspan.kernels.matmul import add_inner, add_product
+from farspan.kernels.short_matmul import add_short_product
 
 
 @pytest.mark.parametrize(
@@ -32,3 +33,17 @@ def test_an_element_does_not_depend_on_its_place_in_a_tile():
 def test_shapes_are_checked():
     with pytest.raises(ValueError, match="do not fit"):
         add_product(np.zeros((2, 2), "f4"), np.zeros((2, 3), "f4"), np.zeros((4, 2), "f4"))
+
+
+@pytest.mark.parametrize("shape", [(1, 1, 1), (7, 301, 17), (200, 254, 254), (99, 4096, 70)])
+def test_the_short_product_is_close_whatever_the_scales_and_never_overflows(shape):
+    rows, depth, columns = shape
+    rng = np.random.default_rng(0)
+    terms = 10.0 ** rng.uniform(-4, 4, depth)
+    a = rng.standard_normal((rows, depth)) * terms * 10.0 ** rng.uniform(-9, 9, (rows, 1))
+    b = rng.standard_normal((depth, columns)) / terms[:, None]
+    a[0], b[:, 0], a[1::3] = terms, 1 / terms, 0  # the largest sum that there can be, and zeros
+    room = np.zeros((rows + 2, columns), "f4")
+    add_short_product(room[1:-1], a.astype("f4"), b)
+    error = np.linalg.norm(room[1:-1] - a @ b, axis=1)
+    assert (error <= 5e-3 * np.linalg.norm(a @ b, axis=1)).all() and not room[[0, -1]].any()

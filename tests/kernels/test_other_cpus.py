@@ -12,6 +12,8 @@ SCRIPT = """
 import hashlib, sys
 import numpy as np
 from farspan.codec import lossy
+from farspan.kernels.matmul import add_inner
+from farspan.kernels.short_matmul import add_short_product
 from tests.kernels.test_products import product_bits
 
 z = np.random.default_rng(0).random((3000, 43), np.float32) - np.float32(0.5)
@@ -20,6 +22,11 @@ parts = list(product_bits()) if sys.argv[1:] else []
 for errors in 2.0 ** -(np.arange(43) % 16), np.full(43, 5.0), np.full(13, 5.0):
     payload = lossy.encode(z[:, : len(errors)], scale, errors)
     parts += payload, lossy.decode(payload, scale, len(errors)).tobytes()
+gram, mixed = np.zeros((70, 70), np.float32), np.zeros((600, 70), np.float32)
+wide = z.reshape(-1)[:42000].reshape(600, 70)
+add_inner(gram, wide, wide.copy())
+add_short_product(mixed, wide, gram)
+parts += gram.tobytes(), mixed.tobytes()
 print([hashlib.sha256(part).hexdigest() for part in parts])
 """
 

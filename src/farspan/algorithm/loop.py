@@ -75,7 +75,7 @@ def _step(
     mix, numbers = matrix(decision.mix), columnwise(decision)
     unit = reciprocal(np.sqrt(numbers.values))
     precision = LADDER[decision.rung]
-    scores = mixed([block.scores for block in basis], mix * unit, precision is EXACT)
+    scores = mixed([block.scores for block in basis], mix * unit, precision.mixing)
     origin = Origin([block.strips for block in basis], mix)
     product = rows.loadings(f"round {round}", scores, rows.columns.rows, precision, unit, origin)
     request = Request(
@@ -83,6 +83,7 @@ def _step(
         products=product.strips,
         basis=origin.basis,
         expected=mix,
+        rough=precision.mixing == "int16",
         forecast=Forecast(*map(matrix, decision.forecast)),
         errors=lambda strip: numbers.sum_errors * rows.columns.error_share(strip),
     )

@@ -7,6 +7,7 @@ import numpy as np
 from farspan.algorithm.layout import Layout
 from farspan.algorithm.stop import USUAL_LOSS
 from farspan.arrays import Array
+from farspan.dataflow.blocks import Arithmetic
 
 
 class Precision(NamedTuple):
@@ -14,6 +15,11 @@ class Precision(NamedTuple):
 
     dtype: str
     bits: int
+
+    @property
+    def mixing(self) -> Arithmetic:
+        """The cheapest arithmetic for Z and its forecast whose errors are well below Z's own."""
+        return "int16" if self.dtype == "int8" else "plain" if self.dtype == "int16" else "float64"
 
 
 COARSE = Precision("int8", 2)  # most of a node's sums then fit one byte

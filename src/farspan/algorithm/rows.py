@@ -91,15 +91,31 @@ class Rows:
         width: int,
         part: Callable[[int], Awaitable[Deferred]],
         precise: bool = False,
+        reused: bool = True,
     ) -> Directions:
-        """Directions whose strips any node can make, rounded to bytes unless `precise`."""
+        """Directions whose strips any node can make, rounded to bytes unless `precise`.
+
+        Holders cache their strips of those that are `reused`, which spares decoding them.
+        """
         dtype = self.layout.exact_type or ("float32" if precise else "int8")
 
         async def rounded(strip: int) -> Callable[[], Narrow]:
             make = await part(strip)
             return lambda: products.narrow(make(), dtype)
 
-        return self.rounded_directions(name, width, dtype, rounded)
+        async def round_here(strip: int) -> Arrays:
+            return await self.site.compute(await rounded(strip))
+
+        async def own_or_rounded(strip: int) -> Callable[[], Narrow]:
+            if own.holders[strip] != self.site.node:
+                return await rounded(strip)
+            return partial(Narrow, *await own(strip))
+
+        if not reused or self.layout.exact_type:
+            return self.rounded_directions(name, width, dtype, rounded)
+        own = Parts(self.site, f"strips of {name}", self.split.holders, round_here, None)
+        strips, scores = self.rounded_directions(name, width, dtype, own_or_rounded)
+        return Directions(strips._replace(drop=own.drop), scores)
 
     def rounded_directions(
         self,
@@ -157,7 +173,10 @@ class Rows:
         self, name: str, basis: Sequence[Directions], mix: Array, precise: bool
     ) -> Directions:
         """[basis] @ mix, which needs no product."""
-        strips, scores = (mixed(blocks, mix, precise) for blocks in zip(*basis, strict=True))
+        strips, scores = (
+            mixed(blocks, mix, "float64" if precise else "plain")
+            for blocks in zip(*basis, strict=True)
+        )
         return Directions(
             cached(self.site, name, self.split.holders, strips),
             cached(self.site, f"scores of {name}", self.shard_holders, scores),

@@ -166,7 +166,8 @@ async def _local_svd(rows: Rows, known: list[Block]) -> tuple[Block, list[Block]
             level = smallest * (1 / max(rows.count, 1) + 1 / rows.columns.used_count)
             level *= not rows.layout.textbook
         coarse = rows.columns.trace / rows.columns.rows < _MOST_CHANCE * level
-        precision, white = COARSE if coarse else EXACT, mixed([*known, z], mix)
+        precision = COARSE if coarse else EXACT
+        white = mixed([*known, z], mix, precision.mixing)
         origin = Origin([w], mix[-rank:]) if number == last else None
         product = rows.loadings(f"local {number}", white, rows.count, precision, origin=origin)
         spent = [z]
@@ -233,7 +234,7 @@ def _iterate(rows: Rows, number: int, product: Product, level: float) -> Directi
             cached.drop()
 
     coded = Parts(site, f"iterate {number}", rows.split.holders, at_holder)
-    w, plain = rows.directions(f"iterate {number}", width, decode)
+    w, plain = rows.directions(f"iterate {number}", width, decode, reused=False)
     return Directions(w, Block(width, shifted, drop))
 
 
@@ -289,7 +290,7 @@ async def _merge(
     room = room + np.ldexp(len(site.sites) * np.sqrt(summary.width), exponent)  # its rounding
 
     def encode_start(strip: int, make: Deferred) -> bytes:
-        a = combine([make], mix)
+        a = combine([make], mix, "plain" if layout.exact_type else "int16")
         return code.encode(strip, a, errors.start * code.lengths(strip, a))
 
     async def send_start(strip: int) -> bytes:

@@ -6,7 +6,7 @@ holds few expanded parts, however many tasks wait.
 
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import numpy as np
 
@@ -14,10 +14,15 @@ from farspan.arrays import Array
 from farspan.dataflow.parts import Parts
 from farspan.dataflow.site import Arrays, Site
 from farspan.kernels.matmul import add_inner, add_product
+from farspan.kernels.short_matmul import MOST_TERMS, add_short_product
 
 Deferred = Callable[[], Array]
 """Array work whose inputs are at hand."""
 
+Arithmetic = Literal["int16", "plain", "float64"]
+"""Of a mix. "plain" is the parts' own type; "int16" is faster, and exact to about 3e-4."""
+
+_SHORT_FROM = 32  # columns; narrower products are bound by memory
 _CHUNK_ROWS = 4096  # float32 sums run over at most this many rows
 
 
@@ -53,27 +58,29 @@ async def parts_of(blocks: Sequence[Block], unit: int) -> list[Deferred]:
     return [await block.part(unit) for block in blocks]
 
 
-def mixed(blocks: Sequence[Block], mix: Array, precise: bool = False) -> Block:
-    """[blocks] @ mix. If `precise`, that is in float64."""
+def mixed(blocks: Sequence[Block], mix: Array, arithmetic: Arithmetic = "plain") -> Block:
+    """[blocks] @ mix."""
 
     async def part(unit: int) -> Deferred:
-        return partial(combine, await parts_of(blocks, unit), mix, precise)
+        return partial(combine, await parts_of(blocks, unit), mix, arithmetic)
 
     return Block(mix.shape[1], part)
 
 
-def combine(parts: Sequence[Deferred], mix: Array, precise: bool = False) -> Array:
-    """[parts] @ mix, in the parts' type unless `precise`."""
+def combine(parts: Sequence[Deferred], mix: Array, arithmetic: Arithmetic = "plain") -> Array:
+    """[parts] @ mix."""
     total: Array | None = None
     done = 0
     for part in parts:
-        a = part().astype(np.float64, copy=False) if precise else part()
+        a = part().astype(np.float64, copy=False) if arithmetic == "float64" else part()
         own, done = mix[done : done + a.shape[1]], done + a.shape[1]
         total = np.zeros((len(a), mix.shape[1]), a.dtype) if total is None else total
-        if a.dtype == total.dtype == np.float32:
-            add_product(total, a, own)
-        else:
+        if not a.dtype == total.dtype == np.float32:
             total += a @ own
+        elif arithmetic == "int16" and min(own.shape) >= _SHORT_FROM and len(own) <= MOST_TERMS:
+            add_short_product(total, a, own)
+        else:
+            add_product(total, a, own)
     assert total is not None and done == len(mix)
     return total
 

@@ -19,13 +19,13 @@ from farspan.kernels.vectors import (
     array_at,
     blank,
     converted,
+    joined,
     load_first_lanes,
     load_lanes,
     operation,
     prefetch,
     shuffled,
     split,
-    joined,
     spread,
     store,
 )
@@ -117,7 +117,9 @@ def _shorten(a: Array, row: int, weights: Array, left: Array, to: int) -> float:
 
 
 @pasted
-def _finish(out: Array, at: int, count: int, total: Any, scale: float, scales: Any, lanes: int) -> None:
+def _finish(
+    out: Array, at: int, count: int, total: Any, scale: float, scales: Any, lanes: int
+) -> None:
     if scale > 0:
         own = converted(total, out) * scales * scale
         store_within(out, at, load_first_lanes(out, at, lanes, count) + own, count, lanes)

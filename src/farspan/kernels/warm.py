@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from farspan.kernels import dense, hadamard, lengths, matmul, products, rows, tally
+from farspan.kernels import dense, hadamard, lengths, matmul, products, rows, short_matmul, tally
 
 _SIDE = 64
 _WIDTHS = (16, 32, 64, 96, 128, 256)
@@ -45,5 +45,6 @@ def compile_passes() -> None:
     draws = np.zeros((hadamard.RUN, 1), np.int8)
     hadamard.add_mixed(table.copy(), draws, table, row[None], ones[:2], ones, ones[:1])
     dense.add_digits(np.zeros((1, _SIDE), np.int64), ones, 1.0, 1.0)
+    short_matmul.add_short_product(np.zeros((_SIDE, 1), np.float32), ones[:, None], ones[:1, None])
     dense.column_squares(ones[:, None], ones)
     dense.rescale(row[:, None], ones, ones[:1], ones, ones[:1])

@@ -25,6 +25,7 @@ class Request(NamedTuple):
     products: Block  # this site's
     basis: Sequence[Block]
     expected: Array
+    rough: bool  # whether errors of 3e-4 in [basis] @ expected are too small to matter
     forecast: Forecast
     errors: Callable[[int], Array]  # to allow in each column of a strip of the sum
 

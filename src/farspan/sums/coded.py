@@ -10,7 +10,7 @@ from functools import partial
 import numpy as np
 
 from farspan.arrays import Array
-from farspan.dataflow.blocks import Block, Deferred, cached, combine, parts_of
+from farspan.dataflow.blocks import Arithmetic, Block, Deferred, cached, combine, parts_of
 from farspan.dataflow.messages import Channel, Message, Split, exchange
 from farspan.dataflow.site import Site
 from farspan.sums.api import Finish, Forecast, Request, Shares
@@ -33,8 +33,11 @@ class CodedSum:
     def residual(self, request: Request, finish: Finish) -> Channel:
         site, code, width = self._site, self._code, request.products.width
         told, known = request.forecast
-        own = self._forecast(self._sent, request.basis, Forecast(told, known + request.expected))
-        joint = self._forecast(self._heard, request.basis, request.forecast, shared=False)
+        how: Arithmetic = "int16" if request.rough else "plain"
+        own = self._forecast(
+            self._sent, request.basis, Forecast(told, known + request.expected), how
+        )
+        joint = self._forecast(self._heard, request.basis, request.forecast, how, shared=False)
 
         async def send(strip: int) -> bytes:
             product, forecast = await request.products.part(strip), await own.part(strip)
@@ -67,25 +70,30 @@ class CodedSum:
 
     def restart(self, round: int, basis: Sequence[Block], forecast: Forecast) -> list[Block]:
         site, holders, replaced = self._site, self._split.holders, self._sent + self._heard
-        own = self._forecast(self._sent, basis, forecast)
-        joint = self._forecast(self._heard, basis, forecast, shared=False)
+        own = self._forecast(self._sent, basis, forecast, "plain")
+        joint = self._forecast(self._heard, basis, forecast, "plain", shared=False)
         self._sent = [cached(site, f"sent {round}", holders, own)]
         self._heard = [cached(site, f"heard {round}", holders, joint)]
         return replaced
 
     def _forecast(
-        self, told: Sequence[Block], basis: Sequence[Block], forecast: Forecast, shared: bool = True
+        self,
+        told: Sequence[Block],
+        basis: Sequence[Block],
+        forecast: Forecast,
+        how: Arithmetic,
+        shared: bool = True,
     ) -> Block:
         async def part(strip: int) -> Deferred:
             known, earlier = await parts_of(basis, strip), await parts_of(told, strip)
             shares = await self._shares(strip) if shared else None
 
             def work() -> Array:
-                a = combine(known, forecast.known)
+                a = combine(known, forecast.known, how)
                 if shares is not None:
                     a *= shares[:, None]
                 if earlier:
-                    a += combine(earlier, forecast.told)
+                    a += combine(earlier, forecast.told, how)
                 return a.astype(np.float32, copy=False)
 
             return work
