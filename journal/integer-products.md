@@ -56,6 +56,8 @@ Both orders are written tile by tile, in two passes without a branch for hops: 4
 | Thin rows fetched 16, 32, 64 or 128 entries ahead, at 84 columns | 1.3, 1, 0.8 and 0.78 of the time | 64 |
 | Fetch the scales while thin shards are merged by item | 8 to 28% of the loadings | yes |
 | Sum each tall thin shard alone | 20 to 29% faster at 33 entries an item, and 2.7x slower at 3 or fewer | from 24 |
+| Keep each row aligned in a record with its scale, at 4M columns | Scores 18 to 25% faster at 12 to 48 columns, and no faster at 250. Loadings 0 to 20% | yes |
+| No merging: add every entry to its item's row, without a branch | At 0.8 entries an item, 11 ns against 18 for 12 columns, 16 against 21 for 28, and 25 against 21 for 48. With a branch, 3x slower for 250 | to 32 columns |
 
 Two traps. LLVM carries a vector of 96 lanes round a loop as 96 numbers, which made thin products of 65 to 96
 columns seven times slower. It undoes padding to 128 lanes, so such vectors are held in pieces. And AVX2 has no

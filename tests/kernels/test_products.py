@@ -90,11 +90,12 @@ def test_every_width_of_the_dense_side(m):
 
 @pytest.mark.parametrize("dtype", [np.int8, np.int16, np.float32, np.float64])
 @pytest.mark.parametrize("kind", KINDS)
-def test_every_type(kind, dtype):
+@pytest.mark.parametrize("m", [29, 43])
+def test_every_type(m, kind, dtype):
     rng = np.random.default_rng(0)
     zipf = np.minimum(1, 3 / rng.permutation(np.arange(1, 5001)))
     xs = [shard(rng, rows, fills, kind) for rows in (0, 1, 4500) for fills in (zipf / 9, zipf * 9)]
-    check_products(rng, [*xs, shard(rng, 9, 0 * zipf, kind)], 4096, 29, dtype, spread=2)
+    check_products(rng, [*xs, shard(rng, 9, 0 * zipf, kind)], 4096, m, dtype, spread=2)
 
 
 def test_tall_thin_shards_with_popular_items():

@@ -16,6 +16,7 @@ from farspan.kernels.jit import (
     Array,
     Compiled,
     address,
+    aligned,
     element,
     frozen,
     inlined,
@@ -34,10 +35,13 @@ from farspan.kernels.vectors import (
     blank,
     converted,
     item_bytes,
+    load_lanes,
     load_span,
     multiply_add,
+    only_if,
     prefetch,
     prefetch_to_l2,
+    store,
     store_span,
 )
 
@@ -47,6 +51,7 @@ _ROW_MASK = (1 << ROW_BITS) - 1
 _AHEAD = 64  # entries whose dense rows are on their way
 _MERGED_ENTRIES = 1 << 15  # at a time, so that they stay in the L2 cache
 _ALONE_ENTRIES, _ALONE_BYTES = 24, 1 << 20  # an item, and of scores
+_FEW_COLUMNS = 32  # take less time to add to their row than an entry takes to merge
 
 
 class Thin(NamedTuple):
@@ -89,7 +94,8 @@ def scores(shard: Thin, w: Narrow, z: Array) -> None:
 class Loadings:
     """The compact sums of rint(X[:, strip].T @ z * inverse[:, None]) over some pairs (X, z).
 
-    The shards' entries are merged by item, so that each row of a result is written once.
+    Unless z has few columns, the shards' entries are merged by item, so that each row of a result
+    is written once.
     """
 
     def __init__(self, shards: Sequence[tuple[Thin, Narrow]]) -> None:
@@ -105,7 +111,13 @@ class Loadings:
 
     def __call__(self, strip: int, inverse: Array) -> Iterator[list[Array]]:
         """A shard that reads its scores often has the caches to itself, and its own sum."""
-        alone = self._alone[strip]
+        alone, m, fixed = self._alone[strip], self._like.shape[1], fixed_type(self._like)
+        if m <= _FEW_COLUMNS:
+            half, items = spans_of(m)[0], len(inverse)
+            sums = aligned(items * 2 * half, fixed).reshape(items, -1)
+            _add_runs(half)(self._table, strip, self._like, self._scale_offset, inverse, sums)
+            yield compact.of(sums, m)
+            return
         for shard in np.flatnonzero(alone):
             yield self._sum([shard], strip, inverse)
         if not alone.all():
@@ -118,7 +130,9 @@ class Loadings:
         sizes, payload = np.zeros(items, np.uint8), compact.room(min(entries, items), m, fixed)
         scratch = np.zeros(items, np.int64), merged, np.empty(m, fixed)
         dense = self._like, self._scale_offset, spans
-        end = _loadings(half)(self._table[shards], strip, *dense, inverse, *scratch, sizes, payload)
+        end = _add_merged(half)(
+            self._table[shards], strip, *dense, inverse, *scratch, sizes, payload
+        )
         return compact.finished(sizes, payload, end)
 
 
@@ -242,6 +256,49 @@ def _scores(half: int) -> Compiled:
     return run
 
 
+@cache
+def _add_runs(half: int) -> Compiled:
+    """Every entry adds to its item's row, though only a run's last one adds more than zeros."""
+    lanes = 2 * half
+
+    @kernel
+    def run(
+        table: Array, strip: int, like: Array, offset: int, inverse: Array, sums: Array
+    ) -> None:
+        m = like.shape[1]
+        for item in range(len(sums)):
+            store(sums, item * lanes, blank(sums, lanes))
+        for line in table:
+            keys, starts = array_at(line[_KEYS], UINT32), array_at(line[_STARTS], INT64)
+            values, size = line[_VALUES], line[_VALUE_BYTES]
+            unit, dense, stride = array_at(line[_UNIT], FLOAT64)[0], line[_DENSE], line[_ROW_BYTES]
+            scale, scale_stride = (dense + offset, stride) if offset >= 0 else (line[_SCALE], 4)
+            stop, part = element(starts, strip + 1), blank(inverse, lanes)
+            for entry in range(element(starts, strip), stop):
+                later = element(keys, min(entry + _AHEAD, stop - 1)) & _ROW_MASK
+                _fetch(array_at(dense + later * stride, like), 0, m, half)
+                prefetch_to_l2(array_at(scale + later * scale_stride, FLOAT32), 0)
+                key, last = element(keys, entry), _ends_run(keys, entry, stop)
+                item, row = key >> ROW_BITS, key & _ROW_MASK
+                factor = multiple_at(values, size, entry) * unit
+                factor *= _float_at(scale + row * scale_stride)
+                own = load_span(array_at(dense + row * stride, like), 0, m, half)
+                part = multiply_add(factor, converted(own, inverse), part)
+                whole = converted(only_if(last, part) * element(inverse, item), sums)
+                store(sums, item * lanes, load_lanes(sums, item * lanes, lanes) + whole)
+                part = only_if(not last, part)
+        for item in range(len(sums)):
+            store_span(sums, item * lanes, m, load_lanes(sums, item * lanes, lanes))
+
+    return run
+
+
+@inlined
+def _ends_run(keys: Array, entry: int, stop: int) -> bool:
+    following = element(keys, min(entry + 1, stop - 1))
+    return (entry + 1 == stop) | bool((following ^ element(keys, entry)) > _ROW_MASK)
+
+
 @inlined
 def _count_items(table: Array, strip: int, counts: Array) -> None:
     for line in table:
@@ -272,18 +329,17 @@ def _merge(table: Array, low: int, scaled: bool, counts: Array, merged: Array) -
             if scaled:
                 prefetch(scale, element(keys, min(entry + _AHEAD // 2, stop - 1)) & _ROW_MASK)
                 factor *= element(scale, row)
-            entry += 1
-            last = (entry == stop) | ((element(keys, min(entry, stop - 1)) ^ key) > _ROW_MASK)
             place = 2 * counts[item]
             counts[item] += 1
-            merged[np.uint64(place)] = 2 * (dense + row * stride) + last
+            merged[np.uint64(place)] = 2 * (dense + row * stride) + _ends_run(keys, entry, stop)
             factors[np.uint64(place + 1)] = factor
+            entry += 1
         line[_START] = entry
     return high
 
 
 @cache
-def _loadings(half: int) -> Compiled:
+def _add_merged(half: int) -> Compiled:
     lanes = 2 * half
 
     @kernel

@@ -338,3 +338,17 @@ def append(array: Array, place: int, value: Any) -> None:
     """Write to one of more streams than the CPU can follow, and ask for its next cache line."""
     array[np.uint64(place)] = value
     prefetch_to_l2(array, np.int64(place) + LINE_BYTES // item_bytes(array))
+
+
+@operation
+def only_if(_: Any, condition: Any, vector: Any) -> Any:
+    """The vector or else zeros, without a branch."""
+
+    def build(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        kind = ir.VectorType(ir.IntType(vector.dtype.bitwidth), vector.lanes)
+        mask = spread(builder, builder.sext(arguments[0], kind.element), vector.lanes)
+        return builder.bitcast(
+            builder.and_(builder.bitcast(arguments[1], kind), mask), arguments[1].type
+        )
+
+    return vector(types.boolean, vector), build
