@@ -33,6 +33,7 @@ FAULTS = ("kill", "pause", "isolate", "cut", "cut one way")
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("-k", type=int, default=64)
+    parser.add_argument("--rows", type=int, default=30_000, help="at each site")
     parser.add_argument("--columns", type=int, default=50_000)
     parser.add_argument("--method", choices=["fast", "float32", "textbook"], default="fast")
     parser.add_argument("--rounds", type=int)
@@ -45,7 +46,7 @@ def parse_options():
 
 
 def load(federation, options):
-    recipe = Recipe(30_000, options.columns, 50, "equal", seed=options.seed)
+    recipe = Recipe(options.rows, options.columns, 50, "equal", seed=options.seed)
     home = federation.connect(federation.sites[0])
     RowsClient(home).create_dataset("d", columns=options.columns)
     jobs = JobsClient(home)
@@ -58,11 +59,11 @@ def load(federation, options):
     return jobs
 
 
-def settled_bytes(federation):
+def settled_bytes(federation, quiet_s=SETTLE_S):
     before = None
     while before != (now := federation.link_bytes()):
         before = now
-        time.sleep(SETTLE_S)
+        time.sleep(quiet_s)
     return Counter(now)
 
 

@@ -45,6 +45,7 @@ def parse_options():
     parser.add_argument("--mbit", type=float, default=50, help="0: no limit and no delay")
     parser.add_argument("--uplink", action="store_true")
     parser.add_argument("--cut", action="store_true", help="the link of the first two sites")
+    parser.add_argument("--thin", type=float, help="slow that link to these Mbit/s")
     parser.add_argument("--profile", help="write the first site's gateway's profile here")
     return parser.parse_args()
 
@@ -148,9 +149,10 @@ def main():
             process.start()
             stack.callback(process.join)
             stack.callback(process.kill)
-        if options.cut:
+        if options.cut or options.thin:
             time.sleep(START_S)
-            links.change([sites[:2], sites[1::-1]], cut=True)
+            fault = {"cut": True} if options.cut else {"mbit_s": options.thin}
+            links.change([sites[:2], sites[1::-1]], **fault)
         found = [results.get(timeout=600) for _ in sites]
         sent_bytes = sum(links.sent_bytes().values()) / len(sites)
     seconds = max(each["seconds"] for each in found)

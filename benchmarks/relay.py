@@ -8,6 +8,7 @@ Every run must give the usual run's bits, and a meter no lower than the links' c
 
 import argparse
 import itertools
+import os
 import random
 import statistics
 import sys
@@ -22,11 +23,13 @@ from farspan.sim.federation import Federation
 from farspan.sim.wan import Wan
 
 TARGET = 1.5
+QUIET_S = 0.7
 
 
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("-k", type=int, default=64)
+    parser.add_argument("--rows", type=int, default=30_000, help="at each site")
     parser.add_argument("--columns", type=int, default=50_000)
     parser.add_argument("--sites", type=int, default=6)
     parser.add_argument("--links", type=int, default=15)
@@ -40,7 +43,7 @@ def parse_options():
 
 def run(federation, jobs, fail=None, after_s=0.0):
     """Returns the job's seconds, the links' bytes, the meter's bytes and the result's digests."""
-    before = settled_bytes(federation)
+    before = settled_bytes(federation, QUIET_S)
     if fail and not after_s:
         fail()
     started_s = time.monotonic()
@@ -49,7 +52,7 @@ def run(federation, jobs, fail=None, after_s=0.0):
         time.sleep(max(0.0, started_s + after_s - time.monotonic()))
         fail()
     status = jobs.wait(job, linger_s=120)
-    carried = (settled_bytes(federation) - before).total()
+    carried = (settled_bytes(federation, QUIET_S) - before).total()
     federation.heal()
     with Client(federation.connect(federation.sites[0])).model("m", status.version) as model:
         return status.seconds, carried, status.wan_bytes, model.manifest.digests
@@ -90,7 +93,7 @@ def main():
                     f"bytes {carried / usual_bytes:.2f}x, meter {metered / carried - 1:+.2%}"
                 )
                 forget_faults()
-            print(line, flush=True)
+            print(f"{line} | load {os.getloadavg()[0]:.0f}", flush=True)
     ratios = [seconds / statistics.median(usuals_s) for seconds in faulty_s]
     print("against the median usual run:", end=" ")
     print(f"median {statistics.median(ratios):.2f}x, worst {max(ratios):.2f}x, right: {right}")

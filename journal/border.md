@@ -54,7 +54,18 @@ On one machine with 32 cores, which other work kept overloaded.
 Between two sites in one process, a small message arrived 3.7 ms later than the link's one-way delay,
 2 ms of it for the ledger. It cost 35 bytes beyond its payload, its request included.
 
-## Known costs
+## The gateway's cost
 
-Copying a 35 MB message to another node holds the event loop for tens of milliseconds, because its
-bytes pass through MessagePack. Only the textbook method has such messages.
+`python benchmarks/gateway.py` sends a large job's pattern, 20 to 500 kB a message, with nothing to compute. The links were
+the limit already: 92 to 94% full in a 7 s run that includes the round trips, and 97% in a 16 s one. The profile is flat. On
+the event loop, 44% is Python, 15% hashing and TLS, and 14% copying and allocating. Old and new ran alternately three times,
+at a load of about 24 on 32 cores. Figures are medians, for each GB in and out.
+
+| build | six sites at 50 Mbit/s: CPU s (event loop) | the same, 20 kB messages | two sites, no limit: s for 400 MB each way |
+| --- | --- | --- | --- |
+| before | 10.5 (7.7) | 13.7 (11.1) | 9.05 |
+| leases that last half a second | 9.3 (7.0) | 13.1 (10.8) | 8.61 |
+| and batched reads, 1 MiB for each ledger write, spare copies as arrays | 9.4 (6.6) | 11.3 (8.9) | 6.64 |
+
+At six sites' full rate the loop is 40% busy, so twelve would come near its limit. The gateway writes 0.8 GB to its disk
+for each GB, and its memory grows by 125 to 160 MiB, of which 96 MiB is the cache.

@@ -67,6 +67,16 @@ def test_the_account_waits_for_every_site():
     assert ruling.account.wan_bytes == pytest.approx(3e6, rel=0.01)
 
 
+def test_the_account_puts_relayed_bytes_on_the_links_that_carried_them():
+    log, job = home_with_job()
+    log.run(Decide("j", Outcome("committed")))
+    relayed = {"a": {"b": 10**6, "b>c": 10**6}, "b": {}, "c": {"b": 10, "b>a": 10}}
+    reports = {site: report(Stage.ENDED, sent_bytes=sent) for site, sent in relayed.items()}
+    links = rule(job, reports).account.link_bytes
+    assert "c" not in links["a"] and "a" not in links["c"]
+    assert 10**6 < links["b"]["c"] < links["a"]["b"] < 1.01e6
+
+
 def test_reports_may_arrive_in_any_order():
     reports = [
         report(Stage.JOINED, sent_bytes={"a": 1}),

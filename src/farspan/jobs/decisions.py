@@ -1,10 +1,11 @@
 """What a job's home decides next, given its log and the sites' reports. No I/O and no clock."""
 
+from collections import Counter
 from collections.abc import Collection
 
 from msgspec.structs import replace
 
-from farspan.border.api import ends_of_hop
+from farspan.border.api import ends_of_hop, second_hop
 from farspan.errors import Refused
 from farspan.jobs import budget
 from farspan.jobs.api import Account
@@ -137,14 +138,17 @@ def _capacities(reports: dict[str, Report]) -> dict[str, Capacity]:
 
 def _account(job: Job, reports: dict[str, Report], now_us: int) -> Account:
     home = job.definition.home
-    links: dict[str, dict[str, int]] = {site: {} for site in sorted(reports)}
-    for site, report in reports.items():
-        for hop, size_bytes in report.sent_bytes.items():
+    paid = {site: Counter(report.sent_bytes) for site, report in sorted(reports.items())}
+    closing_bytes = CLOSING_BYTES + CLOSING_BYTES_PER_LINK * len(paid) ** 2
+    for site in paid.keys() - {home}:
+        for sender, receiver in ((home, site), (site, home)):
+            relay = next((r for r in paid if second_hop(r, receiver) in paid[sender]), None)
+            for hop in (relay, second_hop(relay, receiver)) if relay else (receiver,):
+                paid[sender][hop] += closing_bytes
+    links: dict[str, dict[str, int]] = {site: {} for site in paid}
+    for site, hops in paid.items():
+        for hop, size_bytes in hops.items():
             sender, receiver = ends_of_hop(site, hop)
             sent = links.setdefault(sender, {})
             sent[receiver] = sent.get(receiver, 0) + size_bytes
-    closing_bytes = CLOSING_BYTES + CLOSING_BYTES_PER_LINK * len(links) ** 2
-    for site in links.keys() - {home}:
-        for sender, receiver in ((home, site), (site, home)):
-            links[sender][receiver] = links[sender].get(receiver, 0) + closing_bytes
     return Account(max(0, now_us - job.submitted_us) / 1e6, links)
