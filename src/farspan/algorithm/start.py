@@ -16,7 +16,7 @@ from farspan.arrays import Array, reciprocal
 from farspan.codec import matrices
 from farspan.codec.exact import pack
 from farspan.codec.matrices import FULL_BITS, Rounded
-from farspan.dataflow.blocks import Block, Deferred, combine, inner, mixed
+from farspan.dataflow.blocks import Block, Deferred, combine, gram_rows, inner, mixed
 from farspan.dataflow.messages import Channel, Message, exchange, note, whole
 from farspan.dataflow.parts import Parts, total
 from farspan.dataflow.site import Address, Arrays
@@ -258,13 +258,11 @@ async def _merge(
     async def send_summary(strip: int) -> bytes:
         return await site.compute(encode_summary, strip, await summary.part(strip))
 
-    async def stack(strip: int) -> Deferred:
-        messages = await summaries.from_all(strip)
-        return lambda: np.hstack([code.decode(message, summary.width) for message in messages])
+    async def stack(strip: int) -> list[Deferred]:
+        return [partial(code.decode, m, summary.width) for m in await summaries.from_all(strip)]
 
     async def term(strip: int) -> Deferred:
-        make = await stack(strip)
-        return lambda: inner(a := make(), a)
+        return partial(gram_rows, [], await stack(strip), False)
 
     async def send_gram(_: int) -> bytes:
         return await site.compute(pack, *await gram.own())
@@ -289,8 +287,8 @@ async def _merge(
     rank, width = layout.merged_rank, layout.merged_rank + layout.scouts
     room = room + np.ldexp(len(site.sites) * np.sqrt(summary.width), exponent)  # its rounding
 
-    def encode_start(strip: int, make: Deferred) -> bytes:
-        a = combine([make], mix, "plain" if layout.exact_type else "int16")
+    def encode_start(strip: int, parts: list[Deferred]) -> bytes:
+        a = combine(parts, mix, "plain" if layout.exact_type else "int16")
         return code.encode(strip, a, errors.start * code.lengths(strip, a))
 
     async def send_start(strip: int) -> bytes:
