@@ -23,7 +23,7 @@ from farspan.inputs.generate import Recipe
 from farspan.jobs import weights as weights_module
 from farspan.jobs.api import JobRequest
 from farspan.jobs.cost import CostModel
-from farspan.jobs.planning import ENTRY_BYTES, parts_of, place
+from farspan.jobs.planning import CROWDED_ENTRY_BYTES, parts_of, place
 from farspan.jobs.protocol import Capacity, Link
 from farspan.node.arithmetic import peak_speed
 from farspan.runtime.estimate import Estimate
@@ -183,7 +183,7 @@ def write(weights):
 
 def project(weights):
     """Shards on a disk are read in each pass, and moved twice more while they are built."""
-    node_bytes = ENTRY_BYTES * TARGET.entries / sum(TARGET.nodes)
+    node_bytes = CROWDED_ENTRY_BYTES * TARGET.entries / sum(TARGET.nodes)
     models = [model_of(TARGET, weights, uplink) for uplink in (False, True)]
     for name, bytes_per_s in {"memory": np.inf, "5 GB/s disks": 5e9, "2 GB/s disks": 2e9}.items():
         pair, uplink = ((seconds(m) + (m.passes + 2) * node_bytes / bytes_per_s) for m in models)

@@ -29,9 +29,13 @@ class Rate:
     """A link's speed, from the arrival of frames that were sent back to back."""
 
     def __init__(self) -> None:
+        self.forget()
+        self.restart()
+
+    def forget(self) -> None:
+        """Measure `bytes_per_s` afresh."""
         self._bytes = 0.0
         self._seconds = 0.0
-        self.restart()
 
     def restart(self) -> None:
         """Forget the sustained speed, which was that of an earlier connection."""

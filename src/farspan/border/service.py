@@ -28,7 +28,7 @@ from farspan.border.responder import ServedMethod
 from farspan.border.segments import Segments
 from farspan.border.store import Store, hashed
 from farspan.border.tap import Tap
-from farspan.concurrency import Backoff, Wakeup
+from farspan.concurrency import Backoff, Wakeup, together
 from farspan.errors import BadInput, FarspanError, Unavailable
 from farspan.sitelog.host import Host
 from farspan.transport.api import Answer, Method, Request
@@ -37,6 +37,7 @@ CALL_TIMEOUT_S = 30.0
 WARM_TIMEOUT_S = 5.0
 LEADERLESS_S = 0.3  # after this long without a leader, a site that dials is told so
 PROBE_BYTES = 512 * 2**10
+PROBE_COUNTS, STILL_RISING = (1, 2, 4, 8), 1.2
 
 PROBE = Method[None, bytes]("border.probe", None, bytes)
 
@@ -183,11 +184,25 @@ class Border:
                     await gateway.links[site].measured()
 
     async def measure(self, job: str | None = None) -> None:
-        """Pull `PROBE_BYTES` from each site whose speed is unknown. Jobs measure it for free."""
+        """Pull `PROBE_BYTES` from each site whose speed is unknown. Jobs measure it for free.
+
+        A job only compares links. A dry run needs their true speed, which TCP's slow start hides,
+        so it doubles the probe for as long as the speed rises.
+        """
 
         async def probe(site: str) -> None:
+            before = 0.0
             with contextlib.suppress(FarspanError):
-                await self.call(site, PROBE, None, job=job, timeout_s=WARM_TIMEOUT_S)
+                for count in PROBE_COUNTS[: 1 if job else None]:
+                    rate = self._leading().links[site].rate
+                    rate.forget()
+                    await together(
+                        self.call(site, PROBE, None, job=job, timeout_s=WARM_TIMEOUT_S)
+                        for _ in range(count)
+                    )
+                    if (speed := rate.bytes_per_s or 0) < STILL_RISING * before:
+                        return
+                    before = speed
 
         unknown = [site for site, link in self.links().items() if not link.bytes_per_s]
         await asyncio.gather(*map(probe, filter(self._is_member, unknown)))

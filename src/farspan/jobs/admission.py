@@ -198,7 +198,8 @@ class Admission:
         capacities = dict(zip(sites, found, strict=True))
         await site.propose(Measured(capacities))
         precedent = self._precedent(request)
-        return predict(request, model.spec.k, columns, capacities, cap_bytes, precedent)
+        warm = request.warm and site.versions.latest(request.model) is not None
+        return predict(request, model.spec.k, columns, capacities, cap_bytes, precedent, warm)
 
     def _precedent(self, request: JobRequest) -> Precedent | None:
         """The model's latest version, if a job like this one made it."""

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from farspan.jobs.api import JobRequest, Plan, Prediction
 from farspan.jobs.cost import CostModel, Shares
 from farspan.jobs.protocol import Capacity
-from farspan.runtime.estimate import Estimate
+from farspan.runtime.estimate import Estimate, estimate
 
 MEASURE_ABOVE_BYTES = 150 * 10**6  # for each other site
 UNITS_PER_SITE = 8  # shares are dealt out in units
@@ -21,8 +21,8 @@ LEAST_GAIN = 0.03  # over equal shares, which do not rest on any measurement
 SLOW_SITE_RISK = 0.1  # a slow site also answers late, which the model does not count
 COMMIT_TRIPS = 2  # that no site's timeline shows
 
-ENTRY_BYTES = 16
-LIVE_BLOCKS = 6  # matrices of the block's width that a site keeps, for rows and for columns
+ENTRY_BYTES, CROWDED_ENTRY_BYTES = 10, 2.4  # of counts in thin rows, and binary from 0.2% fill
+ROW_BYTES, COLUMN_BYTES = 17, 5  # that a site keeps for each direction
 
 
 class Precedent(NamedTuple):
@@ -117,6 +117,13 @@ def worth_asking(request: JobRequest, k: int, columns: int, old: dict[str, Capac
     return model.network.longest_trip_s() < LEAST_GAIN * seconds
 
 
+def _scratch_bytes(site: Capacity, columns: int, width: int) -> int:
+    """Of one node, which also holds a whole step."""
+    entry_bytes = CROWDED_ENTRY_BYTES if 500 * site.entries > site.rows * columns else ENTRY_BYTES
+    dense_bytes = width * (ROW_BYTES * site.rows + COLUMN_BYTES * columns)
+    return int(entry_bytes * site.entries + dense_bytes) // site.nodes + width * columns
+
+
 def predict(
     request: JobRequest,
     k: int,
@@ -124,9 +131,12 @@ def predict(
     capacities: dict[str, Capacity],
     cap_bytes: int,
     precedent: Precedent | None = None,
+    warm: bool = False,
 ) -> Prediction:
-    """What a job would take if it were submitted now."""
-    expected = Estimate(precedent.bytes_at(columns), precedent.rounds) if precedent else None
+    """What a job would take if it were submitted now. It is `warm` if it starts from a parent."""
+    expected = estimate(columns, k, len(capacities), request.settings, warm)
+    if precedent:
+        expected = Estimate(precedent.bytes_at(columns), precedent.rounds)
     model = CostModel(capacities, columns, k, request.settings, expected)
     coordinator, shares = place(model, request.coordinator)
     waits_s = model.waits_s(coordinator, parts_of(shares))
@@ -134,11 +144,7 @@ def predict(
     if precedent:  # what the links do not explain, it spent working or waiting for a slower site
         whole_s = precedent.wall_s + COMMIT_TRIPS * model.network.longest_trip_s()
         compute_s = max(precedent.work_s, whole_s - waits_s)
-    needs = {
-        site: (ENTRY_BYTES * c.entries + LIVE_BLOCKS * 4 * model.width * (c.rows + columns))
-        // c.nodes
-        for site, c in capacities.items()
-    }
+    needs = {site: _scratch_bytes(c, columns, model.width) for site, c in capacities.items()}
     return Prediction(
         based_on_version=precedent.version if precedent else None,
         coordinator=coordinator,

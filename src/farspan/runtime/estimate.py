@@ -7,6 +7,7 @@ from farspan.specs import SolverSettings
 
 _BITS_PER_ROUND = {"fast": 3.5, "float32": 64.0, "textbook": 128.0}  # per value, up and down
 _TYPICAL_ROUNDS = {"fast": 3, "float32": 3, "textbook": 30}
+_WARM_ROUNDS, _WARM_EXCHANGES = 1, 1.25
 _MASKED_BYTES, _MOST_MASKED = 3, 32  # per value, up and down; and passes
 
 
@@ -17,11 +18,16 @@ class Estimate(Struct, frozen=True):
     rounds: int
 
 
-def estimate(columns: int, k: int, sites: int, settings: SolverSettings) -> Estimate:
+def estimate(
+    columns: int, k: int, sites: int, settings: SolverSettings, warm: bool = False
+) -> Estimate:
     """All links' bytes, without retries. Real data often takes a round more, flat spectra many."""
     width = min(columns, Layout(columns, k, settings).width)
     rounds = _TYPICAL_ROUNDS[settings.method] if settings.rounds is None else settings.rounds
-    large = columns * (6 + width * (rounds + 1) * _BITS_PER_ROUND[settings.method] / 8)
+    exchanges = rounds + 1.0  # the merged start is one too
+    if warm and settings.method != "textbook" and settings.rounds is None:
+        rounds, exchanges = _WARM_ROUNDS, _WARM_EXCHANGES
+    large = columns * (6 + width * exchanges * _BITS_PER_ROUND[settings.method] / 8)
     small = width * width * (10 * (rounds + 1) + 0.6 * sites * sites) + 30_000
     return Estimate(int((sites - 1) * (large + small)), rounds)
 
