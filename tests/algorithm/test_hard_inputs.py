@@ -28,6 +28,15 @@ def test_a_loose_loss_leaves_each_components_limits_as_they_are():
     assert passes(sites, fit(sites, 20, SolverSettings(loss=0.1)), loss=0.1)
 
 
+def test_unrounded_components_past_the_rank_have_no_variance():
+    random = np.random.default_rng(0)
+    x = random.integers(-3, 4, (400, 60)) @ random.integers(-3, 4, (60, 700))
+    sites = hard_inputs.deal(x.astype(np.float32), 3, random)
+    result = fit(sites, 80, SolverSettings(method="float32"))
+    assert passes(sites, result)
+    assert np.allclose(result.components @ result.components.T, np.eye(80), atol=1e-3)
+
+
 def test_a_flat_spectrum_gets_a_wider_block_and_takes_fewer_rounds(monkeypatch):
     recipe = Recipe(2400, 12_000, 300, "equal", sites=4, values="real", tastes=24)
     sites = [matrix(recipe, site) for site in range(recipe.sites)]

@@ -74,14 +74,14 @@ class Coordinator:
         now = ritz.spectrum(self._scatter, self._overlap, values, mix)
         floor = Floor(noise, self._columns, layout)
         fragile = not self._precise and self._fragile(now.values, mix)
-        evidence = self._search.evidence(
-            now, mix, 0 if fragile else stop.sought(now.values, layout)
-        )
+        sought = 0 if fragile else stop.sought(now.values, layout)
+        evidence = self._search.evidence(now, mix, sought)
         history = [*self._history, floor.removed_from(now)]
         verdict = stop.judge(history, self._room, layout, evidence)
         missed, unmet, wanted = floor.amend(verdict, [*self._history, now])
         remedy = None if self._history else floor.remedy(now)
         if fragile:
+            wanted = wanted & (bool(unmet) | (np.arange(layout.width) >= layout.m))
             self._precise, unmet = True, "the last round must be measured more precisely"
         if remedy == "averaging" or stops(len(self._history), unmet, layout, MOST_ROUNDS):
             last = final(now, mix[:, : layout.k], missed, self._columns)

@@ -26,7 +26,8 @@ from farspan.sums.strip_gram import StripGram
 _NEGLIGIBLE = 1e-12  # share of the largest eigenvalue
 _MOST_CANCELLING = 1e4  # in a whitening, beyond which its Gram matrix needs float64
 _MOST_CHANCE = 100  # a row's squared length over the weak eigenvalues, for coarse products
-_MERGE_BITS = 11
+_MERGE_BITS = {"fast": 11, "float32": 24, "textbook": FULL_BITS}
+_FLOAT32_NULL = 1e-3  # of the largest singular value
 _MERGE_PASSES = 8  # which leave the top k within 0.1% of an exact merge's
 _EASY_MERGE = 700  # a smaller Gram matrix is decomposed exactly within 0.1 s
 _EVEN_LENGTHS = 100  # float32 copes with summaries within this factor
@@ -246,7 +247,7 @@ async def _merge(
     may_widen = not (layout.inherited or layout.textbook or rows.columns.private_sites)
     layouts = layout, replace(layout, flat=may_widen)
     side, errors = len(site.sites) * summary.width, rounding(layout)
-    bits = FULL_BITS if layout.textbook else _MERGE_BITS
+    bits = _MERGE_BITS[layout.settings.method]
 
     def encode_summary(strip: int, make: Deferred) -> bytes:
         """Each vector is as exact as the weak ones, in absolute terms."""
@@ -329,6 +330,8 @@ def _merged_mix(gram: Array, each: int, layouts: tuple[Layout, Layout], bits: in
     even = lengths.max() < _EVEN_LENGTHS * lengths.min() and bits < FULL_BITS
     quick = even and len(gram) > max(_EASY_MERGE, 2 * wide)
     values, mix = (_top_axes if quick else principal_axes)(gram, wide)
+    if layouts[0].exact_type == "float32":  # with no rounding noise, these would repeat the others
+        mix *= values > _FLOAT32_NULL * values[0]
     spans = (slice(first, first + each) for first in range(0, len(gram), each))
     room = sum(max(np.linalg.eigvalsh(gram[span, span])[0], 0) for span in spans)
     if rank < wide == len(values):
