@@ -1,20 +1,55 @@
 #!/bin/sh
 # Loads one night's files at this site. Given a model, it also computes the next version.
 # Usage: nightly.sh DATASET FOLDER NIGHT [MODEL], with the night's files in FOLDER/NIGHT.
+# If the dataset has a window, NIGHT is a date, as in 2027-01-05. It is safe to run again.
 set -eu
 dataset=$1 folder=$2 night=$3 model=${4:-}
+files=$folder/$night
 
 # Exit code 75 alone means that another attempt may succeed.
 persist() {
-    for _ in 1 2 3 4 5; do
+    for pause in 2 10 30 60 60 60; do
         "$@" && return || code=$?
         [ "$code" -eq 75 ] || return "$code"
-        sleep 60
+        sleep "$pause"
     done
-    return 75
+    "$@"
 }
 
-persist farspan ingest "$dataset" "$folder/$night" --id "$night" --seal "$night"
-if [ -n "$model" ]; then
-    persist farspan job submit "$model" --id "$model-$night" --seal "$night" --deadline 6h --wait
+# Whether the night has no folder, or only a success marker in it. All else is for `ingest` to
+# judge: an empty file, a half-written export, a URL, or a FOLDER that cannot be entered.
+quiet() {
+    [ -d "$folder" ] && [ -x "$folder" ] || return 1
+    [ -e "$files" ] || [ -L "$files" ] || return 0
+    names=$(ls -A -- "$files") || return 1
+    ! printf %s "$names" | grep -qvxF -e _SUCCESS -e ._SUCCESS.crc
+}
+
+load() {
+    persist farspan ingest "$dataset" "$files" --id "$night" --seal "$night" \
+        ${day:+--day "$day"} --unknown-items "$1"
+}
+
+if quiet; then
+    echo "$files has no files, so this site takes part with the rows that it has" >&2
+    persist farspan rows seal "$dataset" "$night"
+else
+    declaration=$(persist farspan dataset show "$dataset" --json)
+    case $declaration in *'"window_days": '[0-9]*) day=$night ;; *) day= ;; esac
+    if [ -n "${UNKNOWN_ITEMS:-}" ]; then
+        load "$UNKNOWN_ITEMS"
+    else
+        # 77: this profile may not add items here. 2: an earlier run left them out.
+        load add || { code=$? && case $code in 77 | 2) load skip ;; *) exit "$code" ;; esac; }
+    fi
 fi
+[ -n "$model" ] || exit 0
+
+# An urgent erasure or a change of sites refuses the job that it meets, and asks for a new one.
+for job in "$model-$night" "$model-$night.2" "$model-$night.3" "$model-$night.4"; do
+    persist farspan job submit "$model" --id "$job" --seal "$night" --warm --deadline 6h --wait &&
+        exit || code=$?
+    [ "$code" -eq 3 ] || exit "$code"
+    case $(persist farspan job status "$job") in *"; submit a new "*) ;; *) exit 3 ;; esac
+done
+exit 3

@@ -220,6 +220,12 @@ def add_node(site: Site, folder: Folder = FOLDER) -> None:
 
 
 @sim.command()
+def add_site(folder: Folder = FOLDER) -> None:
+    """Start one more site. It joins once the others have restarted and run `farspan site add`."""
+    print(command(folder, "add_site"))
+
+
+@sim.command()
 def cut(site: Site, other: Other = None, one_way: OneWay = False, folder: Folder = FOLDER) -> None:
     """Hold all bytes between sites until they heal."""
     command(folder, "cut", site, other, one_way)

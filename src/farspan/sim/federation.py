@@ -23,6 +23,7 @@ from farspan.sim.overview import LinkView, NodeView, Overview
 from farspan.sim.processes import List, Nodes, Signal, Start, State, Throttle
 from farspan.sim.wan import SITE_NAMES, Pair, Wan
 from farspan.specs import MAX_SITES, Policy
+from farspan.transport.api import ANY_CLIENT
 
 READY_TIMEOUT_S = 180.0
 POLL_S = 0.02
@@ -216,15 +217,19 @@ class Federation:
         self.start(site, node)
         return node
 
-    def add_site(self, site: str, nodes: int = MIN_NODES) -> None:
+    def add_site(self, site: str | None = None, nodes: int = MIN_NODES) -> str:
         """Configure and start a site. The others must restart, and then consent, to take it in."""
         if site in self.sites:
             raise BadInput(f"there is already a site {site}")
         _check_count("sites", len(self.sites) + 1, 1, MAX_SITES)
         _check_count("nodes at a site", nodes, MIN_NODES, MAX_NODES)
+        site = site or next(name for name in SITE_NAMES if name not in self.sites)
         self.layout.add_site(site, [f"n{index}" for index in range(nodes)], self._settings)
         self.sites.append(site)
         self.start(site)
+        for role in ANY_CLIENT:
+            self.profile(site, role)
+        return site
 
     # Faults of disks and clocks
 

@@ -1,0 +1,50 @@
+"""examples/nightly.sh, as cron runs it. `python -m tests.scenarios.nights` is the long form."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.scenarios.nights import SCRIPT, Nights
+
+
+def test_eventful_nights_each_match_exact_pca_of_their_window(tmp_path):
+    with Nights(tmp_path, window_days=2).running("open", "none") as nights:
+        nights.night([])
+        nights.night(["quiet", "bot", "items", "cut"])
+        nights.night(["add", "retire", "erasure"])
+
+
+def test_the_script_goes_on_only_where_that_is_right(tmp_path):
+    with Nights(tmp_path, window_days=2).running("private", "none") as nights:
+        nights.night(["quiet", "bot", "items"])
+        nights.farspan("amsterdam", "dataset", "create", "plain", "--items", tmp_path / "items.txt")
+
+        def script(site, night, *model, dataset="plain", folder=tmp_path, **options):
+            return nights.run(site, SCRIPT, dataset, folder, night, *model, **options)
+
+        def export(night, name, text):
+            (tmp_path / night).mkdir()
+            (tmp_path / night / name).write_text(text)
+
+        # A failed export, or a mistyped folder, is not a quiet night.
+        export("failed", "plays.csv", "")
+        export("unfinished", "_temporary", "")
+        export("calm", "_SUCCESS", "")
+        script("boston", "failed", code=2)
+        script("boston", "unfinished", code=2)
+        script("boston", "elsewhere", folder=tmp_path / "mistyped", code=2)
+        script("boston", "calm", role="loader")
+
+        # A loader may not add items away from the owner. A rerun finds that the owner has.
+        export("new", "plays.csv", "user,item,count\nann,track 1,2\nann,bootleg,1\n")
+        assert "left out 1 entries" in script("boston", "new", role="loader")
+        assert "added 1 items" in script("amsterdam", "new", role="loader")
+        assert "not loaded twice" in script("boston", "new", role="loader")
+        held = json.loads(nights.farspan("boston", "dataset", "show", "plain", "--json"))
+        assert [seal["label"] for seal in held["seals"]] == ["calm", "new"]
+
+        # A job that a person cancelled stays cancelled.
+        with ThreadPoolExecutor() as pool:
+            waiting = pool.submit(script, "amsterdam", "idle", "taste", dataset="plays", code=3)
+            nights.until("taste-idle", [waiting], lambda status: status["waiting_for"])
+            nights.farspan("amsterdam", "job", "cancel", "taste-idle")
+            waiting.result()
