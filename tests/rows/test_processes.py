@@ -38,7 +38,7 @@ def command(profile, capsys, *words, code=0):
 def test_the_commands(site, tmp_path, capsys):
     run = partial(command, site.profile("a"), capsys)
     items = tmp_path / "items.txt"
-    items.write_bytes("\ufeff007\r\nNA\r\n".encode())
+    items.write_bytes("\ufeff007 \r\n  \r\nNA\r\n".encode())
     assert "2 columns (named items)" in run("dataset", "create", "d", "--items", items)
     items.write_text("NA\ncafé\n", "utf-8")
     run("dataset", "extend", "d", "--items", items)

@@ -44,7 +44,7 @@ def create(
     as_json: JsonOption = False,
 ) -> None:
     """Declare a dataset to all sites. This site becomes its owner."""
-    names = _lines(items) if items else None
+    names = _items(items) if items else None
     dataset = _client(profile).create_dataset(name, columns, names, window_days)
     if wait:
         JobsClient(connect(profile)).wait_dataset_declared(name)
