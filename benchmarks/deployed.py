@@ -66,7 +66,9 @@ def load(client, recipe, options):
 
 
 def run(client, recipe, options):
-    settings = SolverSettings(method=options.method, rounds=options.rounds)
+    settings = SolverSettings(
+        method=options.method, rounds=options.rounds, max_privacy_cost=options.max_privacy_cost
+    )
     start = (
         {"warm": True, "parent": options.parent or "latest"}
         if options.night
@@ -170,6 +172,7 @@ def main():
     parser.add_argument("-k", type=int, default=200)
     parser.add_argument("--method", default="fast")
     parser.add_argument("--rounds", type=int)
+    parser.add_argument("--max-privacy-cost", type=float)
     parser.add_argument("--site", type=int, default=0)
     parser.add_argument("--part", type=int, default=0)
     parser.add_argument("--parts", type=int, default=1)
