@@ -3,13 +3,18 @@
     python benchmarks/deployed.py declare PROFILE SHAPE            # at one site
     python benchmarks/deployed.py load PROFILE SHAPE --site I [--part P --parts N]
     python benchmarks/deployed.py run PROFILE SHAPE                # at the declaring site
-    python benchmarks/deployed.py check PROFILE SHAPE [--part P --parts N]
+    python benchmarks/deployed.py pick PROFILE SHAPE               # writes components.npy
+    python benchmarks/deployed.py multiply PROFILE SHAPE --site I [--part P --parts N]
+    python benchmarks/deployed.py check PROFILE SHAPE              # where `pick` ran
 
 SHAPE is --rows, --columns, --row-length, --popularity, --values, --planted, --sites and -k, the
 same in every command. With `--night N`, `load` replaces the Nth 2% of a site's rows, `run` starts
-from the latest version, and `check` knows of the replaced rows.
-`load` and `check` can be split among a site's machines. `check` shares no arithmetic with the
-product: it generates all sites' rows again and computes its components' residuals in float64.
+from the latest version, and `multiply` knows of the replaced rows. `load` and `multiply` can be
+split among a site's machines.
+
+The check shares no arithmetic with the product. `multiply` needs a copy of components.npy. It
+generates its rows again, multiplies in float64, and writes a small sums-I-P.npy. `check` needs
+all of those, and gives the picked components' exact variances and the lengths of their residuals.
 """
 
 import argparse
@@ -18,7 +23,7 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
-from queue import SimpleQueue
+from pathlib import Path
 
 import numba
 import numpy as np
@@ -31,6 +36,7 @@ from farspan.specs import ModelSpec, SolverSettings
 
 BATCH_ENTRIES = {"counts": 4_000_000, "real": 4_000_000, "binary": 12_000_000}
 NIGHTLY_SHARE = 0.02
+BUCKETS = 4096  # of a count sketch, which keeps a vector's length to about 1%
 
 
 def runs_of_rows(recipe, site, night, new_only=False):
@@ -99,62 +105,90 @@ def run(client, recipe, options):
     }
 
 
-@numba.njit(nogil=True)
-def add_products(indptr, indices, values, w, out):
-    """out += X' [X w, 1]."""
-    z = np.ones(out.shape[1])
-    for row in range(len(indptr) - 1):
-        z[:-1] = 0
-        for entry in range(indptr[row], indptr[row + 1]):
-            for j in range(w.shape[1]):
-                z[j] += np.float64(values[entry]) * w[indices[entry], j]
-        for entry in range(indptr[row], indptr[row + 1]):
-            for j in range(len(z)):
-                out[indices[entry], j] += values[entry] * z[j]
+def buckets_of(recipe):
+    """Each item's place in a count sketch. The upper half of the places stands for a minus sign."""
+    return np.random.default_rng(0).integers(2 * BUCKETS, size=recipe.columns, dtype=np.int16)
 
 
-def check(client, recipe, options):
+def signed(sums):
+    return sums[:BUCKETS] - sums[BUCKETS:]
+
+
+def pick(client, recipe, options):
     model = client.model(options.name, cache_bytes=0)
-    picked, planted = (
-        np.arange(options.k)[options.part :: options.parts],
-        planted_directions(recipe),
-    )
-    w, mean = np.empty((recipe.columns, len(picked)), np.float32), np.empty(recipe.columns)
-    planted, overlap = planted.tocsc(), np.zeros((recipe.planted, options.k))
+    picked = np.linspace(0, options.k - 1, min(options.components, options.k)).round().astype(int)
+    w = np.empty((recipe.columns, len(picked)), np.float32)
+    mean = np.empty(recipe.columns)
+    planted, overlap = planted_directions(recipe).tocsc(), np.zeros((recipe.planted, options.k))
     for start, block in model.blocks():
         span = slice(start, start + len(block.mean))
         w[span], mean[span] = block.components[:, picked], block.mean
         overlap += planted[:, span] @ block.components
+    buckets = buckets_of(recipe)
+    sketch = np.transpose([np.bincount(buckets, each, 2 * BUCKETS) for each in [*w.T, mean]])
+    np.save(options.folder / "components.npy", w)
+    claimed = {"picked": picked, "variance": model.explained_variance_[picked]}
+    np.savez(options.folder / "claimed.npz", sketch=signed(sketch), overlap=overlap, **claimed)
+    return {"components": picked.tolist()}
 
-    threads, sums = os.cpu_count(), SimpleQueue()
-    for _ in range(threads):
-        sums.put(np.zeros((recipe.columns, len(picked) + 1)))
 
-    def add(run):
-        rows, out = generated(recipe, run), sums.get()
-        add_products(rows.indptr, rows.indices, rows.data, w, out)
-        sums.put(out)
+@numba.njit(nogil=True)
+def products(indptr, indices, values, w, buckets):
+    """With z = [X w, 1]: X'z summed in buckets, and the sums of z and of its squares."""
+    z = np.ones(w.shape[1] + 1)
+    out, powers = np.zeros((2 * BUCKETS, len(z))), np.zeros((2, len(z)))
+    for row in range(len(indptr) - 1):
+        z[:-1] = 0
+        for entry in range(indptr[row], indptr[row + 1]):
+            value, loadings = np.float64(values[entry]), w[indices[entry]]
+            for j in range(len(loadings)):
+                z[j] += value * loadings[j]
+        for entry in range(indptr[row], indptr[row + 1]):
+            value, sums = np.float64(values[entry]), out[buckets[indices[entry]]]
+            for j in range(len(z)):
+                sums[j] += value * z[j]
+        powers[0] += z
+        powers[1] += z * z
+    return np.vstack((out[:BUCKETS] - out[BUCKETS:], powers))
 
-    with ThreadPoolExecutor(threads) as pool:
-        runs = (runs_of_rows(recipe, site, options.night) for site in range(recipe.sites))
-        list(pool.map(add, [run for own in runs for run in own]))
-    total = sum(sums.get() for _ in range(threads))
-    true_mean, w = total[:, -1] / recipe.rows, w.astype(np.float64)
-    product = (total[:, :-1] - np.outer(total[:, -1], true_mean @ w)) / (recipe.rows - 1)
-    variance = (w * product).sum(axis=0)
-    claimed = model.explained_variance_[picked]
-    cosines = np.minimum(np.linalg.norm(overlap, axis=1), 1)
+
+def multiply(client, recipe, options):
+    w, buckets = np.load(options.folder / "components.npy"), buckets_of(recipe)
+
+    def term(run):
+        rows = generated(recipe, run)
+        return products(rows.indptr, rows.indices, rows.data, w, buckets)
+
+    mine = runs_of_rows(recipe, options.site, options.night)[options.part :: options.parts]
+    with ThreadPoolExecutor(os.cpu_count()) as pool:
+        sums = sum(pool.map(term, mine), np.zeros((BUCKETS + 2, w.shape[1] + 1)))
+    np.save(options.folder / f"sums-{options.site}-{options.part}.npy", sums)
+    return {"rows": int(sums[-1, -1])}
+
+
+def check(client, recipe, options):
+    claimed = np.load(options.folder / "claimed.npz")
+    total = sum(np.load(path) for path in options.folder.glob("sums-*.npy"))
+    (sums, squares), rows = total[BUCKETS:, :-1], total[-1, -1]
+    if rows != recipe.rows:
+        raise SystemExit(f"the sums cover {rows:.0f} rows, and there are {recipe.rows}")
+    w, mean = claimed["sketch"][:, :-1], claimed["sketch"][:, -1]
+    true_mean = total[:BUCKETS, -1] / rows
+    product = (total[:BUCKETS, :-1] - np.outer(true_mean, sums)) / (rows - 1)
+    variance = (squares - sums**2 / rows) / (rows - 1)
+    cosines = np.minimum(np.linalg.norm(claimed["overlap"], axis=1), 1)
     return {
-        "components": picked.tolist(),
+        "components": claimed["picked"].tolist(),
+        "variances": variance.round(4).tolist(),
         "residuals": (np.linalg.norm(product - w * variance, axis=0) / variance).round(4).tolist(),
-        "variance_error": abs(claimed / variance - 1).max(),
-        "mean_error": (abs(mean - true_mean) / np.maximum(true_mean, 1e-300)).max(),
+        "variance_error": abs(claimed["variance"] / variance - 1).max(),
+        "mean_error": np.linalg.norm(mean - true_mean) / np.linalg.norm(true_mean),
         "planted_degrees": np.degrees(np.arccos(cosines)).max(initial=0),
     }
 
 
 def main():
-    commands = {command.__name__: command for command in (declare, load, run, check)}
+    commands = {each.__name__: each for each in (declare, load, run, pick, multiply, check)}
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("command", choices=commands)
     parser.add_argument("profile")
@@ -173,6 +207,8 @@ def main():
     parser.add_argument("--method", default="fast")
     parser.add_argument("--rounds", type=int)
     parser.add_argument("--max-privacy-cost", type=float)
+    parser.add_argument("--components", type=int, default=8, help="to check, first to last")
+    parser.add_argument("--folder", type=Path, default=Path(), help="for the check's files")
     parser.add_argument("--site", type=int, default=0)
     parser.add_argument("--part", type=int, default=0)
     parser.add_argument("--parts", type=int, default=1)
