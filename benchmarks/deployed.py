@@ -35,6 +35,7 @@ from farspan.rows.batch import Batch
 from farspan.specs import ModelSpec, SolverSettings
 
 BATCH_ENTRIES = {"counts": 4_000_000, "real": 4_000_000, "binary": 12_000_000}
+MOST_BATCH_ENTRIES = 16_000_000
 NIGHTLY_SHARE = 0.02
 BUCKETS = 4096  # of a count sketch, which keeps a vector's length to about 1%
 
@@ -62,8 +63,14 @@ def declare(client, recipe, options):
 
 def load(client, recipe, options):
     def put(run):
-        rows, keys = generated(recipe, run), np.arange(*run[1:]) % recipe.site_rows(options.site)
-        client.rows.put(options.name, f"rows{run[1]}", Batch.from_matrix(keys, rows))
+        site, start, stop = run
+        if client.rows.receipt(options.name, f"rows{start}"):
+            return 0
+        rows, keys = generated(recipe, run), np.arange(start, stop) % recipe.site_rows(site)
+        if rows.nnz > MOST_BATCH_ENTRIES and stop - start > 1:  # some rows are very long
+            middle = (start + stop) // 2
+            return put((site, middle, stop)) + put((site, start, middle))
+        client.rows.put(options.name, f"rows{start}", Batch.from_matrix(keys, rows))
         return rows.nnz
 
     with ThreadPoolExecutor(min(4, os.cpu_count())) as pool:
