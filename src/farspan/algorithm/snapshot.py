@@ -16,6 +16,7 @@ from farspan.algorithm.privacy.sizes import RowSizes, Survey
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array
 from farspan.codec.exact import pack
+from farspan.concurrency import both
 from farspan.dataflow.messages import Channel, Message, exchange, note
 from farspan.dataflow.parts import Parts, on_every_node
 from farspan.dataflow.site import Arrays, Site
@@ -28,6 +29,7 @@ from farspan.weighting import inverse_frequency, weigh
 _PLAIN_OCTAVES = 30  # values whose scale is within this many of 1 are stored as they are
 _AWAITED_BANDS = 64
 _BUILD_BYTES_PER_ENTRY = 24
+_LIGHTER_AS_ONES = 6  # such a shard has no values, and all that it adds to its indices is kept
 
 
 class Snapshot:
@@ -148,11 +150,19 @@ class Snapshot:
 
         async def make_tally(shard: int) -> Arrays:
             rows, factors = await read(shard)
-            if self._private and shard in own_sizes.missing():
-                await own_sizes.put(shard, await site.compute(RowSizes.of, *rows[1:], factors))
-            if weighted and shard in tiles.missing():
-                await tiles.put(shard, await site.compute(self._lay_out, *rows[1:]))
-            return await site.compute(tally, rows)
+            if rows.values.strides == (0,) and len(rows.indices):
+                tallies.lower_task_bytes(self._task_bytes(count) // _LIGHTER_AS_ONES)
+
+            async def measure() -> Arrays:
+                if self._private and shard in own_sizes.missing():
+                    await own_sizes.put(shard, await site.compute(RowSizes.of, *rows[1:], factors))
+                return await site.compute(tally, rows)
+
+            async def arrange() -> None:
+                if weighted and shard in tiles.missing():
+                    await tiles.put(shard, await site.compute(self._lay_out, *rows[1:]))
+
+            return (await both(measure(), arrange()))[0]
 
         async def make_tiles(shard: int) -> Arrays:
             return await site.compute(self._lay_out, *(await read(shard))[0][1:])
@@ -162,7 +172,8 @@ class Snapshot:
             site, f"sizes {name}", holders, make_sizes, self._task_bytes(count)
         )
         tiles = Parts(site, f"tiles {name}", holders, make_tiles, self._task_bytes(count))
-        return Parts(site, f"tallies {name}", holders, make_tally, self._task_bytes(count)), tiles
+        tallies = Parts(site, f"tallies {name}", holders, make_tally, self._task_bytes(count))
+        return tallies, tiles
 
     def _task_bytes(self, count: int) -> int:
         return _BUILD_BYTES_PER_ENTRY * self._source.size_bound[1] // count

@@ -26,9 +26,8 @@ class Parts:
         self._site = site
         self._name = name
         self._make = make
-        self._slots = asyncio.Semaphore(
-            len(holders) if task_bytes is None else site.fitting(task_bytes)
-        )
+        self._at_once = len(holders) if task_bytes is None else site.fitting(task_bytes)
+        self._slots = asyncio.Semaphore(self._at_once)
         site.define(name, self._here)
 
     async def __call__(self, unit: int) -> Arrays:
@@ -43,6 +42,12 @@ class Parts:
         return await site.shared.run(
             self._name, lambda: together(map(self._here, self.units)), False
         )
+
+    def lower_task_bytes(self, task_bytes: int) -> None:
+        """Make more parts at once, now that they have turned out to take less."""
+        while self._at_once < self._site.fitting(task_bytes):
+            self._at_once += 1
+            self._slots.release()
 
     def missing(self) -> list[int]:
         """This node's units that are not in its cache."""
