@@ -24,6 +24,8 @@ from farspan.sums.strips import StripCode
 
 _AWAITED_STRIPS = 64
 _VALUES_PER_CALL = 2**21  # of a product; a call costs about as much as that many
+_ROWS_ROUNDED_TOGETHER = 4096  # at least, where a shard has them
+_LARGEST_TERM = 4  # in entries; a coarser grid would magnify one row's effect on a product
 _HEADROOM_BITS = 4  # in a sum; an uncentred column is up to sqrt(OFF_CENTRE + 1) times as long
 
 
@@ -199,11 +201,18 @@ class Rows:
         return total(self.site, name, self._tiles.units, term)
 
     async def _sizes(self) -> Array:
-        """Powers of two just above each item's typical entry, and above its length: (2, D)."""
+        """Powers of two just above each item's typical term, and above its length: (2, D).
+
+        A term is what gets rounded: an entry, or in crowded shards the sum of several.
+        """
         columns = self.columns
+        at_once = min(self.count // len(self.shard_holders) + 1, _ROWS_ROUNDED_TOGETHER)
+        share = np.sqrt((1 << at_once.bit_length() - 1) / columns.rows)
 
         def of_strip(strip: int) -> Array:
-            sizes = np.array([columns.entry_size(strip), columns.length(strip)], np.float32)
+            entry, length = columns.entry_size(strip), columns.length(strip)
+            term = np.clip(length * share, entry, _LARGEST_TERM * entry)
+            sizes = np.array([term, length], np.float32)
             powers: Array = np.ldexp(np.sign(sizes), np.frexp(sizes)[1])
             return powers
 
