@@ -135,9 +135,10 @@ class Nights:
         self._set_clocks(day)
         if "retire" in events:
             self._retire_home()
-        if "cut" in events:  # between the home and the site that has tonight's new items first
-            self.farspan(None, "sim", "cut", self.sites[0], self.sites[-1])
         self._write_files(day, events)
+        if "cut" in events:  # the far end loads first, so its new items need a relay to the owner
+            self.farspan(None, "sim", "cut", self.sites[0], self.sites[-1])
+            self.script(self.sites[-1], day)
         if "erasure" in events:
             self._erase_during_job(day)
         else:

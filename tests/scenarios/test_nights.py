@@ -42,9 +42,18 @@ def test_the_script_goes_on_only_where_that_is_right(tmp_path):
         held = json.loads(nights.farspan("boston", "dataset", "show", "plain", "--json"))
         assert [seal["label"] for seal in held["seals"]] == ["calm", "new"]
 
-        # A job that a person cancelled stays cancelled.
+        # A job that a person cancels stays cancelled. One that a change of sites ends does not.
+        def waiting(night, code):
+            script("boston", night, dataset="plays")
+            home = pool.submit(script, "amsterdam", night, "taste", dataset="plays", code=code)
+            nights.until(f"taste-{night}", [home], lambda status: status["waiting_for"])
+            return home
+
         with ThreadPoolExecutor() as pool:
-            waiting = pool.submit(script, "amsterdam", "idle", "taste", dataset="plays", code=3)
-            nights.until("taste-idle", [waiting], lambda status: status["waiting_for"])
-            nights.farspan("amsterdam", "job", "cancel", "taste-idle")
-            waiting.result()
+            home = waiting("cancelled", code=3)
+            nights.farspan("amsterdam", "job", "cancel", "taste-cancelled")
+            home.result()
+            home = waiting("retired", code=0)
+            for site in ("amsterdam", "boston"):
+                nights.farspan(site, "site", "retire", "chennai")
+            assert "taste-retired.2: committed" in home.result()
