@@ -1,5 +1,7 @@
 # How far the guards go
 
+Release 0.1.0 had these. [Bounded rows and noise](privacy-noise.md) have replaced them.
+
 ## Problem
 
 A site's messages must not give away its rows, yet ordinary sparse data must pass at a small cost in

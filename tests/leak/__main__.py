@@ -106,8 +106,8 @@ class Trial:
         self.sought = self.joining if options.joining else seen
         epoch = parent.version // VERSIONS_PER_EPOCH if warm else 0
         present = joined or not options.joining
+        layers = 0, epoch, 0, 0 if options.joining else None
         for product in products:
-            layers = 0, epoch, 0, product.name, 0 if options.joining else None
             rows = self.rows[seen], self.rows[self.sought]
             stack = stack_of(product, *rows, present, self.last.mean, layers)
             self.collection.add(stack)

@@ -12,7 +12,7 @@ from scipy.linalg import cholesky, eigh, solve_triangular
 from farspan.algorithm.privacy.noise import FRESH, LAYERS
 from tests.leak.search import Evidence
 
-SEARCHED, MOST_COLUMNS = 640, 6000
+SEARCHED, KEPT, MOST_COLUMNS = 640, 1280, 3600
 STALE = 3.0  # rows that were there all along count as lasting noise of this level
 
 
@@ -81,12 +81,12 @@ class Collection:
     def add(self, stack):
         group = self._groups.setdefault(stack.layers, [])
         group.append(stack)
-        if sum(len(each.fresh) for each in group) > 3 * SEARCHED:
-            group[:] = [condensed(group, SEARCHED)]
+        if sum(len(each.fresh) for each in group) > MOST_COLUMNS:
+            group[:] = [condensed(group, KEPT)]
 
     def evidence(self, counts):
         groups = self._groups.values()
-        stacks = [condensed(group, MOST_COLUMNS // len(groups)) for group in groups]
+        stacks = [condensed(group, KEPT) for group in groups]
         best, items = condensed(stacks, SEARCHED), np.flatnonzero(counts > 0)
         covariance = best.scores.T.astype(float) @ best.scores / len(best.scores)
         counts = counts[items].astype(np.float32)

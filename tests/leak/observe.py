@@ -30,7 +30,6 @@ ITEM_KINDS = "moments", "mean", "summary", "start", "residual", "step", "masked"
 class Seen(NamedTuple):
     """`lines` is about C @ w * gains, for the scatter matrix C of some sites' capped rows."""
 
-    name: str
     w: np.ndarray
     gains: np.ndarray
     lines: np.ndarray
@@ -96,7 +95,7 @@ class Watcher:
         async def note():
             lines = await whole(forecast, strips) + await whole(sums._sent[count], strips)
             w = await whole(mixed(request.basis, request.expected), strips)
-            self.coded[request.round] = Seen("", w, None, lines, masked=False)
+            self.coded[request.round] = Seen(w, None, lines, masked=False)
 
         if site.name == site.sites[min(CODED_VICTIM, len(site.sites) - 1)]:
             site.spawn(note())
@@ -113,9 +112,7 @@ class Watcher:
             terms.masks.cover(strip, total) * terms.steps(strip)[:, None]
             for strip, total in sorted(totals.items())
         ]
-        return Seen(
-            f"{round} {gains is None}", w, gains, np.vstack(lines).astype(np.float32), masked=True
-        )
+        return Seen(w, gains, np.vstack(lines).astype(np.float32), masked=True)
 
 
 def spying(function, spy):

@@ -18,9 +18,9 @@ SITE = Noise(Key.for_rehearsal(0, "a"), 0, np.zeros(4))
 FOLD = np.linalg.qr(np.random.default_rng(0).normal(size=(noise.BUCKETS, WIDTH)))[0]
 
 
-def drawn(site, covered, mix=None, start=0, name="first"):
+def drawn(site, covered, mix=None, start=0):
     lines, table = np.zeros((ITEMS - start, WIDTH), np.float32), noise.table_of([FOLD], mix)
-    site.on_lines(lines, slice(start, ITEMS), name, site.fresh(covered), table, np.ones(WIDTH))
+    site.on_lines(lines, slice(start, ITEMS), site.fresh(covered), table, np.ones(WIDTH))
     return lines
 
 
@@ -39,9 +39,9 @@ def test_noise_is_white_and_nearly_normal():
 @pytest.mark.parametrize(
     ("other", "layers"),
     [
-        (SITE, [0, 1, 2, 3]),
-        (Noise(SITE.secret, 1, SITE.digest), [0, 2, 3]),
-        (Noise(SITE.secret, 0, np.ones(4)), [0, 1, 3]),
+        (SITE, [0, 1, 2]),
+        (Noise(SITE.secret, 1, SITE.digest), [0, 2]),
+        (Noise(SITE.secret, 0, np.ones(4)), [0, 1]),
         (Noise(Key.for_rehearsal(0, "b"), 0, SITE.digest), []),
     ],
 )
@@ -50,11 +50,6 @@ def test_two_products_share_just_the_layers_that_last(other, layers):
     turn = np.linalg.qr(FOLD[:WIDTH])[0]
     shared = np.mean(drawn(SITE, "one")[512:] @ turn * drawn(other, "two", turn, start=512))
     assert shared == pytest.approx(np.square(noise.LAYERS)[layers].sum(), abs=0.02)
-
-
-def test_two_passes_of_a_job_share_what_the_loop_expects():
-    shared = np.mean(drawn(SITE, "one") * drawn(SITE, "two", name="second"))
-    assert shared == pytest.approx(noise.LASTING**2, abs=0.02)
 
 
 def test_a_lone_row_does_not_show_in_the_moments():

@@ -134,6 +134,17 @@ def test_a_quiet_site_does_not_reuse_its_masks_or_noise_on_other_values():
     assert keys and all(first.payloads[a][-32:] != second.payloads[a][-32:] for a in keys)
 
 
+def test_a_warm_night_of_small_data_makes_one_pass_unless_the_rows_have_changed_much():
+    cold = night = fit(SMALL, 32, ANY_COST, policy="private")
+    for _ in range(3):
+        night = fit(SMALL, 32, ANY_COST, policy="private", parent=night, warm=True)
+        assert {a.round for a in night.mail.payloads if a.kind == "masked"} == {0}
+    assert assert_honest(SMALL, night).missed < assert_honest(SMALL, cold).missed + 0.03
+    other = generated(1500, 2000, 20, seed=1, shuffled=False)
+    moved = fit(other, 32, ANY_COST, policy="private", parent=night, warm=True)
+    assert assert_honest(other, moved).missed < assert_honest(SMALL, cold).missed + 0.05
+
+
 def test_a_large_job_is_refused_before_its_last_pass(monkeypatch):
     monkeypatch.setattr(Layout, "small", False)
     with pytest.raises(Refused, match=r"at least \d.*--max-privacy-cost 1, .*open"):

@@ -41,6 +41,8 @@ _MOST_PASSES = 24  # before averaging
 _PROGRESS = 0.9  # of the last pass's move, or of its share of noise
 _QUIET = 0.005  # a share of noise that a shift may raise
 _PRECISION = Precision("int8", 12)  # capped scores are far shorter than their bound
+# A warm job makes only one pass if its noise is this loud, and explains how far the parent moves.
+_LOUD, _USUAL_MOVE, _NUDGE = 0.05, 3, 0.25
 _SHIFT = 0.45  # of the last spare's value; taking it off doubles the rate on a flat spectrum
 
 
@@ -49,10 +51,11 @@ class Pass(NamedTuple):
 
     w: Block  # orthonormal, in the order of the values
     values: Array  # of the capped rows
-    noise_share: float  # of the first k directions, by their values
+    noise_share: float  # of the first k directions, by their values, if shrunk mildly
     moved: float  # the same share, of what lies outside the last W
     lines: Block | None = None  # the average product, turned as `w` is
-    fresh: Array | None = None  # the variance of its varying noise in each column
+    fresh: Array | None = None  # the variance of its fresh noise in each column
+    overlap: Array | None = None  # the last W's transpose times `w`
 
 
 async def iterate(
@@ -76,23 +79,28 @@ async def iterate(
             level = max(level, _level(now.noise_share, agreed.caps, level))
         cap = float(agreed.caps[level])
         product = _product(rows, guard, number, now.w, z, units, agreed, cap)
-        before, now = now, await _next(rows, number, now, product, units, cap, max(averaged, 1))
+        quiet = averaged > 0 and now.noise_share < layout.settings.loss / 4
+        last = averaged == enough or quiet if fixed is None else number + 1 == opening + fixed
+        nightly = number == 0 and layout.inherited > 0 and fixed is None
+        before, strength = now, shrink.MILD if last or nightly else shrink.STRICT
+        now = await _next(rows, number, now, product, units * cap, max(averaged, 1), strength)
         for block in [z, product, *spent]:
             block.drop()
         spent = [before.w, *filter(None, [before.lines])]
 
         if number + 1 >= opening:
             history.append(float(now.values[: layout.k].sum()))
+        if nightly and now.noise_share > _LOUD and now.moved < _USUAL_MOVE * now.noise_share:
+            now, last = _nudged(before.w, now, layout.k), True
+            history *= 2
+        if last:
+            break
         settled = number >= opening and _settled(before, now, layout.settings.loss)
-        settled |= bool(layout.inherited) and now.noise_share > _AFFORDABLE[1]
         if averaged or settled or number >= _MOST_PASSES:
             averaged += 1
         if averaged > 1:
             check(now.noise_share)
-        quiet = averaged > 1 and now.noise_share < layout.settings.loss / 4
-        if (averaged > enough or quiet) if fixed is None else len(history) > fixed:
-            break
-    w = mixed([now.w], np.eye(layout.m, layout.k))
+    w = mixed([now.w], np.eye(now.w.width, layout.k))
     residuals = [float(np.sqrt(max(now.moved, 0)))] * layout.k
     quality = Quality(missed_estimate=0.0, residuals=residuals, history=history)
     return Components(w, now.values[: layout.k], quality, _directions(rows, "result", w).scores)
@@ -102,6 +110,19 @@ def _settled(before: Pass, now: Pass, loss: float) -> bool:
     """Whether only noise still moves W, so that averaging should begin."""
     moving = loss / 4 < now.moved < _PROGRESS * before.moved
     return not moving and now.noise_share > _PROGRESS * before.noise_share
+
+
+def _nudged(first: Block, now: Pass, k: int) -> Pass:
+    """The parent, moved part of the way to what one pass made of it.
+
+    So the nights average each other's noise, and each shows little that the last did not.
+    """
+    assert now.overlap is not None
+    left, cosines, right = np.linalg.svd(now.overlap[:k, :k])
+    lengths = np.sqrt(1 - 2 * _NUDGE * (1 - _NUDGE) * (1 - cosines))
+    old, new = (1 - _NUDGE) * left / lengths @ left.T, _NUDGE * right.T / lengths @ left.T
+    spares = np.zeros((first.width - k, k))
+    return now._replace(w=mixed([first, now.w], np.vstack([old, spares, new, spares])))
 
 
 def _first(rows: Rows, source: Source) -> Block:
@@ -202,7 +223,7 @@ def _product(
         lines = make().astype(np.float32, copy=False)
         if table is not None:
             key = agreed.fresh.derive(cap)
-            guard.noise.on_lines(lines, rows.layout.span(strip), name, key, table, share)
+            guard.noise.on_lines(lines, rows.layout.span(strip), key, table, share)
         return lines
 
     async def noised(strip: int) -> Deferred:
@@ -224,13 +245,19 @@ def _product(
 
 
 async def _next(
-    rows: Rows, number: int, last: Pass, product: Block, units: Array, cap: float, averaged: int
+    rows: Rows,
+    number: int,
+    last: Pass,
+    product: Block,
+    units: Array,
+    averaged: int,
+    strength: shrink.Strength,
 ) -> Pass:
     """Average the product in, shrink it, and make it orthonormal, in its Ritz values' order."""
     site, m, k, part = rows.site, rows.layout.m, rows.layout.k, 1 / averaged
-    scales = (units * cap).astype(np.float32)
-    variances = np.square(units * cap * total_deviation(rows))
-    fresh = np.square(part * noise.VARYING) * variances
+    scales = units.astype(np.float32)
+    variances = np.square(units * total_deviation(rows))
+    fresh = np.square(part * noise.FRESH) * variances
     if averaged > 1:
         assert last.fresh is not None
         fresh += np.square(1 - part) * last.fresh
@@ -246,12 +273,12 @@ async def _next(
         old = await last.lines.part(strip) if last.lines and averaged > 1 else None
         return partial(blend, await product.part(strip), old)
 
-    def shrunk(w: Deferred, make: Deferred) -> tuple[Array, Array]:
-        gains = shrink.gains((a := make()) / deviations)
-        return a * gains - np.float32(shift) * w() if shift else a * gains, gains
+    def shrunk(w: Deferred, make: Deferred) -> Array:
+        a = make() * shrink.gains(make() / deviations, strength)
+        return a - np.float32(shift) * w() if shift else a
 
     def measure(w: Deferred, make: Deferred) -> Array:
-        a, gains = shrunk(w, make)
+        a, gains = shrunk(w, make), shrink.gains(make() / deviations)
         kept = np.square(gains).sum(axis=0, dtype=np.float64) * np.square(deviations, dtype="f8")
         return np.vstack([inner(w(), make()), inner(w(), a), inner(a, a, precise=True), kept])
 
@@ -260,7 +287,7 @@ async def _next(
 
     async def shrunk_part(strip: int) -> Deferred:
         w, make = await last.w.part(strip), await lines.part(strip)
-        return lambda: shrunk(w, make)[0]
+        return partial(shrunk, w, make)
 
     async def solve() -> bytes:
         return pack(*await site.compute(_solve, await sums(), k), compress=False)
@@ -268,18 +295,26 @@ async def _next(
     lines = cached(site, f"lines {number}", rows.split.holders, Block(m, average))
     sums = total(site, f"measures {number}", rows.own_strips, term)
     solved = await note(site, "pass", number, solve)
-    mix, turn, values, shares = solved.arrays(("f8", m, m), ("f8", m, m), ("f8", m), ("f8", 2))
+    overlap, mix, turn, values, shares = solved.arrays(
+        ("f8", m, m), ("f8", m, m), ("f8", m, m), ("f8", m), ("f8", 2)
+    )
     w = cached(
         site, f"directions {number}", rows.split.holders, mixed([Block(m, shrunk_part)], mix)
     )
     turned = mixed([lines], turn)._replace(drop=lines.drop)
     return Pass(
-        w, values + shift, float(shares[0]), float(shares[1]), turned, fresh @ np.square(turn)
+        w,
+        values + shift,
+        float(shares[0]),
+        float(shares[1]),
+        turned,
+        fresh @ np.square(turn),
+        overlap,
     )
 
 
-def _solve(sums: Array, k: int) -> tuple[Array, Array, Array, Array]:
-    """The shrunk lines' mix, the nearest rotation from the last W, the values and the shares."""
+def _solve(sums: Array, k: int) -> tuple[Array, ...]:
+    """The overlap, the mix of the shrunk lines, the nearest rotation, values and shares."""
     (ritz, along, gram), kept = np.split(sums[:-1], 3), sums[-1]
     axes = np.linalg.eigh(ritz + ritz.T)[1][:, ::-1]
     gram = axes.T @ gram @ axes
@@ -287,6 +322,7 @@ def _solve(sums: Array, k: int) -> tuple[Array, Array, Array, Array]:
     mix, values = axes @ np.linalg.inv(root).T, root.diagonal()
     left, _, right = np.linalg.svd(overlap := along @ mix)
     weights = values[:k] * reciprocal(np.array(values[:k].sum()))
-    share = (kept @ np.square(mix[:, :k])).clip(0, 1) @ weights
+    shares = kept @ np.square(mix[:, :k])
+    share = (shares / (1 + shares)) @ weights
     moved = (1 - np.square(overlap[:, :k]).sum(axis=0)).mean()
-    return mix, left @ right, values, np.array([share, moved])
+    return overlap, mix, left @ right, values, np.array([share, moved])

@@ -3,11 +3,9 @@
 Each draw is keyed by the site's secret and by the values that it covers. So a repeated job has the
 same bits and tells nothing new, and two different values never share their fresh noise.
 
-Fresh noise averages away over many jobs. So most of a product's noise is secret linear maps of its
-directions. One map is fixed for good. One is renewed every few versions, and one whenever the
-site's rows change, against the difference of two runs of nights. And each pass of a job has its
-own, which is the same in every job: a job can average it down, and yet every night follows nearly
-the same directions, and so shows little that is new.
+Fresh noise averages away over many jobs. So there are three more layers, each a secret linear map
+of the directions that a product is for. One is fixed for good. One is renewed every few versions,
+against the difference of two runs of nights. One is renewed whenever the site's rows change.
 """
 
 from collections.abc import Awaitable, Callable, Sequence
@@ -26,12 +24,9 @@ from farspan.keystream import Key, Label
 
 # Each layer's deviation on one value of a product, over the longest line that one row may add.
 # The leak search rebuilds rows at about a quarter of this: see journal/privacy-noise.md.
-FRESH, _OF_PASS = 0.3, 0.65
-_OF_JOB = 0.5, 0.3, 0.25  # fixed, slow and of the snapshot
-LAYERS = *_OF_JOB, _OF_PASS
-VARYING = float(np.sqrt(FRESH * FRESH + _OF_PASS * _OF_PASS))  # from pass to pass
-LASTING = float(np.sqrt(np.square(_OF_JOB).sum()))
-LEVEL = float(np.sqrt(VARYING * VARYING + LASTING * LASTING))
+FRESH, LAYERS = 0.75, (0.5, 0.3, 0.25)
+LASTING = float(np.sqrt(np.square(LAYERS).sum()))
+LEVEL = float(np.sqrt(FRESH * FRESH + LASTING * LASTING))
 VERSIONS_PER_EPOCH = 8
 
 COUNT_NOISE = 3.0  # in rows; sums and squares get as much, times a usual value or its square
@@ -66,7 +61,7 @@ class Noise:
         def draw(field: str) -> Array:
             keys = (layer.derive(field) for layer in self._layers)
             layers = sum(key.normal(items, first=span.start) for key in keys)
-            return np.asarray(layers * (COUNT_NOISE / np.sqrt(len(_OF_JOB))))
+            return np.asarray(layers * (COUNT_NOISE / np.sqrt(len(LAYERS))))
 
         count = np.rint(tally.entries + draw("count")).clip(1, rows)
         # Rounding hides the last bits, in which the noise's own grid would show.
@@ -96,18 +91,15 @@ class Noise:
 
         return total(site, f"fold of {name}", strips, term, limbs=1)
 
-    def on_lines(
-        self, lines: Array, span: slice, name: str, fresh: Key, table: Array, caps: Array
-    ) -> None:
-        """Add noise to a strip of the float32 product `name`. `caps` has each column's unit."""
+    def on_lines(self, lines: Array, span: slice, fresh: Key, table: Array, caps: Array) -> None:
+        """Add noise to a strip of a float32 product. `caps` has each column's unit."""
         rows, first = len(lines) + -len(lines) % RUN, span.start // 8
 
         def by_item(key: Key) -> Array:
             return key.integers((rows,), np.int16, first)
 
         draws = fresh.derive(span.start).integers((rows, len(caps)), np.int8)
-        layers = *self._layers, self.secret.derive("pass", name)
-        picks = np.array([by_item(layer.derive("picks")) for layer in layers])
+        picks = np.array([by_item(layer.derive("picks")) for layer in self._layers])
         signs = np.where(by_item(self.secret.derive("signs"))[: len(lines)] < 0, -1, 1)
         levels = np.array([FRESH / _BYTE_RMS, *LAYERS]) / np.sqrt(RUN)
         add_mixed(lines, draws, table, picks, levels, signs, caps)

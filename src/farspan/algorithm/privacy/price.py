@@ -27,6 +27,7 @@ from farspan.dataflow.parts import Parts, total
 from farspan.dataflow.site import Arrays
 
 _USUAL = 0.9  # the quantile of the rows whose parts these sums' noise covers
+_DOUBT = 6  # usual squared scores, for each site: three deviations of its noise on the values' sum
 _FOLDS = 128  # numbers that the probed residuals are folded into; their length is good to 6%
 # A residual is taken to lie this share of the way from eigenvalue k down to chance: after the main
 # loop, and after subspace iteration, which leaves more of the nearest directions.
@@ -43,6 +44,13 @@ class Price(NamedTuple):
     values: Array  # each component's sum of squares
     trace: float
     gain: float  # what exact PCA would add to the values
+    doubt: float  # by how much noise may have raised their sum
+
+    @property
+    def cost(self) -> float:
+        """The share of exact PCA's variance that is missed. With a few rows, that may be all."""
+        captured = float(self.values.sum()) - self.doubt
+        return self.gain / (captured + self.gain) if captured > 0 else float(self.doubt > 0)
 
 
 class Appraisal:
@@ -68,10 +76,10 @@ class Appraisal:
     async def price(self) -> Price:
         """The same at every site."""
         k = self._w.width
-        values, trace = np.split(await self._sum(0, k + 1, *self._variances()), [k])
-        (gain,) = await self._sum(1, 1, *self._gains(values, float(trace[0])))
+        values, (trace, doubt) = np.split(await self._sum(0, k + 2, *self._variances()), [k])
+        (gain,) = await self._sum(1, 1, *self._gains(values, float(trace)))
         self._z.drop()
-        return Price(values, float(trace[0]), float(gain))
+        return Price(values, float(trace), float(gain), float(doubt))
 
     def _factors(self, own: RowSizes) -> Array:
         factors: Array = own.factors * (self._weights(own) if self._weights else 1)
@@ -96,7 +104,7 @@ class Appraisal:
             return pack(await own())
 
         async def answer(_: int, messages: list[Message]) -> bytes:
-            length = 2 * self._w.width + 2 if round == 0 else _FOLDS + 2
+            length = 2 * self._w.width + 3 if round == 0 else _FOLDS + 2
             return pack(combine(np.array([m.arrays(("f8", length))[0] for m in messages])))
 
         split = whole(site, self._rows.coordinator)
@@ -104,7 +112,7 @@ class Appraisal:
         return (await answers.read(0)).arrays(("f8", size))[0]
 
     def _variances(self) -> tuple[Callable[[], Awaitable[Array]], Callable[[Array], Array]]:
-        """The scores' sums and squares, the rows' squares, and the noise in the mean."""
+        """The scores' sums and squares, the rows' squares, and the noise's levels."""
         rows, guard, k = self._rows, self._guard, self._w.width
 
         def term(own: RowSizes, z: Array) -> Array:
@@ -122,16 +130,19 @@ class Appraisal:
             usual = score * sizes.height(sizes.rung(shares.clip(1 / max(rows.count, 1))))
             units = np.r_[usual * np.sqrt(k), 2 * np.square(usual), length * length]
             in_mean = COUNT_NOISE * guard.survey.usual_amplitude * guard.private
-            return np.append(self._noised("variances", sums, units), in_mean * in_mean)
+            levels = [in_mean * in_mean, _DOUBT * score * score * guard.private]
+            return np.append(self._noised("variances", sums, units), levels)
 
         def combine(parts: Array) -> Array:
-            sums, columns = parts.sum(axis=0), rows.columns
+            sums, columns = parts[:, :-1].sum(axis=0), rows.columns
             shift = sums[:k] ** 2 / columns.rows * rows.layout.settings.centre
             values = (sums[k : 2 * k] - shift).clip(0)
             strips = range(rows.layout.strips)
             mean = sum(np.square(columns.centre(strip)).sum() for strip in strips) * columns.rows
             mean -= sums[-1] * rows.layout.columns / columns.rows * rows.layout.settings.centre
-            return np.append(values, max(sums[-2] - max(mean, 0), values.sum()))
+            return np.append(
+                values, [max(sums[-2] - max(mean, 0), values.sum()), parts[:, -1].sum()]
+            )
 
         summed = over_shards(rows.site, "variances", guard.sizes, self._z.part)(term)
         return own, combine

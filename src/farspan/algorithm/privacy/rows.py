@@ -119,7 +119,7 @@ class PrivateRows(Rows):
             lines, units = make(), own.unit * factors
             if own.unit:
                 lines, key = lines.astype(np.float32, copy=False), own.fresh.derive(factors)
-                guard.noise.on_lines(lines, self.layout.span(strip), name, key, drawn_from, units)
+                guard.noise.on_lines(lines, self.layout.span(strip), key, drawn_from, units)
             if own.unit and not masked:
                 lines *= shrink.line_gains(lines, noise.LEVEL * units)[:, None]
             return lines

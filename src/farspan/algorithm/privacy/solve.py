@@ -44,7 +44,7 @@ async def solve(rows: Rows, guard: Guard, job: Job, source: Source) -> Component
     w = cached(rows.site, "unsorted components", rows.split.holders, found.strips)
     price = await Appraisal(rows, guard, Directions(w, found.scores), weights).price()
     captured, quality = price.values.sum(), found.quality
-    cost = min(1.0, quality.privacy_cost + float(price.gain / (captured + price.gain or 1)))
+    cost = min(1.0, quality.privacy_cost + price.cost)
     if cost > limit:
         raise _refusal(f"about {cost:.2%}", limit, min(1, math.ceil(cost * 1000) / 1000))
     order = np.argsort(-price.values, kind="stable")
