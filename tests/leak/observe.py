@@ -89,7 +89,8 @@ class Watcher:
     def _on_coded_round(self, sums, request, finish):
         site, strips = sums._site, len(sums._split.owners)
         forecast = request.forecast._replace(known=request.forecast.known + request.expected)
-        forecast = sums._forecast(list(sums._sent), request.basis, forecast)
+        how = "int16" if request.rough else "plain"
+        forecast = sums._forecast(list(sums._sent), request.basis, forecast, how)
         count = len(sums._sent)
 
         async def note():

@@ -19,6 +19,7 @@ _LEAST_HEADROOM = 0.15
 _PROBE_ERROR = 1.5  # the probes may show the floor's square this much too high
 _PATIENCE, _MOST_ROUNDS = 8, 30
 _TINY = 1e-100
+_AVERAGING = 2  # under the floor, later rounds add about this many times the last gain
 _STALLED = 0.05  # of what is missed: a round's gain
 
 
@@ -68,8 +69,9 @@ class Floor:
             return verdict
         before, now = (each.values[: self._layout.k].sum() for each in history[-2:])
         gain, loss = 1 - before / (now or 1), self._layout.settings.loss
-        if not verdict.unmet and min(gain, self._share(history[-1])) > loss:
-            return verdict._replace(unmet="the variance is still rising")
+        if min(_AVERAGING * gain, self._share(history[-1])) > loss and len(history) <= _PATIENCE:
+            # Every direction's steps then average the noise down, whatever its own residual.
+            return Verdict(verdict.missed, "the variance is still rising", history[-1].values > 0)
         stalled = (missed := verdict.missed or 0) > loss and gain < _STALLED * missed
         if len(history) > (_PATIENCE if stalled else _MOST_ROUNDS):
             return verdict._replace(unmet=None)
