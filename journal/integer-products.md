@@ -90,3 +90,9 @@ The digests of all loops were the same with AVX-512, AVX2, a baseline x86 CPU, a
 
 Not built: exact sums for int16, which would save about a quarter, and real values rounded to 16-bit weights,
 which would run as counts do but lose the exactness of float32.
+
+## A GPU
+
+There is no GPU back end, because no GPU could be had to run one on. The arithmetic allows one: whether a slab is
+exact depends on the data alone, loadings add as integers in any order, and only a row's slabs of scores must be added
+in order. It would be a second `Device`.
