@@ -78,7 +78,6 @@ class Consultations:
         self._rows = rows
         self._decider = decider
         self._asked: list[tuple[Channel, Callable[[list[Message]], Decision]]] = []
-        self._decided = 0
         self._measurers = rows.split
         if rows.layout.columns < _SHARED_OVERLAP_COLUMNS:
             self._measurers = rows.split._replace(owners=[rows.coordinator] * rows.layout.strips)
@@ -117,12 +116,7 @@ class Consultations:
             return self._decider.decide(scatter_rows, overlap_rows, sum(float(s[3]) for s in sites))
 
         async def answer(_: int, __: list[Message]) -> bytes:
-            for grams, work in self._asked[
-                self._decided : round + 1
-            ]:  # more than one after a crash
-                decision = await site.compute(work, await grams.from_all(0))
-                self._decided += 1
-            return msgpack.encode(decision)
+            return await self._decision(round)
 
         scores = [block.scores for block in old], [block.scores for block in new]
         scatter = rows.reported_gram(f"scatter {round}", *scores, precise)
@@ -136,6 +130,17 @@ class Consultations:
         self._asked.append((grams, decide))
         with (await answers.read(0)).decoding() as payload:
             return _checked(msgpack.decode(payload, type=Decision), shape[1] - PROBES)
+
+    async def _decision(self, round: int) -> bytes:
+        """The decider takes each round once and in order, whichever lost answers are made again."""
+        site, (grams, decide) = self._rows.site, self._asked[round]
+
+        async def make() -> bytes:
+            if round:
+                await self._decision(round - 1)
+            return msgpack.encode(await site.compute(decide, await grams.from_all(0)))
+
+        return await site.shared.run(f"decision {round}", make)
 
 
 def _checked(decision: Decision, basis: int) -> Decision:

@@ -1,0 +1,84 @@
+"""In every loop, a job that resumes again and again sends the same messages, and ends."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+import scipy.sparse as sp
+
+from farspan.algorithm.job import Job
+from farspan.keystream import Key
+from farspan.sim.inprocess import _Source, fit
+from farspan.specs import ModelSpec, SolverSettings, Weighting
+from tests.algorithm.crashes import LostMessages, Storm
+from tests.privacy.test_price import generated, with_bots
+
+K = 8
+WIDE, MIDDLING = generated(3000, 2000, 60, sites=3), generated(20_000, 1500, 30, sites=3)
+FULL = [sp.hstack([x, 9 + x[:, :1].toarray()], "csr") for x in WIDE]
+CASES = {  # rows, policy, settings, and a kind of message that shows the intended loop
+    "open": (WIDE, "open", {}, "residual"),
+    "restarts": (WIDE, "open", {"rounds": 9, "loss": 1e-6}, "residual"),
+    "full column": (FULL, "open", {"method": "float32"}, "residual"),
+    "textbook": (WIDE, "open", {"method": "textbook", "rounds": 3}, "residual"),
+    "narrow": (generated(3000, 24, 5, sites=3), "open", {}, "scatter"),
+    "coded": (generated(40_000, 400, 20, sites=3), "private", {"rounds": 2}, "residual"),
+    "masked": (MIDDLING, "private", {"rounds": 2}, "masked"),
+    "averaged": (WIDE, "private", {}, "total"),
+    "mixed, with a bot": (with_bots(WIDE, 1, 40, 1e4), ["private", "open", "masked"], {}, "total"),
+}
+
+
+@cache
+def calm(case, warm, idf):
+    """The result without faults, and what a storm needs to repeat it."""
+    matrices, policy, settings, kind = CASES[case]
+    settings = SolverSettings(max_privacy_cost=1, **settings)
+    options = {"weighting": Weighting(idf=idf), "policy": policy}
+    parent = fit([x[:-50] for x in matrices], K, settings, **options) if warm else None
+    result = fit(matrices, K, settings, parent=parent, warm=warm, **options)
+    assert idf or kind in result.mail.bytes_by_kind()
+    sites = sorted({address.author for address in result.mail.payloads})
+    jobs = {
+        site: Job(
+            model=ModelSpec(name="model", dataset="rows", k=K, weighting=options["weighting"]),
+            settings=settings,
+            columns=matrices[0].shape[1],
+            policy=policy if isinstance(policy, str) else policy[place],
+            secret=Key.for_rehearsal(0, site),
+            coordinator=sites[0],
+            shares=[1] * len(sites),
+            has_parent=warm,
+            warm=warm,
+            parent_version=int(warm),
+        )
+        for place, site in enumerate(sites)
+    }
+    sources = {site: _Source(x, parent) for site, x in zip(sites, matrices, strict=True)}
+    (still := Storm(0, crashes=0, steps=1)).run(jobs, sources)
+    return result, jobs, sources, still.steps
+
+
+def endure(kind, case, warm, seed=0, idf=False, crashes=5):
+    """Returns the number of crashes."""
+    expected, jobs, sources, steps = calm(case, warm, idf)
+    storm = kind(f"{case} {warm} {seed}", crashes, steps // 2)
+    storm.payloads = dict(expected.mail.payloads)
+    for source in sources.values():
+        source.blocks.clear()
+    assert storm.run(jobs, sources) == [expected.solution] * len(jobs)
+    assert storm.crashes < crashes
+    for source in sources.values():
+        components = np.concatenate([block for _, (block, _) in sorted(source.blocks.items())])
+        assert components.T.tobytes() == expected.components.tobytes()
+    return crashes - storm.crashes
+
+
+@pytest.mark.parametrize(("place", "case"), list(enumerate(CASES)), ids=CASES)
+def test_a_job_that_resumes_has_the_same_bits(place, case):
+    endure(Storm, case, warm=place % 2 == 1, idf=place % 4 == 3)
+
+
+def test_the_coordinator_makes_several_lost_decisions_again_at_once():
+    """Its cache lets it run ahead of the first one."""
+    endure(LostMessages, "restarts", warm=True)
