@@ -7,6 +7,7 @@ from farspan.specs import SolverSettings
 
 SCOUTS = 4
 _PRODUCT_WIDTH = 32  # products cost as much as the next multiple of this
+_SCALE_BYTES = 4  # follow an item's int8 values, and are best in the same cache line
 _MOST_WIDENING = 128
 _STRIP_BYTES = 8 * 2**20
 _WIDEST_STRIP = 2**14  # that the kernels take
@@ -58,8 +59,10 @@ class Layout:
         """The directions that the rounds refine: k and some spares, fewer after a warm start."""
         spares = 0 if self.textbook else max(8, self.k // (8 if self.inherited else 4))
         spares += self.flat * min(self.k + spares + self.scouts, _MOST_WIDENING)
-        over = (self.k + spares + self.scouts) % _PRODUCT_WIDTH
-        return min(self.columns, self.k + spares - over * (over <= spares // 4))
+        width = self.k + spares + self.scouts
+        padded = width if self.flat else width + _SCALE_BYTES  # a flat job needs every spare
+        overs = padded % _PRODUCT_WIDTH, width % _PRODUCT_WIDTH, 0
+        return min(self.columns, self.k + spares - next(o for o in overs if o <= spares // 4))
 
     @property
     def scouts(self) -> int:

@@ -17,6 +17,7 @@ _VARIANCE_ERROR, _IN_SPAN, _SINE_SQUARED = 0.02, 1.1, 0.03  # the contract's lim
 _MARGIN = 2  # on an estimate, since the probes measure a square to about a quarter
 _MOST_TO_GAIN = 0.75 * _VARIANCE_ERROR  # for one component, by the gap's estimate
 _SHARES = 0.5, 1.2  # the least and most of the gap's estimate that the rate's may make it
+_STEADY = 0.01  # while more is missed, the rate is still slowing
 _FEW = 1.5  # with few components, the probes' errors do not average out
 _MOST_WEIGHT = 4  # of a component over the median one, so that none can drown the others
 _TAIL_RESIDUAL, _TAIL_ROUNDS = 0.045, 4  # with rare items weighted up: the median item is 10% off
@@ -99,7 +100,7 @@ def _missed(history: Sequence[Spectrum], gain: Array) -> float:
     even = np.minimum(values, _MOST_WEIGHT * np.median(values[values > 0]))
     by_gap = max(gain @ values / values.sum(), gain @ even / even.sum())
     left, by_rate = np.square(now.residuals[:k]) @ even, np.inf
-    for before in history[:-1]:
+    for before in history[:-1] if by_gap < _STEADY else ():
         if (was := np.square(before.residuals[:k]) @ even) > 2 * left:
             gained = (values - before.values[:k]) * reciprocal(values) @ even / even.sum()
             by_rate = _MARGIN * gained * left / (was - left)

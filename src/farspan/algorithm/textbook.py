@@ -21,6 +21,7 @@ from farspan.errors import Refused
 MOST_ROUNDS = 300
 _CAUTION = 4  # the residuals' recent rate is better than their later one
 _SLOWEST_RATE = 0.999
+_FEWEST_ROUNDS = 20  # for a direction that the start lacks to grow out of its traces
 _LEAST_OVERLAP = 0.04
 
 
@@ -92,7 +93,8 @@ class _Coordinator:
             gain = stop.to_gain(now.residuals, (1 - rate) / _CAUTION)
             missed, loss = float(gain.mean()), min(layout.settings.loss, stop.USUAL_LOSS)
             unmet = "" if missed < loss and gain.max() < 3 * loss else f"it misses {missed:.2g}"
-            if now.residuals[-1] > _settled(layout.k, len(self._residuals)):
+            rounds = len(self._residuals)
+            if rounds < _FEWEST_ROUNDS or now.residuals[-1] > _settled(layout.k, rounds):
                 unmet = f"another direction may yet overtake component {layout.k}"
         last = stops(len(self._residuals), unmet, layout, MOST_ROUNDS)
         self._residuals.append(now.residuals)
