@@ -17,8 +17,7 @@ from farspan.errors import BadInput, FarspanError
 from farspan.jobs.api import JobRequest
 from farspan.specs import ModelSpec
 
-ROWS, COLUMNS, ROW_LENGTH, K = 40_000, 12_000, 50, 32
-MAX_PRIVACY_COST = 0.05  # noise on so few rows costs more than a model accepts by default
+ROWS, COLUMNS, ROW_LENGTH, K = 80_000, 12_000, 50, 32
 
 app = typer.Typer()
 
@@ -53,7 +52,7 @@ def demo(
         matrices = [matrix(recipe, site) for site in range(recipe.sites)]
         inputs = read_inputs([[open_matrix(rows)] for rows in matrices], K, None, None)
         steps.show("generating", 1.0, words)
-        model = ModelSpec(name=NAME, dataset=NAME, k=K, max_privacy_cost=MAX_PRIVACY_COST)
+        model = ModelSpec(name=NAME, dataset=NAME, k=K)
         result = out or Path(scratch)
         manifest = fit_and_export(inputs, model, JobRequest(model=NAME), shape, None, result, steps)
         steps.show("checking", 0.0, words := "exact PCA of the pooled rows, which no site could do")
