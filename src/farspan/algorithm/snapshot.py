@@ -114,9 +114,11 @@ class Snapshot:
 
     async def weighted(self, shard: int, count: int) -> Shard:
         """A shard's matrix entries."""
-        return (await self._bounded(shard, count))[0]
+        return (await self._bounded(shard, count, self._most_amplitude))[0]
 
-    async def _bounded(self, shard: int, count: int) -> tuple[Shard, Array | None]:
+    async def _bounded(
+        self, shard: int, count: int, most: float | None
+    ) -> tuple[Shard, Array | None]:
         rows, weighting = await self._source.shard(shard, count), self._job.model.weighting
         try:
             values = await self._site.compute(weigh, *rows[1:], weighting, self.idf)
@@ -129,15 +131,17 @@ class Snapshot:
                 "or quarantine it"
             ) from error
         rows = rows._replace(values=values)
-        return await self._site.compute(sizes.bounded, rows, self._most_amplitude)
+        return await self._site.compute(sizes.bounded, rows, most)
 
     def _read(self, count: int, weighted: bool) -> tuple[Parts, Parts]:
         """Each shard's size and `moments.shard_part`, and its tiles. Making one makes both."""
-        site, layout, name = self._site, self._layout, f"{count} {weighted} {self._most_amplitude}"
+        site, layout = self._site, self._layout
+        most = self._most_amplitude  # as it is now, even for a part that is made again later
+        name = f"{count} {weighted} {most}"
 
         async def read(shard: int) -> tuple[Shard, Array | None]:
             if weighted:
-                return await self._bounded(shard, count)
+                return await self._bounded(shard, count, most)
             return await self._source.shard(shard, count), None
 
         async def make_sizes(shard: int) -> Arrays:

@@ -14,7 +14,7 @@ class Shared:
 
     def __init__(self) -> None:
         self._tasks: dict[Hashable, asyncio.Future[Any]] = {}
-        self.closed = False
+        self.closed_by: Exception | None = None
 
     async def run(self, key: Hashable, work: Callable[[], Awaitable[T]], keep: bool = True) -> T:
         """With `keep`, later callers get the same result. A failure is never kept."""
@@ -23,7 +23,9 @@ class Shared:
             if task.cancelled() or task.exception() or not keep:
                 self.forget(key)
 
-        if not self.closed:
+        if self.closed_by is None:
+            if not keep:
+                self.forget(key)  # its callback may be yet to run
             if key not in self._tasks:
                 self._tasks[key] = asyncio.ensure_future(work())
                 self._tasks[key].add_done_callback(settle)
@@ -31,16 +33,16 @@ class Shared:
                 await asyncio.wait([task])
             if not task.cancelled():
                 return cast(T, task.result())
-        raise Unavailable("the attempt that this task belongs to has ended")
+        raise self.closed_by or Unavailable("work that this task shares was cancelled")
 
     def forget(self, key: Hashable) -> None:
         """Let go of a finished result."""
         if key in self._tasks and self._tasks[key].done():
             del self._tasks[key]
 
-    def close(self) -> None:
-        """Stop all unfinished work, and take no more."""
-        self.closed = True
+    def close(self, cause: Exception) -> None:
+        """Stop all unfinished work, and take no more. Whoever asks gets the first cause."""
+        self.closed_by = self.closed_by or cause
         for task in self._tasks.values():
             task.cancel()
         self._tasks.clear()

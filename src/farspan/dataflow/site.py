@@ -65,7 +65,6 @@ class Site(ABC):
         self._makers: dict[str, Make] = {}
         self._defined: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
         self._background: list[asyncio.Task[None]] = []
-        self._cause: Exception = Unavailable(f"node {node} has left this attempt")
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def run(self, program: Awaitable[T]) -> T:
@@ -94,12 +93,12 @@ class Site(ABC):
 
     def close(self, cause: BaseException | None = None) -> None:
         """End the attempt at this node. Whoever asks it for more gets the cause, if it has one."""
-        if isinstance(cause, Exception) and not self.shared.closed:
-            self._cause = cause
+        if not isinstance(cause, Exception):
+            cause = Unavailable(f"node {self.node} has left this attempt")
         if not self._failure.done():
-            self._failure.set_exception(self._cause)
+            self._failure.set_exception(cause)
             self._failure.exception()  # the program may be over
-        self.shared.close()
+        self.shared.close(cause)
         for task in self._background:
             task.cancel()
         for event in self._defined.values():
@@ -113,10 +112,10 @@ class Site(ABC):
 
     async def answer(self, name: str, unit: int) -> Arrays:
         """Compute a unit here, once this node's program has come as far as its definition."""
-        if not self.shared.closed:
+        if self.shared.closed_by is None:
             await self._defined[name].wait()
-        if self.shared.closed:
-            raise self._cause
+        if self.shared.closed_by is not None:
+            raise self.shared.closed_by
         return await self._makers[name](unit)
 
     async def ask(self, node: str, name: str, unit: int) -> Arrays:
