@@ -48,7 +48,7 @@ class TooLarge(FarspanError):
 
 
 class Refused(FarspanError):
-    """A guard, the byte cap or the accuracy contract stops the job. A retry would end the same."""
+    """Privacy's cost, the byte cap or the accuracy contract stops the job, and any retry."""
 
     status = 422
     exit_code = 3

@@ -34,29 +34,17 @@ def weigh(
     weighted = np.empty(
         len(values), _weigh(indptr[:1], indices[:0], values[:0], weighting, idf).dtype
     )
-    for _, bounds, part in _chunks(indptr):
+    for bounds, part in _chunks(indptr):
         weighted[part] = _weigh(bounds, indices[part], values[part], weighting, idf)
     return weighted
 
 
-def scale_rows(
-    indptr: Array, indices: Array, values: Array, weighting: Weighting, idf: Array | None
-) -> tuple[Array, Array]:
-    """Under a row norm: the weighted values over their IDF, and which rows the norm changed."""
-    scaled, changed = np.empty(len(values)), np.zeros(len(indptr) - 1, bool)
-    for rows, bounds, part in _chunks(indptr):
-        plain = _transformed(values[part], weighting)
-        divisors = _divisors(bounds, _with_idf(plain, indices[part], idf), weighting)
-        scaled[part], changed[rows] = plain / np.repeat(divisors, np.diff(bounds)), divisors != 1
-    return scaled, changed
-
-
-def _chunks(indptr: Array) -> Iterator[tuple[slice, Array, slice]]:
+def _chunks(indptr: Array) -> Iterator[tuple[Array, slice]]:
     """Runs of rows, each with an indptr of its own and the place of its entries."""
     firsts = np.unique(np.searchsorted(indptr, np.arange(0, indptr[-1], _CHUNK_ENTRIES)))
     for first, stop in pairwise([*firsts, len(indptr) - 1]):
         bounds = indptr[first : stop + 1]
-        yield slice(first, stop), bounds - bounds[0], slice(bounds[0], bounds[-1])
+        yield bounds - bounds[0], slice(bounds[0], bounds[-1])
 
 
 def _weigh(

@@ -92,7 +92,7 @@ def test_only_offered_messages_of_listed_kinds_leave(tmp_path):
             assert not waiting.done() and list(c.waiting_for()) == ["a"]
             with pytest.raises(BadInput, match="may not leave"):
                 b.offer(name, "c")  # only its author passes a message on
-            local = MessageName("local", 0, 0, "a")
+            local = MessageName("size", 0, 0, "a")
             await a.put(local, b"stays")
             with pytest.raises(BadInput, match="may not leave"):
                 a.offer(local, "b")

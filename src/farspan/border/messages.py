@@ -21,7 +21,6 @@ CROSSING_KINDS = (  # a kind's position is its code on the wire, so only append
     "ritz",
     "scatter",
     "variance",
-    "result",
     "start",
     "caps",
     "bound",
@@ -30,7 +29,7 @@ CROSSING_KINDS = (  # a kind's position is its code on the wire, so only append
     "price",
 )
 LOCAL_KINDS = (  # these never leave their site
-    *("local", "policy", "leader", "size", "whitening", "signs"),
+    *("policy", "leader", "size", "whitening", "signs"),
     *("survey", "cap", "sizes", "pass"),
 )
 KINDS = (*CROSSING_KINDS, *LOCAL_KINDS)
