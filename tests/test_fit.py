@@ -120,6 +120,16 @@ def test_a_lost_node_changes_nothing(reference, files, tmp_path):
     assert same_bits(result(tmp_path), result(reference))
 
 
+def test_a_refusal_names_the_file_and_row_and_writes_nothing(files, matrices, tmp_path):
+    negative = matrices[1].tolil()
+    negative[17, 3] = -2
+    sp.save_npz(bad := tmp_path / "bad.npz", negative.tocsr())
+    out = tmp_path / "out"
+    done = farspan("fit", "-k", 5, "--out", out, "--wan", "none", "--values=log1p", files[0], bad)
+    assert done.returncode == 3 and not out.exists()
+    assert "has the key '17'" in done.stderr and f"boston holds {bad}" in done.stderr
+
+
 def test_a_dear_job_is_refused_and_the_way_on_repeats_its_bits(files, matrices, tmp_path):
     out, private = tmp_path / "out", ["--policy", "private", "--wan", "none", *files]
     done = farspan("fit", "-k", 5, "--out", out, *private)

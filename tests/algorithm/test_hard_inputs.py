@@ -3,7 +3,9 @@
 import numpy as np
 import pytest
 
+from farspan.algorithm import coordinator, textbook
 from farspan.algorithm.layout import Layout
+from farspan.errors import Refused
 from farspan.inputs.generate import Recipe, matrix
 from farspan.report.accuracy import check
 from farspan.sim.inprocess import fit
@@ -26,6 +28,17 @@ def test_each_family_meets_the_contract_cold_and_warm(seed):
 def test_a_loose_loss_leaves_each_components_limits_as_they_are():
     sites = hard_inputs.flat_noise(np.random.default_rng(0), 20, 3)
     assert passes(sites, fit(sites, 20, SolverSettings(loss=0.1)), loss=0.1)
+
+
+@pytest.mark.parametrize(("method", "module"), [("fast", coordinator), ("textbook", textbook)])
+def test_a_job_that_runs_out_of_rounds_is_refused_unless_they_are_fixed(
+    method, module, monkeypatch
+):
+    sites = hard_inputs.flat_noise(np.random.default_rng(0), 20, 3)
+    monkeypatch.setattr(module, "MOST_ROUNDS", 1)
+    with pytest.raises(Refused, match="missed its accuracy contract after 1 rounds"):
+        fit(sites, 20, SolverSettings(method=method))
+    assert fit(sites, 20, SolverSettings(method=method, rounds=2)).solution.rounds == 2
 
 
 def test_unrounded_components_past_the_rank_have_no_variance():

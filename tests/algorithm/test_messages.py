@@ -17,13 +17,14 @@ from farspan.specs import SolverSettings, Weighting
 from tests.engine.harness import split, tastes
 from tests.transport.test_fuzz import damaged
 
-JOBS = [(700, "fast"), (700, "float32"), (700, "textbook"), (20, "fast")]
+JOBS = [(700, "fast"), (700, "float32"), (700, "textbook"), (20, "fast"), (20, "fast", "masked")]
 WRONG = [lambda p: b"", lambda p: p[:-1], lambda p: p + b"\0", lambda p: pack(np.zeros(3))]
 
 
-def run(columns, method):
-    rows, settings = split(tastes(600, columns, groups=4)), SolverSettings(method=method, rounds=2)
-    return fit(rows, 3, settings, weighting=Weighting(idf=True))
+def run(columns, method, policy="open"):
+    rows = split(tastes(600, columns, groups=4))
+    settings = SolverSettings(method=method, rounds=2, max_privacy_cost=1)
+    return fit(rows, 3, settings, weighting=Weighting(idf=True), policy=policy)
 
 
 @cache
@@ -34,7 +35,7 @@ def crossings(job):
 
 def test_these_jobs_send_every_kind():
     kinds = {address.kind for job in JOBS for address in crossings(job)}
-    assert kinds >= set(CROSSING_KINDS[: CROSSING_KINDS.index("variance")]) | {"start"}
+    assert kinds == set(CROSSING_KINDS)
 
 
 @pytest.mark.parametrize("job", JOBS, ids=str)

@@ -94,7 +94,9 @@ def test_a_prediction_follows_the_links_and_spills_past_the_budget():
     assert slow.link_seconds == pytest.approx(10 * usual.link_seconds, rel=0.25)
     assert slow.compute_seconds == usual.compute_seconds
     large = predict(request, 200, 10**6, federation(entries=10**10), 10**12)
-    assert large.node_memory_bytes["a"] == 2**30 and large.node_spill_bytes["a"] > 5 * 10**9
+    entries_bytes = 2.4 * 10**10 / 3  # packed in both orders, on three nodes
+    assert large.node_memory_bytes["a"] == 2**30
+    assert entries_bytes < 2**30 + large.node_spill_bytes["a"] < 1.2 * entries_bytes
 
 
 def compute_s(capacities, precedent=None):

@@ -7,7 +7,7 @@ import pytest
 
 from farspan.client.connection import url
 from farspan.client.rows import RowsClient
-from farspan.errors import BadInput, Conflict, Forbidden, NotFound, TooLarge, Unavailable
+from farspan.errors import BadInput, Conflict, Forbidden, NotFound, Refused, TooLarge, Unavailable
 from farspan.rows.api import MAX_ITEMS, Receipt
 from farspan.rows.batch import Batch
 from tests.rows.support import (
@@ -147,6 +147,23 @@ def test_a_catalogue_grows_at_its_owner_and_reaches_other_sites(tmp_path):
                 with contextlib.suppress(BadInput, Conflict, Forbidden, TooLarge, Unavailable):
                     await other.adopt("a", bytes(changed))
             assert other.dataset("d") == owner.dataset("d")
+
+    asyncio.run(main())
+
+
+def test_the_previous_cut_is_that_of_the_last_job_that_committed(tmp_path):
+    async def main():
+        async with Cluster(tmp_path, quick_service()) as cluster:
+            rows = cluster.site.services["n0"]
+            await rows.catalogues.set_width("d", 3)
+            await rows.put("d", "first", ones(range(100)))
+            committed = await rows.cut("d", None, "committed")
+            with pytest.raises(Refused, match="no previous cut"):
+                await rows.keep_previous_cut("d", "early")
+            await rows.keep_cut("committed")
+            await rows.put("d", "second", ones(range(50), column=1))
+            assert await rows.cut("d", None, "refused") != committed
+            assert await rows.keep_previous_cut("d", "kept") == committed
 
     asyncio.run(main())
 
