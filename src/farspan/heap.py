@@ -5,7 +5,9 @@ the kernel, and touching fresh pages costs a virtual machine more than the arith
 """
 
 import ctypes
+import mmap
 import platform
+from pathlib import Path
 
 _M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8
 
@@ -23,3 +25,11 @@ def release_freed_memory() -> None:
     """Give the heap's free pages back to the kernel."""
     if _glibc:
         _glibc.malloc_trim(0)
+
+
+def release_above(limit_bytes: int) -> None:
+    """The same, if the process holds more than this, mapped files aside."""
+    if _glibc:
+        _, resident, mapped = map(int, Path("/proc/self/statm").read_text().split()[:3])
+        if (resident - mapped) * mmap.PAGESIZE > limit_bytes:
+            release_freed_memory()

@@ -3,15 +3,16 @@
 import asyncio
 import contextlib
 from collections.abc import Callable, Collection, Coroutine
-from typing import Any
+from typing import Any, NoReturn
 
 import msgspec
 
 from farspan.algorithm.job import Job
 from farspan.algorithm.solve import solve
 from farspan.border.exchange import Exchange
+from farspan.concurrency import first_of
 from farspan.errors import FarspanError, Refused, Unavailable
-from farspan.heap import release_freed_memory
+from farspan.heap import release_above, release_freed_memory
 from farspan.rows.service import RowService
 from farspan.runtime.attempts import Attempts, Result
 from farspan.runtime.calls import CALL, OPEN, Assignment, Call, Reply
@@ -27,6 +28,7 @@ from farspan.specs import Solution
 from farspan.versions.service import VersionService
 
 _SETTLE_S = 5.0
+_TRIM_EVERY_S, _TRIM_SHARE = 1.0, 0.95  # of the memory budget
 
 
 class Engine:
@@ -98,7 +100,13 @@ class Engine:
         if order.job in self._sites:
             self._sites[order.job].close()
         self._sites[order.job] = site
-        return site, lambda: site.run(solve(site, job, source))
+        return site, lambda: site.run(first_of(solve(site, job, source), self._trim_heap()))
+
+    async def _trim_heap(self) -> NoReturn:
+        """Large arrays leave gaps that later ones may not fit, and those count as memory too."""
+        while True:
+            await asyncio.sleep(_TRIM_EVERY_S)
+            await self._host.io(release_above, int(_TRIM_SHARE * self._host.config.memory_bytes))
 
     async def _open(self, assignment: Assignment) -> bool:
         self._scratch.check()
