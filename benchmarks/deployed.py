@@ -27,6 +27,7 @@ from pathlib import Path
 
 import numba
 import numpy as np
+import scipy.sparse as sp
 
 from farspan import Client
 from farspan.inputs.generate import Recipe, matrix, planted_directions
@@ -117,25 +118,23 @@ def buckets_of(recipe):
     return np.random.default_rng(0).integers(2 * BUCKETS, size=recipe.columns, dtype=np.int16)
 
 
-def signed(sums):
-    return sums[:BUCKETS] - sums[BUCKETS:]
-
-
 def pick(client, recipe, options):
     model = client.model(options.name, cache_bytes=0)
     picked = np.linspace(0, options.k - 1, min(options.components, options.k)).round().astype(int)
     w = np.empty((recipe.columns, len(picked)), np.float32)
-    mean = np.empty(recipe.columns)
+    buckets, sketch = buckets_of(recipe), np.zeros((BUCKETS, options.k + 1))
     planted, overlap = planted_directions(recipe).tocsc(), np.zeros((recipe.planted, options.k))
     for start, block in model.blocks():
         span = slice(start, start + len(block.mean))
-        w[span], mean[span] = block.components[:, picked], block.mean
+        w[span], own = block.components[:, picked], buckets[span]
+        signs = np.where(own < BUCKETS, np.float32(1), np.float32(-1))
+        fold = sp.csc_array((signs, own % BUCKETS, np.arange(len(own) + 1)), (BUCKETS, len(own)))
+        sketch[:, :-1] += fold @ block.components
+        sketch[:, -1] += fold @ block.mean
         overlap += planted[:, span] @ block.components
-    buckets = buckets_of(recipe)
-    sketch = np.transpose([np.bincount(buckets, each, 2 * BUCKETS) for each in [*w.T, mean]])
     np.save(options.folder / "components.npy", w)
     claimed = {"picked": picked, "variance": model.explained_variance_[picked]}
-    np.savez(options.folder / "claimed.npz", sketch=signed(sketch), overlap=overlap, **claimed)
+    np.savez(options.folder / "claimed.npz", sketch=sketch, overlap=overlap, **claimed)
     return {"components": picked.tolist()}
 
 
@@ -183,11 +182,15 @@ def check(client, recipe, options):
     true_mean = total[:BUCKETS, -1] / rows
     product = (total[:BUCKETS, :-1] - np.outer(true_mean, sums)) / (rows - 1)
     variance = (squares - sums**2 / rows) / (rows - 1)
+    residuals = product / variance - w[:, claimed["picked"]]
+    outside = residuals - w @ np.linalg.lstsq(w, residuals)[0]
+    outside /= np.sqrt(1 - w.shape[1] / BUCKETS)  # the part that chance puts in the sketched span
     cosines = np.minimum(np.linalg.norm(claimed["overlap"], axis=1), 1)
     return {
         "components": claimed["picked"].tolist(),
         "variances": variance.round(4).tolist(),
-        "residuals": (np.linalg.norm(product - w * variance, axis=0) / variance).round(4).tolist(),
+        "residuals": np.linalg.norm(residuals, axis=0).round(4).tolist(),
+        "outside_the_span": np.linalg.norm(outside, axis=0).round(4).tolist(),
         "variance_error": abs(claimed["variance"] / variance - 1).max(),
         "mean_error": np.linalg.norm(mean - true_mean) / np.linalg.norm(true_mean),
         "planted_degrees": np.degrees(np.arccos(cosines)).max(initial=0),
