@@ -29,7 +29,8 @@ from farspan.weighting import inverse_frequency, weigh
 _PLAIN_OCTAVES = 30  # values whose scale is within this many of 1 are stored as they are
 _AWAITED_BANDS = 64
 _BUILD_BYTES_PER_ENTRY = 24
-_LIGHTER_AS_ONES = 6  # such a shard has no values, and all that it adds to its indices is kept
+# A shard of ones takes 5 bytes an entry, and no other kind of task claims its half of the memory.
+_LIGHTER_AS_ONES = 9
 
 
 class Snapshot:
