@@ -80,5 +80,5 @@ times eigenvalue k. The inputs are small, with at most about 45,000 items.
 | `float32` | 1: false variance past the rank, since the merge's surplus directions repeated the others. They are now noise. | none |
 | `textbook` | 1: a buried direction, in round 3. It now takes 20 rounds at least. | 2 |
 
-Both now pass.
+Both now pass. So did the 824 cases from seed 200000 on, which ran after those fixes.
 

@@ -191,6 +191,8 @@ def case(seed: int, families=FAMILIES, most_k: int = 200) -> Case:
     sites = count(random, 2, 12 if random.random() < 0.4 else 4)
     loss = random.choice([1e-5, 1e-4, 1e-3, 1e-2, 0.1], p=[0.03, 0.05, 0.82, 0.07, 0.03])
     method = random.choice(["fast", "float32", "textbook"], p=[0.92, 0.06, 0.02])
+    if method == "textbook":  # one process keeps all messages of its hundreds of rounds
+        k = min(k, 40)
     settings = SolverSettings(method=str(method), loss=float(loss), seed=seed)
     night = str(random.choice(NIGHTS)) if seed % 2 else None
     name = family.path.stem if isinstance(family, SamplesOf) else family.__name__
