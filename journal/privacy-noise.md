@@ -40,7 +40,7 @@ We first had only the outer two. True costs:
 | Zipf, 400,000 x 80,000, k = 64 | 0.82% (longest tenth shortened) | 0.17% | not run |
 | Zipf, 100,000 x 20,000, k = 64 | 1.7% | 0.79% | 0.54% |
 | equal, 100,000 x 5,000, k = 16 | 4.2% | 0.59% | 3.1% |
-| the demo | 2.9% | 0.67% | 0.72% |
+| Zipf, 40,000 x 12,000, k = 32 | 2.9% | 0.67% | 0.72% |
 
 In the main loop, shortening the longest 1% of rows beat the longest 10%: 1.2% against 1.8% at k = 8.
 Narrow data and the textbook method take the averaging loop, so they need no noise of their own.
@@ -64,7 +64,7 @@ so of the rows of rare items. Solo rows over half rebuilt after 30 nights, at k 
 | --- | --- | --- | --- | --- |
 | fresh noise 0.7, lasting 0.63, six passes a warm night | 2 | 4 | 16 | not run |
 | most of the fresh noise made a lasting map for each pass, four passes | 0 | 8 | 12 | not run |
-| fresh noise 0.75, and strict shrinkage of every W that is multiplied again | 0 | 4 | 7 | not run |
+| fresh noise 0.75, and strict shrinkage of every W that is multiplied again | 0 | 4 | 7 | 28 |
 | and a warm night makes one pass, and moves the parent a quarter of the way | 0 | | 0 | |
 
 The second was a wrong guess. It steadied W, but the noise along what still varied fell by just as much. The last also
@@ -85,7 +85,7 @@ price is measured: true variances, probed residuals, and the heaviest rows outsi
 ## Not solved
 
 - Masked values take 16 bits. Narrower ones need a check for wrapping, and a second try.
-- Cold nights of small data still give a few rows away. Starting them from the parent would stop that, but a cold
+- Cold nights of small data still give rows away. Starting them from the parent would stop that, but a cold
   job's bits would then depend on its parent, and a repeat would differ.
 - The slow map is renewed by a warm job's parent. Cold nights that each change a few rows have no such layer.
 - The `masked` policy always takes the averaging loop, which is less exact on flat spectra: 1.4% against 0.1% of noise.

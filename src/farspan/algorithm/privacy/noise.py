@@ -23,7 +23,7 @@ from farspan.kernels.tally import Tally
 from farspan.keystream import Key, Label
 
 # Each layer's deviation on one value of a product, over the longest line that one row may add.
-# The leak search rebuilds rows at about a quarter of this: see journal/privacy-noise.md.
+# From one job, the leak search rebuilds rows at a fifth of this: see journal/privacy-noise.md.
 FRESH, LAYERS = 0.75, (0.5, 0.3, 0.25)
 LASTING = float(np.sqrt(np.square(LAYERS).sum()))
 LEVEL = float(np.sqrt(FRESH * FRESH + LASTING * LASTING))
