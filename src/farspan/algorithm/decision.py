@@ -7,9 +7,9 @@ from typing import Literal, NamedTuple, Protocol
 import numpy as np
 from msgspec import Struct, msgpack
 
+from farspan.algorithm.probes import plain_probes, random_directions
 from farspan.algorithm.ritz import PROBES, WEIGHTED_PROBES
 from farspan.algorithm.rows import Directions, Rows
-from farspan.algorithm.start import plain_probes, random_directions
 from farspan.arrays import Array
 from farspan.codec.exact import pack
 from farspan.codec.matrices import FULL_BITS, Rounded, forms, rounded_gram

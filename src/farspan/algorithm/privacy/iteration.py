@@ -12,12 +12,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from farspan.algorithm import start
 from farspan.algorithm.job import Source
+from farspan.algorithm.local_svd import local_passes
 from farspan.algorithm.privacy import noise, shrink, sizes
 from farspan.algorithm.privacy.agreement import Agreement, agree, grid, noise_share, total_deviation
 from farspan.algorithm.privacy.guard import Guard
 from farspan.algorithm.privacy.sizes import RowSizes, over_shards
+from farspan.algorithm.probes import random_bytes
 from farspan.algorithm.publish import Components
 from farspan.algorithm.rounding import EXACT, Precision
 from farspan.algorithm.rows import Directions, Rows
@@ -63,7 +64,7 @@ async def iterate(
 ) -> Components:
     """`check` gets the noise's share of W, once that has settled."""
     layout, fixed = rows.layout, rows.layout.settings.rounds
-    opening = 1 if layout.inherited else start.local_passes(rows) + 1
+    opening = 1 if layout.inherited else local_passes(rows) + 1
     enough = _AVERAGED_WARM if layout.inherited else _AVERAGED_COLD
     now = Pass(_first(rows, source), np.ones(layout.m), np.inf, 1.0)
     level, averaged, history, spent = 0, 0, list[float](), list[Block]()
@@ -133,7 +134,7 @@ def _first(rows: Rows, source: Source) -> Block:
     layout, columns = rows.layout, rows.columns
 
     def fill(strip: int, parent: Array | None) -> Array:
-        signs = start.random_bytes((layout.items(strip), layout.m), strip) >> 7 | 1
+        signs = random_bytes((layout.items(strip), layout.m), strip) >> 7 | 1
         w: Array = signs * (columns.length(strip) / np.sqrt(columns.trace or 1))[:, None]
         if parent is not None:
             w[:, : layout.k] = parent

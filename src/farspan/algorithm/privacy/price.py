@@ -16,9 +16,9 @@ from farspan.algorithm.privacy.floor import headroom
 from farspan.algorithm.privacy.guard import Guard
 from farspan.algorithm.privacy.noise import COUNT_NOISE
 from farspan.algorithm.privacy.sizes import RowSizes, over_shards
+from farspan.algorithm.probes import plain_probes, random_bytes, random_directions
 from farspan.algorithm.ritz import PLAIN_PROBES
 from farspan.algorithm.rows import Directions, Rows
-from farspan.algorithm.start import plain_probes, random_bytes, random_directions
 from farspan.arrays import Array, reciprocal
 from farspan.codec.exact import pack
 from farspan.dataflow.blocks import Deferred, cached, inner

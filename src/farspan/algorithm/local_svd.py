@@ -1,0 +1,137 @@
+"""Each site's truncated SVD of its own rows."""
+
+from functools import partial
+
+import numpy as np
+
+from farspan.algorithm.probes import random_directions
+from farspan.algorithm.rounding import COARSE, EXACT
+from farspan.algorithm.rows import Directions, Origin, Product, Rows
+from farspan.arrays import Array, reciprocal
+from farspan.codec import matrices
+from farspan.codec.exact import pack
+from farspan.dataflow.blocks import Block, Deferred, mixed
+from farspan.dataflow.messages import Message, note
+from farspan.dataflow.parts import Parts
+from farspan.dataflow.site import Address, Arrays
+
+_NEGLIGIBLE = 1e-12  # share of the largest eigenvalue
+_MOST_CANCELLING = 1e4  # in a whitening, beyond which its Gram matrix needs float64
+_MOST_CHANCE = 100  # a row's squared length over the weak eigenvalues, for coarse products
+_ITEMS_PER_DIRECTION, _GAIN_PER_PASS = 3000, 30  # that two passes cope with, and each further one
+_LOCAL_ERROR = 0.2
+
+
+def local_passes(rows: Rows) -> int:
+    """Passes over a site's rows that its truncated SVD makes.
+
+    A random start holds the less of the answer, the more items share the variance. A local pass
+    makes up for that at less cost than a round.
+    """
+    m = rows.layout.m
+    if rows.layout.textbook:
+        return 4
+    passes, covered, items = 2, _ITEMS_PER_DIRECTION * m, rows.columns.effective_count(m)
+    while covered < items:
+        passes, covered = passes + 1, covered * _GAIN_PER_PASS
+    return passes
+
+
+def principal_axes(gram: Array, count: int) -> tuple[Array, Array]:
+    """The top singular values of A, given A'A, and the mix that makes A's unit singular vectors.
+
+    Both are zero beyond A's rank.
+    """
+    squares, axes = np.linalg.eigh(gram)
+    squares, axes = squares[::-1][:count], axes[:, ::-1][:, :count]
+    values = np.sqrt(np.where(squares > _NEGLIGIBLE * abs(squares[0]), squares, 0))
+    return values, axes * reciprocal(values)
+
+
+async def local_svd(rows: Rows, known: list[Block]) -> tuple[Block, list[Block]]:
+    """Shifted subspace iteration on the site's own rows, outside the `known` scores.
+
+    Returns X'Z for orthonormal Z, a rotation of the right singular vectors times their values.
+    Also what can be dropped once that has been sent.
+    """
+    rank, last = rows.layout.summary_rank(len(rows.site.sites)), local_passes(rows) - 1
+    w, z = random_directions(rows, "local start", rank, key=0)
+    spent: list[Block] = []
+    for number in range(last + 1):
+        mix, smallest = await _whitening(rows, number, known, z)
+        for block in spent:
+            block.drop()
+        if not number:  # the middle of the eigenvalues that chance gives this site
+            level = smallest * (1 / max(rows.count, 1) + 1 / rows.columns.used_count)
+            level *= not rows.layout.textbook
+        coarse = rows.columns.trace / rows.columns.rows < _MOST_CHANCE * level
+        precision = COARSE if coarse else EXACT
+        white = mixed([*known, z], mix, precision.mixing)
+        origin = Origin([w], mix[-rank:]) if number == last else None
+        product = rows.loadings(f"local {number}", white, rows.count, precision, origin=origin)
+        spent = [z]
+        if number < last:
+            w, z = _iterate(rows, number, product, level)
+    return product.strips, [z, product.scores]
+
+
+async def _whitening(rows: Rows, number: int, known: list[Block], z: Block) -> tuple[Array, float]:
+    """The mix of [known, z] that is orthonormal and orthogonal to `known`.
+
+    Also the least variance within z's span.
+    """
+    blocks, old = [*known, z], sum(block.width for block in known)
+    quick, precise = (rows.gram(f"local gram {number} {p}", [], blocks, p) for p in (False, True))
+
+    def solve(gram: Array) -> tuple[Array, Array, bool]:
+        gram, rest = matrices.mirrored(gram), np.eye(len(gram))[:, old:]
+        if old:
+            axes = principal_axes(gram[:old, :old], old)[1]
+            rest[:old] = -axes @ (axes.T @ gram[:old, old:])
+        values, axes = principal_axes(rest.T @ gram @ rest, z.width)
+        terms = np.diag(gram) @ np.square(mix := rest @ axes)
+        return mix, np.square(values[-1:]), not values[-1] or terms.max() > _MOST_CANCELLING
+
+    async def make() -> bytes:
+        mix, smallest, cancels = await rows.site.compute(solve, await quick())
+        if cancels:
+            mix, smallest, _ = await rows.site.compute(solve, await precise())
+        return pack(mix, smallest, compress=False)
+
+    message = await note(rows.site, "whitening", number, make)
+    mix, (smallest,) = message.arrays(("f8", old + z.width, z.width), ("f8", 1))
+    return mix, float(smallest)
+
+
+def _iterate(rows: Rows, number: int, product: Product, level: float) -> Directions:
+    """The scores X (X'Z) - level Z, which amplify what stands above the level and no more."""
+    site, code, width = rows.site, rows.code, product.strips.width
+
+    def encode(strip: int, make: Deferred) -> Arrays:
+        a = make()
+        return [np.frombuffer(code.encode(strip, a, _LOCAL_ERROR * code.lengths(strip, a)), "u1")]
+
+    async def at_holder(strip: int) -> Arrays:
+        return await site.compute(encode, strip, await product.strips.part(strip))
+
+    async def decode(strip: int) -> Deferred:
+        (data,) = await coded(strip)
+        message = Message(Address("iterate", number, strip, site.name), data.tobytes())
+        return partial(code.decode, message, width)
+
+    def shift(scores: Deferred, earlier: Deferred) -> Array:
+        z = earlier()
+        z *= -level
+        z += scores()
+        return z
+
+    async def shifted(shard: int) -> Deferred:
+        return partial(shift, await plain.part(shard), await product.scores.part(shard))
+
+    def drop() -> None:
+        for cached in (coded, plain, product.scores):
+            cached.drop()
+
+    coded = Parts(site, f"iterate {number}", rows.split.holders, at_holder)
+    w, plain = rows.directions(f"iterate {number}", width, decode, reused=False)
+    return Directions(w, Block(width, shifted, drop))

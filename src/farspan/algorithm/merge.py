@@ -1,0 +1,173 @@
+"""Merges the sites' truncated SVDs through one Gram matrix."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+
+from farspan.algorithm.layout import Layout
+from farspan.algorithm.local_svd import principal_axes
+from farspan.algorithm.probes import random_bytes
+from farspan.algorithm.rounding import rounding
+from farspan.algorithm.rows import Directions, Rows
+from farspan.arrays import Array, reciprocal
+from farspan.codec import matrices
+from farspan.codec.exact import pack
+from farspan.codec.matrices import FULL_BITS, Rounded
+from farspan.dataflow.blocks import Block, Deferred, combine, gram_rows, inner
+from farspan.dataflow.messages import Channel, Message, exchange, whole
+from farspan.dataflow.parts import Parts, total
+from farspan.sums.strip_gram import StripGram
+
+_MERGE_BITS = {"fast": 11, "float32": 24, "textbook": FULL_BITS}
+_FLOAT32_NULL = 1e-3  # of the largest singular value
+_MERGE_PASSES = 8  # which leave the top k within 0.1% of an exact merge's
+_EASY_MERGE = 700  # a smaller Gram matrix is decomposed exactly within 0.1 s
+_EVEN_LENGTHS = 100  # float32 copes with summaries within this factor
+_FLAT, _FLAT_ROOM = 0.93, 2  # the last spare's eigenvalue and the room, over the kth, in the merge
+_TREND_NOISE = 2**-3  # keeps that scout alive when the mean stands still
+_BYTE_RMS = 74
+
+
+async def merge(
+    rows: Rows, summary: Block, old_means: Parts | None
+) -> tuple[Directions, Layout, float]:
+    """The top singular vectors of all sites' summaries side by side, and then the scouts."""
+    site, layout, code, split = rows.site, rows.layout, rows.code, rows.split
+    may_widen = not (layout.inherited or layout.textbook or rows.columns.private_sites)
+    layouts = layout, replace(layout, flat=may_widen)
+    side, errors = len(site.sites) * summary.width, rounding(layout)
+    bits = _MERGE_BITS[layout.settings.method]
+
+    def encode_summary(strip: int, make: Deferred) -> bytes:
+        """Each vector is as exact as the weak ones, in absolute terms."""
+        a = make()
+        size = code.lengths(strip, a)
+        weak = np.quantile(size[size > 0], 0.1, method="lower") if size.any() else 0
+        return code.encode(strip, a, errors.summary * np.minimum(size, weak))
+
+    async def send_summary(strip: int) -> bytes:
+        return await site.compute(encode_summary, strip, await summary.part(strip))
+
+    async def stack(strip: int) -> list[Deferred]:
+        return [partial(code.decode, m, summary.width) for m in await summaries.from_all(strip)]
+
+    async def term(strip: int) -> Deferred:
+        return partial(gram_rows, [], await stack(strip), False)
+
+    async def send_gram(_: int) -> bytes:
+        return await site.compute(pack, *await gram.own())
+
+    def solve(messages: list[Message]) -> bytes:
+        joint = gram.add_up([message.arrays(*gram.forms) for message in messages])
+        return _merged_mix(matrices.mirrored(joint), summary.width, layouts, bits)
+
+    summaries = Channel(site, "summary", 0, split)
+    summaries.send_to_owners(send_summary)
+    summaries.prefetch()
+    exponent = rows.columns.kth_spread_exponent() - bits - len(site.sites).bit_length()
+    gram = StripGram(site, "merge", split, term, (side, side), exponent)
+    kinds, coordinator = ("merge", "mix"), whole(site, rows.coordinator)
+    _, answer = exchange(
+        site, kinds, 0, coordinator, send_gram, lambda _, m: site.compute(solve, m)
+    )
+    ranks = range(layout.merged_rank, layouts[1].merged_rank + 1)
+    *packed, room = (await answer.read(0)).arrays(*matrices.forms(side, ranks), ("f8",))
+    mix = Rounded(*packed).value()
+    layout = layouts[mix.shape[1] > layout.merged_rank]
+    rank, width = layout.merged_rank, layout.merged_rank + layout.scouts
+    room = room + np.ldexp(len(site.sites) * np.sqrt(summary.width), exponent)  # its rounding
+
+    def encode_start(strip: int, parts: list[Deferred]) -> bytes:
+        a = combine(parts, mix, "plain" if layout.exact_type else "int16")
+        return code.encode(strip, a, errors.start * code.lengths(strip, a))
+
+    async def send_start(strip: int) -> bytes:
+        payload = await site.compute(encode_start, strip, await stack(strip))
+        summaries.drop([strip])
+        return payload
+
+    def fill(strip: int, message: Message, scout: Deferred | None) -> Array:
+        """Noise fills the scouts, and whatever the summaries' rank leaves empty."""
+        columns, scale = rows.columns, rows.columns.item_scale(strip)
+        a = np.empty((len(scale), width), rows.float_type)
+        a[:, :rank] = code.decode(message, rank)
+        size = 1 / (_BYTE_RMS * columns.item_scale_rms * np.sqrt(columns.used_count))
+        noise = random_bytes((len(a), int(blank.sum())), layout.settings.seed, 1, strip)
+        a[:, blank] = noise * (scale * size)[:, None]
+        if scout is not None:
+            a[:, -1] = scout() + _TREND_NOISE * a[:, -1]
+        return a
+
+    async def start(strip: int) -> Deferred:
+        return partial(fill, strip, await starts.read(strip), await trend(strip) if trend else None)
+
+    trend = _trend(rows, old_means) if old_means else None
+    blank = np.r_[~mix.any(axis=0), np.ones(layout.scouts, bool)]
+    starts = Channel(site, "start", 0, split)
+    starts.send_to_all(send_start, summaries)
+    return rows.directions("start", width, start), layout, float(room)
+
+
+def _merged_mix(gram: Array, each: int, layouts: tuple[Layout, Layout], bits: int) -> bytes:
+    """The mix that gives the stack's top unit singular vectors, and the room to bury a direction.
+
+    A direction that a summary lacks is weaker at that site than the summary's weakest. The
+    second layout is for a spectrum that is flat, and of which the summaries hold little.
+    """
+    rank, wide = (layout.merged_rank for layout in layouts)
+    lengths = np.sqrt(np.maximum(np.diag(gram), 0))
+    even = lengths.max() < _EVEN_LENGTHS * lengths.min() and bits < FULL_BITS
+    quick = even and len(gram) > max(_EASY_MERGE, 2 * wide)
+    values, mix = (_top_axes if quick else principal_axes)(gram, wide)
+    if layouts[0].exact_type == "float32":  # with no rounding noise, these would repeat the others
+        mix *= values > _FLOAT32_NULL * values[0]
+    spans = (slice(first, first + each) for first in range(0, len(gram), each))
+    room = sum(max(np.linalg.eigvalsh(gram[span, span])[0], 0) for span in spans)
+    if rank < wide == len(values):
+        kth, last = np.square(values[[layouts[0].k - 1, rank - 1]])
+        rank = wide if last > _FLAT * kth and room > _FLAT_ROOM * kth else rank
+    mix = np.pad(mix, ((0, 0), (0, wide - len(values))))[:, :rank]
+    rounded = matrices.rounded(mix, reciprocal(lengths), np.full(rank, 2.0**-bits))
+    return pack(*rounded, np.array(room, np.float64))
+
+
+def _top_axes(gram: Array, count: int) -> tuple[Array, Array]:
+    """About `principal_axes`, by subspace iteration in float32, in a third of the time.
+
+    All sites wait for the merge, and its weakest directions are only spares.
+    """
+    short = (gram / gram.trace()).astype(np.float32)
+    y = random_bytes((len(gram), count), 0).astype(np.float32)
+    for _ in range(_MERGE_PASSES):
+        y = combine([lambda: short], y)
+        y = combine([partial(np.asarray, y)], principal_axes(inner(y, y, True), count)[1])
+    y = y.astype(np.float64)
+    values, mix = principal_axes(y.T @ (gram @ y), count)
+    return values, y @ mix
+
+
+def _trend(rows: Rows, old_means: Parts) -> Callable[[int], Awaitable[Deferred]]:
+    """The direction of the mean's move since the parent version, where one scout starts.
+
+    A trend too thin to show at any one site still moves the federation's mean.
+    """
+    columns = rows.columns
+
+    def move(strip: int, old_mean: Array) -> Array:
+        span = rows.layout.span(strip)
+        scaled: Array = (columns.mean[span] - old_mean) * (columns.scale * np.sqrt(columns.rows))
+        scaled[~columns.used[span]] = 0
+        return scaled.clip(-1, 1)
+
+    async def term(strip: int) -> Deferred:
+        (old_mean,) = await old_means(strip)
+        return lambda: np.square(move(strip, old_mean)).sum(keepdims=True)
+
+    async def part(strip: int) -> Deferred:
+        (old_mean,), length = await old_means(strip), np.sqrt(await square())
+        return lambda: move(strip, old_mean) * reciprocal(length)
+
+    square = total(rows.site, "trend", rows.own_strips, term)
+    return part

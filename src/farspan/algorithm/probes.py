@@ -1,0 +1,39 @@
+"""Seeded random directions, which every node can make for itself."""
+
+from functools import partial
+
+import numpy as np
+
+from farspan.algorithm.ritz import PLAIN_PROBES
+from farspan.algorithm.rows import Directions, Rows
+from farspan.arrays import Array, reciprocal
+from farspan.kernels.products import Narrow
+
+
+def random_bytes(shape: tuple[int, int], *seed: int) -> Array:
+    """Seeded int8 noise."""
+    words = np.random.PCG64(seed).random_raw(-(-shape[0] * shape[1] // 8))
+    return words.view(np.int8)[: shape[0] * shape[1]].reshape(shape)
+
+
+def random_directions(
+    rows: Rows, name: str, width: int, key: int, weighted: bool = False
+) -> Directions:
+    """Seeded signs on the used items. `weighted` divides them by the items' scales."""
+    dtype = np.dtype(np.float64 if rows.layout.textbook else np.int8)
+
+    def make(strip: int) -> Narrow:
+        scale = rows.columns.item_scale(strip)
+        signs = random_bytes((len(scale), width), rows.layout.settings.seed, key, strip) >> 7 | 1
+        scale = reciprocal(scale) if weighted else np.sign(scale)
+        return Narrow(signs.astype(dtype, copy=False), scale)
+
+    async def part(strip: int) -> partial[Narrow]:
+        return partial(make, strip)
+
+    return rows.rounded_directions(name, width, dtype, part)
+
+
+def plain_probes(rows: Rows) -> Directions:
+    """Random directions, whose products with a vector show its length."""
+    return random_directions(rows, "plain probes", PLAIN_PROBES, key=2)
