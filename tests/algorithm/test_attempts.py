@@ -65,7 +65,10 @@ class Node(LocalSite):
             content = [np.asarray(array).tobytes() for array in arrays]
             same = self._machines.kept.setdefault((name, unit), content) == content
             assert same, name
-        return await super().keep(name, unit, arrays)
+        views = [np.asarray(array).view() for array in arrays]
+        for view in views:
+            view.flags.writeable = False  # as if spilled
+        return await super().keep(name, unit, views)
 
     async def store(self, address, payload):
         same = self._machines.payloads[address] == payload

@@ -56,11 +56,11 @@ class Engine:
         if ended := self._sites.keys() - set(jobs):
             for job in ended:
                 self._sites.pop(job).close()
-            self._host.spawn(self._clean_up(ended))
+            self._host.spawn(self._clean_up())
 
-    async def _clean_up(self, jobs: Collection[str]) -> None:
+    async def _clean_up(self) -> None:
         for _ in range(2):  # again, for what the jobs' last threads put there meanwhile
-            self._scratch.drop_where(lambda key: key.job in jobs)
+            self._scratch.drop_where(lambda key: key.job not in self._sites)
             await self._host.io(self._scratch.release)
             await asyncio.sleep(_SETTLE_S)
         if not self._sites:
