@@ -4,7 +4,9 @@ import argparse
 import sys
 import tempfile
 from pathlib import Path
+from typing import get_args
 
+from farspan.specs import Policy
 from tests.campaign.campaign import attend, describe, judge, simulate
 from tests.campaign.record import RECORD_FILE
 
@@ -24,6 +26,7 @@ def main() -> int:
     parser.add_argument("--nodes", type=int, default=3, help="at each simulated site")
     parser.add_argument("--disasters", type=int, help="restores, losses of two disks and wipes")
     parser.add_argument("--change-sites", action="store_true", help="add one, and retire one")
+    parser.add_argument("--policy", default="open", choices=get_args(Policy), help="if simulated")
     parser.add_argument("--seconds", type=float, default=600, help="until outside faults end")
     parser.add_argument("--clocks-move", action="store_true", help="outside faults set clocks")
     parser.add_argument("--record-only", action="store_true", help="to --judge it elsewhere")
@@ -46,6 +49,7 @@ def main() -> int:
             options.nodes,
             disasters,
             options.change_sites,
+            options.policy,
         )
     print(describe(folder), flush=True)
     if options.record_only:

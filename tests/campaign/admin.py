@@ -59,6 +59,7 @@ class Admin:
         workload, site = self._workload, self._site
         with self._record.during(Disaster(site=site, kind=kind)) as disaster:
             self._put(workload.next_batch(site))  # which no backup has
+            insist("its ledger", partial(workload.read_ledger, site))
             with workload.loaders_stopped(site):
                 before = self._answer_every_batch()
                 last_us = max(receipt.time_us for receipt in before.values())

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from farspan.sim.federation import Federation
+from farspan.specs import Policy
 from tests.campaign.data import key_prefix
 from tests.campaign.facts import Facts
 from tests.campaign.faults import Saboteur, fail_points
@@ -39,6 +40,7 @@ def simulate(
     nodes: int = 3,
     disasters: int = 0,
     change_sites: bool = False,
+    policy: Policy = "open",
 ) -> None:
     """Record a campaign on a simulated federation. One site has so little memory that it spills."""
     record = Record(folder)
@@ -48,7 +50,8 @@ def simulate(
         folder / "federation",
         names,
         nodes,
-        policy="open",
+        policy=policy,
+        rehearsal_seed=seed,
         threads=2,
         overrides=overrides,
         version_lease_s=LEASE_S,
@@ -57,9 +60,11 @@ def simulate(
         for candidate in candidates:
             configure(federation, candidate)
         profiles = [federation.profile(site) for site in federation.sites]
-        workload = Workload(
-            record, profiles, seed, True, lambda: sum(federation.link_bytes().values()), candidates
-        )
+
+        def count_link_bytes() -> int:
+            return sum(federation.link_bytes().values())
+
+        workload = Workload(record, profiles, seed, True, count_link_bytes, candidates, policy)
         saboteur = Saboteur(federation, workload, record)
         workload.while_a_node_lags(saboteur.follower_isolated(names[-1]))
         workload.while_cut_off(names[-1], saboteur.cut_off(names[-1]))
@@ -97,17 +102,19 @@ def describe(folder: Path) -> str:
     unanswered = {(put.site, put.life, put.number) for put in puts} - answered
     landed = sum(number in facts.receipts[site, life] for site, life, number in unanswered)
     capped = [
-        (wave.link_bytes or status.wan_bytes or 0) / status.cap_bytes
+        (facts.job_bytes(wave) or status.wan_bytes or 0) / status.cap_bytes
         for wave in record.of(Wave)
         if (status := endings.get(wave.jobs[0])) and status.request.cap_bytes
     ]
     warm = sum(bool(c.manifest.warm and c.manifest.parent) for c in facts.versions.values())
+    resent = sum(len(lines) > len({c.peer for c in lines}) for lines in facts.messages.values())
     lines = [
         f"{(puts[-1].end_s - puts[0].start_s) / 60:.1f} minutes at {len(facts.setup.sites)} sites",
         f"batches: {len(answered)} acknowledged, {len(unanswered)} not, of which {landed} saved",
         f"jobs: {_tally(status.state for status in endings.values())}",
         f"versions: {len(facts.versions)}, of which {warm} warm",
         f"tight caps: {len(capped)} jobs, which used at most {max(capped, default=0):.1%}",
+        f"messages: {len(facts.messages)}, of which {resent} left again",
         f"reads: {_tally(e.error or 'answered' for e in [*record.of(Open), *record.of(Read)])}",
     ]
     for site in facts.setup.sites:

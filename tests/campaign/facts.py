@@ -7,6 +7,7 @@ from itertools import takewhile
 
 from scipy import sparse
 
+from farspan.border.api import Crossing
 from farspan.jobs.api import JobStatus
 from farspan.rows.api import Receipt
 from farspan.versions.api import Manifest
@@ -16,11 +17,14 @@ from tests.campaign.record import (
     Change,
     Content,
     Disaster,
+    Fault,
+    Ledger,
     Poll,
     Put,
     Recall,
     Record,
     Submit,
+    Wave,
 )
 
 Life = tuple[str, int]
@@ -126,6 +130,37 @@ class Facts:
         for content in self.record.of(Content):
             found.setdefault((content.manifest.model.name, content.manifest.version), content)
         return dict(sorted(found.items()))
+
+    @cached_property
+    def sent(self) -> list[tuple[str, Crossing]]:
+        """Each line of a ledger about what left, with its site."""
+        return [(read.site, line) for read in self.record.of(Ledger) for line in read.lines]
+
+    @cached_property
+    def messages(self) -> dict[tuple, list[Crossing]]:
+        """Each time that a message left its author, by (job, author, kind, round, part)."""
+        found = defaultdict(list)
+        for site, line in self.sent:
+            if line.round is not None and line.sha256:
+                found[line.job, site, line.kind, line.round, line.part].append(line)
+        return found
+
+    def job_bytes(self, wave: Wave) -> int:
+        """What the links carried in a wave, less any versions copied to a mended or added site."""
+        if not wave.link_bytes or not self.disturbed(wave.start_s, wave.end_s):
+            return wave.link_bytes or 0
+        steps_s = defaultdict(lambda: {0.0})
+        for fault in self.record.of(Fault):
+            during = fault.start_s < wave.end_s and wave.start_s < fault.end_s
+            if fault.kind == "skew clock" and during:
+                steps_s[fault.site].add(float(fault.detail))
+
+        def in_wave(site: str, line: Crossing) -> bool:
+            time_s = line.time_us / 1e6 - self.setup.wall_offset_s
+            return any(wave.start_s < time_s - step_s < wave.end_s for step_s in steps_s[site])
+
+        outside = ((site, line) for site, line in self.sent if not line.job and line.sha256)
+        return wave.link_bytes - sum(line.bytes for site, line in outside if in_wave(site, line))
 
     def snapshot(self, manifest: Manifest) -> dict[str, Rows]:
         """The rows that the manifest's cuts stand for."""

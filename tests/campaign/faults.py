@@ -22,7 +22,7 @@ from farspan.node.status_api import SiteStatus
 from farspan.sim.federation import Federation
 from tests.campaign.admin import Admin, insist
 from tests.campaign.record import Fault, LoopError, Record
-from tests.campaign.workload import Workload, unmended
+from tests.campaign.workload import LARGEST_STEP_S, Workload, unmended
 
 LANES = 2  # that draw from `WEIGHTS`; one more at each site sets traps
 WEIGHTS = {
@@ -202,7 +202,7 @@ class Saboteur:
         self, kind: str, site: str, node: str, chance: random.Random
     ) -> AbstractContextManager[None]:
         federation, at = self._federation, (site, node)
-        offset_s = chance.choice([-1, 1]) * chance.choice([0.5, 5.0, 60.0, 600.0])
+        offset_s = chance.choice([-1, 1]) * chance.choice([0.5, 5.0, 60.0, LARGEST_STEP_S])
 
         def start_again() -> None:
             federation.restart(*at)
@@ -261,6 +261,7 @@ class Saboteur:
     def _retire(self, site: str, chance: random.Random) -> None:
         """The site is down until the others have agreed, and then comes back as a stranger."""
         heir = chance.choice([each for each in self._workload.members if each != site])
+        insist("its ledger", lambda: self._workload.read_ledger(site))
         with self._holding_all(site):
             self._federation.kill(site)
             time.sleep(LONGEST_HOLD_S * chance.random())

@@ -13,9 +13,10 @@ import msgspec
 import numpy as np
 from msgspec import Struct, field
 
+from farspan.border.api import Crossing
 from farspan.jobs.api import JobRequest, JobStatus, SiteChange
 from farspan.rows.api import Receipt
-from farspan.specs import ModelSpec
+from farspan.specs import ModelSpec, Policy
 from farspan.versions.api import Manifest
 
 RECORD_FILE = "record.jsonl"
@@ -39,6 +40,8 @@ class Setup(Event, kw_only=True):
     models: list[ModelSpec]
     candidates: list[str] = []  # those of the sites that are not members at first
     steady_clocks: bool  # no clock moves but by a `Fault` in this record
+    policy: Policy = "open"
+    wall_offset_s: float = 0.0  # the wall clock less the campaign's own
 
 
 class Put(Event, kw_only=True):
@@ -159,6 +162,12 @@ class Goal(Event, kw_only=True):
     what: str
 
 
+class Ledger(Event, kw_only=True):
+    """Lines of the site's audit ledger about what left it, and that no earlier event has."""
+
+    lines: list[Crossing] = []
+
+
 class Disk(Event, kw_only=True):
     """What a simulated node's data folder holds at the end."""
 
@@ -170,7 +179,7 @@ class Disk(Event, kw_only=True):
 E = TypeVar("E", bound=Event)
 AnyEvent = (
     Setup | Put | Recall | Submit | Poll | Cancel | Wave | Open | Witness | Read | Content | Twin
-    | Fault | LoopError | Disaster | Change | Goal | Disk
+    | Fault | LoopError | Disaster | Change | Goal | Ledger | Disk
 )  # fmt: skip
 
 

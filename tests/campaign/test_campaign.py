@@ -18,6 +18,7 @@ from tests.campaign.record import (
     Event,
     Fault,
     Goal,
+    Ledger,
     LoopError,
     Open,
     Poll,
@@ -87,6 +88,17 @@ def _without_its_losses(record: Record) -> Content:
     return replace(content, manifest=replace(content.manifest, version=0, losses=[]))
 
 
+def _sent_again(record: Record, **changes) -> Ledger:
+    (_, site, *_), lines = next(iter(Facts(record).messages.items()))
+    return Ledger(site=site, lines=[replace(lines[0], **changes)])
+
+
+def _over_its_cap_in_a_disaster(record: Record) -> Wave:
+    disaster = record.of(Disaster)[0]
+    span = {"start_s": disaster.struck_s, "end_s": disaster.end_s}
+    return replace(record.of(Wave)[0], link_bytes=10**12, **span)
+
+
 LIES: list[tuple[Callable, Callable[[Record], Event]]] = [
     (validators.saved, lambda r: replace(_last(r, Recall, "receipt"), receipt=None)),
     (validators.losses_are_declared, _without_its_losses),
@@ -94,8 +106,12 @@ LIES: list[tuple[Callable, Callable[[Record], Event]]] = [
     (validators.whole, lambda r: replace(_last(r, Read, "digest"), digest="torn")),
     (validators.whole, lambda r: replace(r.of(Witness)[0], states={"other": "running"})),
     (validators.resumed, lambda r: replace(r.of(Twin)[0], digest="other")),
+    (validators.resumed, lambda r: _sent_again(r, sha256="other")),
     (validators.complete, _without_a_site),
     (validators.contained, lambda r: replace(r.of(Wave)[0], link_bytes=10**12)),
+    (validators.contained, _over_its_cap_in_a_disaster),
+    (validators.contained, lambda r: _sent_again(r, bytes=10**12)),
+    (validators.contained, lambda r: _sent_again(r, kind="survey")),
     (validators.contained, lambda r: replace(r.of(Disk)[0], keys_of=r.setup.sites)),
     (
         validators.latest_never_goes_back,

@@ -1,6 +1,7 @@
 """Computes each version of a record again, on a new federation that has no faults."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -9,7 +10,9 @@ from msgspec.structs import replace
 from scipy import sparse
 
 from farspan import Client
+from farspan.algorithm.privacy.noise import VERSIONS_PER_EPOCH
 from farspan.client.operator import OperatorClient
+from farspan.errors import Conflict
 from farspan.jobs.api import JobRequest
 from farspan.sim.federation import Federation
 from farspan.specs import ModelSpec
@@ -22,10 +25,11 @@ from tests.campaign.workload import HEAL_S, table_of
 
 def run_twins(facts: Facts, folder: Path) -> None:
     """The twin loads each snapshot in one batch, and places its coordinator by itself."""
-    keep = len(facts.versions) + 1
+    keep = max((version for _, version in facts.versions), default=0) + 1
+    settings = {"policy": facts.setup.policy, "rehearsal_seed": facts.setup.seed}
     founders, *later = facts.possible_members(0, float("inf"))
     with Federation(
-        folder, sorted(founders), wan=None, policy="open", threads=1, keep_versions=keep
+        folder, sorted(founders), wan=None, threads=1, keep_versions=keep, **settings
     ) as twin:
         for candidate in facts.setup.candidates:
             configure(twin, candidate)
@@ -50,13 +54,22 @@ def configure(federation: Federation, site: str) -> None:
     federation.wait_ready()
 
 
+def _skip_to_epoch(home: Client, request: JobRequest, last: int, version: int) -> None:
+    """Use up numbers, since a warm job's noise follows the epoch of its parent's number."""
+    while (last + 1) // VERSIONS_PER_EPOCH < version // VERSIONS_PER_EPOCH:
+        status = home.jobs.submit(request)
+        with suppress(Conflict):
+            home.jobs.cancel(status.job)
+        last = status.version
+
+
 def _repeat(
     facts: Facts,
     clients: dict[str, Client],
     renumbered: dict[str, dict[int, int]],
     model: ModelSpec,
 ) -> None:
-    """The model's versions that had exactly these sites. The twin's numbers have no gaps."""
+    """The model's versions that had exactly these sites. The twin's numbers have fewer gaps."""
     name, home, numbers = model.name, clients[min(clients)], renumbered[model.name]
     if all(known.model.spec.name != name for known in home.jobs.models()):
         home.rows.create_dataset(name, columns=COLUMNS)
@@ -79,6 +92,8 @@ def _repeat(
             request = JobRequest(
                 model=name, settings=manifest.settings, parent=parent, warm=manifest.warm
             )
+            if facts.setup.policy != "open":
+                _skip_to_epoch(home, request, max(numbers.values(), default=0), version)
             numbers[version] = home.jobs.wait(home.jobs.submit(request).job, HEAL_S).version
             with home.model(name, numbers[version]) as result:
                 twin.digest = digest_of(table_of(result))

@@ -1,13 +1,15 @@
 """One validator for each promise, named for it. Each yields what it finds wrong in a record."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 
 import numpy as np
 
+from farspan.border.messages import CROSSING_KINDS
 from farspan.jobs.api import DAY_S
 from farspan.jobs.protocol import DELAY_US
+from farspan.versions.api import Manifest
 from tests.campaign.facts import Facts, Life
 from tests.campaign.record import (
     Cancel,
@@ -29,6 +31,9 @@ from tests.campaign.record import (
 )
 
 VARIANCE_TOLERANCE = 1e-3  # float32 products against exact ones, along the same directions
+# Under noise these two miss a few rows. The twin, which has the same noise, does not.
+NOISY_VARIANCE_TOLERANCE = 0.01
+SUM_NOISE = 150  # at most, on a column's sum over all sites
 Findings = Iterator[str]
 
 
@@ -47,9 +52,15 @@ def saved(facts: Facts) -> Findings:
                 f"{manifest.job} has {solution.rows} rows and {solution.entries} entries, "
                 f"but its cuts hold {pooled.shape[0]} and {pooled.nnz}"
             )
-        elif not np.allclose(content.array()[:, -1], pooled.mean(axis=0), rtol=2e-7, atol=0):
+        elif not np.allclose(
+            content.array()[:, -1], pooled.mean(axis=0), 2e-7, _mean_noise(facts, manifest)
+        ):
             yield f"the mean of {manifest.job} is not that of the rows in its cuts"
     yield from _cuts_are_at_submission(facts)
+
+
+def _mean_noise(facts: Facts, manifest: Manifest) -> float:
+    return 0 if facts.setup.policy == "open" else SUM_NOISE / manifest.solution.rows
 
 
 def _receipts_keep_order(facts: Facts) -> Findings:
@@ -164,7 +175,7 @@ def _pinned_before_a_disaster(facts: Facts, read: Read) -> bool:
 
 
 def resumed(facts: Facts) -> Findings:
-    """Faults end no job, and each version has the bits of its failure-free twin."""
+    """Faults end no job and change no message, and each version has the bits of its twin."""
     cancelled = {cancel.job for cancel in facts.record.of(Cancel)}
     for job, status in facts.endings.items():
         request, reason = status.request, status.reason or ""
@@ -176,6 +187,9 @@ def resumed(facts: Facts) -> Findings:
         )
         if status.ended and status.state != "committed" and not asked_for:
             yield f"{job} ended as {status.state}: {reason}"
+    for (job, site, *name), lines in facts.messages.items():
+        if len({line.sha256 for line in lines}) > 1:
+            yield f"{site} sent different bytes as message {name} of {job}"
     twins = {(twin.model, twin.version): twin for twin in facts.record.of(Twin)}
     for version, content in facts.versions.items():
         twin = twins.get(version)
@@ -202,14 +216,15 @@ def complete(facts: Facts) -> Findings:
             site
             for index, site in enumerate(facts.setup.sites)
             if site in members | founders - set(manifest.retired_sites)
-            if site not in manifest.cuts or table[index, -1] == 0
+            if site not in manifest.cuts or table[index, -1] <= _mean_noise(facts, manifest)
             if site in founders or not facts.job_disturbed(manifest.job, site)  # not yet loaded
         ]
         if absent:
             yield f"{manifest.job} has no rows of {', '.join(absent)}"
             continue
         variances = (facts.pooled(manifest) @ table[:, :-1]).var(axis=0, ddof=1)
-        if not np.allclose(manifest.solution.explained_variance, variances, VARIANCE_TOLERANCE):
+        tolerance = VARIANCE_TOLERANCE if facts.setup.policy == "open" else NOISY_VARIANCE_TOLERANCE
+        if not np.allclose(manifest.solution.explained_variance, variances, tolerance):
             yield f"the variances of {manifest.job} are not those of all sites' rows"
     for cut in facts.record.of(Fault):
         if cut.kind.startswith("cut") and not cut.detail:
@@ -224,12 +239,19 @@ def contained(facts: Facts) -> Findings:
     """By the links' own count no job passes its cap, and no row's key is at another site."""
     for wave in facts.record.of(Wave):
         caps = [facts.endings[job].cap_bytes for job in wave.jobs if job in facts.endings]
-        copying = facts.disturbed(wave.start_s, wave.end_s)  # a site's versions, outside any job
-        if caps and (wave.link_bytes or 0) > sum(caps) and not copying:
-            yield f"the links carried {wave.link_bytes} bytes for {wave.jobs}, capped at {caps}"
+        if caps and (carried := facts.job_bytes(wave)) > sum(caps):
+            yield f"the links carried {carried} bytes for {wave.jobs}, capped at {caps}"
+    in_ledgers = Counter()
+    for _, line in facts.sent:
+        in_ledgers[line.job] += line.bytes
+    for job, site, kind, _, _ in facts.messages:
+        if kind not in CROSSING_KINDS:
+            yield f"{site} sent a {kind} message for {job}"
     for job, status in facts.endings.items():
         if (status.wan_bytes or 0) > status.cap_bytes:
             yield f"{job} reports {status.wan_bytes} bytes, over its cap of {status.cap_bytes}"
+        if in_ledgers[job] > status.cap_bytes:
+            yield f"the ledgers have {in_ledgers[job]} bytes for {job}, over {status.cap_bytes}"
     disks = facts.record.of(Disk)
     for disk in disks:
         if foreign := set(disk.keys_of) - {disk.site}:

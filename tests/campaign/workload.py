@@ -16,12 +16,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from farspan import Client
+from farspan.client.audit import AuditClient
 from farspan.client.connection import Connection
 from farspan.client.model import Model
 from farspan.client.operator import OperatorClient
 from farspan.errors import FarspanError, NotFound, Unavailable
 from farspan.jobs.api import JobRequest, JobStatus
-from farspan.specs import ModelSpec, SolverSettings
+from farspan.specs import ModelSpec, Policy, SolverSettings
 from tests.campaign.data import COLUMNS, TASTES, make_rows
 from tests.campaign.record import (
     Cancel,
@@ -29,6 +30,7 @@ from tests.campaign.record import (
     Content,
     Disaster,
     Goal,
+    Ledger,
     Open,
     Poll,
     Put,
@@ -50,6 +52,7 @@ LOADERS = 2  # at each site
 RESERVE_BYTES = 160 * 2**10  # of a cap, for each site
 GREEDY = SolverSettings(loss=1e-6)  # with k past the data's tastes, it needs twice its estimate
 CUT_OFF_DEADLINE_S = 3.0
+LARGEST_STEP_S = 600.0  # of a clock
 TOO_LATE = float("inf")  # a cancellation that waits until the job has ended
 
 T = TypeVar("T")
@@ -88,6 +91,7 @@ class Workload:
         steady_clocks: bool,
         count_link_bytes: Callable[[], int] | None = None,
         candidates: Sequence[str] = (),
+        policy: Policy = "open",
     ) -> None:
         connections = [Connection(p, retry_s=PATIENCE_S, timeout_s=PATIENCE_S) for p in profiles]
         self.clients = {c.site: Client(c) for c in sorted(connections, key=lambda c: c.site)}
@@ -95,7 +99,10 @@ class Workload:
         self.members = [site for site in self.sites if site not in candidates]
         self.changes = 0  # of sites, begun so far
         name = f"campaign{seed}"
-        models = [ModelSpec(name=f"{name}-k{k}", dataset=name, k=k) for k in (8, 16, TASTES + 8)]
+        models = [
+            ModelSpec(name=f"{name}-k{k}", dataset=name, k=k, max_privacy_cost=1)
+            for k in (8, 16, TASTES + 8)
+        ]
         self.setup = Setup(
             seed=seed,
             sites=self.sites,
@@ -103,6 +110,8 @@ class Workload:
             dataset=name,
             models=models,
             steady_clocks=steady_clocks,
+            policy=policy,
+            wall_offset_s=time.time() - time.monotonic(),
         )
         record.add(self.setup)
         self._plain = JobRequest(model=models[0].name)
@@ -407,6 +416,19 @@ class Workload:
             batches = sorted({(put.number, put.site) for put in self._record.of(Put)})
             shares = (batches[first::RECALLS_AT_ONCE] for first in range(RECALLS_AT_ONCE))
             list(pool.map(self._recall_all, shares))
+        for site in self.members:
+            self._insist(site, "its ledger", partial(self.read_ledger, site))
+
+    def read_ledger(self, site: str) -> bool:
+        """Record what has left the site. A disaster destroys the ledger."""
+        known = {
+            line for read in self._record.of(Ledger) if read.site == site for line in read.lines
+        }
+        since_us = int((self.setup.start_s + self.setup.wall_offset_s - LARGEST_STEP_S) * 1e6)
+        with self._record.during(Ledger(site=site)) as ledger:
+            lines = AuditClient(self.clients[site].connection).crossings(since_us=since_us)
+            ledger.lines = [line for line in lines if line.direction == "out" and line not in known]
+        return not ledger.error
 
     def _settle_site(self, site: str) -> None:
         client = self.clients[site]
