@@ -32,6 +32,7 @@ WEIGHTS = {
 }  # fmt: skip
 DISASTERS = ("restore of the site", "wipe of the site", "loss of two disks")
 LONGEST_HOLD_S = 8.0
+LONGEST_LAG_S = 3 * LONGEST_HOLD_S
 MEAN_GAP_S = 3.0
 TRAP_WAIT_S = 25.0  # some points are passed once in a job
 POLL_S = 0.2
@@ -281,14 +282,15 @@ class Saboteur:
                     federation.resume(site)
                 time.sleep(2 * LONGEST_HOLD_S * chance.random())
             survivor, *lost = chance.sample(nodes, 3)
-            if (
-                kind == "loss of two disks" and chance.random() < 0.5
-            ):  # they alone have the last rows
-                with self._locks["levers", site]:
-                    federation.isolate(site, survivor)
+            # If one of the other two restarts meanwhile, the site waits for the survivor.
+            rejoin = threading.Timer(LONGEST_LAG_S, self._isolate, (site, survivor, False))
+            if kind == "loss of two disks" and chance.random() < 0.5:
+                self._isolate(site, survivor, True)  # so that they alone have the last rows
+                rejoin.start()
                 time.sleep(LONGEST_HOLD_S * chance.random())
             reload = kind != "wipe of the site" and chance.random() < 0.5
             with admin.surviving(kind, reload), self._holding_all(site):
+                rejoin.cancel()
                 with self._locks["levers", site]:
                     if kind == "restore of the site":
                         federation.roll_back(site)
@@ -302,6 +304,10 @@ class Saboteur:
                 if kind == "loss of two disks":
                     admin.recover()
             self._copied -= {(site, node) for node in nodes}  # those disks are of another log
+
+    def _isolate(self, site: str, node: str, isolated: bool) -> None:
+        with self._locks["levers", site]:
+            self._federation.isolate(site, node, isolated)
 
     @contextmanager
     def _holding_all(self, *sites: str) -> Iterator[None]:
