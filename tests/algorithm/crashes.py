@@ -133,7 +133,7 @@ class Node(LocalSite):
 
     async def store(self, address, payload):
         await self._storm.step()
-        if self.shared.closed:
+        if self.shared.closed_by:
             raise Unavailable("the attempt has ended")
         assert self._storm.payloads.setdefault(address, payload) == payload, f"{address} changed"
         self._held[address].set()
