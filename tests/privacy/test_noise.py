@@ -11,7 +11,10 @@ from farspan.kernels.hadamard import hadamard
 from farspan.kernels.lengths import measure
 from farspan.kernels.tally import Tally
 from farspan.keystream import Key
+from farspan.sim.inprocess import fit
+from farspan.specs import SolverSettings
 from farspan.sums.masked import Masks, public_key
+from tests.privacy.test_price import SMALL
 
 ITEMS, WIDTH = 20_000, 6
 SITE = Noise(Key.for_rehearsal(0, "a"), 0, np.zeros(4))
@@ -78,7 +81,7 @@ def test_masks_cancel_only_all_together_and_follow_every_key():
     def masks(secrets):
         keys = [Key.for_rehearsal(secret, "site") for secret in secrets]
         public = list(map(public_key, keys))
-        each = (Masks(key, public, place) for place, key in enumerate(keys))
+        each = (Masks(key, public, place, b"") for place, key in enumerate(keys))
         return np.array([own.cover(7, np.zeros(ITEMS, np.int16)) for own in each])
 
     first, second = masks([0, 1, 2, 3]), masks([0, 1, 2, 4])
@@ -86,4 +89,15 @@ def test_masks_cancel_only_all_together_and_follow_every_key():
     for seen in first[1], first[1] + first[2], first[1] - second[1]:
         assert np.std(seen) == pytest.approx(2**16 / 12**0.5, rel=0.02)
     with pytest.raises(Refused, match="malformed"):
-        Masks(SITE.secret, [public_key(SITE.secret), bytes(32)], 0)
+        Masks(SITE.secret, [public_key(SITE.secret), bytes(32)], 0, b"")
+
+
+def test_jobs_with_other_settings_share_no_mask():
+    """They have the same keys while they have the same scores, but may choose other caps."""
+    first, second = (
+        fit(SMALL, 8, SolverSettings(loss=loss, max_privacy_cost=1), policy="masked").mail.payloads
+        for loss in (1e-3, 0.1)
+    )
+    for kind, same in ("caps", True), ("masked", False), ("total", True):
+        names = [name for name in first if (name.kind, name.round) == (kind, 0)]
+        assert {first[name] == second[name] for name in names} == {same}

@@ -33,14 +33,15 @@ class Masks:
     """A site's masks for one sum, given all sites' public keys in their order.
 
     A mask must never cover two different values. So each site must have another private key for
-    each other value of its part, and every mask depends on all of the keys.
+    each other value of its part, and every mask depends on all of the keys. `context` has whatever
+    else the values depend on, and is the same at all sites.
     """
 
-    def __init__(self, private: Key, public: Sequence[bytes], place: int) -> None:
-        own = X25519PrivateKey.from_private_bytes(private.secret)
+    def __init__(self, private: Key, public: Sequence[bytes], place: int, context: bytes) -> None:
+        own, labels = X25519PrivateKey.from_private_bytes(private.secret), [*public, context]
         try:
             self._pairs = [
-                (Key(own.exchange(X25519PublicKey.from_public_bytes(key))).derive(*public), other)
+                (Key(own.exchange(X25519PublicKey.from_public_bytes(key))).derive(*labels), other)
                 for other, key in enumerate(public)
                 if other != place
             ]

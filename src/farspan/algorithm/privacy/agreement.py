@@ -8,6 +8,8 @@ from functools import partial
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import msgpack
+from msgspec.structs import replace
 
 from farspan.algorithm.privacy import noise, sizes
 from farspan.algorithm.privacy.guard import Guard
@@ -91,7 +93,9 @@ def agree(
         forms = ("f8", width), ("u1", len(site.sites), KEY_BYTES)
         numbers, keys = (await answers.read(0)).arrays(*forms)
         private, public = (await own())[1], [key.tobytes() for key in keys]
-        masks = Masks(private, public, site.sites.index(site.name))
+        # With the same scores, other settings may still choose another cap or rounding.
+        settings = msgpack.encode(replace(rows.layout.settings, max_privacy_cost=None))
+        masks = Masks(private, public, site.sites.index(site.name), settings)
         fresh = private.derive(*public, rows.layout.strip_width)
         return Agreement(numbers[:-1], float(numbers[-1]), masks, fresh)
 
