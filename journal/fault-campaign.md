@@ -124,8 +124,20 @@ old life, and fail `saved` as well as `losses_are_declared`.
   offer, which that mistake does not affect. The broken build now misses every restore, and is caught.
 - **The twin mixed up two periods** with the same sites, when the added site was also the retired one, and gave
   27 false findings. The same record is clean now that it also goes by `retired_sites`.
-- **The excuses are narrow:** only for a job, read or wave that overlaps the mending, and mostly only at that
-  site. One wave's links carried 106% of its cap while a site copied lost blocks outside any job.
+- **The excuses are narrow:** only for a job or read that overlaps the mending, and mostly only at that site.
+- **One wave's links carried 106% of its cap** while a site copied lost blocks. Wiping a site during a capped job
+  gave 115%, of which the ledgers showed 45 points outside any job, nearly all blocks. So such a wave is now
+  checked with the ledgers' payloads outside jobs taken off, and each job's own lines must fit its cap.
 
 It found that a site could become a founder without consent ([changing sites](changing-sites.md)), and two
 versions whose bits differed from their twins'. That stopped once the ownership of strips was kept out of the bits.
+
+## Noise, and crashes in one process
+
+Under `--policy private` the sites and the twin share a `rehearsal_seed`. The twin uses up version numbers, since a
+warm job's noise follows its parent's number. Sums were off by up to 66 and variances by 0.2%, so those checks allow
+150 and 1%, and only the twin shows that the rows are exact.
+
+A campaign commits a few dozen short jobs, so it seldom resumes one late. `tests/algorithm/crashes.py` resumes every
+loop up to eight times in a job of a few seconds, on four nodes a site. Its 21st job found what no campaign had: a coordinator that
+kept its cache but lost its messages made several decisions again at once, on one search state.
