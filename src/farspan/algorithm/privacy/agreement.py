@@ -57,7 +57,7 @@ def agree(
     measure: Callable[[], Awaitable[Array]],
     uncapped: Sequence[float],
 ) -> Callable[[], Awaitable[Agreement]]:
-    """`measure` gives the histogram of the rows' exposures, then each column's sum of squares."""
+    """`measure` gives the exposures' histogram, the scores' checksum, and their sums of squares."""
     site, width = rows.site, len(uncapped) + 1
 
     async def keep(_: int) -> bytes:
@@ -70,7 +70,7 @@ def agree(
 
     async def send(_: int) -> bytes:
         sums, private = await own()
-        counts, squares = np.split(sums, [sizes.RUNGS])
+        counts, squares = sums[: sizes.RUNGS], sums[sizes.RUNGS + 1 :]
         caps = [sizes.quantile(counts, share) for share in uncapped]
         rungs = sizes.rung(np.r_[caps, np.sqrt(squares.max())])
         numbers = np.r_[rows.count * counts.any(), rungs].astype(np.int64)

@@ -183,7 +183,8 @@ def _measure(
     def term(own: RowSizes, scores: Array) -> Array:
         white = scores / units.astype(np.float32)
         squares = np.square(white).sum(axis=0, dtype=np.float64)
-        return np.concatenate([sizes.histogram(_exposures(guard, own, white)), squares])
+        counts = sizes.histogram(_exposures(guard, own, white))
+        return np.concatenate([counts, sizes.checksum(own, white), squares])
 
     return over_shards(rows.site, f"exposures {number}", guard.sizes, z.part)(term)
 

@@ -4,6 +4,9 @@ The sites sum the components' true variances, and then two things that exact PCA
 - the residuals, of which random probes show the length without a pass;
 - heavy rows and groups of near-copies that the components do not touch, so that no residual shows
   them.
+
+A row with large values would make up nearly all of such a sum, and k numbers can name its items.
+So what one row adds beyond the others leaves only as a length, or under noise of its own size.
 """
 
 from collections.abc import Awaitable, Callable
@@ -28,6 +31,8 @@ from farspan.dataflow.site import Arrays
 
 _USUAL = 0.9  # the quantile of the rows whose parts these sums' noise covers
 _DOUBT = 6  # usual squared scores, for each site: three deviations of its noise on the values' sum
+_LOUD = 2  # times the usual amplitude
+_COMPANY = 8  # a loud row's scores count in full only if that many rows' are as long
 _FOLDS = 128  # numbers that the probed residuals are folded into; their length is good to 6%
 # A residual is taken to lie this share of the way from eigenvalue k down to chance: after the main
 # loop, and after subspace iteration, which leaves more of the nearest directions.
@@ -115,23 +120,41 @@ class Appraisal:
         """The scores' sums and squares, the rows' squares, and the noise's levels."""
         rows, guard, k = self._rows, self._guard, self._w.width
 
-        def term(own: RowSizes, z: Array) -> Array:
+        loud = _LOUD * sizes.quantile(guard.survey.amplitudes, _USUAL) if guard.private else np.inf
+
+        def lengths(own: RowSizes, z: Array) -> Array:
+            return sizes.histogram(sizes.row_lengths(z) / self._factors(own))
+
+        def term(most: float, own: RowSizes, z: Array) -> Array:
             z = z / self._factors(own)[:, None]
+            whole = sizes.row_lengths(z)
+            quiet = own.amplitudes / own.factors <= loud
+            kept = np.where(quiet, 1, sizes.weights(whole, most))
+            signed = (z * np.minimum(kept, own.factors)[:, None]).sum(axis=0)
             squares = np.square(own.lengths / own.factors).sum()
-            counts = sizes.histogram(sizes.row_lengths(z))
-            return np.hstack([z.sum(axis=0), np.square(z).sum(axis=0), squares, counts])
+            excess = (np.square(whole) - np.square(whole * kept)).sum()
+            return np.hstack([signed, np.square(z * kept[:, None]).sum(axis=0), squares, excess])
+
+        async def of_shard(shard: int) -> Deferred:
+            counts, own = await counted(), RowSizes(*await guard.sizes(shard))
+            most = sizes.quantile(counts, max(_USUAL, 1 - (_COMPANY - 0.5) / max(counts.sum(), 1)))
+            make = await self._z.part(shard)
+            return lambda: term(most, own, make())
 
         async def own() -> Array:
-            sums, counts = np.split(await summed(), [2 * k + 1])
-            score = sizes.quantile(counts, _USUAL)
+            sums, (excess,) = np.split(await summed(), [2 * k + 1])
+            score = sizes.quantile(await counted(), _USUAL)
             length = sizes.quantile(guard.survey.lengths, _USUAL)
             # A weak component's noise is only its share of a row's scores, lest it drown.
             shares = np.sqrt(sums[k:-1] * reciprocal(np.array(sums[k:-1].sum())))
             usual = score * sizes.height(sizes.rung(shares.clip(1 / max(rows.count, 1))))
             units = np.r_[usual * np.sqrt(k), 2 * np.square(usual), length * length]
             in_mean = COUNT_NOISE * guard.survey.usual_amplitude * guard.private
+            sums = self._noised("variances", sums, units)
+            shares = abs(sums[k:-1]) * reciprocal(np.array(abs(sums[k:-1]).sum()))
+            sums[k:-1] += excess * shares
             levels = [in_mean * in_mean, _DOUBT * score * score * guard.private]
-            return np.append(self._noised("variances", sums, units), levels)
+            return np.append(sums, levels)
 
         def combine(parts: Array) -> Array:
             sums, columns = parts[:, :-1].sum(axis=0), rows.columns
@@ -144,7 +167,8 @@ class Appraisal:
                 values, [max(sums[-2] - max(mean, 0), values.sum()), parts[:, -1].sum()]
             )
 
-        summed = over_shards(rows.site, "variances", guard.sizes, self._z.part)(term)
+        counted = over_shards(rows.site, "final lengths", guard.sizes, self._z.part)(lengths)
+        summed = total(rows.site, "variances", guard.sizes.units, of_shard)
         return own, combine
 
     def _gains(
@@ -171,7 +195,9 @@ class Appraisal:
             squares = np.square(own.lengths / own.factors) - np.square(z).sum(axis=1)
             squares = squares.clip(0, 2.5 * np.square(outside).mean(axis=1))
             heavy = np.argsort(-squares, kind="stable")[:_HEAVIEST]
-            return inner(outside, left), sizes.histogram(parts), squares[heavy], outside[heavy]
+            largest = (sizes.row_lengths(outside) * sizes.row_lengths(left)).max(initial=0)
+            counts = sizes.histogram(parts), sizes.histogram(np.array([largest]))
+            return inner(outside, left), np.array(counts), squares[heavy], outside[heavy]
 
         async def of_shard(shard: int) -> Arrays:
             own, z = RowSizes(*await guard.sizes(shard)), await self._z.part(shard)
@@ -182,7 +208,8 @@ class Appraisal:
             residuals, counts, squares, probed = zip(*parts, strict=True)
             signs = random_bytes((_FOLDS, PLAIN_PROBES * k), k) >> 7 | 1
             folded = signs @ np.sum(residuals, axis=0).ravel()
-            unit = sizes.quantile(np.sum(counts, axis=0), _USUAL)
+            usual, largest = np.sum(counts, axis=0)
+            unit = max(sizes.quantile(usual, _USUAL), sizes.quantile(largest, 1))
             hidden, group = _hidden(np.concatenate(squares), np.concatenate(probed))
             coarse = np.array([_gain(values, hidden), group])
             coarse = sizes.height(sizes.rung(coarse)) * (coarse > 0)

@@ -22,7 +22,7 @@ from farspan.codec.exact import pack
 from farspan.concurrency import together
 from farspan.dataflow.blocks import Block, Deferred
 from farspan.dataflow.messages import Channel, whole
-from farspan.dataflow.parts import Parts
+from farspan.dataflow.parts import Parts, total
 from farspan.dataflow.site import Arrays
 from farspan.kernels.dense import column_squares
 from farspan.kernels.products import Narrow, narrow, widen
@@ -97,21 +97,23 @@ class PrivateRows(Rows):
         def round_and_measure(own: RowSizes, make: Deferred) -> Arrays:
             values, scale = narrow(make(), precision.dtype)
             exposure = sizes.row_lengths(values.astype(np.float32)) * scale * own.amplitudes
-            return values, scale, exposure * self.weights(own)
+            exposure *= self.weights(own)
+            counts, summed = sizes.histogram(exposure), exposure.sum()
+            return values, scale, exposure, np.r_[counts, sizes.checksum(own, values), summed]
 
         async def make_operands(shard: int) -> Arrays:
             own, make = RowSizes(*await guard.sizes(shard)), await z.part(shard)
             return await site.compute(round_and_measure, own, make)
 
-        async def exposures(shard: int) -> Deferred:
-            exposure = (await operands(shard))[2]
-            return lambda: exposure
+        async def measured(shard: int) -> Deferred:
+            measures = (await operands(shard))[3]
+            return lambda: measures
 
         async def uncapped(shard: int) -> Deferred:
             return partial(widen, Narrow(*(await operands(shard))[:2]))
 
         async def capped(shard: int) -> Deferred:
-            (values, scale, exposure), most = await operands(shard), (await cap()).most
+            (values, scale, exposure, _), most = await operands(shard), (await cap()).most
             own = self.weights(RowSizes(*await guard.sizes(shard))) * sizes.weights(exposure, most)
             return partial(widen, Narrow(values, (scale * own).astype(np.float32)))
 
@@ -136,7 +138,7 @@ class PrivateRows(Rows):
             site.shared.forget(f"table of {name}")
 
         operands = Parts(site, f"exposures of {name}", self.shard_holders, make_operands)
-        measure = over_shards(site, f"cap of {name}", guard.sizes, exposures)(_exposed)
+        measure = total(site, f"cap of {name}", operands.units, measured)
         # With a steady unit, two products cannot be combined so as to cancel the lasting noise.
         steadying = float(np.sqrt(self.layout.width / z.width))
         if masked:
@@ -183,11 +185,11 @@ class PrivateRows(Rows):
         number = len(self._caps)
 
         async def make(_: int) -> bytes:
-            sums = await measure()
-            return pack(np.array([sizes.quantile(sums[:-1], _UNCAPPED), sums[-1]]))
+            counts, checks = np.split(await measure(), [sizes.RUNGS])
+            return pack(np.r_[sizes.quantile(counts, _UNCAPPED), checks])
 
         async def read() -> Cap:
-            (facts,) = (await notes.read(0)).arrays(("f8", 2))
+            (facts,) = (await notes.read(0)).arrays(("f8", 3))
             fresh = self._guard.noise.fresh(number, facts, self.layout.strip_width)
             return Cap(facts[0], facts[0] * steadying, fresh)
 
@@ -233,8 +235,3 @@ class PrivateRows(Rows):
             return await self.site.compute(noise.table_of, folded, origin.mix)
 
         return table
-
-
-def _exposed(_: RowSizes, exposures: Array) -> Array:
-    """Their histogram, and a checksum of the scores."""
-    return np.append(sizes.histogram(exposures), exposures.sum())

@@ -82,6 +82,13 @@ class RowSizes(NamedTuple):
         return RowSizes(np.sqrt(squares), np.diff(indptr), factors, checksums)
 
 
+def checksum(own: RowSizes, scores: Array) -> Array:
+    """One number that follows a shard's scores, also if they only change their signs or order."""
+    by_row = (scores * np.arange(1, 1 + scores.shape[1], dtype="f4")).sum(axis=1, dtype=np.float64)
+    summed: Array = (by_row * (1 + own.checksums / 2.0**64)).sum(keepdims=True)
+    return summed
+
+
 def bounded(rows: Shard, most_amplitude: float | None) -> tuple[Shard, Array | None]:
     """The rows with none above that amplitude, and their factors."""
     if most_amplitude is None:
