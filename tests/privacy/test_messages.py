@@ -39,7 +39,7 @@ def test_a_row_with_large_values_does_not_show_in_the_price(matrices, monkeypatc
     assert variances.sum() == pytest.approx(np.square(scores).sum(), rel=0.2)
     assert np.linalg.norm(variances - np.square(scores)) > 0.3 * np.linalg.norm(np.square(scores))
     folded = exact[SITE, "residuals"]
-    assert np.std(sent(result, "variance", 1)[:-2] - folded) > 0.5 * np.std(folded)
+    assert np.std(sent(result, "variance", 1)[: len(folded)] - folded) > 0.5 * np.std(folded)
 
 
 def test_directions_that_differ_only_in_sign_get_other_masks():

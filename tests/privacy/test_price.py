@@ -27,6 +27,14 @@ def with_bots(matrices, count, length, value):
     ]
 
 
+def with_crowds(matrices, crowds, count, items, value):
+    """Heavy rows, each with most of its crowd's items, which no usual row has."""
+    rng, sites = np.random.default_rng(0), len(matrices)
+    heavy = sp.block_diag([value * (rng.random((count, items)) < 0.7) for _ in range(crowds)])
+    heavy = sp.csr_array(heavy, dtype=np.float32)
+    return [sp.block_diag([rows, heavy[site::sites]], "csr") for site, rows in enumerate(matrices)]
+
+
 def form(result):
     kinds = result.mail.bytes_by_kind()
     return "averaged" if "total" in kinds else "masked" if "masked" in kinds else "coded"
@@ -74,6 +82,8 @@ HARD = {
     "flat": generated(6000, 1500, 15, "equal", tastes=400),
     "one loud bot": with_bots(CROWDED, 1, 40, 1e4),
     "copies of a long bot": with_bots(MIDDLING, 24, 700, 1),
+    "a crowd of loud rows": with_crowds(CROWDED, 1, 400, 60, 12),
+    "crowds of long rows": with_crowds(CROWDED, 4, 12, 3000, 1),
     "tiny sites": [SMALL[0], SMALL[1][:1], SMALL[2][:0], SMALL[3][:3]],
     "two rows": [SMALL[0][:1], SMALL[1][:1]],
     "one site": SMALL[:1],

@@ -2,8 +2,8 @@
 
 The sites sum the components' true variances, and then two things that exact PCA would gain:
 - the residuals, of which random probes show the length without a pass;
-- heavy rows and groups of near-copies that the components do not touch, so that no residual shows
-  them.
+- heavy rows, groups of near-copies and crowds of heavy rows that the components do not touch, so
+  that no residual shows them.
 
 A row with large values would make up nearly all of such a sum, and k numbers can name its items.
 So what one row adds beyond the others leaves only as a length, or under noise of its own size.
@@ -38,6 +38,8 @@ _FOLDS = 128  # numbers that the probed residuals are folded into; their length 
 # loop, and after subspace iteration, which leaves more of the nearest directions.
 _GAPS = 0.35, 0.2
 _HEAVIEST = 128  # rows that a site looks at
+_CROWDS = 1.5 * 2.0 ** np.arange(5)  # each is the rows over that many usual lengths
+_PROBED_LOW = 1.25  # the probes show a single eigenvalue to within a quarter
 _SAME_ROW = 0.75  # a cosine of two rows' probes that chance gives once in a million
 
 Weights = Callable[[RowSizes], Array]
@@ -109,7 +111,7 @@ class Appraisal:
             return pack(await own())
 
         async def answer(_: int, messages: list[Message]) -> bytes:
-            length = 2 * self._w.width + 3 if round == 0 else _FOLDS + 2
+            length = 2 * self._w.width + 3 if round == 0 else _FOLDS + 2 + 3 * len(_CROWDS)
             return pack(combine(np.array([m.arrays(("f8", length))[0] for m in messages])))
 
         split = whole(site, self._rows.coordinator)
@@ -174,13 +176,14 @@ class Appraisal:
     def _gains(
         self, values: Array, trace: float
     ) -> tuple[Callable[[], Awaitable[Array]], Callable[..., Array]]:
-        """The folded residuals, what the site's heavy rows would gain, and its heaviest group."""
+        """The folded residuals, what heavy rows would gain, the heaviest group, and the crowds."""
         rows, guard, site, k = self._rows, self._guard, self._rows.site, len(values)
         least = max(values.min(), 1e-6 * values.max())
         gaps = np.maximum(values - least, 0) + _GAPS[self._weights is None] * least * headroom(
             values, trace, rows.columns
         )
         scales = np.sqrt(reciprocal(gaps))
+        bounds = _CROWDS * sizes.quantile(guard.survey.lengths, _USUAL)
 
         async def along_term(strip: int) -> Deferred:
             w, probes = await self._w.part(strip), await self._probes.strips.part(strip)
@@ -197,7 +200,8 @@ class Appraisal:
             heavy = np.argsort(-squares, kind="stable")[:_HEAVIEST]
             largest = (sizes.row_lengths(outside) * sizes.row_lengths(left)).max(initial=0)
             counts = sizes.histogram(parts), sizes.histogram(np.array([largest]))
-            return inner(outside, left), np.array(counts), squares[heavy], outside[heavy]
+            crowds = np.array([_crowd(outside[own.lengths > b * own.factors]) for b in bounds])
+            return inner(outside, left), np.array(counts), squares[heavy], outside[heavy], crowds
 
         async def of_shard(shard: int) -> Arrays:
             own, z = RowSizes(*await guard.sizes(shard)), await self._z.part(shard)
@@ -205,13 +209,13 @@ class Appraisal:
             return await site.compute(measure, own, z, probed, await along())
 
         def summarise(parts: list[Arrays]) -> Array:
-            residuals, counts, squares, probed = zip(*parts, strict=True)
+            residuals, counts, squares, probed, crowds = zip(*parts, strict=True)
             signs = random_bytes((_FOLDS, PLAIN_PROBES * k), k) >> 7 | 1
             folded = signs @ np.sum(residuals, axis=0).ravel()
             usual, largest = np.sum(counts, axis=0)
             unit = max(sizes.quantile(usual, _USUAL), sizes.quantile(largest, 1))
             hidden, group = _hidden(np.concatenate(squares), np.concatenate(probed))
-            coarse = np.array([_gain(values, hidden), group])
+            coarse = np.r_[_gain(values, hidden), group, *map(_norms, np.sum(crowds, axis=0))]
             coarse = sizes.height(sizes.rung(coarse)) * (coarse > 0)
             return np.append(self._noised("residuals", folded, unit), coarse)
 
@@ -220,13 +224,15 @@ class Appraisal:
             return await site.compute(summarise, parts)
 
         def combine(parts: Array) -> Array:
-            sums = parts.sum(axis=0)
-            residuals = np.square(sums[:-2]).mean() / PLAIN_PROBES
+            folded, (hidden, group) = np.split(parts.sum(axis=0)[: _FOLDS + 2], [_FOLDS])
+            residuals = np.square(folded).mean() / PLAIN_PROBES
             # A residual that is long for its gap gains at most twice its length.
             residuals *= 2 / (1 + np.sqrt(1 + residuals / (gaps.sum() or 1)))
             # At worst, the sites' heaviest groups are copies of each other.
-            groups = _gain(values, sums[-1:]) - _gain(values, parts[:, -1])
-            return np.array([residuals + sums[-2] + max(groups, 0)])
+            groups = _gain(values, np.array([group])) - _gain(values, parts[:, _FOLDS + 1])
+            each = parts[:, _FOLDS + 2 :].reshape(len(parts), -1, 3).swapaxes(0, 1)
+            crowded = max(_crowd_gain(values, norms) for norms in each)
+            return np.array([residuals + max(hidden + max(groups, 0), crowded)])
 
         along = total(site, "probes along", rows.own_strips, along_term)
         measures = Parts(site, "appraisal", rows.shard_holders, of_shard)
@@ -242,6 +248,35 @@ def _hidden(squares: Array, probed: Array) -> tuple[Array, float]:
     gram, grouped = cosines * alike * lengths * lengths[:, None], alike.sum(axis=1) > 1
     group = np.linalg.eigvalsh(gram[np.ix_(grouped, grouped)]).max(initial=0)
     return np.linalg.eigvalsh(gram), float(group)
+
+
+def _crowd(probed: Array) -> Array:
+    """The Gram matrices of some rows' probes, and of their squares."""
+    probed = probed.astype(np.float64)
+    return np.array([inner(each, each, precise=True) for each in (probed, np.square(probed))])
+
+
+def _norms(crowd: Array) -> Array:
+    """Of a crowd's Gram matrix: its trace, and its Frobenius norm off and on the diagonal."""
+    apart = ~np.eye(PLAIN_PROBES, dtype=bool)
+    whole, own = np.square(crowd[0][apart]).mean(), crowd[1][apart].mean()
+    return np.array([crowd[0].diagonal().mean(), np.sqrt(max(whole - own, 0)), np.sqrt(own)])
+
+
+def _crowd_gain(values: Array, norms: Array) -> float:
+    """What all sites' crowds would gain if they are alike, from each one's `_norms`.
+
+    Their eigenvalues may spread as in a random matrix, or be half as many with the same norm.
+    """
+    traces, between, own = norms.T
+    trace = traces.sum()
+    shared, alone = np.array([between.sum() ** 2, np.square(own).sum()]) / (trace or 1)
+    count = trace / (shared + alone or 1)
+    places = (np.arange(min(len(values), round(count))) + 0.5) / max(count, 1)
+    spread = shared + alone + 2 * np.sqrt(shared * alone) * (1 - 2 * places)
+    fewer = max(round(count / 2), 1)
+    high = np.full(min(len(values), fewer), alone + _PROBED_LOW * np.sqrt(trace * shared / fewer))
+    return max(_gain(values, spread), _gain(values, high))
 
 
 def _gain(values: Array, others: Array) -> float:
