@@ -49,7 +49,8 @@ Narrow data and the textbook method take the averaging loop, so they need no noi
 
 Noise keyed by the site's snapshot and the settings would be reused whenever only another site changed, and the
 difference of two products would then be exact. So it is keyed by the values that it covers: a digest of the rows,
-and sums over the scores. The same key makes each sum's X25519 pair, so no mask covers two values.
+and sums over the scores. One of those is signed, since two warm jobs' parents may differ in nothing but signs.
+The same key makes each sum's X25519 pair, so no mask covers two values.
 
 The lasting noise must be linear in W, or it would not follow the directions as they turn. A map within a strip fails
 where a strip of W is nearly zero. A map of the scores would show a one-row site's scores. So W is folded into 4,096
@@ -80,7 +81,10 @@ price is measured: true variances, probed residuals, and the heaviest rows outsi
   down to the eigenvalues that chance gives. The shares are fitted, on about 60 cases.
 - A bot leaves no residual, since W does not touch it. Each site groups its 128 heaviest rows by their probes.
 - One copy of a long row at each site still hides. Matching those would need a fingerprint of a row to leave.
-- The price pass sends unbounded sums, or it could not see what bounding cost. They are few, and unsigned or folded.
+- A crowd of heavy rows with items of its own leaves no residual either: 13.5% true, 0.23% reported. Each site sends
+  three rounded norms of such rows' Gram matrix, which give its eigenvalues. Of 36 such cases, 2 are still too low.
+- The price pass sends unbounded sums, or it could not see what bounding cost. At first one loud row was nearly all
+  of its site's sum of scores, and at k = 200 that gave four of five such rows whole. Now only its length counts.
 
 ## Not solved
 
