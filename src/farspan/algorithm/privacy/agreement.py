@@ -94,7 +94,7 @@ def agree(
         numbers, keys = (await answers.read(0)).arrays(*forms)
         private, public = (await own())[1], [key.tobytes() for key in keys]
         # With the same scores, other settings may still choose another cap or rounding.
-        settings = msgpack.encode(replace(rows.layout.settings, max_privacy_cost=None))
+        settings = msgpack.encode(replace(rows.layout.settings, seed=0, max_privacy_cost=None))
         masks = Masks(private, public, site.sites.index(site.name), settings)
         fresh = private.derive(*public, rows.layout.strip_width)
         return Agreement(numbers[:-1], float(numbers[-1]), masks, fresh)
