@@ -69,10 +69,10 @@ class Coordinator:
         layout = self._layout
         self._scatter = self._scatter.extended(scatter_rows)
         self._overlap = self._overlap.extended(overlap_rows)
-        unit = ritz.orthonormal(self._overlap.basis, self._precise)
+        floor = Floor(noise, self._columns, layout)
+        unit = ritz.orthonormal(self._overlap.basis, self._precise, floor.least_new)
         values, mix = self._best(unit)
         now = ritz.spectrum(self._scatter, self._overlap, values, mix)
-        floor = Floor(noise, self._columns, layout)
         fragile = not self._precise and self._fragile(now.values, mix)
         sought = 0 if fragile else stop.sought(now.values, layout)
         evidence = self._search.evidence(now, mix, sought)

@@ -50,7 +50,7 @@ class Spectrum(NamedTuple):
     weighted_lengths: Array  # of w
 
 
-def orthonormal(overlap: Array, precise: bool) -> Array:
+def orthonormal(overlap: Array, precise: bool, least_new: float = 0) -> Array:
     """The mix of B that is an orthonormal basis of it, less what is nearly dependent."""
     squares = np.diag(overlap)
     scale = reciprocal(np.sqrt(np.where(squares > _SHORTEST_SQUARE[precise], squares, 0)))
@@ -62,7 +62,7 @@ def orthonormal(overlap: Array, precise: bool) -> Array:
         new[span] += np.diag(scale[span])
         own = overlap[span, span] * scale[span] * scale[span, None] - along.T @ along
         size, axes = np.linalg.eigh(own)
-        keep = size > _INDEPENDENT[precise]
+        keep = size > max(_INDEPENDENT[precise], least_new)
         mix = np.hstack([mix, new @ (axes[:, keep] / np.sqrt(size[keep]))])
     return mix
 

@@ -19,6 +19,7 @@ _LEAST_HEADROOM = 0.15
 _PROBE_ERROR = 1.5  # the probes may show the floor's square this much too high
 _PATIENCE, _MOST_ROUNDS = 8, 30
 _TINY = 1e-100
+_GRAM_MARGIN, _MOST_DROPPED = 1000, 0.03  # see `Floor.least_new`
 _AVERAGING = 2  # under the floor, later rounds add about this many times the last gain
 _STALLED = 0.05  # of what is missed: a round's gain
 
@@ -41,6 +42,15 @@ class Floor:
         self._weighted = variance * columns.inverse_scale_squares
         self._columns = columns
         self._layout = layout
+
+    @property
+    def least_new(self) -> float:
+        """The least new part of a basis vector, squared, that a noised Gram matrix can measure.
+
+        Its noise is divided by that part, and would pass for variance.
+        """
+        noise = np.sqrt(self._layout.m * self._columns.private_sites) / self._columns.rows
+        return float(min(_GRAM_MARGIN * noise, _MOST_DROPPED)) if self._plain else 0.0
 
     def removed_from(self, now: Spectrum) -> Spectrum:
         """With the residuals that more rounds can still remove."""
