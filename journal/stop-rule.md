@@ -80,5 +80,6 @@ times eigenvalue k. The inputs are small, with at most about 45,000 items.
 | `float32` | 1: false variance past the rank, since the merge's surplus directions repeated the others. They are now noise. | none |
 | `textbook` | 1: a buried direction, in round 3. It now takes 20 rounds at least. | 2 |
 
-Both now pass. So did the 824 cases from seed 200000 on, which ran after those fixes.
+Both now pass. After those fixes, the 3,000 cases from seed 700000 on gave no result outside the contract.
+Nine were refused, all with `textbook`.
 

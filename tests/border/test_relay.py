@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import ssl
 from collections import Counter
 
 import pytest
@@ -158,7 +159,9 @@ def test_a_site_that_nobody_reaches_is_waited_for_at_little_cost(tmp_path, monke
             trading = asyncio.create_task(trade(a, b, 1, 10))
             border = await w.border("a")
             await eventually(lambda: border.links()["b"].reachable is False)
-            assert not trading.done() and w.carried() < 50_000
+            # From OpenSSL 3.5 on, each of six handshakes carries 4 kB of post-quantum keys.
+            keys_bytes = 24_000 * (ssl.OPENSSL_VERSION_INFO >= (3, 5))
+            assert not trading.done() and w.carried() < 50_000 + keys_bytes
             w.links.restore([("b", "d"), ("d", "b")])
             await trading
             assert border.links()["b"].via == ["d"]
