@@ -10,6 +10,7 @@ from farspan import failpoints
 from farspan.border import index, link, store
 from farspan.border.accounts import BorderState, Holding, Lease, Settle, apply, sent_bytes
 from farspan.border.api import RESERVE_BYTES
+from farspan.border.handshake import HANDSHAKE_BYTES
 from farspan.errors import Refused, Unavailable
 from farspan.sim.wan import Wan
 from farspan.sitelog.table import Entry
@@ -194,8 +195,8 @@ def test_messages_wait_at_the_allowance_and_calls_stop_at_the_reserve(tmp_path):
             needed = await a.exhausted()
             assert 300_000 < needed < 320_000 and await w.quiet() < 30_000
             await asyncio.gather(publish(other[0], which, 9, "b"), collect(other[1], which, 9))
-            needed = await a.exhausted()  # the job may since have paid for its own connection to b
-            assert needed < 320_000
+            first, needed = needed, await a.exhausted()  # the job may since have dialled b
+            assert needed < 320_000 and needed - first <= 1000 + HANDSHAKE_BYTES
             a.allow(needed + 1000)
             await collecting
             with pytest.raises(Refused, match="byte cap"):

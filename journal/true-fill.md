@@ -1,0 +1,24 @@
+# The new engine at full width, thin and at a true 1% fill
+
+The figures that stand are in `docs/performance.md`. This is what the runs taught. Each was run once.
+
+## Problem
+
+The goals were 160 s cold and 45 s warm for 40M x 8M thin rows on 192 cores, and 6 minutes for 4M x 8M at 1%
+fill on 400 cores. Only the first was met, and only with heavy-tailed items.
+
+## Findings
+
+| finding | consequence |
+| --- | --- |
+| At 1% fill a pass multiplies for 15 s. Each node then sends its 8M x 254 partial sums, 4.5 GB, for 32 s. | More nodes do not help, since each sends as much. Nodes should hold columns where rows are long and few. |
+| Laying out the shards took 99 s, one at a time on one core. In parallel it takes 64 s. | Every job still lays out all entries. Only stored shards would end that. |
+| Under load, round trips inside a site rose from 1.5 ms to between 80 and 190 ms, with 3 to 4% retransmitted. | Equal popularity gained little over 0.1.0. Its round takes 55 s, where the links need 21. |
+| A warm night still spends a third of its time on the local SVD and the merge. | It needs cached products, which were not built. |
+| A leader lost in the last round cost about 85 s. | Lost values are remade from stored messages. There are no checkpoints. |
+| Freed memory stayed in the heap, and nodes went up to 16% over their budget. | Jobs trim the heap near the budget. The one run since stayed within it. |
+| A private warm night at 1% fill published a wrong last component. | Its steps lay nearly inside the basis, which magnified the Gram matrix's noise into false Ritz values. Such vectors are now dropped. |
+| Under `private`, thin rows of equal popularity have too few entries an item to drown the noise. | The job turns to masked passes at about 250 bits per entry. We stopped it after 6 minutes. |
+| A rehearsal at a hundredth of the rows does the same. | It says nothing about the full job. Shrink the columns too. |
+
+Small tests had not shown the wrong component. The check of exact residuals at full size did, so keep it in every large run.
