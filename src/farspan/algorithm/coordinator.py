@@ -71,7 +71,7 @@ class Coordinator:
         self._overlap = self._overlap.extended(overlap_rows)
         floor = Floor(noise, self._columns, layout)
         unit = ritz.orthonormal(self._overlap.basis, self._precise, floor.least_new)
-        values, mix = self._best(unit)
+        values, mix = self._best(floor.cautious(self._scatter.basis), unit)
         now = ritz.spectrum(self._scatter, self._overlap, values, mix)
         fragile = not self._precise and self._fragile(now.values, mix)
         sought = 0 if fragile else stop.sought(now.values, layout)
@@ -111,12 +111,12 @@ class Coordinator:
             rung=rounding.rung(chance, now.values[0] * inverse, allowed[wanted]),
         )
 
-    def _best(self, unit: Array) -> tuple[Array, Array]:
+    def _best(self, scatter: Array, unit: Array) -> tuple[Array, Array]:
         """The top m Ritz pairs, then the scouts'.
 
         Scouts climb on their own, outside the others, so that truncation cannot discard them.
         """
-        scatter, overlap = self._scatter.basis, self._overlap.basis
+        overlap = self._overlap.basis
         values, mix = ritz.eigenpairs(scatter, unit, self._layout.m)
         theirs = overlap[:, self._scouting]
         outside = unit @ (unit.T @ theirs) - mix @ (mix.T @ theirs)

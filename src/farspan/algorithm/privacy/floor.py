@@ -19,6 +19,7 @@ _LEAST_HEADROOM = 0.15
 _PROBE_ERROR = 1.5  # the probes may show the floor's square this much too high
 _PATIENCE, _MOST_ROUNDS = 8, 30
 _TINY = 1e-100
+_MOST_CAUTION = 2e-3  # the bias of `Floor.cautious`
 _GRAM_MARGIN, _MOST_DROPPED = 1000, 0.03  # see `Floor.least_new`
 _AVERAGING = 2  # under the floor, later rounds add about this many times the last gain
 _STALLED = 0.05  # of what is missed: a round's gain
@@ -51,6 +52,20 @@ class Floor:
         """
         noise = np.sqrt(self._layout.m * self._columns.private_sites) / self._columns.rows
         return float(min(_GRAM_MARGIN * noise, _MOST_DROPPED)) if self._plain else 0.0
+
+    def cautious(self, scatter: Array) -> Array:
+        """A noised Gram matrix, less a share of its diagonal that covers the noise's norm.
+
+        A mix that cancels magnifies the noise, and now this even more, so it cannot seem strong.
+        Blocks that are each new enough can still cancel together, more with every round.
+        """
+        if not self._plain:
+            return scatter
+        layout, columns = self._layout, self._columns
+        each = 2 * np.sqrt(layout.m * columns.private_sites) / columns.rows
+        share = min(2 * np.sqrt(layout.most_basis) * each, _MOST_CAUTION)
+        lowered: Array = scatter - share * np.diag(np.diag(scatter))
+        return lowered
 
     def removed_from(self, now: Spectrum) -> Spectrum:
         """With the residuals that more rounds can still remove."""
