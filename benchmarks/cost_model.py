@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 from jobs import load
+from msgspec.structs import replace
 from scipy.optimize import least_squares
 
 from farspan.config import usable_cores
@@ -26,7 +27,7 @@ from farspan.jobs.cost import CostModel
 from farspan.jobs.planning import CROWDED_ENTRY_BYTES, parts_of, place
 from farspan.jobs.protocol import Capacity, Link
 from farspan.node.arithmetic import peak_speed
-from farspan.runtime.estimate import Estimate
+from farspan.runtime.estimate import Estimate, estimate
 from farspan.sim.federation import Federation
 from farspan.sim.wan import SITE_NAMES, Wan
 from farspan.sitelog.api import Hardware
@@ -37,12 +38,12 @@ RUNS_FILE = Path(__file__).with_name("runs.jsonl")
 # For a thread of speed 1, from the kernels' benchmarks and the CPU time of whole jobs. Few runs
 # cannot tell ten weights apart, so leaving one by a factor of e costs as much as a 10% error.
 PRIORS = {
-    "set_up": 1e-7,  # an entry: assembling, counting and laying out a shard
-    "sparse": 2.4e-10,  # an entry times a direction, in both products of a pass
+    "set_up": 2.5e-8,  # an entry: assembling, counting and laying out a shard
+    "sparse": 6e-11,  # an entry times a direction, in both products of a pass
     "touched": 2.5e-9,  # a value of W that a shard reads, and of X'Z that it writes
-    "dense": 1.3e-11,  # a floating-point operation
+    "dense": 6.5e-12,  # a floating-point operation
     "streamed": 9e-9,  # a value of W that passes through a node
-    "coded": 1e-7,  # a byte of the lossy code, made or read
+    "coded": 5e-8,  # a byte of the lossy code, made or read
     "gathered": 7e-9,  # a value that one node sends another
     "published": 4e-8,  # an entry of the result, on two disks
     "solved": 7e-10,  # the cube of an eigenproblem's size
@@ -58,7 +59,6 @@ SUITE = [  # rows, columns, entries a row and popularity; then k, and the nodes 
     (Recipe(200_000, 20_000, 400, "equal"), 64, 3),
     (Recipe(400_000, 100_000, 100), 64, 3),
     (Recipe(400_000, 100_000, 100, "equal"), 200, 3),
-    (Recipe(400_000, 100_000, 100, "equal"), 200, 6),
     (Recipe(500_000, 500_000, 100), 200, 3),
 ]
 
@@ -91,11 +91,12 @@ TARGET = Run(
     unevenness=1,
     nodes=[64] * 6,
     threads=8,
-    speed=1.7,
+    speed=1.65,
     rounds=4,
-    local_passes=3,
-    bits_per_entry=27.2,
+    bits_per_entry=21.7,
 )
+# As `fit.py` measured on long rows with slowly fading factors, at k = 50.
+FLAT_TARGET = replace(TARGET, name="flat target", rounds=7, bits_per_entry=91.2)
 
 
 def model_of(run, weights, uplink=False):
@@ -181,14 +182,14 @@ def write(weights):
     Path(weights_module.__file__).write_text(text)
 
 
-def project(weights):
+def project(run, weights):
     """Shards on a disk are read in each pass, and moved twice more while they are built."""
-    node_bytes = CROWDED_ENTRY_BYTES * TARGET.entries / sum(TARGET.nodes)
-    models = [model_of(TARGET, weights, uplink) for uplink in (False, True)]
-    for name, bytes_per_s in {"memory": np.inf, "5 GB/s disks": 5e9, "2 GB/s disks": 2e9}.items():
+    node_bytes = CROWDED_ENTRY_BYTES * run.entries / sum(run.nodes)
+    models = [model_of(run, weights, uplink) for uplink in (False, True)]
+    for name, bytes_per_s in {"memory": np.inf, "2 GB/s disks": 2e9}.items():
         pair, uplink = ((seconds(m) + (m.passes + 2) * node_bytes / bytes_per_s) for m in models)
         print(
-            f"target from {name}: {pair / 60:.0f} min with a cap per pair, "
+            f"{run.name} from {name}: {pair / 60:.0f} min with a cap per pair, "
             f"{uplink / 60:.0f} per uplink"
         )
 
@@ -205,12 +206,18 @@ def main():
     weights = fit(runs)
     print("weights over priors:", *(f"{u} {weights[u] / PRIORS[u]:.2f}" for u in weights), sep="  ")
     for run in runs:
-        held_out_s = seconds(model_of(run, fit([other for other in runs if other is not run])))
+        without = fit([other for other in runs if other is not run])
+        held_out_s = seconds(model_of(run, without))
+        typical = estimate(run.columns, run.k, len(run.nodes), SolverSettings())
+        bits = 8 * typical.bytes / ((len(run.nodes) - 1) * run.columns * run.k)
+        unseen = replace(run, rounds=typical.rounds, local_passes=2, bits_per_entry=bits)
+        planned_s = seconds(model_of(unseen, weights))
         print(
             f"{run.name:48} took {run.job_seconds:6.1f} s; modelled without it {held_out_s:6.1f} s "
-            f"({held_out_s / run.job_seconds - 1:+.0%})"
+            f"({held_out_s / run.job_seconds - 1:+.0%}); a first plan says {planned_s:.1f} s"
         )
-    project(weights)
+    for target in (TARGET, FLAT_TARGET):
+        project(target, weights)
     if options.write:
         write(weights)
 

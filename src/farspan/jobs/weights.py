@@ -1,14 +1,14 @@
 """Seconds for each unit that `cost.py` counts. `benchmarks/cost_model.py` writes this file."""
 
 WEIGHTS = {
-    "set_up": 1.3e-07,
-    "sparse": 3.62e-10,
-    "touched": 1.01e-08,
-    "dense": 1.1e-11,
-    "streamed": 1.85e-08,
-    "coded": 1.78e-07,
-    "gathered": 7.76e-09,
-    "published": 4.03e-08,
-    "solved": 9.29e-10,
-    "phase": 0.22,
+    "set_up": 2.62e-08,
+    "sparse": 6.05e-11,
+    "touched": 6.44e-09,
+    "dense": 5.27e-12,
+    "streamed": 8.26e-09,
+    "coded": 7.31e-08,
+    "gathered": 6.71e-09,
+    "published": 3.75e-08,
+    "solved": 1.41e-09,
+    "phase": 0.181,
 }
