@@ -95,8 +95,16 @@ nothing. They had 4,000 to 500,000 columns, 0.5M to 44M entries, k from 8 to 200
 
 Coding costs by the byte, not by the value, which is why equal popularity is so much dearer.
 
-The first weights came from the 13 timed runs that `docs/performance.md` then had. Their threads' speed
-was not recorded, and is taken as 1.7, as on this machine. The split of the full shape's 46 nodes among
-sites is a guess in proportion to rows. Held out, the eight simulated runs are at -28% to +38%, six of them
-within 16%. The two of the full shape are at -25% and -15%. The three at 1% fill are at +67%, -21% and
--22%: their machines differed by 2x, and 36 nodes were hardly faster than 18.
+## The refit for integer products
+
+0.1.0's weights planned 1,024 s for a job that took 134, and 1,972 s for one of 701. Those plans also
+rested on a link probe that ended within TCP's slow start. The form was kept. The priors of sparse products
+and set-up were divided by four, and those of the codec and dense products by two. All runs were replaced.
+
+The fit moved no weight by more than a factor of 2.6 (touched columns). `docs/performance.md` has the errors.
+Three real runs are few. Their threads' speed was not recorded, and is taken as 1.65. The split of the thin
+runs' 48 nodes among sites is a guess in proportion to rows. The run at 1% fill includes resumed attempts,
+so its error of 4% is partly luck.
+
+The model does not know the items' popularity. So it is too high for wide Zipf rows, which touch few
+columns and send few bytes, and too low for equal ones. A second job is planned from the first.

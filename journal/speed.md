@@ -106,3 +106,35 @@ shards on 3 nodes. The site cannot shed more, since it must build the whole of W
 - **A false alarm.** The 1M result's digest differed between the two machines. The baseline's generator
   had written the files on one, and the current one on the other. On the same files, both commits gave
   the same bits on Zen 3 and Zen 4.
+
+## What 0.1.0 measured
+
+Quiet, over capped links, unless noted. None of these has been repeated on the present engine, except
+the first three lines, which `docs/performance.md` has on other rows.
+
+| job | result |
+| --- | --- |
+| Zipf 1M x 1M, k = 200 | 67.3, 62.3, 60.1 s; the baseline took 133.7, 100.2, 94.1 |
+| Zipf 400k x 100k, k = 64 | 6.5, 6.6, 6.4 s; the baseline took 11.0, 10.3, 10.4 |
+| Gowalla, k = 64 | 5.2, 5.1, 5.3 s; the baseline took 10.7, 10.0, 9.7 |
+| Three rounds at 125k x 125k, k = 200 | float32: 42.6 s and 327 bits per entry; textbook: 209 s and 515 bits |
+| The textbook's 30 rounds at 1M columns, extrapolated | its links alone need 8,200 s, or 122 times the slowest run above |
+| scikit-learn's ARPACK on pooled 400k x 100k, at its loosest passing tolerance | 3.0 to 3.7 times our time |
+| A warm night, 300k x 100k, k = 200 | 6.5 s against 14.9 cold, and 35% of the bytes |
+| 100k x 50k, then ten times the rows, then the columns | 4.6, 5.2 and 7.4 s; 29, 49 and 99 CPU s |
+| 200k x 100k on 6 sites, on 12, and with 64 nodes at one | 5.2, 6.0 and 5.8 s |
+| One site's links at a fifth, or its CPU at a third | 1.09 to 1.22, and 1.28 to 1.90, times the bound that it sets |
+| The chosen coordinator, and the other five | 4.62 s, and 5.08 to 5.34 s |
+| Centred, and not | 4.44 to 4.59 s, and 4.45 to 4.52 s |
+| Real machines, 6.1e9 entries at 1% fill, with 3, 6 and 12 nodes a site | 215, 113 and 69 s |
+| Real machines, 40M x 8M on 192 cores | 323 s for Zipf rows; 463 and 525 s for equal ones with a node killed |
+
+## Why the integer engine gains little here
+
+The quiet machine has AVX2 without VNNI, and sparse products were only about a tenth of its CPU time.
+At 1M x 1M, one run each, the local SVD fell from 10.3 to 4.4 s and the rounds from 32.5 to 23.4 s. The
+merge (7.5 s) and publishing (4.9 s) hardly moved. `narrow-passes.md` has the attempts.
+
+On long rows with a flat spectrum, the wider block takes 7 rounds for 9, but 91 bits per entry for 71.
+Its rounds grow from 1.4 to 2.6 s, where 0.1.0's stayed near 1.3, so the job is 10% slower. The largest
+site computes for only 0.4 to 0.8 s of each. The rest was not traced.
