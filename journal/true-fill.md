@@ -17,8 +17,9 @@ fill on 400 cores. Only the first was met, and only with heavy-tailed items.
 | A warm night still spends a third of its time on the local SVD and the merge. | It needs cached products, which were not built. |
 | A leader lost in the last round cost about 85 s. | Lost values are remade from stored messages. There are no checkpoints. |
 | Freed memory stayed in the heap, and nodes went up to 16% over their budget. | Jobs trim the heap near the budget. The one run since stayed within it. |
-| A private warm night at 1% fill published a wrong last component. | Its steps lay nearly inside the basis, which magnified the Gram matrix's noise into false Ritz values. Such vectors are now dropped. |
+| A private warm night at 1% fill published a wrong last component. | Its steps lay nearly inside the basis, which magnified the Gram matrix's noise into false Ritz values. Dropping such vectors was not enough, as several blocks can cancel together. The matrix's diagonal is now lowered by the noise's norm too. |
 | Under `private`, thin rows of equal popularity have too few entries an item to drown the noise. | The job turns to masked passes at about 250 bits per entry. We stopped it after 6 minutes. |
 | A rehearsal at a hundredth of the rows does the same. | It says nothing about the full job. Shrink the columns too. |
 
-Small tests had not shown the wrong component. The check of exact residuals at full size did, so keep it in every large run.
+The wrong component came back at 600,000 x 10,000 with k = 100 and nine forced rounds, but not on six smaller inputs.
+There the fix cuts the worst residual from 1.3 to 0.26, and its part outside the span from 0.28 to 0.07. The check of exact residuals at full size found the fault, so keep it in every large run.
