@@ -488,6 +488,7 @@ async def test_a_job_pays_for_copying_its_parent_or_is_refused_before(stage):
         return await stage.jobs["a"].wait(job, timeout_s=60, linger_s=60)
 
     alone_bytes = (await run("first")).wan_bytes
+    await eventually(lambda: not stage.services("c").jobs._site.state.open)  # else it mends itself
     site = stage.cluster["c"]
     for services in site.services.values():
         del services.versions._table.state.models["w"]
