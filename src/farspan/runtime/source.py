@@ -36,7 +36,7 @@ class NodeSource:
     async def parent(self, span: slice) -> tuple[Array, Array]:
         model, number = self._order.model.name, self._order.parent
         assert number is not None
-        w, mean, _ = await self._versions.items(model, number, span.start, span.stop)
+        w, mean, *_ = await self._versions.items(model, number, span.start, span.stop)
         if later := span.stop - span.start - len(mean):
             w = np.pad(w, ((0, later), (0, 0)))
         return w, np.pad(mean, (0, later))
