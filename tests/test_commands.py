@@ -64,4 +64,4 @@ def test_a_warm_job_is_planned_from_the_last_warm_one(farspan, federation):
     for _ in range(2):
         farspan("job", "submit", "taste", "--warm", "--wait")
     assert "modelled on version 2" in farspan("job", "plan", "taste", "--warm")
-    assert "modelled on a typical job" in farspan("job", "plan", "taste")
+    assert "modelled on a typical job" in farspan("job", "plan", "taste", "--cold")

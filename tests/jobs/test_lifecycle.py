@@ -10,7 +10,7 @@ from farspan.border import store
 from farspan.border.api import Purpose
 from farspan.client.audit import AuditClient
 from farspan.config import Limits
-from farspan.errors import BadInput, Conflict, FarspanError, NotFound, NotReady, Refused
+from farspan.errors import BadInput, Conflict, FarspanError, Forbidden, NotFound, NotReady, Refused
 from farspan.jobs import admission, cutting, decider, runner, state
 from farspan.jobs.api import JobRequest
 from farspan.specs import ModelSpec, SolverSettings
@@ -33,7 +33,7 @@ async def test_a_job_from_any_site_commits_once_everywhere(stage):
     await stage.put("c", "after")
     assert (await stage.submit(at="c")).version == first.version == 1
     with pytest.raises(Conflict, match="job id j is taken"):
-        await stage.submit(at="c", warm=True)
+        await stage.submit(at="c", warm=False)
     statuses = [await stage.wait(at=site) for site in SITES]
     assert len({(s.seconds, s.wan_bytes, s.submitter) for s in statuses}) == 1
     for site in SITES:
@@ -278,7 +278,7 @@ async def test_a_job_may_use_most_of_its_cap_and_is_refused_before_passing_it(st
     await stage.submit(cap_bytes=8_000_000)
     assert 6_000_000 < (await stage.wait()).wan_bytes < 6_200_000
     with pytest.raises(Refused, match="estimated to send 6,"):
-        await stage.submit("k", cap_bytes=5_000_000)
+        await stage.submit("k", cap_bytes=5_000_000, warm=False)
     await stage.submit("k", cap_bytes=5_000_000, settings=SolverSettings(loss=0.01))
     with pytest.raises(Refused, match="would pass the job's byte cap of 5,000,000"):
         await stage.wait("k", at="b")
@@ -439,3 +439,40 @@ async def test_the_ending_of_a_job_that_has_spent_its_reserve_counts_against_its
     audit = AuditClient(stage.cluster["a"].connect())
     told = [c for c in await asyncio.to_thread(list, audit.crossings()) if "jobs.direct" in c.kind]
     assert {crossing.job for crossing in told} == {"j"}
+
+
+@on_stage()
+async def test_a_job_is_warm_if_it_has_a_parent_unless_it_asks_otherwise(stage):
+    textbook = SolverSettings(method="textbook", rounds=1)
+    requests = [{}, {}, {"warm": False}, {"parent": "none"}, {"settings": textbook}]
+    made = [await stage.commit(f"j{n}", **request) for n, request in enumerate(requests)]
+    expected = [(None, False), (1, True), (2, False), (None, False), (4, False)]
+    assert [(manifest.parent, manifest.warm) for manifest in made] == expected
+
+
+@on_stage()
+async def test_a_changed_limit_reaches_every_site_and_only_later_jobs(stage):
+    def limits():
+        return [stage.table(site).model("m").spec.max_privacy_cost for site in SITES]
+
+    home = stage.jobs["a"]
+    await stage.stop("c")
+    await stage.submit("before")
+    await home.set_limits("m", max_privacy_cost=0.25)
+    await stage.start("c")
+    await stage.wait("before")
+    await home.wait_declared("m")
+    assert limits() == [0.25] * 3
+    assert stage.manifest("c", 1).model.max_privacy_cost == 0.01
+    after = await stage.commit("after")
+    assert (after.model.max_privacy_cost, after.parent) == (0.25, 1)
+
+    for wrong in ({}, {"k": 3}, {"max_privacy_cost": -1}, {"max_privacy_cost": None}):
+        with pytest.raises(BadInput, match="max_privacy_cost"):
+            await home.set_limits("m", **wrong)
+    with pytest.raises(Forbidden, match="its home, site a"):
+        await stage.jobs["b"].set_limits("m", max_privacy_cost=1)
+    with pytest.raises(Conflict, match=r"max_privacy_cost = 0\.25; `farspan model set`"):
+        await home.create_model(ModelSpec(name="m", dataset="d", k=2))
+    await home.create_model(after.model)
+    assert limits() == [0.25] * 3

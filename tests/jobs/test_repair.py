@@ -55,7 +55,7 @@ async def test_a_job_pays_for_copying_its_parent_or_is_refused_before(stage):
     stage.script.rounds, stage.script.strip_width = 1, columns
 
     async def run(job, **fields):
-        await stage.jobs["a"].submit(JobRequest(model="w", **fields), job)
+        await stage.jobs["a"].submit(JobRequest(model="w", warm=False, **fields), job)
         return await stage.jobs["a"].wait(job, timeout_s=60, linger_s=60)
 
     alone_bytes = (await run("first")).wan_bytes

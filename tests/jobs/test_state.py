@@ -31,7 +31,7 @@ def test_an_id_cannot_be_reused_for_another_request():
     log, _ = home_with_job()
     log.run(Close("j"))
     with pytest.raises(Conflict, match="job id j is taken"):
-        log.run(acceptance(warm=True))
+        log.run(acceptance(warm=False))
 
 
 def test_a_full_queue_turns_new_jobs_away_but_not_repeats():

@@ -20,18 +20,18 @@ from farspan.cli.options import (
 from farspan.cli.units import describe_bytes, parse_seconds
 from farspan.client.jobs import JobsClient
 from farspan.errors import BadInput
-from farspan.jobs.api import JobRequest, JobStatus, ModelStatus, Prediction, Why, iso_time
+from farspan.jobs.api import LIMITS, JobRequest, JobStatus, ModelStatus, Prediction, Why, iso_time
 from farspan.specs import MAX_PRIVACY_COST, ModelSpec, Weighting
 
 app = typer.Typer()
-model_app = typer.Typer(help="Declare, list and delete models.", no_args_is_help=True)
+model_app = typer.Typer(help="Declare, list, change and delete models.", no_args_is_help=True)
 job_app = typer.Typer(help="Compute a model's next version, and watch it.", no_args_is_help=True)
 app.add_typer(model_app, name="model")
 app.add_typer(job_app, name="job")
 
 Coordinator = Annotated[str | None, Option(help="A site. By default it is placed by measurement.")]
 Cap = Annotated[str | None, Option(help="The most bytes that may cross links, such as 20GB.")]
-Warm = Annotated[bool, Option("--warm", help="Start from the parent version.")]
+Warm = Annotated[bool, Option("--warm/--cold", help="Start from the parent, if there is one.")]
 Timeout = Annotated[str | None, Option(help="Stop waiting after this long, with exit code 75.")]
 
 
@@ -69,6 +69,22 @@ def create_model(
     show(status, as_json, _models([status]))
 
 
+@model_app.command("set")
+def set_limits(
+    name: str,
+    max_privacy_cost: Annotated[
+        float | None, Option(metavar="SHARE", help=PRIVACY_COST_HELP)
+    ] = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """At its home: change a model's limits, for the jobs that are submitted from now on."""
+    limits = {"max_privacy_cost": max_privacy_cost}
+    given = {limit: value for limit, value in limits.items() if value is not None}
+    status = _client(profile).set_limits(name, **given)
+    show(status, as_json, _models([status]))
+
+
 @model_app.command("delete")
 def delete_model(
     name: str,
@@ -103,7 +119,7 @@ def submit(
         list[str] | None, Option(help="A site that takes part with its last snapshot.")
     ] = None,
     parent: Annotated[str, Option(help="A version number, latest or none.")] = "latest",
-    warm: Warm = False,
+    warm: Warm = True,
     coordinator: Coordinator = None,
     cap: Cap = None,
     deadline: Annotated[str, Option(help="Refuse the job after this long, such as 6h.")] = "24h",
@@ -190,7 +206,7 @@ def explain(job: str, profile: ProfileOption = None, as_json: JsonOption = False
 def plan(
     model: str,
     settings: SolverOptions,
-    warm: Warm = False,
+    warm: Warm = True,
     coordinator: Coordinator = None,
     cap: Cap = None,
     profile: ProfileOption = None,
@@ -226,8 +242,11 @@ def _models(models: list[ModelStatus]) -> str:
         notes = [f"not yet at {site}" for site in status.pending_sites]
         notes += [f"{site} rejects it: {cause}" for site, cause in status.conflicts.items()]
         steps = _weighting(spec.weighting)
-        rows.append([spec.name, spec.dataset, spec.k, steps, status.model.home, "; ".join(notes)])
-    return table(["model", "dataset", "k", "weighting", "home", ""], rows)
+        values = {limit: getattr(spec, limit) for limit in LIMITS}
+        limits = ", ".join(f"{limit} {v:g}" for limit, v in values.items() if v is not None)
+        home = status.model.home
+        rows.append([spec.name, spec.dataset, spec.k, steps, home, limits, "; ".join(notes)])
+    return table(["model", "dataset", "k", "weighting", "home", "limits", ""], rows)
 
 
 def _weighting(weighting: Weighting) -> str:

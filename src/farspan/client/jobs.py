@@ -26,6 +26,10 @@ class JobsClient:
         """Declare a model, with this site as its home. The dataset must be known here."""
         return self._connection.call("POST", url("models"), ModelStatus, json=spec)
 
+    def set_limits(self, name: str, **limits: float | None) -> ModelStatus:
+        """At its home, as an admin: change limits, such as `max_privacy_cost`, for later jobs."""
+        return self._connection.call("PATCH", url("models", name), ModelStatus, json=limits)
+
     def delete_model(self, name: str) -> list[ModelStatus]:
         """At its home, as an admin: delete a model and its versions everywhere. Lists the rest."""
         return self._connection.call("DELETE", url("models", name), list[ModelStatus])

@@ -198,7 +198,7 @@ class Admission:
         capacities = dict(zip(sites, found, strict=True))
         await site.propose(Measured(capacities))
         precedent = self._precedent(request)
-        warm = request.warm and site.versions.latest(request.model) is not None
+        warm = request.starts_from(self._parent(request))
         return predict(request, model.spec.k, columns, capacities, cap_bytes, precedent, warm)
 
     def _precedent(self, request: JobRequest) -> Precedent | None:
@@ -209,7 +209,7 @@ class Admission:
             return None
         if (replace(last.settings, seed=0), last.warm) != (
             replace(request.settings, seed=0),
-            request.warm,
+            request.starts_from(self._parent(request)),
         ):
             return None
         wall_s = sum(times.wall_s for times in last.timeline[site.name])

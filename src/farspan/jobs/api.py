@@ -4,6 +4,7 @@ from datetime import UTC, datetime
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from farspan.runtime.order import Progress
 from farspan.specs import MAX_SITES, ModelSpec, Name, SolverSettings, Spec
@@ -11,6 +12,12 @@ from farspan.versions.api import Loss
 
 DAY_S = 86_400.0
 MAX_WAIT_S = 30.0  # the longest that one request may wait for a job to end
+LIMITS = tuple(
+    name
+    for name in ModelSpec.__struct_fields__
+    if name not in ("name", "dataset", "k", "weighting")
+)
+"""The fields of a model that can be changed."""
 
 Ending = Literal["committed", "refused", "cancelled", "failed"]
 JobState = Literal["waiting", "queued", "running", "committing"] | Ending
@@ -22,6 +29,12 @@ class Model(Struct, frozen=True):
     spec: ModelSpec
     home: Name
     first_version: int = 1  # above those of deleted models of the same name
+    revision: int = 0  # rises with each change of its limits
+
+    def is_revision_of(self, other: "Model") -> bool:
+        """Whether the two differ in their limits at most."""
+        spec = replace(self.spec, **{name: getattr(other.spec, name) for name in LIMITS})
+        return replace(self, spec=spec, revision=other.revision) == other
 
 
 class ModelStatus(Struct, frozen=True):
@@ -48,10 +61,14 @@ class JobRequest(Spec, frozen=True, kw_only=True):
     wait_for_seal: Name | None = None  # each site cuts once it has sealed this label
     keep_previous_cut: tuple[Name, ...] = ()  # sites that take part with their last snapshot
     parent: Annotated[int, Meta(ge=1)] | Literal["latest", "none"] = "latest"
-    warm: bool = False  # start from the parent, if there is one
+    warm: bool = True  # start from the parent, if there is one
     coordinator: Name | None = None  # default: placed by measurement
     cap_bytes: Annotated[int, Meta(ge=1, lt=2**62)] | None = None  # default: from the estimate
     deadline_s: Annotated[float, Meta(gt=0, le=30 * DAY_S)] = DAY_S
+
+    def starts_from(self, parent: int | None) -> bool:
+        """Whether a job with this parent is warm."""
+        return self.warm and parent is not None and self.settings.method != "textbook"
 
 
 class Plan(Struct, frozen=True, kw_only=True):

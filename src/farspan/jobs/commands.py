@@ -14,6 +14,7 @@ from farspan.jobs.protocol import (
     VersionName,
 )
 from farspan.jobs.state import Delivery
+from farspan.specs import ModelSpec
 from farspan.steady import Instant
 from farspan.versions.api import Loss, Settlement
 
@@ -22,6 +23,13 @@ class Declare(Struct, tag=True):
     """Add a model. Its home then sends it, and its dataset, to every site afresh."""
 
     model: Model
+
+
+class Revise(Struct, tag=True):
+    """At the home: give a model other limits, unless it has changed since they were checked."""
+
+    model: Model
+    spec: ModelSpec
 
 
 class Delete(Struct, tag=True):
@@ -233,4 +241,5 @@ Command = (
     | HearView
     | Delete
     | Disown
+    | Revise
 )

@@ -62,13 +62,16 @@ class Declarations:
     def _due(self, peer: str) -> Iterator[tuple[str, str]]:
         """The kind and name of each declaration that a site lacks, datasets first."""
         site = self._site
+
+        def lacks(kind: str, name: str, size: int) -> bool:
+            had = self._delivery(kind, name, peer)
+            return had is None or (had.size < size and not had.conflict)
+
         for dataset in site.rows.datasets():
-            if dataset.owner == site.name:
-                had = self._delivery("dataset", dataset.name, peer)
-                if had is None or (had.size < dataset.columns and not had.conflict):
-                    yield "dataset", dataset.name
+            if dataset.owner == site.name and lacks("dataset", dataset.name, dataset.columns):
+                yield "dataset", dataset.name
         for name, model in site.state.models.items():
-            if model.home == site.name and self._delivery("model", name, peer) is None:
+            if model.home == site.name and lacks("model", name, model.revision):
                 yield "model", name
 
     async def _spread(self) -> None:
@@ -97,12 +100,11 @@ class Declarations:
         site, call = self._site, self._site.border.call
         try:
             if kind == "model":
-                capacity = await call(
-                    peer, MODEL, site.state.model(name), timeout_s=CALL_TIMEOUT_S, backoff=backoff
-                )
+                model = site.state.model(name)
+                capacity = await call(peer, MODEL, model, timeout_s=CALL_TIMEOUT_S, backoff=backoff)
                 if capacity:
                     await site.propose(Measured({peer: capacity}))
-                return Delivery(0)
+                return Delivery(model.revision)
             had = self._delivery(kind, name, peer)
             piece = await site.rows.export(name, had.size if had else 0)
             await site.host.log.sync()  # a job may have been accepted just behind the widening

@@ -320,7 +320,7 @@ class Participant:
             columns=plan.columns,
             cut=cut,
             parent=definition.parent,
-            warm=definition.request.warm and definition.parent is not None,
+            warm=definition.request.starts_from(definition.parent),
         )
 
     def _note(self, progress: Progress) -> None:

@@ -3,22 +3,22 @@
 import asyncio
 import contextlib
 from collections.abc import Callable
-from typing import Annotated
+from typing import Annotated, Any
 
 from aiohttp import web
 from msgspec import Meta
 
 from farspan.border.service import Border
 from farspan.concurrency import first_of, wait_at_most
-from farspan.errors import BadInput, Conflict, Unavailable
+from farspan.errors import Conflict, Unavailable
 from farspan.jobs import repair
 from farspan.jobs.admission import Admission
-from farspan.jobs.api import MAX_WAIT_S, Finding, JobRequest, JobStatus, Model, Prediction, Why
+from farspan.jobs.api import MAX_WAIT_S, Finding, JobRequest, JobStatus, Prediction, Why
 from farspan.jobs.catch_up import CatchingUp
-from farspan.jobs.commands import Declare
 from farspan.jobs.declarations import Declarations
 from farspan.jobs.deletion import delete_dataset, delete_model
 from farspan.jobs.extension import Extensions
+from farspan.jobs.models import create_model, set_limits
 from farspan.jobs.protocol import CANCEL, SUBMIT, Submission
 from farspan.jobs.runner import JobRunner
 from farspan.jobs.site import Engine, Site
@@ -78,6 +78,7 @@ class JobService:
         route("POST", "/v1/models", "submitter", self._create_model)
         route("GET", "/v1/models", ANY_CLIENT, self._list_models)
         route("GET", "/v1/models/{model}", ANY_CLIENT, self._get_model)
+        route("PATCH", "/v1/models/{model}", "admin", self._set_limits)
         route("DELETE", "/v1/models/{model}", "admin", self._delete_model)
         route("DELETE", "/v1/datasets/{dataset}", "admin", self._delete_dataset)
         route("GET", "/v1/datasets/{dataset}/spread", ANY_CLIENT, self._get_spread)
@@ -138,15 +139,14 @@ class JobService:
         await wait_at_most(self._host.log.until(condition), query(request, _Wait).wait_s)
 
     async def _create_model(self, request: web.Request) -> web.Response:
-        site, spec = self._site, await read_json(request, ModelSpec)
-        await self._host.log.sync()
-        columns = site.rows.dataset(spec.dataset).columns
-        if spec.k > columns:
-            raise BadInput(f"k is {spec.k}, but dataset {spec.dataset} has only {columns} columns")
-        known = site.state.models.get(spec.name)
-        first_version = site.state.first_versions.get(spec.name, 1)
-        await site.propose(Declare(Model(spec, known.home if known else site.name, first_version)))
+        spec = await read_json(request, ModelSpec)
+        await create_model(self._site, spec)
         return json_response(self._declarations.status(spec.name))
+
+    async def _set_limits(self, request: web.Request) -> web.Response:
+        name = path_name(request, "model")
+        await set_limits(self._site, name, await read_json(request, dict[str, Any]))
+        return json_response(self._declarations.status(name))
 
     async def _delete_model(self, request: web.Request) -> web.Response:
         await delete_model(self._site, path_name(request, "model"))

@@ -54,7 +54,7 @@ class Job(Struct, kw_only=True):
 class Delivery(Struct, frozen=True):
     """How much of a declaration another site has, or why it rejects it."""
 
-    size: int  # a dataset's columns; 0 for a model
+    size: int  # a dataset's columns, or a model's revision
     conflict: str | None = None
     generation: int = 0  # tells it from that of a deleted dataset or model of the same name
 

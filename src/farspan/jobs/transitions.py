@@ -31,6 +31,7 @@ from farspan.jobs.commands import (
     RecordAccount,
     Reinstate,
     Reopen,
+    Revise,
     Settle,
     Withdraw,
     WithdrawConsent,
@@ -43,6 +44,7 @@ from farspan.jobs.protocol import (
 )
 from farspan.jobs.state import Job, Jobs, topic
 from farspan.sitelog.table import Entry
+from farspan.specs import ModelSpec
 
 MAX_MODELS = 1000
 MAX_DELETED = 10_000  # names
@@ -57,6 +59,8 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             _declare(state, model)
             state.deliveries.pop(topic("model", model.spec.name), None)
             state.deliveries.pop(topic("dataset", model.spec.dataset), None)
+        case Revise(model, spec):
+            _revise(state, model, spec)
         case Delivered(key, site, delivery):
             state.deliveries.setdefault(key, {})[site] = delivery
         case Measured(capacities):
@@ -125,16 +129,27 @@ def _declare(state: Jobs, model: Model) -> None:
         raise TooLarge(f"model {name} would pass the limit of {MAX_MODELS} models")
     _forget_before(state, name, model.first_version)
     known = state.models.setdefault(name, model)
-    if known != model:
+    if not known.is_revision_of(model):
         raise Conflict(
             f"model {name} exists with home {known.home}, dataset {known.spec.dataset}, "
             f"k = {known.spec.k} and {known.spec.weighting}; choose another name"
         )
+    if model.revision >= known.revision:
+        state.models[name] = model
+
+
+def _revise(state: Jobs, model: Model, spec: ModelSpec) -> None:
+    known = state.model(spec.name)
+    if known.spec != spec:
+        state.check_caught_up()
+        if known != model:
+            raise NotReady(f"model {spec.name} was changed meanwhile")
+        state.models[spec.name] = replace(model, spec=spec, revision=model.revision + 1)
 
 
 def _delete(state: Jobs, model: Model) -> None:
     name = model.spec.name
-    if state.models.get(name) != model:
+    if name not in state.models or not state.models[name].is_revision_of(model):
         return
     state.check_caught_up()
     for job in state.open.values():

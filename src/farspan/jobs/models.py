@@ -1,0 +1,44 @@
+"""Creates a model here, or changes its limits. The other sites get either as a declaration."""
+
+from typing import Any
+
+import msgspec
+
+from farspan.errors import BadInput, Conflict, Forbidden
+from farspan.jobs.api import LIMITS, Model
+from farspan.jobs.commands import Declare, Revise
+from farspan.jobs.site import Site
+from farspan.specs import ModelSpec
+
+
+async def create_model(site: Site, spec: ModelSpec) -> None:
+    await site.host.log.sync()
+    columns = site.rows.dataset(spec.dataset).columns
+    if spec.k > columns:
+        raise BadInput(f"k is {spec.k}, but dataset {spec.dataset} has only {columns} columns")
+    model = Model(spec, site.name, site.state.first_versions.get(spec.name, 1))
+    if known := site.state.models.get(spec.name):
+        model = msgspec.structs.replace(known, spec=spec)
+        if model != known and model.is_revision_of(known):
+            other = [name for name in LIMITS if getattr(spec, name) != getattr(known.spec, name)]
+            limits = " and ".join(f"{name} = {getattr(known.spec, name)}" for name in other)
+            raise Conflict(
+                f"model {spec.name} exists with {limits}; `farspan model set` at its home, site "
+                f"{known.home}, changes its limits"
+            )
+    await site.propose(Declare(model))
+
+
+async def set_limits(site: Site, name: str, limits: dict[str, Any]) -> None:
+    """Jobs that are already submitted keep the limits that they have."""
+    if not limits or limits.keys() - LIMITS:
+        raise BadInput(f"name one or more of {', '.join(LIMITS)}; nothing else can be changed")
+    await site.host.log.sync()
+    model = site.state.model(name)
+    if model.home != site.name:
+        raise Forbidden(f"only its home, site {model.home}, can change model {name}")
+    try:
+        spec = msgspec.convert(msgspec.to_builtins(model.spec) | limits, ModelSpec)
+    except msgspec.ValidationError as error:
+        raise BadInput(f"bad limit: {error}") from None
+    await site.propose(Revise(model, spec))
