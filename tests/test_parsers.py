@@ -21,7 +21,7 @@ from tests.versions.support import random_block
 
 def read_block(payload):
     header, records = block.parse(payload)
-    return block.split(records, header.k), block.intact(records, np.arange(len(records)))
+    return block.split(records, header.layout), block.intact(records, np.arange(len(records)))
 
 
 FORMATS = {

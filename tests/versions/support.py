@@ -1,13 +1,35 @@
 """Made-up versions, published without running a job."""
 
 import asyncio
+import threading
 import time
+from contextlib import ExitStack, contextmanager
 
 import numpy as np
 
 from farspan.specs import ModelSpec, Quality, Solution, SolverSettings, Weighting
 from farspan.versions.api import Manifest
 from farspan.versions.block import Block
+from tests.support.site import Cluster
+
+
+@contextmanager
+def running_site(folder, services):
+    """A site on a thread of its own, and a function that runs a coroutine there."""
+    loop = asyncio.new_event_loop()
+    thread = threading.Thread(target=loop.run_forever)
+    cluster = Cluster(folder, services)
+
+    def run(work):
+        return asyncio.run_coroutine_threadsafe(work, loop).result()
+
+    with ExitStack() as stack:
+        thread.start()
+        stack.callback(thread.join)
+        stack.callback(loop.call_soon_threadsafe, loop.stop)
+        run(cluster.__aenter__())
+        stack.callback(lambda: run(cluster.__aexit__()))
+        yield cluster.site, run
 
 
 def random_block(number, columns=1000, k=5):
@@ -50,10 +72,7 @@ async def stage(services, number, whole, width=128, **fields):
     """Stage the blocks from each service in turn, and return (manifest, blocks)."""
     for service in services:
         service.track_jobs(lambda: {f"job-{number}": None})
-    parts = [
-        Block(*(None if array is None else array[start : start + width] for array in whole))
-        for start in range(0, len(whole.mean), width)
-    ]
+    parts = [whole.take(slice(start, start + width)) for start in range(0, len(whole.mean), width)]
     blocks = await asyncio.gather(
         *(services[i % len(services)].stage(f"job-{number}", i, p) for i, p in enumerate(parts))
     )

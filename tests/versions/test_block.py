@@ -23,17 +23,20 @@ def test_every_flipped_bit_and_every_misplaced_record_is_noticed():
             assert not intact(damaged, positions).any()
 
 
-def test_a_block_comes_back_whole_or_as_a_clear_error():
-    block = Block(*random_block(0, 9, 2)[:2], np.ones(9, np.float32))
+@pytest.mark.parametrize("idf", [None, np.full(9, 2, "f4")])
+@pytest.mark.parametrize("reliability", [None, np.linspace(0.3, 1, 9, dtype="f4")])
+def test_a_block_comes_back_whole_or_as_a_clear_error(idf, reliability):
+    block = Block(*random_block(0, 9, 2)[:2], idf, reliability)
     payload = encode(7, block).tobytes()
     header, records = parse(payload)
-    assert header == (7, 9, 2, True)
-    np.testing.assert_equal(split(records, 2), block)
+    assert header == (7, 9, (2, idf is not None, reliability is not None))
+    assert payload[8] == (1 if reliability is None else 2)
+    np.testing.assert_equal(split(records, header.layout), block)
     for size in range(len(payload)):
         with pytest.raises(BadInput):
             parse(payload[:size])
-    with pytest.raises(BadInput, match="format 2"):
-        parse(payload[:8] + b"\2" + payload[9:])
+    with pytest.raises(BadInput, match="format 3"):
+        parse(payload[:8] + b"\3" + payload[9:])
 
 
 def test_a_file_counts_as_a_copy_only_once_its_name_is_synced(tmp_path):

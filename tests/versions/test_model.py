@@ -1,10 +1,7 @@
 """The model object, export, report and commands, against scikit-learn."""
 
-import asyncio
 import json
 import pickle
-import threading
-from contextlib import ExitStack
 
 import numpy as np
 import pandas as pd
@@ -30,9 +27,8 @@ from farspan.rows.service import RowService
 from farspan.specs import Cut, RoundTimes, Weighting
 from farspan.versions.block import Block
 from farspan.versions.service import VersionService
-from tests.support.site import Cluster
 from tests.support.syncs import recording_syncs
-from tests.versions.support import publish
+from tests.versions.support import publish, running_site
 
 COLUMNS, K = 300, 6
 NAMES = ["007", "NA", "<script>alert(1)</script>", *(f"item {i}" for i in range(3, COLUMNS))]
@@ -82,22 +78,12 @@ async def fill(site):
 
 @pytest.fixture(scope="module")
 def client(tmp_path_factory):
-    loop = asyncio.new_event_loop()
-    thread = threading.Thread(target=loop.run_forever)
-    cluster = Cluster(tmp_path_factory.mktemp("site"), lambda h: (RowService(h), VersionService(h)))
-
-    def run(work):
-        return asyncio.run_coroutine_threadsafe(work, loop).result()
-
-    with ExitStack() as stack:
-        thread.start()
-        stack.callback(thread.join)
-        stack.callback(loop.call_soon_threadsafe, loop.stop)
-        run(cluster.__aenter__())
-        stack.callback(lambda: run(cluster.__aexit__()))
-        Client(cluster.site.connect()).rows.create_dataset("d", items=[*NAMES, "newer item"])
-        run(fill(cluster.site))
-        yield stack.enter_context(Client(cluster.site.connect("reader")))
+    folder = tmp_path_factory.mktemp("site")
+    with running_site(folder, lambda h: (RowService(h), VersionService(h))) as (site, run):
+        Client(site.connect()).rows.create_dataset("d", items=[*NAMES, "newer item"])
+        run(fill(site))
+        with Client(site.connect("reader")) as client:
+            yield client
 
 
 def close(actual, expected):

@@ -133,15 +133,20 @@ def lookup(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Print the mean and loadings of some items."""
+    """Print the mean, reliability and loadings of some items."""
     opened = _client(profile).model(model, version)
     block = opened.lookup([_item(opened, item) for item in items])
     rows: list[list[object]] = [
-        [item, f"{mean:.6g}", " ".join(f"{value:.6g}" for value in loadings)]
-        for item, mean, loadings in zip(items, block.mean, block.components, strict=True)
+        [
+            item,
+            f"{block.mean[at]:.6g}",
+            "" if block.reliability is None else f"{block.reliability[at]:.2f}",
+            " ".join(f"{x:.6g}" for x in block.components[at]) if resolved else "unresolved",
+        ]
+        for at, (item, resolved) in enumerate(zip(items, block.resolved, strict=True))
     ]
     answer = {"version": opened.version, "items": items, **block._asdict()}
-    show(answer, as_json, table(["item", "mean", "loadings"], rows))
+    show(answer, as_json, table(["item", "mean", "reliability", "loadings"], rows))
 
 
 @versions.command()

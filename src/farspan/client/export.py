@@ -20,7 +20,8 @@ Format = Literal["npy", "parquet"]
 
 # What an earlier export may have written, and this one may not overwrite.
 _OPTIONAL_FILES = (
-    "components.npy", "mean.npy", "idf.npy", "rotation.npy", "items.json", "items.parquet",
+    "components.npy", "mean.npy", "idf.npy", "reliability.npy", "rotation.npy", "items.json",
+    "items.parquet",
 )  # fmt: skip
 
 
@@ -90,16 +91,16 @@ def _write_npy(model: "Model", names: list[str] | None, folder: Path) -> None:
             np.lib.format.write_array_header_1_0(file, header)
             return file
 
-        components, mean = begin("components.npy", k, columns), begin("mean.npy", columns)
-        idf = begin("idf.npy", columns) if model.manifest.model.weighting.idf else None
+        components, vectors = begin("components.npy", k, columns), dict[str, BinaryIO]()
         header_bytes = components.tell()
         for start, block in model.blocks():
             for component, values in enumerate(np.ascontiguousarray(block.components.T)):
                 components.seek(header_bytes + 4 * (component * columns + start))
                 components.write(values.data)
-            mean.write(block.mean.tobytes())
-            if idf and block.idf is not None:
-                idf.write(block.idf.tobytes())
+            for name, part in zip(block._fields[1:], block[1:], strict=True):
+                if part is not None:
+                    vectors[name] = vectors.get(name) or begin(f"{name}.npy", columns)
+                    vectors[name].write(part.tobytes())
     if names is not None:
         (folder / "items.json").write_bytes(msgspec.json.encode(names))
 
@@ -120,6 +121,7 @@ def _write_parquet(model: "Model", names: list[str] | None, folder: Path) -> Non
                 "item": names and pa.array(names[start:stop], pa.string()),
                 "mean": block.mean,
                 "idf": block.idf,
+                "reliability": block.reliability,
                 "loadings": loadings,
             }
             table = pa.table({name: field for name, field in fields.items() if field is not None})

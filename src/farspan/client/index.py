@@ -55,6 +55,7 @@ class Index:
         self._spread = np.sqrt(variance.clip(min=1e-10 * (variance[0] or 1))).astype(np.float32)
         lengths = np.einsum("ij,ij,j->i", whole.components, whole.components, self._spread**2)
         order = np.argsort(-(lengths + whole.mean**2), kind="stable")
+        order = order[whole.resolved[order]]
         head = HEAD_ITEMS if len(order) >= HEAD_ITEMS + _FEWEST_TAIL_ITEMS else len(order)
         self._head = np.sort(order[:head])
         self._head_loadings = whole.components[self._head]
@@ -64,7 +65,7 @@ class Index:
         self.recall = 1.0
         """The share of the exact top `n` that the sample got."""
         exact = model.best_items(matrix, n)
-        if self._reaches(recall, matrix, exact):
+        if head and self._reaches(recall, matrix, exact):
             return
         if head < len(order):
             self._tail = _Tail(self._whole, order[head:], self._spread)

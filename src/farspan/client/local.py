@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from farspan.client.versions import PinnedVersion
 from farspan.versions.api import Manifest
-from farspan.versions.block import Block
+from farspan.versions.block import Block, Layout
 
 
 class LocalVersion:
@@ -17,12 +17,13 @@ class LocalVersion:
     def __init__(self, manifest: Manifest, whole: Block, mean_products: list[float]) -> None:
         self.manifest = manifest
         self.whole = whole
+        self.layout = whole.layout
         self.mean_products = mean_products
 
     @classmethod
     def of(cls, pinned: PinnedVersion) -> Self:
         """Download every block."""
-        whole = empty_block(pinned.manifest)
+        whole = empty_block(pinned.manifest.solution.columns, pinned.layout)
         for start, block in pinned.blocks():
             for target, part in zip(whole, block, strict=True):
                 if target is not None:
@@ -37,15 +38,13 @@ class LocalVersion:
 
     def items(self, items: NDArray[Any] | slice) -> Block:
         """The parameters of the given columns, in that order."""
-        components, mean, idf = self.whole
-        return Block(components[items], mean[items], None if idf is None else idf[items])
+        return self.whole.take(items)
 
     def release(self) -> None:
         """There is no lease to end."""
 
 
-def empty_block(manifest: Manifest) -> Block:
-    """Room for the parameters of all of a version's items."""
-    columns, k = manifest.solution.columns, manifest.solution.k
-    idf = np.empty(columns, np.float32) if manifest.model.weighting.idf else None
-    return Block(np.empty((columns, k), np.float32), np.empty(columns, np.float32), idf)
+def empty_block(items: int, layout: Layout) -> Block:
+    """Room for the parameters of so many items."""
+    optional = (np.empty(items, np.float32) if has else None for has in layout[1:])
+    return Block(np.empty((items, layout.k), np.float32), np.empty(items, np.float32), *optional)

@@ -18,9 +18,9 @@ from farspan.client.matrices import Rows, as_matrix
 from farspan.client.saved import read_folder
 from farspan.client.scoring import Best, Scored, renumber, threaded_product
 from farspan.client.versions import PinnedVersion
-from farspan.errors import BadInput
+from farspan.errors import BadInput, NotFound
 from farspan.versions.api import Manifest
-from farspan.versions.block import Block, Floats
+from farspan.versions.block import MIN_RELIABILITY, Block, Floats
 from farspan.weighting import weigh
 
 Doubles = NDArray[np.float64]
@@ -30,7 +30,7 @@ _SCORES_AT_ONCE = 2**22
 _NO_LOADINGS = 1e-10  # below this length, an item's loadings are rounding errors
 _ROUNDING = 1e-5  # relative, of float32 sums
 _NO_PAIRS = 0.5  # the mean correlation that is assumed for a row of fewer than two items
-_PICKLE_FORMAT = 1
+_PICKLE_FORMAT = 2  # 1 had no reliabilities
 
 
 class Model(FittedTransformer):
@@ -103,10 +103,10 @@ class Model(FittedTransformer):
         }
 
     def __setstate__(self, state: dict[str, Any]) -> None:
-        if state["format"] != _PICKLE_FORMAT:
+        if state["format"] not in (1, _PICKLE_FORMAT):
             raise BadInput(
                 f"the pickled model has format {state['format']}, "
-                f"but this release reads only {_PICKLE_FORMAT}"
+                f"but this release reads only up to {_PICKLE_FORMAT}"
             )
         manifest = msgspec.json.decode(state["manifest"], type=Manifest)
         version = LocalVersion(manifest, Block(*state["arrays"]), state["mean_products"])
@@ -146,6 +146,16 @@ class Model(FittedTransformer):
             return None
         return np.concatenate([np.array(block.idf) for _, block in self.blocks()])
 
+    @cached_property
+    def reliability_(self) -> Floats | None:
+        """(D,): each item's expected cosine with its exact loadings, if the job measured that.
+
+        An item below 0.3 is unresolved: its loadings are zero, and it counts as unknown.
+        """
+        if not self._source.layout.has_reliability:
+            return None
+        return np.concatenate([np.array(block.reliability) for _, block in self.blocks()])
+
     @property
     def feature_names_in_(self) -> list[str] | None:
         """The name of each column, if the dataset has a catalogue."""
@@ -158,7 +168,7 @@ class Model(FittedTransformer):
         return self
 
     def lookup(self, items: Iterable[Item]) -> Block:
-        """The loadings (n, k), means and IDFs of items, given by name or column index."""
+        """The loadings (n, k), means, IDFs and reliabilities of items, by name or column index."""
         return self._source.items(self.names.columns(items))
 
     def matrix(self, rows: Rows) -> Any:
@@ -196,15 +206,15 @@ class Model(FittedTransformer):
         """How badly each row's items go together: about 1 for random items, and less for real ones.
 
         It is 1, less the mean correlation between pairs of the row's known items, plus the share
-        of its items that are unknown. A negative value turns its item's correlations round.
-        Busy users make all items correlate, so a row's product with the mean is held fixed.
+        of its items that are unknown or unresolved. A negative value turns its item's correlations
+        round. Busy users make all items correlate, so a row's product with the mean is held fixed.
         """
         matrix = as_matrix(rows, self.names, allow_unknown=True)
         x, block = self._narrowed(matrix[:, : self.n_features_in_].sign())
         directions = self._directions(block.components, apart_from=self._mean_scores)
         own = abs(x) @ np.einsum("ij,ij->i", directions, directions, dtype=np.float64)
         products = np.square(threaded_product(x, directions)).sum(axis=1) - own
-        known, given = np.diff(x.indptr).astype(np.float64), np.diff(matrix.indptr)
+        known, given = abs(x) @ block.resolved.astype(np.float64), np.diff(matrix.indptr)
         correlation = np.where(known > 1, products / np.maximum(known * (known - 1), 1), _NO_PAIRS)
         score: Doubles = 1 - correlation + (given - known) / np.maximum(given, 1)
         return score
@@ -226,11 +236,12 @@ class Model(FittedTransformer):
         for start, block in self.blocks():
             stop = start + len(block.mean)
             seen_rows, seen_columns = by_column[:, start:stop].tocoo().coords
+            mean = np.where(block.resolved, block.mean, np.float32(-np.inf))
             step = max(1, _SCORES_AT_ONCE // (stop - start))
             for first in range(0, len(scores), step):
                 chunk = slice(first, first + step)
                 values = scores[chunk] @ block.components.T
-                values += block.mean
+                values += mean
                 if exclude_seen:
                     here = (seen_rows >= first) & (seen_rows < first + step)
                     values[seen_rows[here] - first, seen_columns[here]] = -np.inf
@@ -240,9 +251,16 @@ class Model(FittedTransformer):
     def similar_items(self, item: Item, n: int = 10) -> list[Scored]:
         """The `n` other items that correlate most with `item`, within the model's subspace."""
         (column,) = self.names.columns([item])
-        target, best = self._directions(self.lookup([column]).components), Best(1, n)
+        own, best = self.lookup([column]), Best(1, n)
+        if not own.resolved[0]:
+            raise NotFound(
+                f"item {item!r} is too rare for version {self.version} to place: its reliability "
+                f"is below {MIN_RELIABILITY}"
+            )
+        target = self._directions(own.components)
         for start, block in self.blocks():
             values = target @ self._directions(block.components).T
+            values[:, ~block.resolved] = -np.inf
             if start <= column < start + len(block.mean):
                 values[0, column - start] = -np.inf
             best.offer(slice(None), start, values)
@@ -252,10 +270,13 @@ class Model(FittedTransformer):
         """For each component, its `n` largest loadings by magnitude, with their signs."""
         best = Best(self.n_components_, n)
         for start, block in self.blocks():
-            best.offer(slice(None), start, np.abs(block.components.T))
-        columns, inverse = np.unique(best.columns, return_inverse=True)
+            sizes = np.where(block.resolved, np.abs(block.components.T), np.float32(-np.inf))
+            best.offer(slice(None), start, sizes)
+        columns, inverse = np.unique(best.columns.ravel(), return_inverse=True)
         loadings = self.lookup(columns).components
-        signed = loadings[inverse, np.arange(self.n_components_)[:, None]]
+        signed = loadings[
+            inverse.reshape(best.columns.shape), np.arange(self.n_components_)[:, None]
+        ]
         return best.ranked(self.names, signed)
 
     def _directions(self, loadings: Floats, apart_from: Doubles | None = None) -> Floats:

@@ -38,7 +38,8 @@ def read_folder(folder: Path) -> tuple[LocalVersion, list[str] | None]:
         raise BadInput(f"the item names in {folder} are missing, or do not match its manifest")
     version = LocalVersion(manifest, whole, [])
     blocks = [block for _, block in version.blocks()]
-    if [digest_of(encode(i, block)) for i, block in enumerate(blocks)] != manifest.digests:
+    digests = [digest_of(encode(i, block)) for i, block in enumerate(blocks)]
+    if digests != manifest.digests or any(b.components[~b.resolved].any() for b in blocks):
         raise BadInput(f"the arrays in {folder} were changed: they do not match its manifest")
     version.mean_products = np.sum([mean_products(block) for block in blocks], axis=0).tolist()
     return version, names
@@ -52,7 +53,8 @@ def names_digest(names: list[str] | None) -> str | None:
 def _read_npy(folder: Path, manifest: Manifest) -> tuple[Block, list[str] | None]:
     components = np.load(folder / "components.npy", mmap_mode="r")
     idf = np.load(folder / "idf.npy") if manifest.model.weighting.idf else None
-    whole = Block(np.array(components.T, order="C"), np.load(folder / "mean.npy"), idf)
+    reliability = np.load(path) if (path := folder / "reliability.npy").exists() else None
+    whole = Block(np.array(components.T, order="C"), np.load(folder / "mean.npy"), idf, reliability)
     path = folder / "items.json"
     return whole, msgspec.json.decode(path.read_bytes(), type=list[str]) if path.exists() else None
 
@@ -63,5 +65,6 @@ def _read_parquet(folder: Path, manifest: Manifest) -> tuple[Block, list[str] | 
     table = pq.read_table(folder / "items.parquet")
     loadings = np.concatenate([chunk.flatten().to_numpy() for chunk in table["loadings"].chunks])
     idf = table["idf"].to_numpy() if manifest.model.weighting.idf else None
-    whole = Block(loadings.reshape(len(table), -1), table["mean"].to_numpy(), idf)
+    reliability = table["reliability"].to_numpy() if "reliability" in table.column_names else None
+    whole = Block(loadings.reshape(len(table), -1), table["mean"].to_numpy(), idf, reliability)
     return whole, table["item"].to_pylist() if "item" in table.column_names else None

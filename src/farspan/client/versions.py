@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from farspan.client.connection import HEDGED_ITEMS, Connection, url
 from farspan.errors import BadInput, FarspanError, NotFound, NotReady, Unavailable
 from farspan.versions.api import BINARY, MAX_LOOKUP_ITEMS, Lookup, Opened, Rollback, VersionSummary
-from farspan.versions.block import Block, Records, digest_of, intact, parse, record_words, split
+from farspan.versions.block import Block, Records, digest_of, intact, parse, split
 
 CACHE_BYTES = 2**30
 _POLL_S = 5.0
@@ -85,7 +85,8 @@ class PinnedVersion:
         self.mean_products = opened.mean_products
         self._connection = connection
         self._path = url("models", manifest.model.name, "versions", manifest.version)
-        self._words = record_words(manifest.solution.k, manifest.model.weighting.idf)
+        self.layout = manifest.layout(opened.has_reliability)
+        self._words = self.layout.words
         self._width = manifest.solution.strip_width
         self._cache: dict[int, Records] = {}
         self._free_bytes = cache_bytes
@@ -99,7 +100,7 @@ class PinnedVersion:
     def blocks(self) -> Iterator[tuple[int, Block]]:
         """Every block in order, each with its first item."""
         for index, records in self._stream(range(len(self.manifest.digests))):
-            yield index * self._width, split(records, self.manifest.solution.k)
+            yield index * self._width, split(records, self.layout)
 
     def items(self, items: NDArray[Any]) -> Block:
         """The parameters of the given columns, in that order."""
@@ -119,7 +120,7 @@ class PinnedVersion:
         for start in range(0, len(single), MAX_LOOKUP_ITEMS):
             rows = single[start : start + MAX_LOOKUP_ITEMS]
             result[rows] = self._look_up(items[rows])
-        return split(result, self.manifest.solution.k)
+        return split(result, self.layout)
 
     def _look_up(self, items: NDArray[Any]) -> Records:
         reply = self._connection.request(

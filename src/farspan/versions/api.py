@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, field
 
 from farspan.specs import MAX_COLUMNS, Cut, ModelSpec, RoundTimes, Solution, SolverSettings
+from farspan.versions.block import Layout
 
 MAX_LOOKUP_ITEMS = 4096
 MAX_WAIT_S = 60.0
@@ -20,6 +21,7 @@ class StagedBlock(Struct, frozen=True):
     digest: str
     nodes: list[str]
     mean_products: list[float]  # this block's share of `Opened.mean_products`
+    has_reliability: bool = False
 
 
 class Settlement(Struct, frozen=True):
@@ -71,6 +73,10 @@ class Manifest(Struct, frozen=True, kw_only=True):
     link_bytes: dict[str, dict[str, int]] = field(default_factory=dict)  # sender, then receiver
     timeline: dict[str, list[RoundTimes]] = field(default_factory=dict)  # by site
 
+    def layout(self, has_reliability: bool) -> Layout:
+        """The fields of the version's records."""
+        return Layout(self.solution.k, self.model.weighting.idf, has_reliability)
+
 
 class Opened(Struct, frozen=True):
     """A version, which the site keeps for at least `lease_s` after each read of it."""
@@ -80,6 +86,7 @@ class Opened(Struct, frozen=True):
     # The mean times each component, then times itself. With these, scoring a row needs only the
     # row's own items.
     mean_products: list[float]
+    has_reliability: bool = False  # whether its blocks have format 2
 
 
 class VersionSummary(Struct, frozen=True, kw_only=True):

@@ -1,8 +1,9 @@
 """A block of a version, and its format on disk and on the wire.
 
 A block is a 32-byte header and one record for each item, all in little-endian 32-bit words. A
-record is the item's k loadings, its mean, its IDF if the model has one, and a check word. So one
-`pread` fetches an item, and can be verified without the rest of its block.
+record is the item's k loadings, its mean, its IDF if the model has one, in format 2 its
+reliability, and a check word. So one `pread` fetches an item, and can be verified without the rest
+of its block.
 """
 
 import hashlib
@@ -21,9 +22,10 @@ Records = NDArray[np.uint32]  # (items, words)
 Payload = bytes | NDArray[np.uint8]
 
 _MAGIC = b"FSPNBLK\0"
-_FORMAT = 1
+_FORMATS = (1, 2)  # without reliabilities, and with them
 _HEADER = struct.Struct("<8s5I4x")
 HEADER_BYTES = _HEADER.size
+MIN_RELIABILITY = 0.3
 
 
 class Block(NamedTuple):
@@ -32,6 +34,36 @@ class Block(NamedTuple):
     components: Floats  # (n, k)
     mean: Floats  # (n,)
     idf: Floats | None = None  # (n,)
+    reliability: Floats | None = None  # (n,): the expected cosine with the exact loadings
+
+    @property
+    def layout(self) -> "Layout":
+        return Layout(self.components.shape[1], self.idf is not None, self.reliability is not None)
+
+    @property
+    def resolved(self) -> NDArray[np.bool_]:
+        """Whether each item rises above the noise. Readers treat the others as unknown."""
+        if self.reliability is None:
+            return np.ones(len(self.mean), bool)
+        return self.reliability >= np.float32(MIN_RELIABILITY)
+
+    def take(self, items: NDArray[Any] | slice) -> "Block":
+        """Some of the items."""
+        components, mean, *optional = self
+        rest = (None if part is None else part[items] for part in optional)
+        return Block(components[items], mean[items], *rest)
+
+
+class Layout(NamedTuple):
+    """The fields of a version's records."""
+
+    k: int
+    has_idf: bool
+    has_reliability: bool
+
+    @property
+    def words(self) -> int:
+        return record_words(*self)
 
 
 class Header(NamedTuple):
@@ -39,25 +71,26 @@ class Header(NamedTuple):
 
     number: int
     items: int
-    k: int
-    has_idf: bool
+    layout: Layout
 
 
-def record_words(k: int, has_idf: bool) -> int:
+def record_words(k: int, has_idf: bool, has_reliability: bool = False) -> int:
     """The length of one item's record."""
-    return k + has_idf + 2
+    return k + has_idf + has_reliability + 2
 
 
 def encode(index: int, block: Block) -> NDArray[np.uint8]:
-    """The bytes of a version's block number `index`."""
-    (items, k), has_idf = block.components.shape, block.idf is not None
-    payload = np.empty(HEADER_BYTES + 4 * items * record_words(k, has_idf), np.uint8)
-    _HEADER.pack_into(payload.data, 0, _MAGIC, _FORMAT, index, items, k, has_idf)
-    table = payload[HEADER_BYTES:].view("<f4").reshape(items, -1)
-    table[:, :k], table[:, k] = block.components, block.mean
-    if block.idf is not None:
-        table[:, k + 1] = block.idf
-    records = table.view("<u4")
+    """The bytes of a version's block number `index`. Unresolved items get loadings of zero."""
+    items, layout = len(block.mean), block.layout
+    payload = np.empty(HEADER_BYTES + 4 * items * layout.words, np.uint8)
+    version = _FORMATS[layout.has_reliability]
+    _HEADER.pack_into(payload.data, 0, _MAGIC, version, index, items, layout.k, layout.has_idf)
+    records = payload[HEADER_BYTES:].view("<u4").reshape(items, -1)
+    stored = split(records, layout)
+    for target, part in zip(stored, block, strict=True):
+        if target is not None:
+            target[:] = part
+    stored.components[~stored.resolved] = 0
     records[:, -1] = _check_words(records, np.arange(items))
     return payload
 
@@ -67,15 +100,16 @@ def parse(payload: Payload) -> tuple[Header, Records]:
     if len(payload) < HEADER_BYTES or bytes(payload[:8]) != _MAGIC:
         raise BadInput("these bytes do not start with the header of a version's block")
     _, version, index, items, k, has_idf = _HEADER.unpack(bytes(payload[:HEADER_BYTES]))
-    if version != _FORMAT:
-        raise BadInput(f"the block has format {version}, but this release reads only {_FORMAT}")
+    if version not in _FORMATS:
+        raise BadInput(f"the block has format {version}, but this release reads only {_FORMATS}")
     if k > MAX_COMPONENTS:
         raise BadInput(f"the block claims {k} components; the limit is {MAX_COMPONENTS}")
-    words = record_words(k, bool(has_idf))
+    layout = Layout(k, bool(has_idf), has_reliability=version == _FORMATS[True])
+    words = layout.words
     if len(payload) != (expected := HEADER_BYTES + 4 * items * words):
         raise BadInput(f"the block has {len(payload)} bytes, but its header implies {expected}")
     records = np.frombuffer(payload, "<u4", offset=HEADER_BYTES).reshape(items, words)
-    return Header(index, items, k, bool(has_idf)), records
+    return Header(index, items, layout), records
 
 
 def intact(records: Records, positions: NDArray[Any]) -> NDArray[np.bool_]:
@@ -84,11 +118,11 @@ def intact(records: Records, positions: NDArray[Any]) -> NDArray[np.bool_]:
     return result
 
 
-def split(records: Records, k: int) -> Block:
+def split(records: Records, layout: Layout) -> Block:
     """Views of the fields of `records`."""
-    table = records.view("<f4")
-    has_idf = table.shape[1] == record_words(k, True)
-    return Block(table[:, :k], table[:, k], table[:, k + 1] if has_idf else None)
+    table, k = records.view("<f4"), layout.k
+    idf = table[:, k + 1] if layout.has_idf else None
+    return Block(table[:, :k], table[:, k], idf, table[:, -2] if layout.has_reliability else None)
 
 
 def mean_products(block: Block) -> list[float]:

@@ -21,7 +21,7 @@ from farspan.transport.http import (
     send,
 )
 from farspan.versions.api import BINARY, Lookup, Opened, Rollback, VersionSummary, Wish
-from farspan.versions.block import Block, record_words, split
+from farspan.versions.block import Block, split
 from farspan.versions.copies import Copies
 from farspan.versions.state import Command, Held, RollBack, Versions
 from farspan.versions.upkeep import Upkeep
@@ -92,7 +92,9 @@ class Reads:
         if self._upkeep.needs_renewal(held):
             await self._upkeep.renew(held)
         lease_s = self._host.config.version_lease_s
-        return json_response(Opened(held.manifest, lease_s, held.mean_products))
+        return json_response(
+            Opened(held.manifest, lease_s, held.mean_products, held.has_reliability)
+        )
 
     def _choose(self, model: str, number: int | None, wish: Wish) -> Held:
         state = self._table.state
@@ -157,7 +159,7 @@ class Reads:
         records = await self._copies.records(held, items)
         if binary:
             return web.Response(body=records, content_type=BINARY)
-        block = split(np.frombuffer(records, "<u4").reshape(-1, size // 4), solution.k)
+        block = split(np.frombuffer(records, "<u4").reshape(-1, size // 4), held.layout)
         body = await self._host.io(_as_json, block)
         return web.Response(body=body, content_type="application/json")
 
@@ -168,11 +170,14 @@ class Reads:
 
 
 def _record_bytes(held: Held) -> int:
-    return 4 * record_words(held.manifest.solution.k, held.manifest.model.weighting.idf)
+    return 4 * held.layout.words
 
 
 def _as_json(block: Block) -> bytes:
     """Item by item, so that the thread gives up the interpreter lock often."""
     rows = [msgspec.Raw(msgspec.json.encode(row.tolist())) for row in block.components]
-    idf = None if block.idf is None else block.idf.tolist()
-    return msgspec.json.encode({"components": rows, "mean": block.mean.tolist(), "idf": idf})
+    rest = {
+        name: None if part is None else part.tolist()
+        for name, part in zip(Block._fields[1:], block[1:], strict=True)
+    }
+    return msgspec.json.encode({"components": rows, **rest})

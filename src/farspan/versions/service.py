@@ -65,6 +65,8 @@ class VersionService:
             *enumerate(digests)
         ]:
             raise BadInput(f"job {manifest.job} did not stage the {count} blocks of its manifest")
+        if len({block.has_reliability for block in blocks}) > 1:
+            raise BadInput(f"only some blocks of job {manifest.job} have their items' reliability")
         names = [file_name(manifest.job, digest) for digest in digests]
         holders = await self._copies.restore(names, await self._copies.survey())
         if short := [index for index, nodes in enumerate(holders) if len(nodes) < COPIES]:
@@ -73,7 +75,8 @@ class VersionService:
                 f"are up, such as block {short[0]}"
             )
         shares = zip(*(block.mean_products for block in blocks), strict=True)
-        held = Held(manifest, holders, [math.fsum(column) for column in shares])
+        products = [math.fsum(column) for column in shares]
+        held = Held(manifest, holders, products, has_reliability=blocks[0].has_reliability)
         failpoint("versions.before_hold")
         await self._table.propose(Hold(held))
         failpoint("versions.after_hold")
@@ -134,8 +137,8 @@ class VersionService:
         def join() -> Block:
             parts = [parse(payload)[1] for payload in payloads]
             records = parts[0] if len(parts) == 1 else np.concatenate(parts)
-            w, mean, idf = split(records[start - first * width : stop - first * width], solution.k)
-            return Block(w.copy(), mean.copy(), None if idf is None else idf.copy())
+            wanted = np.arange(start - first * width, min(stop - first * width, len(records)))
+            return split(records, held.layout).take(wanted)
 
         return await self._host.compute(join)
 
@@ -165,12 +168,12 @@ class VersionService:
         index = header.number
         nodes, products = await asyncio.gather(
             self._copies.put(file_name(job, found), np.frombuffer(payload, np.uint8)),
-            self._host.compute(mean_products, split(records, header.k)),
+            self._host.compute(mean_products, split(records, header.layout)),
         )
         for held in self._table.state.every():
             if held.manifest.job == job and held.manifest.digests[index : index + 1] == [found]:
                 await self._upkeep.add_holders(held, index, nodes)
-        return StagedBlock(index, found, nodes, products)
+        return StagedBlock(index, found, nodes, products, header.layout.has_reliability)
 
     def blocks_needing(self, node: str) -> int:
         """How many blocks would be short of copies without `node`. A drain waits for 0."""

@@ -4,6 +4,7 @@ from msgspec import Struct, field
 
 from farspan.errors import Conflict, NotFound, NotReady
 from farspan.versions.api import Manifest
+from farspan.versions.block import Layout
 from farspan.versions.store import file_name
 
 
@@ -15,6 +16,12 @@ class Held(Struct):
     mean_products: list[float]
     published: bool = False
     renewals: int = 0
+    has_reliability: bool = False
+
+    @property
+    def layout(self) -> Layout:
+        """The fields of its records."""
+        return self.manifest.layout(self.has_reliability)
 
     def files(self) -> list[str]:
         """The file name of each block."""
