@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from farspan.errors import BadInput, Unavailable
-from farspan.versions.block import Block, encode, intact, parse, split
+from farspan.versions.block import Block, decode, encode, intact, parse
 from farspan.versions.store import BlockStore
 from tests.support.syncs import recording_syncs
 from tests.versions.support import random_block
@@ -25,13 +25,13 @@ def test_every_flipped_bit_and_every_misplaced_record_is_noticed():
 
 @pytest.mark.parametrize("idf", [None, np.full(9, 2, "f4")])
 @pytest.mark.parametrize("reliability", [None, np.linspace(0.3, 1, 9, dtype="f4")])
-def test_a_block_comes_back_whole_or_as_a_clear_error(idf, reliability):
-    block = Block(*random_block(0, 9, 2)[:2], idf, reliability)
+@pytest.mark.parametrize("spares", [None, np.arange(27, dtype="f2").reshape(9, 3)])
+def test_a_block_comes_back_whole_or_as_a_clear_error(idf, reliability, spares):
+    block = Block(*random_block(0, 9, 2)[:2], idf, reliability, spares)
     payload = encode(7, block).tobytes()
-    header, records = parse(payload)
-    assert header == (7, 9, (2, idf is not None, reliability is not None))
-    assert payload[8] == (1 if reliability is None else 2)
-    np.testing.assert_equal(split(records, header.layout), block)
+    assert parse(payload)[0][:3] == (7, 9, (2, idf is not None, reliability is not None))
+    assert payload[8] == (1 if reliability is None and spares is None else 2)
+    np.testing.assert_equal(decode(payload), block)
     for size in range(len(payload)):
         with pytest.raises(BadInput):
             parse(payload[:size])

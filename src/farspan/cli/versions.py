@@ -145,7 +145,12 @@ def lookup(
         ]
         for at, (item, resolved) in enumerate(zip(items, block.resolved, strict=True))
     ]
-    answer = {"version": opened.version, "items": items, **block._asdict()}
+    answer = {
+        "version": opened.version,
+        "items": items,
+        "components": block.components,
+        **block.vectors,
+    }
     show(answer, as_json, table(["item", "mean", "reliability", "loadings"], rows))
 
 

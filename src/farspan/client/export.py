@@ -1,7 +1,7 @@
 """Writes a version to a folder, a block at a time."""
 
 import tempfile
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import ExitStack
 from pathlib import Path
 from typing import TYPE_CHECKING, BinaryIO, Literal
@@ -9,14 +9,16 @@ from typing import TYPE_CHECKING, BinaryIO, Literal
 import msgspec
 import numpy as np
 
-from farspan.client.saved import MANIFEST, NAMES_DIGEST, names_digest
+from farspan.client.saved import ARRAYS_DIGESTS, MANIFEST, NAMES_DIGEST, names_digest
 from farspan.disk import sync_path, writing_to
 from farspan.errors import BadInput
+from farspan.versions.block import Block, digest_of, encode
 
 if TYPE_CHECKING:
     from farspan.client.model import Model
 
 Format = Literal["npy", "parquet"]
+Blocks = Iterator[tuple[int, Block]]
 
 # What an earlier export may have written, and this one may not overwrite.
 _OPTIONAL_FILES = (
@@ -35,19 +37,24 @@ def export(
     writers = {"npy": _write_npy, "parquet": _write_parquet}
     if format not in writers:
         raise BadInput(f"the format is {format!r}, but must be npy or parquet")
-    folder = Path(folder)
+    folder, digests = Path(folder), list[str]()
+
+    def blocks() -> Blocks:
+        for start, block in model.blocks():
+            digests.append(digest_of(encode(len(digests), block)))
+            yield start, block
+
     with writing_to(folder):
         make_output_folder(folder)
         with tempfile.TemporaryDirectory(prefix=".export-", dir=folder) as name:
             draft = Path(name)
             names = model.feature_names_in_
-            writers[format](model, names, draft)
+            writers[format](model, blocks(), names, draft)
             np.save(draft / "explained_variance.npy", model.explained_variance_)
             if model.rotation_ is not None:
                 np.save(draft / "rotation.npy", model.rotation_)
-            (draft / MANIFEST).write_bytes(
-                _manifest(model, {NAMES_DIGEST: names_digest(names), **(extra or {})})
-            )
+            checks = {ARRAYS_DIGESTS: digests, NAMES_DIGEST: names_digest(names)}
+            (draft / MANIFEST).write_bytes(_manifest(model, {**checks, **(extra or {})}))
             _move_in(draft, folder)
 
 
@@ -81,7 +88,7 @@ def _manifest(model: "Model", extra: Mapping[str, object]) -> bytes:
     return msgspec.json.format(msgspec.json.encode({**solution, **fields, **extra})) + b"\n"
 
 
-def _write_npy(model: "Model", names: list[str] | None, folder: Path) -> None:
+def _write_npy(model: "Model", blocks: Blocks, names: list[str] | None, folder: Path) -> None:
     k, columns = model.n_components_, model.n_features_in_
     with ExitStack() as stack:
 
@@ -93,11 +100,11 @@ def _write_npy(model: "Model", names: list[str] | None, folder: Path) -> None:
 
         components, vectors = begin("components.npy", k, columns), dict[str, BinaryIO]()
         header_bytes = components.tell()
-        for start, block in model.blocks():
+        for start, block in blocks:
             for component, values in enumerate(np.ascontiguousarray(block.components.T)):
                 components.seek(header_bytes + 4 * (component * columns + start))
                 components.write(values.data)
-            for name, part in zip(block._fields[1:], block[1:], strict=True):
+            for name, part in block.vectors.items():
                 if part is not None:
                     vectors[name] = vectors.get(name) or begin(f"{name}.npy", columns)
                     vectors[name].write(part.tobytes())
@@ -105,13 +112,13 @@ def _write_npy(model: "Model", names: list[str] | None, folder: Path) -> None:
         (folder / "items.json").write_bytes(msgspec.json.encode(names))
 
 
-def _write_parquet(model: "Model", names: list[str] | None, folder: Path) -> None:
+def _write_parquet(model: "Model", blocks: Blocks, names: list[str] | None, folder: Path) -> None:
     import pyarrow as pa
     import pyarrow.parquet as pq
 
     writer = None
     with ExitStack() as stack:
-        for start, block in model.blocks():
+        for start, block in blocks:
             stop = start + len(block.mean)
             loadings = pa.FixedSizeListArray.from_arrays(
                 block.components.ravel(), model.n_components_
@@ -119,9 +126,7 @@ def _write_parquet(model: "Model", names: list[str] | None, folder: Path) -> Non
             fields = {
                 "column": np.arange(start, stop, dtype=np.int32),
                 "item": names and pa.array(names[start:stop], pa.string()),
-                "mean": block.mean,
-                "idf": block.idf,
-                "reliability": block.reliability,
+                **block.vectors,
                 "loadings": loadings,
             }
             table = pa.table({name: field for name, field in fields.items() if field is not None})

@@ -46,5 +46,5 @@ class LocalVersion:
 
 def empty_block(items: int, layout: Layout) -> Block:
     """Room for the parameters of so many items."""
-    optional = (np.empty(items, np.float32) if has else None for has in layout[1:])
-    return Block(np.empty((items, layout.k), np.float32), np.empty(items, np.float32), *optional)
+    idf, reliability = (np.empty(items, "f4") if has else None for has in layout[1:])
+    return Block(np.empty((items, layout.k), "f4"), np.empty(items, "f4"), idf, reliability)

@@ -13,6 +13,7 @@ from farspan.versions.block import Block, digest_of, encode, mean_products
 
 MANIFEST = "manifest.json"
 NAMES_DIGEST = "items_digest"  # in the manifest: null if the items have no names
+ARRAYS_DIGESTS = "arrays_digests"  # of the blocks without their spares, which a folder lacks
 
 
 def read_folder(folder: Path) -> tuple[LocalVersion, list[str] | None]:
@@ -39,7 +40,8 @@ def read_folder(folder: Path) -> tuple[LocalVersion, list[str] | None]:
     version = LocalVersion(manifest, whole, [])
     blocks = [block for _, block in version.blocks()]
     digests = [digest_of(encode(i, block)) for i, block in enumerate(blocks)]
-    if digests != manifest.digests or any(b.components[~b.resolved].any() for b in blocks):
+    expected = fields.get(ARRAYS_DIGESTS, manifest.digests)
+    if digests != expected or any(b.components[~b.resolved].any() for b in blocks):
         raise BadInput(f"the arrays in {folder} were changed: they do not match its manifest")
     version.mean_products = np.sum([mean_products(block) for block in blocks], axis=0).tolist()
     return version, names

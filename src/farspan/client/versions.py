@@ -152,7 +152,9 @@ class PinnedVersion:
         reply = self._connection.request("GET", f"{self._path}/blocks/{index}", spread=index)
         if digest_of(reply.body) != self.manifest.digests[index]:
             raise Unavailable(f"block {index} from {reply.address} does not match its digest")
-        records = parse(reply.body)[1]
+        header, records = parse(reply.body)
+        if header.spares:
+            records = records.copy()  # or the cache would hold those too
         with self._lock:
             if index not in self._cache and records.nbytes <= self._free_bytes:
                 self._cache[index] = records

@@ -1,9 +1,9 @@
 """A block of a version, and its format on disk and on the wire.
 
 A block is a 32-byte header and one record for each item, all in little-endian 32-bit words. A
-record is the item's k loadings, its mean, its IDF if the model has one, in format 2 its
-reliability, and a check word. So one `pread` fetches an item, and can be verified without the rest
-of its block.
+record is the item's k loadings, its mean, its IDF and reliability if the version has them, and a
+check word. So one `pread` fetches an item, and can be verified without the rest of its block.
+Any spare directions follow the records, as float16.
 """
 
 import hashlib
@@ -22,8 +22,9 @@ Records = NDArray[np.uint32]  # (items, words)
 Payload = bytes | NDArray[np.uint8]
 
 _MAGIC = b"FSPNBLK\0"
-_FORMATS = (1, 2)  # without reliabilities, and with them
-_HEADER = struct.Struct("<8s5I4x")
+_FORMATS = (1, 2)  # a block with neither reliabilities nor spares is written in the first
+_HEADER = struct.Struct("<8s6I")
+_HAS_IDF, _HAS_RELIABILITY = 1, 2
 HEADER_BYTES = _HEADER.size
 MIN_RELIABILITY = 0.3
 
@@ -35,6 +36,12 @@ class Block(NamedTuple):
     mean: Floats  # (n,)
     idf: Floats | None = None  # (n,)
     reliability: Floats | None = None  # (n,): the expected cosine with the exact loadings
+    spares: NDArray[np.float16] | None = None  # (n, any): for the next job. Readers get None.
+
+    @property
+    def vectors(self) -> dict[str, Floats | None]:
+        """The fields with one number for each item."""
+        return {"mean": self.mean, "idf": self.idf, "reliability": self.reliability}
 
     @property
     def layout(self) -> "Layout":
@@ -49,9 +56,7 @@ class Block(NamedTuple):
 
     def take(self, items: NDArray[Any] | slice) -> "Block":
         """Some of the items."""
-        components, mean, *optional = self
-        rest = (None if part is None else part[items] for part in optional)
-        return Block(components[items], mean[items], *rest)
+        return Block._make(None if part is None else part[items] for part in self)
 
 
 class Layout(NamedTuple):
@@ -72,6 +77,7 @@ class Header(NamedTuple):
     number: int
     items: int
     layout: Layout
+    spares: int
 
 
 def record_words(k: int, has_idf: bool, has_reliability: bool = False) -> int:
@@ -82,11 +88,12 @@ def record_words(k: int, has_idf: bool, has_reliability: bool = False) -> int:
 def encode(index: int, block: Block) -> NDArray[np.uint8]:
     """The bytes of a version's block number `index`. Unresolved items get loadings of zero."""
     items, layout = len(block.mean), block.layout
-    payload = np.empty(HEADER_BYTES + 4 * items * layout.words, np.uint8)
-    version = _FORMATS[layout.has_reliability]
-    _HEADER.pack_into(payload.data, 0, _MAGIC, version, index, items, layout.k, layout.has_idf)
-    records = payload[HEADER_BYTES:].view("<u4").reshape(items, -1)
-    stored = split(records, layout)
+    spares = 0 if block.spares is None else block.spares.shape[1]
+    payload = np.empty(_size_bytes(items, layout, spares), np.uint8)
+    version = _FORMATS[layout.has_reliability or spares > 0]
+    flags = _HAS_IDF * layout.has_idf | _HAS_RELIABILITY * layout.has_reliability
+    _HEADER.pack_into(payload.data, 0, _MAGIC, version, index, items, layout.k, flags, spares)
+    records, stored = parse(payload)[1], decode(payload)
     for target, part in zip(stored, block, strict=True):
         if target is not None:
             target[:] = part
@@ -99,17 +106,26 @@ def parse(payload: Payload) -> tuple[Header, Records]:
     """The header and a view of the records. The check words are not looked at."""
     if len(payload) < HEADER_BYTES or bytes(payload[:8]) != _MAGIC:
         raise BadInput("these bytes do not start with the header of a version's block")
-    _, version, index, items, k, has_idf = _HEADER.unpack(bytes(payload[:HEADER_BYTES]))
+    _, version, index, items, k, flags, spares = _HEADER.unpack(bytes(payload[:HEADER_BYTES]))
     if version not in _FORMATS:
         raise BadInput(f"the block has format {version}, but this release reads only {_FORMATS}")
     if k > MAX_COMPONENTS:
         raise BadInput(f"the block claims {k} components; the limit is {MAX_COMPONENTS}")
-    layout = Layout(k, bool(has_idf), has_reliability=version == _FORMATS[True])
-    words = layout.words
-    if len(payload) != (expected := HEADER_BYTES + 4 * items * words):
+    layout = Layout(k, bool(flags & _HAS_IDF), bool(flags & _HAS_RELIABILITY))
+    if len(payload) != (expected := _size_bytes(items, layout, spares)):
         raise BadInput(f"the block has {len(payload)} bytes, but its header implies {expected}")
-    records = np.frombuffer(payload, "<u4", offset=HEADER_BYTES).reshape(items, words)
-    return Header(index, items, layout), records
+    records = np.frombuffer(payload, "<u4", items * layout.words, HEADER_BYTES)
+    return Header(index, items, layout, spares), records.reshape(items, layout.words)
+
+
+def decode(payload: Payload) -> Block:
+    """Views of all of a block's fields."""
+    header, records = parse(payload)
+    block = split(records, header.layout)
+    if not header.spares:
+        return block
+    spares = np.frombuffer(payload, "<f2", offset=HEADER_BYTES + records.nbytes)
+    return block._replace(spares=spares.reshape(header.items, header.spares))
 
 
 def intact(records: Records, positions: NDArray[Any]) -> NDArray[np.bool_]:
@@ -134,6 +150,10 @@ def mean_products(block: Block) -> list[float]:
 def digest_of(payload: Payload) -> str:
     """The digest that a manifest lists for a block."""
     return hashlib.sha256(np.frombuffer(payload, np.uint8).data).hexdigest()
+
+
+def _size_bytes(items: int, layout: Layout, spares: int) -> int:
+    return HEADER_BYTES + items * (4 * layout.words + 2 * spares)
 
 
 def _check_words(records: Records, positions: NDArray[Any]) -> Records:

@@ -176,8 +176,5 @@ def _record_bytes(held: Held) -> int:
 def _as_json(block: Block) -> bytes:
     """Item by item, so that the thread gives up the interpreter lock often."""
     rows = [msgspec.Raw(msgspec.json.encode(row.tolist())) for row in block.components]
-    rest = {
-        name: None if part is None else part.tolist()
-        for name, part in zip(Block._fields[1:], block[1:], strict=True)
-    }
+    rest = {name: None if part is None else part.tolist() for name, part in block.vectors.items()}
     return msgspec.json.encode({"components": rows, **rest})

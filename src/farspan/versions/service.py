@@ -14,7 +14,16 @@ from farspan.errors import BadInput, Unavailable
 from farspan.failpoints import failpoint
 from farspan.sitelog.host import Host
 from farspan.versions.api import Manifest, StagedBlock
-from farspan.versions.block import Block, Payload, digest_of, encode, mean_products, parse, split
+from farspan.versions.block import (
+    Block,
+    Payload,
+    decode,
+    digest_of,
+    encode,
+    mean_products,
+    parse,
+    split,
+)
 from farspan.versions.copies import Copies
 from farspan.versions.reads import Reads
 from farspan.versions.state import (
@@ -135,10 +144,12 @@ class VersionService:
         )
 
         def join() -> Block:
-            parts = [parse(payload)[1] for payload in payloads]
-            records = parts[0] if len(parts) == 1 else np.concatenate(parts)
-            wanted = np.arange(start - first * width, min(stop - first * width, len(records)))
-            return split(records, held.layout).take(wanted)
+            parts = [
+                decode(payload).take(slice(max(start - i * width, 0), max(stop - i * width, 0)))
+                for i, payload in enumerate(payloads, first)
+            ]
+            fields = zip(*parts, strict=True)
+            return Block._make(None if f[0] is None else np.concatenate(f) for f in fields)
 
         return await self._host.compute(join)
 
