@@ -72,7 +72,8 @@ async def copy_version(site: Site, model: str, number: int) -> None:
 def _check_affordable(site: Site, definition: Definition, manifest: Manifest) -> None:
     solution, copied = manifest.solution, len(site.copying[_key(manifest)].blocks)
     columns = max(0, solution.columns - copied * solution.strip_width)
-    size_bytes = 4 * columns * record_words(solution.k, has_idf=True)
+    words = record_words(solution.k, has_idf=True, has_reliability=True)
+    size_bytes = 4 * columns * (words + solution.k // 8)  # with the spare directions
     room_bytes = budget.spendable(definition.cap_bytes, len(site.sites))
     if size_bytes + definition.estimate_bytes > room_bytes:
         raise Refused(

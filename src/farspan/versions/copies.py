@@ -17,7 +17,7 @@ from farspan.errors import Unavailable
 from farspan.sitelog.host import Host
 from farspan.transport.api import Answer, Method, Request
 from farspan.versions.api import Manifest
-from farspan.versions.block import digest_of, record_words
+from farspan.versions.block import digest_of
 from farspan.versions.state import Held
 from farspan.versions.store import BlockStore, Found, Wanted, file_name
 
@@ -129,9 +129,8 @@ class Copies:
 
     async def records(self, held: Held, items: list[int]) -> bytes:
         """The records of `items`, in order."""
-        manifest, width = held.manifest, held.manifest.solution.strip_width
+        width, words = held.manifest.solution.strip_width, held.layout.words
         names, blocks = self._files(held), [item // width for item in items]
-        words = record_words(manifest.solution.k, manifest.model.weighting.idf)
         wanted = Wanted(words, [names[block] for block in blocks], [i % width for i in items])
         if not self._store.present.issuperset(wanted.files):
             for block in set(blocks):
