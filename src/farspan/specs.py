@@ -10,6 +10,7 @@ MAX_COLUMNS = 2**26
 MAX_COMPONENTS = 1024
 MAX_SITES = 12
 MAX_PRIVACY_COST = 0.01  # unless a model accepts more
+MIN_RELIABILITY = 0.3  # below it, an item's loadings are published as zero
 
 _NAME_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z"
 
@@ -83,13 +84,26 @@ class Cut(Struct, frozen=True):
     first_day: date | None = None  # of its window, if the dataset has one
 
 
+class Allowance(Struct, frozen=True):
+    """The exposure that a job may add: the sum of 1 / sigma^2 over its passes and moments."""
+
+    usual: float  # what it plans its noise for
+    most: float  # with further passes, for a trend or a failed check
+
+
+COLD_ALLOWANCE = Allowance(3.0, 4.5)  # of a dataset's first job, under the default limit
+
+
 class Quality(Struct, frozen=True, kw_only=True):
-    """A version's own account of its accuracy."""
+    """A version's own account of its accuracy. What was not measured is None."""
 
     missed_estimate: float | None  # share of the best possible captured variance, if known
     residuals: list[float]  # per component, |Cw - theta w| / theta when last measured
     history: list[float]  # captured share of the total variance after each round
     privacy_cost: float = 0.0  # the share that bounding and noise cost on top, estimated high
+    exposure: float | None = None  # that a private job's messages add, if none is a repeat
+    resolved_items: float | None = None  # the share with a reliability of MIN_RELIABILITY or more
+    resolved_entries: float | None = None  # the share of all entries that those items have
     shield_entries: int = 0  # these two are only set in versions of release 0.1.0
     shield_cost: float = 0.0
 
@@ -131,3 +145,4 @@ class RoundTimes(Struct, kw_only=True):
     local_network_s: float = 0.0
     links_s: float = 0.0
     sent_bytes: int = 0
+    critical_path_s: dict[str, float] = {}  # `wall_s`, by what the job waited for

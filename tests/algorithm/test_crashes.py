@@ -69,7 +69,7 @@ def endure(kind, case, warm, seed=0, idf=False, crashes=5):
     assert storm.run(jobs, sources) == [expected.solution] * len(jobs)
     assert storm.crashes < crashes
     for source in sources.values():
-        components = np.concatenate([block for _, (block, _) in sorted(source.blocks.items())])
+        components = np.concatenate([block for _, (block, *_) in sorted(source.blocks.items())])
         assert components.T.tobytes() == expected.components.tobytes()
     return crashes - storm.crashes
 

@@ -43,7 +43,7 @@ class Columns:
 
     def __init__(self, bands: Sequence[Sequence[Array]], layout: Layout) -> None:
         sizes, *fields, levels, level_counts = zip(*bands, strict=True)
-        spreads, self.mean, self.level, full, self._count_bits = map(np.concatenate, fields)
+        spreads, self.mean, self.level, full, self.count_bits = map(np.concatenate, fields)
         self._layout = layout
         self.rows, self.entries, self.smallest_site_rows = map(int, sizes[0][:3])
         self.private_sites, self.masking_sites = map(int, sizes[0][3:])
@@ -72,6 +72,19 @@ class Columns:
         self.item_scale_rms = float(np.sqrt((squares * self._counts).sum() / (counts.sum() or 1)))
         self.inverse_scale_squares = float((self._counts / squares).sum())
 
+    def of(self, items: Array, layout: Layout) -> "Columns":
+        """Some ascending items, numbered afresh. If the widest is among them, the scale stays."""
+        level = self.level[items]
+        levels, counts = np.unique(level[level != UNUSED], return_counts=True)
+        left_out = np.square(self._by_level(self._lengths, np.delete(self.level, items)))
+        kept = np.square(self._by_level(self._lengths, level)).sum()
+        spread = np.array([self.total_spread * kept / (kept + left_out.sum() or 1)])
+        sizes = self.rows, self.entries, self.smallest_site_rows
+        full = np.flatnonzero(np.isin(items, self.full))
+        fields = self.mean[items], level, full, self.count_bits[items], levels, counts
+        policies = self.private_sites, self.masking_sites
+        return Columns([[np.array([*sizes, *policies]), spread, *fields]], layout)
+
     def _by_level(self, table: Array, levels: Array) -> Array:
         """Unused columns get the table's first entry."""
         return table.take(np.subtract(levels, _BELOW_ALL_LEVELS, dtype=np.intp), mode="clip")
@@ -99,7 +112,7 @@ class Columns:
 
     def entry_size(self, strip: int) -> Array:
         """About the root mean square of each column's scaled entries."""
-        counts = np.ldexp(1.0, self._count_bits[self._layout.span(strip)])
+        counts = np.ldexp(1.0, self.count_bits[self._layout.span(strip)])
         size: Array = self.length(strip) / np.sqrt(counts)
         return size
 

@@ -29,6 +29,8 @@ class Components(NamedTuple):
     scores: Block | None = None  # this site's, if the method has them
     trace: float | None = None  # if the columns' is not to be trusted
     given_up: bool = False  # for another loop, as the noise is dear
+    spares: Block | None = None  # for the next job to start from
+    reliability: Block | None = None  # of width 1
 
     @staticmethod
     def of(basis: Sequence[Directions], last: Decision, captured: list[float]) -> "Components":
@@ -45,10 +47,17 @@ class Components(NamedTuple):
             history=captured,
             privacy_cost=last.noise_cost,
         )
-        strips, scores = (mixed(blocks, matrix(last.mix)) for blocks in zip(*basis, strict=True))
+        mix, rest = np.hsplit(matrix(last.mix), [len(numbers.values)])
+        strips, scores = (mixed(blocks, mix) for blocks in zip(*basis, strict=True))
+        spares = mixed([block.strips for block in basis], rest) if rest.size else None
         scores = scores._replace(drop=drop)
         return Components(
-            strips, numbers.values, quality, scores, given_up=last.remedy == "averaging"
+            strips,
+            numbers.values,
+            quality,
+            scores,
+            given_up=last.remedy == "averaging",
+            spares=spares,
         )
 
 
@@ -96,11 +105,22 @@ async def publish(
     axes = msgpack.decode((await note(site, "signs", 0, decide)).payload, type=Orientation)
     signs = np.array(axes.signs, np.float32)
 
+    async def read(block: Block | None, strip: int, dtype: type) -> Array | None:
+        if block is None:
+            return None
+        make = await block.part(strip)
+        return await site.compute(lambda: make().astype(dtype))
+
     async def stage(strip: int) -> Arrays:
         span, make = layout.span(strip), await w.part(strip)
         components = await site.compute(lambda: np.multiply(make(), signs, dtype=np.float32))
         mean = columns.mean[span].astype(np.float32)
-        receipt = await source.stage(strip, components, mean, None if idf is None else idf[span])
+        reliability = await read(found.reliability, strip, np.float32)
+        spares = await read(found.spares, strip, np.float16)
+        fields = [None if idf is None else idf[span]]
+        if reliability is not None or spares is not None:
+            fields += [None if reliability is None else reliability[:, 0], spares]
+        receipt = await source.stage(strip, components, mean, *fields)
         return [np.frombuffer(receipt, np.uint8)]
 
     async def stage_all(_: int) -> Arrays:

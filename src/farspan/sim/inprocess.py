@@ -10,16 +10,26 @@ from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
-import scipy.sparse as sp
 
-from farspan.algorithm.job import Job, Shard
+from farspan.algorithm.job import Job, Parent, Shard
 from farspan.algorithm.solve import solve
 from farspan.arrays import Array
 from farspan.concurrency import together
 from farspan.dataflow.local import LocalSite, Mail
 from farspan.keystream import Key
 from farspan.rows.records import hash_texts
-from farspan.specs import ModelSpec, Policy, Solution, SolverSettings, Weighting
+from farspan.specs import (
+    COLD_ALLOWANCE,
+    Allowance,
+    ModelSpec,
+    Policy,
+    Solution,
+    SolverSettings,
+    Weighting,
+)
+from farspan.versions.block import Block
+
+NIGHTLY_ALLOWANCE = Allowance(0.03, 0.5)  # about that of a year's nights, under the default limit
 
 
 class Result(NamedTuple):
@@ -30,6 +40,9 @@ class Result(NamedTuple):
     solution: Solution
     mail: Mail
     version: int
+    reliability: Array | None = None
+    spares: Array | None = None  # (D, any)
+    paid: Sequence[dict[bytes, float]] = ()  # each site's exposure, by digest
 
     @property
     def bits_per_entry(self) -> float:
@@ -38,12 +51,58 @@ class Result(NamedTuple):
         return 8 * sum(self.mail.bytes_by_kind().values()) / (sites - 1) / self.components.size
 
 
-class _Source:
-    """One site's rows, whose keys are their numbers."""
+class LocalSource:
+    """All of a `Source` but its rows. It keeps no budget, only a list of what was paid."""
 
     arithmetic = "in process"
 
+    def __init__(self, parent: Result | None) -> None:
+        self._parent = parent
+        self.blocks: dict[int, Block] = {}
+        self.paid: dict[bytes, float] = {}
+
+    async def parent(self, span: slice) -> tuple[Array, Array]:
+        return (await self.inherited(span))[:2]
+
+    async def inherited(self, span: slice) -> Parent:
+        old = self._parent
+        assert old is not None
+        w = np.ascontiguousarray(old.components[:, span].T)
+        rest = (None if a is None else a[span] for a in (old.reliability, old.spares))
+        return Parent.of(span.stop - span.start, w, old.mean[span], *rest)
+
+    async def stage(
+        self,
+        strip: int,
+        components: Array,
+        mean: Array,
+        idf: Array | None,
+        reliability: Array | None = None,
+        spares: Array | None = None,
+    ) -> bytes:
+        self.blocks[strip] = Block(components, mean, idf, reliability, spares)
+        return b""
+
+    async def pay(self, digest: bytes, exposure: float) -> None:
+        self.paid[digest] = exposure
+
+    async def blame(self, key_hash: int, cause: str) -> None:
+        """The caller has the rows."""
+
+    def begin(self, phase: str, round: int | None = None) -> None:
+        """Nobody follows the progress."""
+
+    def converging(self, missed: float | None, history: list[float]) -> None:
+        """Nobody follows the progress."""
+
+
+class _Source(LocalSource):
+    """One site's rows, whose keys are their numbers."""
+
     def __init__(self, matrix: Any, parent: Result | None) -> None:
+        import scipy.sparse as sp
+
+        super().__init__(parent)
         rows = sp.csr_array(matrix, copy=True)
         rows.sum_duplicates()
         rows.eliminate_zeros()
@@ -51,9 +110,8 @@ class _Source:
         hashes = np.empty(len(keys), np.uint64)
         hash_texts(np.cumsum([0, *map(len, keys)]), np.frombuffer(b"".join(keys), "u1"), hashes)
         order = np.argsort(hashes)
-        self._hashes, self._rows, self._parent = hashes[order], rows[order], parent
+        self._hashes, self._rows = hashes[order], rows[order]
         self.size_bound = rows.shape[0], rows.nnz
-        self.blocks: dict[int, tuple[Array, Array]] = {}
 
     async def shard(self, index: int, count: int) -> Shard:
         slots = self._hashes >> np.uint64(32)
@@ -64,25 +122,6 @@ class _Source:
         return Shard(
             self._hashes[span], rows.indptr.astype("i8"), rows.indices.astype("i4"), values
         )
-
-    async def parent(self, span: slice) -> tuple[Array, Array]:
-        assert self._parent is not None
-        w, mean = self._parent.components[:, span].T, self._parent.mean[span]
-        later = span.stop - span.start - len(mean)
-        return np.ascontiguousarray(np.pad(w, ((0, later), (0, 0)))), np.pad(mean, (0, later))
-
-    async def stage(self, strip: int, components: Array, mean: Array, idf: Array | None) -> bytes:
-        self.blocks[strip] = components, mean
-        return b""
-
-    async def blame(self, key_hash: int, cause: str) -> None:
-        """The caller has the rows."""
-
-    def begin(self, phase: str, round: int | None = None) -> None:
-        """Nobody follows the progress."""
-
-    def converging(self, missed: float | None, history: list[float]) -> None:
-        """Nobody follows the progress."""
 
 
 def fit(
@@ -97,6 +136,7 @@ def fit(
     warm: bool = False,
     shares: list[int] | None = None,
     threads: int = 0,
+    allowance: Allowance | None = None,
 ) -> Result:
     """Each matrix is one site's rows. `secret` is the seed of the sites' secrets."""
     names, mail = [f"site{number:02}" for number in range(len(matrices))], Mail()
@@ -112,6 +152,7 @@ def fit(
         has_parent=parent is not None,
         warm=warm,
         parent_version=version - 1,
+        allowance=allowance or (NIGHTLY_ALLOWANCE if warm and parent else COLD_ALLOWANCE),
     )
     jobs = [
         job(policy=own, secret=Key.for_rehearsal(secret, name))
@@ -128,5 +169,8 @@ def fit(
     with ThreadPoolExecutor(max(threads, 1)) as pool:
         solution = asyncio.run(run(pool if threads else None))
     blocks = (block for _, block in sorted(sources[0].blocks.items()))
-    components, mean = map(np.concatenate, zip(*blocks, strict=True))
-    return Result(components.T, mean, solution, mail, version)
+    whole = Block._make(
+        None if parts[0] is None else np.concatenate(parts) for parts in zip(*blocks, strict=True)
+    )
+    rest = whole.reliability, whole.spares, [source.paid for source in sources]
+    return Result(whole.components.T, whole.mean, solution, mail, version, *rest)
