@@ -1,9 +1,8 @@
 """What the algorithm gets from a site's rows and versions, on one of its real nodes."""
 
 import msgspec
-import numpy as np
 
-from farspan.algorithm.job import Shard
+from farspan.algorithm.job import Parent, Shard
 from farspan.arrays import Array
 from farspan.rows.service import RowService
 from farspan.runtime.calls import Assignment
@@ -34,16 +33,26 @@ class NodeSource:
         return Shard(*await self._rows.shard(self._order.cut, index, count))
 
     async def parent(self, span: slice) -> tuple[Array, Array]:
+        return (await self.inherited(span))[:2]
+
+    async def inherited(self, span: slice) -> Parent:
         model, number = self._order.model.name, self._order.parent
         assert number is not None
-        w, mean, *_ = await self._versions.items(model, number, span.start, span.stop)
-        if later := span.stop - span.start - len(mean):
-            w = np.pad(w, ((0, later), (0, 0)))
-        return w, np.pad(mean, (0, later))
+        old = await self._versions.items(model, number, span.start, span.stop)
+        items = span.stop - span.start
+        return Parent.of(items, old.components, old.mean, old.reliability, old.spares)
 
-    async def stage(self, strip: int, components: Array, mean: Array, idf: Array | None) -> bytes:
-        staged = await self._versions.stage(self._order.job, strip, Block(components, mean, idf))
-        return msgspec.msgpack.encode(staged)
+    async def stage(
+        self,
+        strip: int,
+        components: Array,
+        mean: Array,
+        idf: Array | None,
+        reliability: Array | None = None,
+        spares: Array | None = None,
+    ) -> bytes:
+        block = Block(components, mean, idf, reliability, spares)
+        return msgspec.msgpack.encode(await self._versions.stage(self._order.job, strip, block))
 
     async def blame(self, key_hash: int, cause: str) -> None:
         await self._rows.note_blocking_row(self._order.job, self._order.cut, key_hash, cause)
