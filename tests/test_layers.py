@@ -26,6 +26,7 @@ LAYERS = [
     {"transport"},
     {"sitelog"},
     {"rows", "versions", "border"},
+    {"exposure"},
     {"runtime"},
     {"jobs"},
     {"node", "inputs"},

@@ -19,6 +19,7 @@ COPIES = 2  # the nodes that hold each file of rows, block, message and line of 
 MIN_NODES = 3
 MAX_NODES = 64
 MIB = 2**20
+EXPOSURE_LIMIT = 18.0  # see journal/exposure-budget.md
 
 _ADDRESS_PATTERN = r"\A(\[[0-9A-Fa-f:.]+\]|[A-Za-z0-9_.-]+):[0-9]{1,5}\Z"
 
@@ -58,6 +59,7 @@ class SiteEntry(Spec, frozen=True, kw_only=True):
 
     nodes: Annotated[dict[Name, NodeEntry], Meta(min_length=MIN_NODES, max_length=MAX_NODES)]
     policy: Policy = "private"
+    exposure_limit: Annotated[float, Meta(ge=1e-6, le=1e9)] = EXPOSURE_LIMIT  # of each dataset
     rehearsal_seed: int | None = None  # replaces the site's secret, and so voids its privacy
     limits: Limits = Limits()
     threads: Positive | None = None  # default: every core that the process may use
@@ -83,6 +85,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     threads: int
     memory_bytes: int
     policy: Policy
+    exposure_limit: float
     rehearsal_seed: int | None
     limits: Limits
     keep_versions: int
@@ -146,6 +149,7 @@ class FederationConfig(Spec, frozen=True, kw_only=True):
             threads=entry.threads or home.threads or usable_cores(),
             memory_bytes=entry.memory_bytes or home.memory_bytes or machine_memory_bytes() // 2,
             policy=home.policy,
+            exposure_limit=home.exposure_limit,
             rehearsal_seed=home.rehearsal_seed,
             limits=home.limits,
             keep_versions=home.keep_versions,

@@ -20,6 +20,7 @@ from farspan.border.service import Border
 from farspan.client.jobs import JobsClient
 from farspan.client.operator import OperatorClient
 from farspan.client.rows import RowsClient
+from farspan.exposure.service import Budget
 from farspan.jobs.api import JobRequest
 from farspan.jobs.service import JobService
 from farspan.rows.batch import Batch
@@ -67,6 +68,7 @@ class Script:
 class Adder:
     def __init__(self, script, host, rows, versions):
         self.script, self.config, self.rows, self.versions = script, host.config, rows, versions
+        self.budget = Budget(host, rows)
 
     async def run(self, order, exchange, on_progress):
         site, script = self.config.site, self.script

@@ -21,6 +21,7 @@ MODULES = [
     "audit",
     "deploy",
     "sites",
+    "exposure",
     "credentials",
     "versions",
     "jobs",
@@ -44,7 +45,7 @@ def _common_options(
     pass
 
 
-def build_app() -> typer.Typer:
+def build_app(modules: list[str] = MODULES) -> typer.Typer:
     app = typer.Typer(
         help="Principal components of a sparse matrix whose rows stay at distant sites.",
         no_args_is_help=True,
@@ -53,7 +54,7 @@ def build_app() -> typer.Typer:
         rich_markup_mode=None,
     )
     app.callback()(_common_options)
-    for name in MODULES:
+    for name in modules:
         app.add_typer(importlib.import_module(f"farspan.cli.{name}").app)
     return app
 
@@ -61,8 +62,12 @@ def build_app() -> typer.Typer:
 def main(arguments: list[str] | None = None) -> None:
     """Run a command. Exit code 75 asks a scheduler to retry; after any other, that is no use."""
     arguments = sys.argv[1:] if arguments is None else arguments
+    modules = MODULES
+    if arguments[:1] == ["fit"]:  # it computes as a node does, and must start quickly
+        importlib.import_module("farspan.node.pinning")
+        modules = ["fit"]
     try:
-        build_app()(arguments, prog_name="farspan")
+        build_app(modules)(arguments, prog_name="farspan")
     except Signalled as signalled:
         os._exit(signalled.exit_code)  # `sys.exit` would wait for threads that retry stopped nodes
     except FarspanError as error:

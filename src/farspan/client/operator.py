@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 
 from farspan.client.connection import Connection, url
 from farspan.errors import NotFound, Unavailable
+from farspan.exposure.api import Standing
 from farspan.jobs.api import Resume, SiteChange, Sites
 from farspan.node.api import AddNode, Drain, Health, MemberStatus, Restart, Revocation, Revoke
 from farspan.versions.api import Loss
@@ -110,6 +111,12 @@ class OperatorClient:
     def resume(self, word: Resume) -> list[Loss]:
         """Settle this site's losses, so that it takes part in jobs again. Returns them."""
         return self._connection.call("POST", url("resume"), list[Loss], json=word)
+
+    def renew_exposure(self, dataset: str) -> Standing | None:
+        """Forgive what this site has spent of a dataset's budget. None: its policy is open."""
+        path = url("datasets", dataset, "exposure", "renew")
+        standing: Standing | None = self._connection.call("POST", path, Standing | None)
+        return standing
 
     def revoke(self, certificate: Revoke) -> Revocation:
         return self._connection.call("POST", url("revocations"), Revocation, json=certificate)

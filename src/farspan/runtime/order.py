@@ -2,7 +2,7 @@
 
 from msgspec import Struct, field
 
-from farspan.specs import Cut, ModelSpec, RoundTimes, SolverSettings
+from farspan.specs import COLD_ALLOWANCE, Allowance, Cut, ModelSpec, RoundTimes, SolverSettings
 
 
 class Order(Struct, frozen=True, kw_only=True):
@@ -18,6 +18,12 @@ class Order(Struct, frozen=True, kw_only=True):
     cut: Cut
     parent: int | None = None  # the version that signs and drift refer to
     warm: bool = False  # start from the parent
+    allowance: Allowance = COLD_ALLOWANCE
+
+    @property
+    def start(self) -> int | None:
+        """The version that a warm job starts from."""
+        return self.parent if self.warm else None
 
 
 class Progress(Struct, kw_only=True):
@@ -29,5 +35,7 @@ class Progress(Struct, kw_only=True):
     missed_estimate: float | None = None
     history: list[float] = field(default_factory=list)  # as in `Quality`, so far
     trouble: str | None = None  # why the last attempt ended, until the next one gets going
+    resumed: int = 0  # attempts that have ended since the job last reached a new phase
+    left_out: list[str] = field(default_factory=list)  # live nodes that the work goes round
     waiting_on_nodes: dict[str, float] = field(default_factory=dict)  # oldest task's age, seconds
     timeline: list[RoundTimes] = field(default_factory=list)

@@ -1,0 +1,175 @@
+"""One dataset's exposure at one site: what each job has paid. No I/O and no clock."""
+
+import hashlib
+import math
+from datetime import date, timedelta
+from typing import NamedTuple
+
+from msgspec import Struct, msgpack
+from msgspec.structs import replace
+
+from farspan.errors import Refused
+from farspan.exposure.api import Renewal
+from farspan.specs import Allowance, ModelSpec, SolverSettings
+
+KEPT_BILLS = 64  # the repeat of an older job pays again
+DIGEST_BYTES = 16
+SLACK = 1 + 1e-9  # for the rounding of sums
+NO_DAY = date.max  # the rows of a dataset without a window never leave
+
+ByDay = dict[date, float]
+"""Exposure, by the last day that any of the rows that bore it can be of."""
+
+
+class Window(NamedTuple):
+    """A job reads its own day, and `days` before it."""
+
+    today: date
+    days: int
+
+
+class Purpose(Struct, frozen=True):
+    """What a job spends on."""
+
+    model: str
+    warm: bool
+    identity: bytes  # the same for a repeat
+
+    @classmethod
+    def of(
+        cls, model: ModelSpec, settings: SolverSettings, start: int | None, snapshot: object
+    ) -> "Purpose":
+        """`start` is the version that a warm job starts from. `snapshot` changes with the rows."""
+        warm = start is not None
+        settings = replace(settings, max_privacy_cost=None)
+        facts = model.k, model.weighting, settings, (model.name, start) if warm else None, snapshot
+        return cls(model.name, warm, hashlib.sha256(msgpack.encode(facts)).digest()[:DIGEST_BYTES])
+
+
+class Bill(Struct):
+    """A job, and its passes so far."""
+
+    job: str
+    purpose: Purpose
+    allowance: Allowance
+    passes: dict[bytes, float] = {}  # by digest, free ones too
+    charged: bool = False  # some pass was not free
+
+
+class Witnessed(Struct, frozen=True):
+    """All that jobs on a dataset have ever added, free repeats too. Every site sees every job."""
+
+    exposure: ByDay
+    window_days: int
+    nights: float
+
+
+class Books(Struct):
+    """They go by the dataset's name, and outlive the dataset. The three sums only ever grow."""
+
+    paid: ByDay = {}
+    forgiven: ByDay = {}  # by renewals
+    witnessed: ByDay = {}
+    window_days: int = 0  # the longest that the dataset has had
+    nights: float = 0.0  # that were paid for since the latest renewal
+    bills: list[Bill] = []  # oldest first
+    renewal: Renewal | None = None
+
+    def owed(self) -> ByDay:
+        """What no renewal has forgiven."""
+        return {day: paid - self.forgiven.get(day, 0.0) for day, paid in self.paid.items()}
+
+    def spent(self, window: Window | None) -> float:
+        """The most that any row in the window has borne."""
+        first = self.first_day(window) if window else date.min
+        return math.fsum(amount for day, amount in self.owed().items() if day >= first)
+
+    def first_day(self, window: Window) -> date:
+        """Of the exposure that counts. Declaring a shorter window ends none early."""
+        return window.today - timedelta(max(window.days, self.window_days))
+
+    def models_beside(self, model: str) -> int:
+        """How many other models have had a night since this one's last job."""
+        others = set()
+        for bill in reversed(self.bills):
+            if bill.charged and bill.purpose.model == model:
+                break
+            if bill.charged and bill.purpose.warm:
+                others.add(bill.purpose.model)
+        else:
+            return 0
+        return len(others)
+
+    def pay(
+        self,
+        bill: Bill,
+        digest: bytes,
+        exposure: float,
+        limit: float | None,
+        window: Window | None = None,
+        last_day: date = NO_DAY,
+    ) -> None:
+        """Add a pass to a job's bill, or raise `Refused` and change nothing.
+
+        A site whose policy is open has no `limit`, and only witnesses the pass.
+        """
+        same = (b for b in self.bills if (b.job, b.purpose) == (bill.job, bill.purpose))
+        known, digest = next(same, None), digest[:DIGEST_BYTES]
+        bill = known or replace(bill, passes={})
+        if digest in bill.passes:
+            return
+        free = any(other.passes.get(digest) == exposure for other in self.bills)
+        if limit is not None:
+            self._check(bill, exposure, math.inf if free else limit, window)
+        if not free and not bill.charged:
+            self.nights += bill.purpose.warm / (1 + self.models_beside(bill.purpose.model))
+            bill.charged = True
+        if not free and limit is not None:
+            _add(self.paid, last_day, exposure)
+        _add(self.witnessed, last_day, exposure)
+        bill.passes[digest] = exposure
+        self.window_days = max(self.window_days, window.days if window else 0)
+        if known is None:
+            self.bills = [*self.bills[1 - KEPT_BILLS :], bill]
+
+    def _check(self, bill: Bill, exposure: float, limit: float, window: Window | None) -> None:
+        if not 0 <= exposure <= bill.allowance.most * SLACK - math.fsum(bill.passes.values()):
+            raise Refused(
+                f"a pass of exposure {exposure:.3g} would take the job over the "
+                f"{bill.allowance.most:.3g} that it may spend of the exposure budget"
+            )
+        if (spent := self.spent(window)) + exposure > limit * SLACK:
+            raise used_up(bill.purpose.warm, spent, limit, window)
+
+    def renew(self, paid: ByDay, renewal: Renewal) -> None:
+        """Forgive what had been paid when the admin asked."""
+        for day, amount in paid.items():
+            self.forgiven[day] = max(amount, self.forgiven.get(day, 0.0))
+        self.nights, self.renewal = 0.0, renewal
+
+    def testify(self) -> Witnessed:
+        return Witnessed(self.witnessed, self.window_days, self.nights)
+
+    def recover(self, seen: Witnessed) -> None:
+        """After a loss: pay for whatever another site has witnessed and this one has forgotten."""
+        for day, amount in seen.exposure.items():
+            if (forgotten := amount - self.witnessed.get(day, 0.0)) > 0:
+                _add(self.paid, day, forgotten)
+                self.witnessed[day] = amount
+                self.nights = max(self.nights, seen.nights)
+        self.window_days = max(self.window_days, seen.window_days)
+
+
+def used_up(warm: bool, spent: float, limit: float, window: Window | None) -> Refused:
+    """The refusal of a job that the budget has no room for."""
+    kept = "" if warm else ", with the rest kept for warm nights"
+    wait = "Wait until days leave the window, or have" if window else "Have"
+    return Refused(
+        f"the dataset's exposure budget has no room for this job: {spent:.3g} of {limit:g} is "
+        f"spent{kept}. More passes over the same rows could give some away. {wait} the site's "
+        "admin accept that with `farspan exposure renew`"
+    )
+
+
+def _add(sums: ByDay, day: date, amount: float) -> None:
+    sums[day] = sums.get(day, 0.0) + amount
