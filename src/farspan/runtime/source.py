@@ -4,6 +4,7 @@ import msgspec
 
 from farspan.algorithm.job import Parent, Shard
 from farspan.arrays import Array
+from farspan.exposure.service import Payer
 from farspan.rows.service import RowService
 from farspan.runtime.calls import Assignment
 from farspan.runtime.timeline import Timeline
@@ -12,7 +13,7 @@ from farspan.versions.service import VersionService
 
 
 class NodeSource:
-    """An `algorithm.job.Source`. Only the leader has a `timeline`."""
+    """An `algorithm.job.Source`. Only the leader has a `timeline` and a `payer`."""
 
     def __init__(
         self,
@@ -28,6 +29,7 @@ class NodeSource:
         self._rows = rows
         self._versions = versions
         self._timeline = timeline
+        self.payer: Payer | None = None
 
     async def shard(self, index: int, count: int) -> Shard:
         return Shard(*await self._rows.shard(self._order.cut, index, count))
@@ -53,6 +55,10 @@ class NodeSource:
     ) -> bytes:
         block = Block(components, mean, idf, reliability, spares)
         return msgspec.msgpack.encode(await self._versions.stage(self._order.job, strip, block))
+
+    async def pay(self, digest: bytes, exposure: float) -> None:
+        if self.payer is not None:
+            await self.payer(digest, exposure)
 
     async def blame(self, key_hash: int, cause: str) -> None:
         await self._rows.note_blocking_row(self._order.job, self._order.cut, key_hash, cause)
