@@ -1,13 +1,16 @@
 """`python -m tests.stored` keeps the data folders of a short history, as this release writes them.
 
 Run it once for each release, and commit the archive. An older release's is never made again.
+An argument names the archive, in place of the release's number.
 """
 
 import json
+import sys
 import tarfile
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 from importlib import metadata
 from pathlib import Path
 
@@ -22,11 +25,13 @@ from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
 from farspan.sitelog.machine import COMPACT_RECORDS
 from farspan.specs import ModelSpec, Weighting
-from tests.stored.survey import DATASET, SITES, survey
+from tests.stored.survey import DATASET, SITES, WINDOWED, survey
 
 ITEMS = ["007", "naïve", *(f"track {number}" for number in range(22))]
 KEPT = ("node.json", "sitelog", "rows", "versions", "audit")  # the rest is cache
 PATIENCE_S = 300
+WINDOW_DAYS = 3
+DAY_ROWS = 30
 
 
 class History:
@@ -39,10 +44,13 @@ class History:
         self.jobs = []
         self._random = np.random.default_rng(0)
 
-    def put(self, site, numbers, op="replace", scale=1.0):
-        tastes = self._random.random((len(numbers), 3)) ** 2 * [6, 3, 1.5]
+    def draw(self, count):
+        tastes = self._random.random((count, 3)) ** 2 * [6, 3, 1.5]
         liked = np.eye(3)[np.arange(len(ITEMS)) % 3].T
-        values = self._random.poisson(0.3 + tastes @ liked) * scale
+        return self._random.poisson(0.3 + tastes @ liked)
+
+    def put(self, site, numbers, op="replace", scale=1.0):
+        values = self.draw(len(numbers)) * scale
         keys = [f"listener {number}" for number in numbers]
         batch = Batch.from_matrix(keys, sp.csr_array(values), op)
         self.at[site].rows.put(DATASET, self._batch_id(site), batch)
@@ -72,6 +80,24 @@ def until(condition):
         time.sleep(0.2)
 
 
+def slide_a_window(history):
+    """Load a day that expires, one that only its grace keeps, and those of the window."""
+    home, today = history.at[SITES[0]], datetime.now(UTC).date()
+    home.rows.create_dataset(WINDOWED, columns=len(ITEMS), window_days=WINDOW_DAYS)
+    home.jobs.create_model(ModelSpec(name=WINDOWED, dataset=WINDOWED, k=3, max_privacy_cost=1))
+    home.jobs.wait_declared(WINDOWED)
+    days = [today - timedelta(back) for back in range(WINDOW_DAYS + 2, -1, -1)]
+    for day in days:
+        for client in history.at.values():
+            keys = [f"visitor {day} {number}" for number in range(DAY_ROWS)]
+            batch = Batch.from_matrix(keys, sp.csr_array(history.draw(DAY_ROWS) * 1.0))
+            client.rows.put(WINDOWED, str(day), batch, day=day)
+        if day in days[-2:]:
+            history.run(WINDOWED, warm=True)
+    until(lambda: all(c.rows.holdings(WINDOWED).days == days[1:] for c in history.at.values()))
+    return {"today": str(today), "days": list(map(str, days[1:])), "day_rows": DAY_ROWS}
+
+
 def live(federation):
     """Play the history, and return what a later release must find."""
     history, (east, west) = History(federation), SITES
@@ -80,7 +106,9 @@ def live(federation):
     home.rows.add_items(DATASET, ITEMS[20:])
     weighting = Weighting(values="log1p", idf=True, row_norm="unit")
     for name, fields in (("raw", {}), ("weighted", {"weighting": weighting})):
-        home.jobs.create_model(ModelSpec(name=name, dataset=DATASET, k=3, **fields))
+        home.jobs.create_model(
+            ModelSpec(name=name, dataset=DATASET, k=3, max_privacy_cost=1, **fields)
+        )
         home.jobs.wait_declared(name)
     for site in SITES:
         history.put(site, range(80))
@@ -97,6 +125,7 @@ def live(federation):
     del history.rows[west]["listener 5"]
     history.run("raw", warm=True)
     history.run("weighted")
+    window = slide_a_window(history)
     OperatorClient(home.connection).revoke(Revoke(east, "abc123", "lost"))
 
     # One site's log keeps every command, and the other's becomes a checkpoint of every table.
@@ -105,6 +134,7 @@ def live(federation):
     return {
         "batch_ids": history.batch_ids,
         "jobs": history.jobs,
+        "window": window,
         "rows": {s: [row.tolist() for row in rows.values()] for s, rows in history.rows.items()},
         "survey": survey(federation, history.batch_ids, history.jobs),
     }
@@ -115,10 +145,11 @@ def anonymous(member):
 
 
 def main():
-    archive = Path(__file__).with_name(f"{metadata.version('farspan')}.tar.xz")
+    (release,) = sys.argv[1:] or [metadata.version("farspan")]
+    archive = Path(__file__).with_name(f"{release}.tar.xz")
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        with Federation(folder, SITES, wan=None, policy="open", threads=1) as federation:
+        with Federation(folder, SITES, wan=None, threads=1) as federation:
             (folder / "expected.json").write_text(json.dumps(live(federation)))
             nodes = [(site, node) for site in SITES for node in federation.nodes(site)]
             for site in SITES:

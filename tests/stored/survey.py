@@ -7,6 +7,7 @@ from farspan.client.operator import OperatorClient
 
 SITES = ("east", "west")
 DATASET = "plays"
+WINDOWED = "recent"  # a dataset and its model, which the first release lacks
 
 
 def survey(federation, batch_ids, jobs):

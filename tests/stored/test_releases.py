@@ -4,7 +4,10 @@ The nodes get new keys and ports, and a clock that is years from the one that wr
 """
 
 import json
+import shutil
 import tarfile
+import time
+from datetime import datetime
 from pathlib import Path
 
 import numpy as np
@@ -17,7 +20,7 @@ from farspan.jobs.api import JobRequest
 from farspan.report.accuracy import check
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
-from tests.stored.survey import DATASET, SITES, survey
+from tests.stored.survey import DATASET, SITES, WINDOWED, survey
 
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 YEAR_S = 365 * 86_400
@@ -31,6 +34,14 @@ def files(archive):
         return {each.name: tar.extractfile(each).read() for each in tar if each.isfile()}
 
 
+def unpack(archive, folder):
+    """Returns what the release that wrote it expects to be found."""
+    for name, content in files(archive).items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_bytes(content)
+    return json.loads((folder / "expected.json").read_text())
+
+
 def narrowed(found, expected):
     """`found`, without the fields that later releases have added."""
     if isinstance(found, dict) and isinstance(expected, dict):
@@ -40,8 +51,8 @@ def narrowed(found, expected):
     return found
 
 
-def test_the_first_release_is_kept():
-    assert "0.1.0.tar.xz" in [archive.name for archive in ARCHIVES]
+def test_the_earlier_releases_are_kept():
+    assert {"0.1.0.tar.xz", "040411f.tar.xz"} <= {archive.name for archive in ARCHIVES}
 
 
 @each_release
@@ -54,10 +65,7 @@ def test_an_archive_holds_no_key_no_path_and_no_erased_row(archive):
 @each_release
 @pytest.mark.parametrize("years", [-5, 20])
 def test_everything_is_read_back_and_the_next_job_runs(archive, years, tmp_path):
-    for name, content in files(archive).items():
-        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
-        (tmp_path / name).write_bytes(content)
-    expected = json.loads((tmp_path / "expected.json").read_text())
+    expected = unpack(archive, tmp_path)
     with Federation(tmp_path, SITES, wan=None, policy="open", threads=1) as federation:
         for site in SITES:
             federation.skew_clock(site, offset_s=years * YEAR_S)
@@ -80,3 +88,26 @@ def test_everything_is_read_back_and_the_next_job_runs(archive, years, tmp_path)
         # Its receipts still tell a retry from other content.
         with pytest.raises(Conflict):
             client.rows.put(DATASET, "batch-0", Batch.from_matrix(["listener 9"], rows[1][[0]]))
+
+
+@pytest.mark.parametrize(
+    "archive", [each for each in ARCHIVES if each.name != "0.1.0.tar.xz"], ids=lambda p: p.name
+)
+def test_a_private_window_goes_on_the_next_night(archive, tmp_path):
+    with Federation(tmp_path, SITES, wan=None, threads=1) as federation:
+        for site in SITES:  # so that the days are never seen under today's clock
+            federation.kill(site)
+        shutil.rmtree(tmp_path / "data")
+        window = unpack(archive, tmp_path)["window"]
+        next_noon_s = datetime.fromisoformat(f"{window['today']}T12:00Z").timestamp() + 86_400
+        for site in SITES:
+            federation.skew_clock(site, offset_s=next_noon_s - time.time())
+            federation.start(site)
+        federation.wait_ready()
+        client = Client(federation.connect(SITES[1]))
+        job = client.jobs.submit(JobRequest(model=WINDOWED)).job
+        manifest = client.model(WINDOWED, client.jobs.wait(job, PATIENCE_S).version).manifest
+    days = window["days"][2:]
+    assert (manifest.version, manifest.parent, manifest.warm) == (3, 2, True)
+    assert {str(cut.first_day) for cut in manifest.cuts.values()} == {days[0]}
+    assert manifest.solution.rows == len(SITES) * len(days) * window["day_rows"]
