@@ -170,9 +170,8 @@ def saturate(federation, other, pool, options):
     print(f"one node serves {sum(rates):.0f} lookups a second, at {cost_ms:.2f} ms of CPU each")
     path = url("models", MODEL, "versions", model.version, "blocks")
     blocks = range(len(model.manifest.digests))
-    records = np.vstack(
-        [parse(other.connection.request("GET", f"{path}/{b}").body)[1] for b in blocks]
-    )
+    stored = (parse(other.connection.request("GET", f"{path}/{b}").body) for b in blocks)
+    records = np.vstack([each.records(np.arange(each.header.items)) for each in stored])
     expected = [zlib.crc32(records[basket]) for basket in baskets(options.columns)]
     assert all(crc == expected[i % BASKETS] for each in answers for i, crc in enumerate(each))
 

@@ -20,7 +20,8 @@ from tests.versions.support import random_block
 
 
 def read_block(payload):
-    header, records = block.parse(payload)
+    header = (stored := block.parse(payload)).header
+    records = stored.records(np.arange(header.items))
     return block.split(records, header.layout), block.intact(records, np.arange(len(records)))
 
 

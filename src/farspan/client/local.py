@@ -25,16 +25,16 @@ class LocalVersion:
         """Download every block."""
         whole = empty_block(pinned.manifest.solution.columns, pinned.layout)
         for start, block in pinned.blocks():
-            for target, part in zip(whole, block, strict=True):
+            for target, part in zip(whole, block.unpacked(), strict=True):
                 if target is not None:
                     target[start : start + len(block.mean)] = part
         return cls(pinned.manifest, whole, pinned.mean_products)
 
     def blocks(self) -> Iterator[tuple[int, Block]]:
-        """Every block in order, each with its first item."""
+        """Every block in order, packed, each with its first item."""
         width = self.manifest.solution.strip_width
         for start in range(0, len(self.whole.mean), width):
-            yield start, self.items(slice(start, start + width))
+            yield start, self.items(slice(start, start + width)).packed()
 
     def items(self, items: NDArray[Any] | slice) -> Block:
         """The parameters of the given columns, in that order."""

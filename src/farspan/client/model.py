@@ -1,6 +1,6 @@
 """One pinned version of a model, with scikit-learn's names and formulas."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from functools import cached_property
 from pathlib import Path
 from typing import Any, Self
@@ -19,8 +19,9 @@ from farspan.client.saved import read_folder
 from farspan.client.scoring import Best, Scored, renumber, threaded_product
 from farspan.client.versions import PinnedVersion
 from farspan.errors import BadInput, NotFound
+from farspan.specs import MIN_RELIABILITY
 from farspan.versions.api import Manifest
-from farspan.versions.block import MIN_RELIABILITY, Block, Floats
+from farspan.versions.block import Block, Floats
 from farspan.weighting import weigh
 
 Doubles = NDArray[np.float64]
@@ -68,7 +69,6 @@ class Model(FittedTransformer):
             self.rotation_ = np.frombuffer(solution.rotation, "<f4").reshape(solution.k, -1)
         self.names = ItemNames(catalogue, solution.columns)
         self._source = source
-        self.blocks = self._source.blocks
         self._mean_scores = np.array(source.mean_products[:-1])
         self._mean_square = source.mean_products[-1]
 
@@ -137,14 +137,14 @@ class Model(FittedTransformer):
     @cached_property
     def mean_(self) -> Floats:
         """(D,), of the weighted rows."""
-        return np.concatenate([block.mean.copy() for _, block in self.blocks()])
+        return np.concatenate([block.mean.copy() for _, block in self._source.blocks()])
 
     @cached_property
     def idf_(self) -> Floats | None:
         """(D,), if the model's weighting has one."""
         if not self.manifest.model.weighting.idf:
             return None
-        return np.concatenate([np.array(block.idf) for _, block in self.blocks()])
+        return np.concatenate([np.array(block.idf) for _, block in self._source.blocks()])
 
     @cached_property
     def reliability_(self) -> Floats | None:
@@ -154,16 +154,21 @@ class Model(FittedTransformer):
         """
         if not self._source.layout.has_reliability:
             return None
-        return np.concatenate([np.array(block.reliability) for _, block in self.blocks()])
+        return np.concatenate([np.array(block.reliability) for _, block in self._source.blocks()])
 
     @property
     def feature_names_in_(self) -> list[str] | None:
         """The name of each column, if the dataset has a catalogue."""
         return self.names.all()
 
+    def blocks(self) -> Iterator[tuple[int, Block]]:
+        """Every block in order, each with its first item."""
+        for start, block in self._source.blocks():
+            yield start, block.unpacked()
+
     def preload(self) -> Self:
         """Fill the cache now, so that later calls need no request."""
-        for _ in self.blocks():
+        for _ in self._source.blocks():
             pass
         return self
 
@@ -233,19 +238,17 @@ class Model(FittedTransformer):
         """The exact scan behind `recommend`, of rows that `matrix` has checked."""
         scores = self.transform(matrix).astype(np.float32)
         best, by_column = Best(len(scores), n), matrix.tocsc()
-        for start, block in self.blocks():
-            stop = start + len(block.mean)
-            seen_rows, seen_columns = by_column[:, start:stop].tocoo().coords
-            mean = np.where(block.resolved, block.mean, np.float32(-np.inf))
-            step = max(1, _SCORES_AT_ONCE // (stop - start))
+        for columns, loadings, mean in self.resolved_items():
+            seen_rows, seen_columns = by_column[:, columns].tocoo().coords
+            step = max(1, _SCORES_AT_ONCE // len(columns))
             for first in range(0, len(scores), step):
                 chunk = slice(first, first + step)
-                values = scores[chunk] @ block.components.T
+                values = scores[chunk] @ loadings.T
                 values += mean
                 if exclude_seen:
                     here = (seen_rows >= first) & (seen_rows < first + step)
                     values[seen_rows[here] - first, seen_columns[here]] = -np.inf
-                best.offer(chunk, start, values)
+                best.offer(chunk, columns, values)
         return best
 
     def similar_items(self, item: Item, n: int = 10) -> list[Scored]:
@@ -258,26 +261,29 @@ class Model(FittedTransformer):
                 f"is below {MIN_RELIABILITY}"
             )
         target = self._directions(own.components)
-        for start, block in self.blocks():
-            values = target @ self._directions(block.components).T
-            values[:, ~block.resolved] = -np.inf
-            if start <= column < start + len(block.mean):
-                values[0, column - start] = -np.inf
-            best.offer(slice(None), start, values)
+        for columns, loadings, _ in self.resolved_items():
+            values = target @ self._directions(loadings).T
+            values[0, columns == column] = -np.inf
+            best.offer(slice(None), columns, values)
         return best.ranked(self.names)[0]
 
     def top_items(self, n: int = 10) -> list[list[Scored]]:
         """For each component, its `n` largest loadings by magnitude, with their signs."""
         best = Best(self.n_components_, n)
-        for start, block in self.blocks():
-            sizes = np.where(block.resolved, np.abs(block.components.T), np.float32(-np.inf))
-            best.offer(slice(None), start, sizes)
+        for columns, loadings, _ in self.resolved_items():
+            best.offer(slice(None), columns, np.abs(loadings.T))
         columns, inverse = np.unique(best.columns.ravel(), return_inverse=True)
         loadings = self.lookup(columns).components
         signed = loadings[
             inverse.reshape(best.columns.shape), np.arange(self.n_components_)[:, None]
         ]
         return best.ranked(self.names, signed)
+
+    def resolved_items(self) -> Iterator[tuple[NDArray[np.intp], Floats, Floats]]:
+        """The columns, loadings and means of the resolved items, a block at a time."""
+        for start, block in self._source.blocks():
+            if len(positions := np.flatnonzero(block.resolved)):
+                yield start + positions, block.components, block.mean[positions]
 
     def _directions(self, loadings: Floats, apart_from: Doubles | None = None) -> Floats:
         """Unit vectors (n, k), whose products are the items' correlations within the subspace.

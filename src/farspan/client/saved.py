@@ -41,7 +41,7 @@ def read_folder(folder: Path) -> tuple[LocalVersion, list[str] | None]:
     blocks = [block for _, block in version.blocks()]
     digests = [digest_of(encode(i, block)) for i, block in enumerate(blocks)]
     expected = fields.get(ARRAYS_DIGESTS, manifest.digests)
-    if digests != expected or any(b.components[~b.resolved].any() for b in blocks):
+    if digests != expected or whole.components.any(where=~whole.resolved[:, None]):
         raise BadInput(f"the arrays in {folder} were changed: they do not match its manifest")
     version.mean_products = np.sum([mean_products(block) for block in blocks], axis=0).tolist()
     return version, names

@@ -60,8 +60,8 @@ class Best:
         self.columns = np.zeros((rows, n), np.int64)
         self.values = np.full((rows, n), -np.inf, np.float32)
 
-    def offer(self, rows: slice, first_column: int, values: NDArray[Any]) -> None:
-        """Take in `values`, in which minus infinity excludes a column."""
+    def offer(self, rows: slice, columns: NDArray[Any], values: NDArray[Any]) -> None:
+        """Take in the `values` of some columns, of which minus infinity excludes one."""
         n, old_values, old_columns = self.columns.shape[1], self.values[rows], self.columns[rows]
         # After the first blocks, few values beat a row's worst, so sort only those.
         floor = old_values.min(axis=1, keepdims=True)
@@ -75,7 +75,7 @@ class Best:
         merged = np.concatenate([old_values.ravel(), values[row, column]])
         order = np.lexsort((-merged, owners))
         top = order[np.searchsorted(owners[order], np.arange(len(values)))[:, None] + np.arange(n)]
-        old_columns[:] = np.concatenate([old_columns.ravel(), first_column + column])[top]
+        old_columns[:] = np.concatenate([old_columns.ravel(), columns[column]])[top]
         old_values[:] = merged[top]
 
     def ranked(self, names: ItemNames, scores: NDArray[Any] | None = None) -> list[list[Scored]]:

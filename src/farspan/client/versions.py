@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from farspan.client.connection import HEDGED_ITEMS, Connection, url
 from farspan.errors import BadInput, FarspanError, NotFound, NotReady, Unavailable
 from farspan.versions.api import BINARY, MAX_LOOKUP_ITEMS, Lookup, Opened, Rollback, VersionSummary
-from farspan.versions.block import Block, Records, digest_of, intact, parse, split
+from farspan.versions.block import Block, Records, Stored, digest_of, encode, intact, parse, split
 
 CACHE_BYTES = 2**30
 _POLL_S = 5.0
@@ -88,7 +88,7 @@ class PinnedVersion:
         self.layout = manifest.layout(opened.has_reliability)
         self._words = self.layout.words
         self._width = manifest.solution.strip_width
-        self._cache: dict[int, Records] = {}
+        self._cache: dict[int, Stored] = {}
         self._free_bytes = cache_bytes
         self._lock = threading.Lock()
         released = threading.Event()
@@ -98,9 +98,9 @@ class PinnedVersion:
         threading.Thread(target=_renew, args=arguments, name="farspan lease", daemon=True).start()
 
     def blocks(self) -> Iterator[tuple[int, Block]]:
-        """Every block in order, each with its first item."""
-        for index, records in self._stream(range(len(self.manifest.digests))):
-            yield index * self._width, split(records, self.layout)
+        """Every block in order, packed, each with its first item."""
+        for index, stored in self._stream(range(len(self.manifest.digests))):
+            yield index * self._width, stored.block
 
     def items(self, items: NDArray[Any]) -> Block:
         """The parameters of the given columns, in that order."""
@@ -113,9 +113,9 @@ class PinnedVersion:
         whole[list(self._cache)] = True
         result = np.empty((len(items), self._words), np.uint32)
         order, ends = np.argsort(block_of, kind="stable"), np.cumsum(counts)
-        for index, records in self._stream(np.flatnonzero(whole & (counts > 0)).tolist()):
+        for index, stored in self._stream(np.flatnonzero(whole & (counts > 0)).tolist()):
             rows = order[ends[index] - counts[index] : ends[index]]
-            result[rows] = records[positions[rows]]
+            result[rows] = stored.records(positions[rows])
         single = np.flatnonzero(~whole[block_of])
         for start in range(0, len(single), MAX_LOOKUP_ITEMS):
             rows = single[start : start + MAX_LOOKUP_ITEMS]
@@ -136,10 +136,10 @@ class PinnedVersion:
                 return records
         raise Unavailable(f"the items that {reply.address} sent fail their check")
 
-    def _stream(self, indices: Iterable[int]) -> Iterator[tuple[int, Records]]:
+    def _stream(self, indices: Iterable[int]) -> Iterator[tuple[int, Stored]]:
         indices = list(indices)
         missing = deque(index for index in indices if index not in self._cache)
-        fetching: dict[int, Future[Records]] = {}
+        fetching: dict[int, Future[Stored]] = {}
         with ThreadPoolExecutor(_BLOCKS_IN_FLIGHT) as pool:
             for index in indices:
                 while missing and len(fetching) < _BLOCKS_IN_FLIGHT:
@@ -148,18 +148,19 @@ class PinnedVersion:
                 fetch = fetching.pop(index, None)
                 yield index, fetch.result() if fetch else self._cache[index]
 
-    def _fetch(self, index: int) -> Records:
+    def _fetch(self, index: int) -> Stored:
         reply = self._connection.request("GET", f"{self._path}/blocks/{index}", spread=index)
         if digest_of(reply.body) != self.manifest.digests[index]:
             raise Unavailable(f"block {index} from {reply.address} does not match its digest")
-        header, records = parse(reply.body)
-        if header.spares:
-            records = records.copy()  # or the cache would hold those too
+        stored = parse(reply.body)
+        if stored.header.spares:  # which would take up room in the cache
+            stored = parse(encode(index, stored.block._replace(spares=None)))
+        size_bytes = stored.header.size_bytes(len(stored.block.components))
         with self._lock:
-            if index not in self._cache and records.nbytes <= self._free_bytes:
-                self._cache[index] = records
-                self._free_bytes -= records.nbytes
-        return records
+            if index not in self._cache and size_bytes <= self._free_bytes:
+                self._cache[index] = stored
+                self._free_bytes -= size_bytes
+        return stored
 
 
 def _renew(connection: Connection, path: str, every_s: float, released: threading.Event) -> None:

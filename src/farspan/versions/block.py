@@ -1,13 +1,16 @@
 """A block of a version, and its format on disk and on the wire.
 
-A block is a 32-byte header and one record for each item, all in little-endian 32-bit words. A
-record is the item's k loadings, its mean, its IDF and reliability if the version has them, and a
-check word. So one `pread` fetches an item, and can be verified without the rest of its block.
-Any spare directions follow the records, as float16.
+An item's record is its k loadings, its mean, its IDF and reliability if the version has them, and
+a check word, all in little-endian 32-bit words. It can be verified without the rest of its block.
+
+A block is a 32-byte header and a table with each item's record. With reliabilities, most loadings
+may be zero. So the table then lacks them, and gives each item's row among those of the resolved
+items, which follow it. Any spare directions come last, as float16.
 """
 
 import hashlib
 import struct
+from collections.abc import Callable
 from functools import cache
 from typing import Any, NamedTuple
 
@@ -15,7 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from farspan.errors import BadInput
-from farspan.specs import MAX_COMPONENTS
+from farspan.specs import MAX_COMPONENTS, MIN_RELIABILITY
 
 Floats = NDArray[np.float32]
 Records = NDArray[np.uint32]  # (items, words)
@@ -26,11 +29,11 @@ _FORMATS = (1, 2)  # a block with neither reliabilities nor spares is written in
 _HEADER = struct.Struct("<8s6I")
 _HAS_IDF, _HAS_RELIABILITY = 1, 2
 HEADER_BYTES = _HEADER.size
-MIN_RELIABILITY = 0.3
+NO_ROW = 2**32 - 1  # in the table, of an unresolved item
 
 
 class Block(NamedTuple):
-    """The parameters of n items."""
+    """The parameters of n items. If it is packed, its matrices have only resolved items' rows."""
 
     components: Floats  # (n, k)
     mean: Floats  # (n,)
@@ -55,8 +58,35 @@ class Block(NamedTuple):
         return self.reliability >= np.float32(MIN_RELIABILITY)
 
     def take(self, items: NDArray[Any] | slice) -> "Block":
-        """Some of the items."""
+        """Some of the items of a block that is not packed."""
         return Block._make(None if part is None else part[items] for part in self)
+
+    def run(self, start: int, stop: int) -> "Block":
+        """The items from `start` to `stop` of a packed block."""
+        resolved = self.resolved
+        rows = slice(int(resolved[:start].sum()), int(resolved[:stop].sum()))
+        part = self.take(slice(start, stop))
+        spares = None if self.spares is None else self.spares[rows]
+        return part._replace(components=self.components[rows], spares=spares)
+
+    def packed(self) -> "Block":
+        resolved = self.resolved
+        count = resolved.sum()
+        return self._with_matrices(lambda rows: rows if len(rows) == count else rows[resolved])
+
+    def unpacked(self) -> "Block":
+        def spread(rows: NDArray[Any]) -> NDArray[Any]:
+            if len(rows) == len(self.mean):
+                return rows
+            every = np.zeros((len(self.mean), rows.shape[1]), rows.dtype)
+            every[self.resolved] = rows
+            return every
+
+        return self._with_matrices(spread)
+
+    def _with_matrices(self, change: Callable[[NDArray[Any]], NDArray[Any]]) -> "Block":
+        spares = None if self.spares is None else change(self.spares)
+        return self._replace(components=change(self.components), spares=spares)
 
 
 class Layout(NamedTuple):
@@ -70,6 +100,11 @@ class Layout(NamedTuple):
     def words(self) -> int:
         return record_words(*self)
 
+    @property
+    def table_words(self) -> int:
+        """The length of an item's line in a block's table."""
+        return self.words - self.k + 1 if self.has_reliability else self.words
+
 
 class Header(NamedTuple):
     """A block's place and shape."""
@@ -79,6 +114,30 @@ class Header(NamedTuple):
     layout: Layout
     spares: int
 
+    @property
+    def table_end(self) -> int:
+        return HEADER_BYTES + 4 * self.items * self.layout.table_words
+
+    def size_bytes(self, resolved: int) -> int:
+        apart = 4 * self.layout.k * self.layout.has_reliability
+        return self.table_end + resolved * (apart + 2 * self.spares)
+
+
+class Stored(NamedTuple):
+    """Views of a block's bytes."""
+
+    header: Header
+    table: Records
+    block: Block  # packed
+
+    def records(self, positions: NDArray[Any]) -> Records:
+        lines: Records = self.table[positions]
+        if not self.header.layout.has_reliability:
+            return lines
+        rows, loadings = lines[:, -1], self.block.components.view("<u4")
+        resolved = rows < len(loadings)
+        return joined(lines, resolved, loadings[rows[resolved]])
+
 
 def record_words(k: int, has_idf: bool, has_reliability: bool = False) -> int:
     """The length of one item's record."""
@@ -86,24 +145,31 @@ def record_words(k: int, has_idf: bool, has_reliability: bool = False) -> int:
 
 
 def encode(index: int, block: Block) -> NDArray[np.uint8]:
-    """The bytes of a version's block number `index`. Unresolved items get loadings of zero."""
-    items, layout = len(block.mean), block.layout
+    """The bytes of a version's block number `index`, which may be packed."""
+    block, layout = block.packed(), block.layout
     spares = 0 if block.spares is None else block.spares.shape[1]
-    payload = np.empty(_size_bytes(items, layout, spares), np.uint8)
+    header = Header(index, len(block.mean), layout, spares)
+    payload = np.empty(header.size_bytes(len(block.components)), np.uint8)
     version = _FORMATS[layout.has_reliability or spares > 0]
     flags = _HAS_IDF * layout.has_idf | _HAS_RELIABILITY * layout.has_reliability
-    _HEADER.pack_into(payload.data, 0, _MAGIC, version, index, items, layout.k, flags, spares)
-    records, stored = parse(payload)[1], decode(payload)
+    _HEADER.pack_into(payload.data, 0, _MAGIC, version, *header[:2], layout.k, flags, spares)
+    _, table, stored = _views(payload, header, len(block.components))
     for target, part in zip(stored, block, strict=True):
         if target is not None:
             target[:] = part
-    stored.components[~stored.resolved] = 0
-    records[:, -1] = _check_words(records, np.arange(items))
+    positions = np.arange(header.items)
+    if layout.has_reliability:
+        resolved, loadings = block.resolved, stored.components.view("<u4")
+        table[:, -2] = _check_words(table[:, :-1], positions, layout.k)
+        table[resolved, -2] += np.einsum("ij,j->i", loadings, _factors(layout.k))
+        table[:, -1] = NO_ROW
+        table[resolved, -1] = np.arange(len(loadings))
+    else:
+        table[:, -1] = _check_words(table, positions)
     return payload
 
 
-def parse(payload: Payload) -> tuple[Header, Records]:
-    """The header and a view of the records. The check words are not looked at."""
+def parse_header(payload: Payload) -> Header:
     if len(payload) < HEADER_BYTES or bytes(payload[:8]) != _MAGIC:
         raise BadInput("these bytes do not start with the header of a version's block")
     _, version, index, items, k, flags, spares = _HEADER.unpack(bytes(payload[:HEADER_BYTES]))
@@ -112,20 +178,26 @@ def parse(payload: Payload) -> tuple[Header, Records]:
     if k > MAX_COMPONENTS:
         raise BadInput(f"the block claims {k} components; the limit is {MAX_COMPONENTS}")
     layout = Layout(k, bool(flags & _HAS_IDF), bool(flags & _HAS_RELIABILITY))
-    if len(payload) != (expected := _size_bytes(items, layout, spares)):
+    return Header(index, items, layout, spares)
+
+
+def parse(payload: Payload) -> Stored:
+    """The check words are not looked at."""
+    header = parse_header(payload)
+    resolved = header.items
+    if header.layout.has_reliability and len(payload) >= header.table_end:
+        resolved = int(_views(payload, header, 0).block.resolved.sum())
+    if len(payload) != (expected := header.size_bytes(resolved)):
         raise BadInput(f"the block has {len(payload)} bytes, but its header implies {expected}")
-    records = np.frombuffer(payload, "<u4", items * layout.words, HEADER_BYTES)
-    return Header(index, items, layout, spares), records.reshape(items, layout.words)
+    return _views(payload, header, resolved)
 
 
-def decode(payload: Payload) -> Block:
-    """Views of all of a block's fields."""
-    header, records = parse(payload)
-    block = split(records, header.layout)
-    if not header.spares:
-        return block
-    spares = np.frombuffer(payload, "<f2", offset=HEADER_BYTES + records.nbytes)
-    return block._replace(spares=spares.reshape(header.items, header.spares))
+def joined(lines: Records, resolved: NDArray[np.bool_], loadings: Records) -> Records:
+    """The records of some lines of a table that lacks the `loadings` of the resolved ones."""
+    k = loadings.shape[1]
+    records = np.zeros((len(lines), k + lines.shape[1] - 1), "<u4")
+    records[resolved, :k], records[:, k:] = loadings, lines[:, :-1]
+    return records
 
 
 def intact(records: Records, positions: NDArray[Any]) -> NDArray[np.bool_]:
@@ -144,7 +216,8 @@ def split(records: Records, layout: Layout) -> Block:
 def mean_products(block: Block) -> list[float]:
     """The block's share of the mean's product with each component, and then with itself."""
     mean = block.mean.astype(np.float64)
-    return [*np.einsum("i,ij->j", mean, block.components).tolist(), float(np.sum(mean * mean))]
+    products = np.einsum("i,ij->j", mean[block.resolved], block.packed().components)
+    return [*products.tolist(), float(np.sum(mean * mean))]
 
 
 def digest_of(payload: Payload) -> str:
@@ -152,12 +225,26 @@ def digest_of(payload: Payload) -> str:
     return hashlib.sha256(np.frombuffer(payload, np.uint8).data).hexdigest()
 
 
-def _size_bytes(items: int, layout: Layout, spares: int) -> int:
-    return HEADER_BYTES + items * (4 * layout.words + 2 * spares)
+def _views(payload: Payload, header: Header, resolved: int) -> Stored:
+    def matrix(kind: str, offset: int, rows: int, width: int) -> NDArray[Any]:
+        return np.frombuffer(payload, kind, rows * width, offset).reshape(rows, width)
+
+    layout, end = header.layout, header.table_end
+    table = matrix("<u4", HEADER_BYTES, header.items, layout.table_words)
+    if layout.has_reliability:
+        loadings = matrix("<f4", end, resolved, layout.k)
+        block = split(table[:, :-1], layout._replace(k=0))._replace(components=loadings)
+        end += loadings.nbytes
+    else:
+        block = split(table, layout)
+    spares = matrix("<f2", end, resolved, header.spares) if header.spares else None
+    return Stored(header, table, block._replace(spares=spares))
 
 
-def _check_words(records: Records, positions: NDArray[Any]) -> Records:
-    total: Records = np.einsum("ij,j->i", records[:, :-1], _factors(records.shape[1] - 1))
+def _check_words(records: Records, positions: NDArray[Any], zeros: int = 0) -> Records:
+    """Of records that lack their first words, which are `zeros`."""
+    factors = _factors(zeros + records.shape[1] - 1)[zeros:]
+    total: Records = np.einsum("ij,j->i", records[:, :-1], factors)
     total += (positions + 1).astype(np.uint32)
     return total
 

@@ -17,12 +17,10 @@ from farspan.versions.api import Manifest, StagedBlock
 from farspan.versions.block import (
     Block,
     Payload,
-    decode,
     digest_of,
     encode,
     mean_products,
     parse,
-    split,
 )
 from farspan.versions.copies import Copies
 from farspan.versions.reads import Reads
@@ -132,7 +130,9 @@ class VersionService:
         held = self._table.state.find(model, number)
         return bool(held and held.published)
 
-    async def items(self, model: str, number: int, start: int, stop: int) -> Block:
+    async def items(
+        self, model: str, number: int, start: int, stop: int, packed: bool = False
+    ) -> Block:
         """The items from `start` to `stop`, or to the version's last if that comes first."""
         held = await self._held(model, number)
         solution = held.manifest.solution
@@ -145,11 +145,12 @@ class VersionService:
 
         def join() -> Block:
             parts = [
-                decode(payload).take(slice(max(start - i * width, 0), max(stop - i * width, 0)))
+                parse(payload).block.run(max(start - i * width, 0), max(stop - i * width, 0))
                 for i, payload in enumerate(payloads, first)
             ]
             fields = zip(*parts, strict=True)
-            return Block._make(None if f[0] is None else np.concatenate(f) for f in fields)
+            block = Block._make(None if f[0] is None else np.concatenate(f) for f in fields)
+            return block if packed else block.unpacked()
 
         return await self._host.compute(join)
 
@@ -175,11 +176,11 @@ class VersionService:
         found = await self._host.compute(digest_of, payload)
         if digest not in (None, found):
             raise BadInput(f"a block of job {job} has digest {found}, but should have {digest}")
-        header, records = parse(payload)
+        header, _, block = parse(payload)
         index = header.number
         nodes, products = await asyncio.gather(
             self._copies.put(file_name(job, found), np.frombuffer(payload, np.uint8)),
-            self._host.compute(mean_products, split(records, header.layout)),
+            self._host.compute(mean_products, block),
         )
         for held in self._table.state.every():
             if held.manifest.job == job and held.manifest.digests[index : index + 1] == [found]:

@@ -7,6 +7,7 @@ import shutil
 import threading
 import weakref
 from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
@@ -15,10 +16,18 @@ from numba import types
 from numpy.typing import NDArray
 
 from farspan.disk import remove_leftovers, sync_path, write_durably, writing_to
-from farspan.errors import Unavailable
+from farspan.errors import BadInput, Unavailable
 from farspan.failpoints import failpoint
 from farspan.kernels.jit import Array, address, kernel
-from farspan.versions.block import HEADER_BYTES, Records, digest_of, intact
+from farspan.versions.block import (
+    HEADER_BYTES,
+    NO_ROW,
+    Records,
+    digest_of,
+    intact,
+    joined,
+    parse_header,
+)
 
 CACHED_JOB_BYTES = 2**27
 _SPARE_DISK_SHARE = 0.2
@@ -43,14 +52,29 @@ def _read_each(descriptors: Array, offsets: Array, vector: Array, flags: int, wh
         vector[0] += vector[1]
 
 
-def _read(descriptors: list[int], wanted: "Wanted", flags: int) -> tuple[Records, Array]:
+def _rows(descriptors: Array, offsets: Array, words: int, flags: int) -> tuple[Records, Array]:
+    """`words` words from each offset, and whether they were all there."""
+    rows, whole = np.empty((len(offsets), words), "<u4"), np.zeros(len(offsets), bool)
+    _read_each(descriptors, offsets, np.array([address(rows), 4 * words], np.int64), flags, whole)
+    return rows, whole
+
+
+def _read(
+    files: "Sequence[_Descriptor | None]", wanted: "Wanted", flags: int
+) -> tuple[Records, Array]:
     """The records, and whether each is whole and intact."""
-    count, size = len(descriptors), 4 * wanted.words
-    records, whole = np.empty((count, wanted.words), "<u4"), np.zeros(count, bool)
-    positions = np.array(wanted.positions, np.int64).reshape(count)
-    vector = np.array([address(records), size], np.int64)
-    offsets = HEADER_BYTES + size * positions
-    _read_each(np.array(descriptors, np.int32), offsets, vector, flags, whole)
+    layout = next((file.header.layout for file in files if file), None)
+    if layout is None or layout.words != wanted.words:
+        return np.zeros((len(files), wanted.words), "<u4"), np.zeros(len(files), bool)
+    descriptors = np.array([file.fd if file else -1 for file in files], np.int32)
+    positions, words = np.array(wanted.positions, np.int64), layout.table_words
+    records, whole = _rows(descriptors, HEADER_BYTES + 4 * words * positions, words, flags)
+    if layout.has_reliability:
+        resolved = whole & (records[:, -1] != NO_ROW)
+        starts = np.array([file.table_end if file else 0 for file in files], np.int64)
+        offsets = (starts + 4 * layout.k * records[:, -1].astype(np.int64))[resolved]
+        loadings, whole[resolved] = _rows(descriptors[resolved], offsets, layout.k, flags)
+        records = joined(records, resolved, loadings)
     return records, whole & intact(records, positions)
 
 
@@ -85,6 +109,8 @@ class _Descriptor:
     def __init__(self, path: Path) -> None:
         self.fd = os.open(path, os.O_RDONLY)
         weakref.finalize(self, os.close, self.fd)
+        self.header = parse_header(os.pread(self.fd, HEADER_BYTES, 0))
+        self.table_end = self.header.table_end
 
 
 class BlockStore:
@@ -103,7 +129,8 @@ class BlockStore:
         """The files that this node should have. Only a read can tell for sure."""
         self.uncached: set[str] = set()
         """The files that were dropped from the kernel's cache, and not read since."""
-        self.cached_records(Wanted(2, [], []))  # compiles, which would stall a running node
+        # This compiles, which would stall a running node.
+        _rows(np.empty(0, np.int32), np.empty(0, np.int64), 1, 0)
 
     def names(self) -> list[str]:
         """The files on this node."""
@@ -156,17 +183,16 @@ class BlockStore:
             files = [self._open[name] for name in wanted.files]  # held, so that none closes
         except KeyError:
             return None
-        records, good = _read([file.fd for file in files], wanted, _RWF_NOWAIT)
+        records, good = _read(files, wanted, _RWF_NOWAIT)
         return Found(records.tobytes(), []) if good.all() else None
 
     def records(self, wanted: Wanted) -> Found:
         """The records, from disk if need be."""
         files: dict[str, _Descriptor] = {}
         for name in set(wanted.files):
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError, BadInput):
                 files[name] = self._descriptor(name)
-        descriptors = [files[name].fd if name in files else -1 for name in wanted.files]
-        records, good = _read(descriptors, wanted, 0)
+        records, good = _read([files.get(name) for name in wanted.files], wanted, 0)
         failed = np.flatnonzero(~good)
         for name in {wanted.files[i] for i in failed}:
             self._close(name)
