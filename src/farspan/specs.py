@@ -61,6 +61,8 @@ class ModelSpec(Spec, frozen=True, kw_only=True):
     k: Annotated[int, Meta(ge=1, le=MAX_COMPONENTS)]
     weighting: Weighting = Weighting()
     max_privacy_cost: Share = MAX_PRIVACY_COST  # of exact PCA's variance; 1 accepts any cost
+    max_drift: Share | None = None  # past either of these, a version waits to be promoted
+    max_row_change: Share | None = None  # of any one site's rows
 
 
 class SolverSettings(Spec, frozen=True, kw_only=True):
@@ -129,6 +131,8 @@ class Solution(Struct, frozen=True, kw_only=True):
     arithmetic: str
     drift_radians: list[float] | None = None  # principal angles to the parent version
     rotation: bytes | None = None  # float32 (k, parent's k): scores @ rotation is on its axes
+    overlap: bytes | None = None  # float32 W' (the parent's W); a site keeps what follows from it
+    site_rows: dict[str, int] | None = None
 
 
 class RoundTimes(Struct, kw_only=True):

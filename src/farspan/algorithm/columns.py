@@ -46,7 +46,8 @@ class Columns:
         spreads, self.mean, self.level, full, self.count_bits = map(np.concatenate, fields)
         self._layout = layout
         self.rows, self.entries, self.smallest_site_rows = map(int, sizes[0][:3])
-        self.private_sites, self.masking_sites = map(int, sizes[0][3:])
+        self.private_sites, self.masking_sites = map(int, sizes[0][3:5])
+        self.site_rows: list[int] = sizes[0][5:].tolist()
         self.total_spread = float(spreads.sum())
         self.used: Array = self.level != UNUSED
         self.full: Array = full[self.used[full]]
@@ -83,7 +84,7 @@ class Columns:
         full = np.flatnonzero(np.isin(items, self.full))
         fields = self.mean[items], level, full, self.count_bits[items], levels, counts
         policies = self.private_sites, self.masking_sites
-        return Columns([[np.array([*sizes, *policies]), spread, *fields]], layout)
+        return Columns([[np.array([*sizes, *policies, *self.site_rows]), spread, *fields]], layout)
 
     def _by_level(self, table: Array, levels: Array) -> Array:
         """Unused columns get the table's first entry."""

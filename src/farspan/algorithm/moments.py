@@ -23,6 +23,7 @@ from farspan.kernels.tally import (
     count_long_rows,
     tally,
 )
+from farspan.specs import MAX_SITES
 
 UNUSED = -(2**15)  # the level of a column that does not vary
 OFF_CENTRE = 16  # a column's squared mean over its variance, past which it is centred explicitly
@@ -174,7 +175,7 @@ def pack_mean(sizes: Array, joint: Tally, centre: bool) -> bytes:
     full = total * (total / max(rows, 1)) > OFF_CENTRE * spread
     smallest = sizes[sizes[:, 1] > 0, 0].min(initial=rows)
     return pack(
-        np.array([rows, entries, smallest, *policies]),
+        np.array([rows, entries, smallest, *policies, *sizes[:, 0]]),
         np.array([spread.sum()]),
         level,
         np.flatnonzero(full).astype(np.uint16),
@@ -185,6 +186,7 @@ def pack_mean(sizes: Array, joint: Tally, centre: bool) -> bytes:
 
 def unpack_mean(message: Message, items: int) -> list[Array]:
     """The sizes, the sum of spreads, the levels, the full columns, the counts and the totals."""
-    forms = ("i8", 5), ("f8", 1), ("i2", items), ("u2", range(items + 1)), (INTEGERS, items)
+    head = ("i8", range(6, 6 + MAX_SITES)), ("f8", 1)
+    forms = *head, ("i2", items), ("u2", range(items + 1)), (INTEGERS, items)
     *fields, factors, total = message.arrays(*forms, *multiples.forms(items))
     return [*fields, multiples.value(factors, total, fields[-1])]

@@ -67,6 +67,7 @@ class Orientation(Struct, frozen=True):
     signs: list[float]
     drift_radians: list[float] | None = None
     rotation: bytes | None = None
+    overlap: bytes | None = None
 
 
 async def publish(
@@ -143,6 +144,8 @@ async def publish(
         arithmetic=source.arithmetic,
         drift_radians=axes.drift_radians,
         rotation=axes.rotation,
+        overlap=axes.overlap,
+        site_rows=dict(zip(site.sites, columns.site_rows, strict=True)),
     )
     return solution, receipts
 
@@ -164,7 +167,9 @@ def orient(extremes: Array, overlap: Array | None) -> Orientation:
         return Orientation(signs.tolist())
     closest = extreme(overlap.T)
     signs = np.where(abs(closest) > _SAME_AXIS, np.sign(closest), signs)
-    left, cosines, right = np.linalg.svd(overlap * signs[:, None], full_matrices=False)
+    overlap = overlap * signs[:, None]
+    left, cosines, right = np.linalg.svd(overlap, full_matrices=False)
     # Whole microradians, since arccos differs in its last bits between CPUs.
     drift = np.round(np.arccos(np.minimum(cosines, 1)), 6)
-    return Orientation(signs.tolist(), drift.tolist(), (left @ right).astype("<f4").tobytes())
+    matrices = (a.astype("<f4").tobytes() for a in (left @ right, overlap))
+    return Orientation(signs.tolist(), drift.tolist(), *matrices)
