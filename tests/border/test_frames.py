@@ -44,7 +44,7 @@ REQUESTS = [
     Ping(),
     Dropped([1, 2]),
 ]
-REPLIES = [Data(9), Answer(3, False), Pong(10**15)]
+REPLIES = [Data(9, 0), Answer(3, False), Pong(10**15)]
 
 
 def encoded(packet, body=b""):
@@ -75,12 +75,12 @@ def mutated(rng, data):
 @pytest.mark.parametrize("size", [0, 1, 16_375, 16_377, *range(65_526, 65_532), 131_059, 400_000])
 def test_packets_round_trip_at_the_price_quoted(size):
     body = random.Random(size).randbytes(size)
-    writes = [frame.encode(more=True) for frame in split(Data(9), body)]
+    writes = [frame.encode(more=True) for frame in split(Data(9, 0), body)]
     records = sum(-(-len(write) // frames.TLS_RECORD_BYTES) for write in writes)
-    assert wire_bytes(Data(9), size) == sum(map(len, writes)) + 22 * records
+    assert wire_bytes(Data(9, 0), size) == sum(map(len, writes)) + 22 * records
     urgent = encoded(Pong(1))
     packets = parse(urgent.join([*writes, b""]), Assembler(Reply))
-    assert [p for p in packets if p != (Pong(1), b"")] == [(Data(9), body)]
+    assert [p for p in packets if p != (Pong(1), b"")] == [(Data(9, 0), body)]
 
 
 def test_the_largest_want_fits_in_one_frame():
@@ -90,7 +90,12 @@ def test_the_largest_want_fits_in_one_frame():
 
 @pytest.mark.parametrize(
     "packet",
-    [Want(0, "j", [Run(len(CROSSING_KINDS), 0, [0])]), Forget("../j"), Want(-1, "j", []), Data(1)],
+    [
+        Want(0, "j", [Run(len(CROSSING_KINDS), 0, [0])]),
+        Forget("../j"),
+        Want(-1, "j", []),
+        Data(1, 0),
+    ],
 )
 def test_a_packet_outside_the_list_is_refused(packet):
     with pytest.raises(BadInput, match="malformed packet"):
@@ -99,7 +104,7 @@ def test_a_packet_outside_the_list_is_refused(packet):
 
 def test_an_endless_packet_is_refused_at_the_limit():
     assembler = Assembler(Reply, max_bytes=10 * BODY_BYTES)
-    parse(encoded(Data(1), bytes(2 * BODY_BYTES))[: HEADER.size + BODY_BYTES], assembler)
+    parse(encoded(Data(1, 0), bytes(2 * BODY_BYTES))[: HEADER.size + BODY_BYTES], assembler)
     with pytest.raises(BadInput, match="more than the limit"):
         for _ in range(10):
             assembler.add(BULK, 0, bytes(BODY_BYTES))

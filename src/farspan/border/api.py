@@ -1,7 +1,7 @@
 """What the border tells its callers: link measurements and the audit ledger's records."""
 
 import enum
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
@@ -30,6 +30,13 @@ class LinkState(Struct, frozen=True, kw_only=True):
     silent_s: float = 0.0  # how long an answer has been overdue
     problem: str | None = None  # why the last attempt to connect failed
     background_bytes: int = 0  # sent towards that site today, by UTC, outside jobs
+
+
+class Delivery(NamedTuple):
+    """How a message came from another site."""
+
+    ready_at: float  # when its author could send it, on this node's monotonic clock
+    round_trip_s: float
 
 
 class Crossing(Struct, frozen=True, kw_only=True, omit_defaults=True):

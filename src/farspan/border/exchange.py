@@ -5,6 +5,7 @@ import logging
 from collections.abc import Callable, Mapping, Sequence
 from time import monotonic
 
+from farspan.border.api import Delivery
 from farspan.border.index import MessageIndex
 from farspan.border.link import Link
 from farspan.border.messages import CROSSING_KINDS, MessageName, check_size
@@ -25,6 +26,7 @@ class _Pending:
     def __init__(self) -> None:
         self.ended = asyncio.Event()
         self.error: FarspanError | None = None
+        self.delivery: Delivery | None = None
         self.waiters = 0
         self.since = monotonic()
 
@@ -82,8 +84,8 @@ class Exchange:
         for site in sites:
             self._on_offer(site, self.job, name)
 
-    async def fetch(self, name: MessageName) -> None:
-        """Wait until the message is stored here, however long its author takes.
+    async def fetch(self, name: MessageName) -> Delivery | None:
+        """Wait until the message is stored here, however long its author takes. Tells how it came.
 
         The request outlives a cancelled call, so asking again costs nothing.
         """
@@ -91,7 +93,7 @@ class Exchange:
         if foreign and (name.site not in self._links or name.kind not in CROSSING_KINDS):
             raise BadInput(f"{name} cannot come to site {self._site}")
         if await self.has(name):
-            return
+            return None
         self._check_open()
         if name not in self._pending:
             self._pending[name] = _Pending()
@@ -105,6 +107,7 @@ class Exchange:
             pending.waiters -= 1
         if pending.error is not None:
             raise pending.error
+        return pending.delivery
 
     async def read(self, name: MessageName) -> bytes:
         """The stored bytes. If no copy is intact, `Unavailable`, and `has` turns false."""
@@ -159,7 +162,7 @@ class Exchange:
     def is_offered(self, name: MessageName, site: str) -> bool:
         return site in self._offers.get(name, ())
 
-    async def accept(self, name: MessageName, message: Message) -> None:
+    async def accept(self, name: MessageName, message: Message, delivery: Delivery) -> None:
         """Store what arrived. Waiting for a disk is cheaper than fetching it again."""
         self._delivered_at[name.site] = monotonic()
         refusal = None
@@ -173,7 +176,7 @@ class Exchange:
                 await asyncio.sleep(STORE_RETRY_S)
                 continue
             self._links[name.site].received(self, name, len(message.payload))
-            self._end(name, refusal)
+            self._end(name, refusal, delivery)
             return
 
     def close(self) -> None:
@@ -186,9 +189,11 @@ class Exchange:
         for name in list(self._pending):
             self._end(name, self._closed_error())
 
-    def _end(self, name: MessageName, error: FarspanError | None = None) -> None:
+    def _end(
+        self, name: MessageName, error: FarspanError | None = None, delivery: Delivery | None = None
+    ) -> None:
         if (pending := self._pending.pop(name, None)) is not None:
-            pending.error = error
+            pending.error, pending.delivery = error, delivery
             pending.ended.set()
 
     def _on_loss(self, name: MessageName) -> None:

@@ -16,7 +16,7 @@ from farspan.border.messages import CROSSING_KINDS, MAX_MESSAGE_BYTES, Number
 from farspan.errors import BadInput
 from farspan.specs import Name
 
-PROTOCOL = "farspan-border/2"
+PROTOCOL = "farspan-border/3"
 
 HEADER = struct.Struct("<BHH")  # flags, bytes of the head, bytes of the whole body
 BULK = 1  # the lane
@@ -29,6 +29,7 @@ BODY_BYTES = 4 * TLS_RECORD_BYTES - HEADER.size
 MAX_NAMES_PER_WANT = 2048
 
 Count = Annotated[int, Meta(ge=0)]
+Time = Annotated[int, Meta(ge=0, lt=2**62)]
 Text = Annotated[str, Meta(max_length=4096)]
 Head = TypeVar("Head")
 
@@ -73,6 +74,7 @@ class Ping(Packet, frozen=True, tag=3):
 
 class Data(Packet, frozen=True, tag=4):
     ticket: Count
+    ready_us: Time  # when the message was both offered and wanted
 
 
 class Answer(Packet, frozen=True, tag=5):
@@ -83,7 +85,7 @@ class Answer(Packet, frozen=True, tag=5):
 
 
 class Pong(Packet, frozen=True, tag=6):
-    now_us: Annotated[int, Meta(ge=0, lt=2**62)]
+    now_us: Time
 
 
 class Dropped(Packet, frozen=True, tag=7):

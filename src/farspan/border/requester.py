@@ -9,7 +9,7 @@ from collections.abc import Callable
 from time import monotonic
 from typing import NamedTuple, Protocol
 
-from farspan.border.api import Purpose
+from farspan.border.api import Delivery, Purpose
 from farspan.border.channel import Channel, Rate
 from farspan.border.frames import (
     MAX_NAMES_PER_WANT,
@@ -53,7 +53,7 @@ class Receiver(Protocol):
     job: str
     meter: Meter
 
-    async def accept(self, name: MessageName, message: Message) -> None: ...
+    async def accept(self, name: MessageName, message: Message, delivery: Delivery) -> None: ...
 
 
 class Sample(NamedTuple):
@@ -260,4 +260,6 @@ class Requester:
     ) -> None:
         message = await hashed(self._host, payload)
         self.sender.note_arrival(receiver.meter, Transfer(head, message, name))
-        await receiver.accept(name, message)
+        trip_s, offset_s = min(self.samples, default=(self._guessed_trip_s, 0.0))
+        age_s = max((self._host.now_us() - head.ready_us) / 1e6 + offset_s, 0.0)
+        await receiver.accept(name, message, Delivery(monotonic() - age_s, trip_s))

@@ -64,7 +64,7 @@ class Responder:
         self._handlers = handlers
         self._tasks = Tasks(on_failure=self.close)
         self._wants: dict[str, dict[MessageName, int]] = {}  # job -> not yet offered -> ticket
-        self._ready: dict[str, deque[tuple[MessageName, int]]] = {}
+        self._ready: dict[str, deque[tuple[MessageName, Data]]] = {}
         self._calls: dict[int, int] = {}  # ticket -> bytes
 
     async def run(self, on_packet: Callable[[Request], None]) -> None:
@@ -101,7 +101,7 @@ class Responder:
         if job not in self._ready:
             self._ready[job] = deque()
             self._tasks.start(self._pump(self._exchanges[job]))
-        self._ready[job].append((name, wants.pop(name)))
+        self._ready[job].append((name, Data(wants.pop(name), self._host.now_us())))
         if not wants:
             del self._wants[job]
 
@@ -151,22 +151,22 @@ class Responder:
             del self._ready[exchange.job]
 
     async def _next_batch(
-        self, exchange: Exchange, ready: deque[tuple[MessageName, int]]
+        self, exchange: Exchange, ready: deque[tuple[MessageName, Data]]
     ) -> list[Transfer]:
-        batch: list[tuple[MessageName, int]] = []
+        batch: list[tuple[MessageName, Data]] = []
         size_bytes = 0
         while ready and size_bytes < BATCH_BYTES and len(batch) < BATCH_MESSAGES:
             batch.append(ready.popleft())
             size_bytes += exchange.size_of(batch[-1][0]) or BATCH_BYTES // 8
         transfers = []
         messages = await exchange.read_messages([name for name, _ in batch])
-        for (name, ticket), message in zip(batch, messages, strict=True):
+        for (name, head), message in zip(batch, messages, strict=True):
             if message is None:  # lost: the want stands until it is offered again
-                self._wants.setdefault(exchange.job, {})[name] = ticket
+                self._wants.setdefault(exchange.job, {})[name] = head.ticket
                 if exchange.is_offered(name, self._peer):
                     self.offered(exchange.job, name)
             else:
-                transfers.append(Transfer(Data(ticket), message, name))
+                transfers.append(Transfer(head, message, name))
         return transfers
 
     def _on_call(self, call: Call, payload: bytes) -> None:

@@ -65,6 +65,7 @@ class Attempts:
             except Unavailable as error:
                 logger.warning("job %s resumes: %s", order.job, error)
                 timeline.progress.trouble = str(error)
+                timeline.interrupt()
             finally:
                 timeline.tick()
             await asyncio.sleep(pause_s)
@@ -75,8 +76,9 @@ class Attempts:
         policy = await self._pinned("policy", msgspec.json.encode(config.policy))
         first_leader = (await self._pinned("leader", config.node.encode())).decode()
         site, program = await self._assemble(policy, first_leader, timeline)
-        timeline.follow(site.waiting_on)
+        timeline.follow(site.waiting_on, site.trace)
         solution, receipts = await first_of(program(), self._watch(site, timeline))
+        timeline.end_phase()
         blocks = [msgspec.msgpack.decode(receipt, type=StagedBlock) for receipt in receipts]
         return solution, sorted(blocks, key=lambda block: block.index)
 

@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from farspan.border.messages import MessageName
 from farspan.runtime.order import Order
+from farspan.runtime.trace import Path
 from farspan.transport.rpc import Method
 
 
@@ -29,6 +30,7 @@ class Call(Struct, frozen=True, array_like=True):
     attempt: int
     wanted: tuple[str, int] | None = None
     message: MessageName | None = None
+    path: Path | None = None
 
 
 class Clock(Struct, array_like=True):
@@ -46,6 +48,7 @@ class Reply(Struct, frozen=True, array_like=True):
     arrays: list[np.ndarray[Any, Any]]
     busy_s: float
     clock: Clock
+    path: Path | None
 
 
 OPEN: Method[Assignment, bool] = Method("runtime.open", Assignment, bool)

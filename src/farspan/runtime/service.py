@@ -23,6 +23,7 @@ from farspan.runtime.secret import Secret
 from farspan.runtime.site import NodeSite
 from farspan.runtime.source import NodeSource
 from farspan.runtime.timeline import Timeline
+from farspan.runtime.trace import current
 from farspan.sitelog.host import Host
 from farspan.specs import Solution
 from farspan.versions.service import VersionService
@@ -100,7 +101,13 @@ class Engine:
         if order.job in self._sites:
             self._sites[order.job].close()
         self._sites[order.job] = site
-        return site, lambda: site.run(first_of(solve(site, job, source), self._trim_heap()))
+
+        async def program() -> tuple[Solution, list[bytes]]:
+            current.set(site.trace)
+            upkeep = first_of(self._trim_heap(), site.trace.watch_loop())
+            return await site.run(first_of(solve(site, job, source), upkeep))
+
+        return site, program
 
     async def _trim_heap(self) -> NoReturn:
         """Large arrays leave gaps that later ones may not fit, and those count as memory too."""

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from typing import TypeVar, TypeVarTuple
 
 import numpy as np
@@ -19,10 +20,13 @@ from farspan.runtime.calls import CALL, Assignment, Call, Clock, Reply
 from farspan.runtime.memory import Memory
 from farspan.runtime.placement import place
 from farspan.runtime.scratch import Key, Scratch
+from farspan.runtime.trace import Trace, current
 from farspan.sitelog.host import Host
 
 Args = TypeVarTuple("Args")
 T = TypeVar("T")
+
+_MESSAGES = "disk: messages"
 
 
 class NodeSite(Site):
@@ -39,21 +43,24 @@ class NodeSite(Site):
         config, nodes = host.config, sorted(assignment.pace)
         place = config.site, assignment.order.sites, config.node, nodes, assignment.leader
         super().__init__(*place, memory.tasks, memory.work_bytes)
+        self.members = sorted(assignment.threads)
         self.assignment = assignment
         self.clock = Clock()
+        self.trace = Trace()
         self._host = host
         self._scratch = scratch
         self._job = assignment.order.job
         self._kept_bytes = memory.kept_bytes
         self._gateway = exchange
         self._stored = defaultdict[Address, asyncio.Event](asyncio.Event)
+        self._wanted: set[Address] = set()
         self._asked_at: defaultdict[str, dict[object, float]] = defaultdict(dict)
 
     def place(self, units: Sequence[int]) -> list[str]:
         return place(units, self.assignment.threads, self.assignment.pace)
 
     async def compute(self, fn: Callable[[*Args], T], *args: *Args) -> T:
-        result, cpu_s, wall_s = await self._host.timed(fn, *args)
+        result, cpu_s, wall_s = await self.trace.compute(self._host.timed, partial(fn, *args))
         self.clock.compute_s += wall_s / self._host.config.threads
         self.clock.cpu_s += cpu_s / self._host.config.threads
         return result
@@ -77,18 +84,25 @@ class NodeSite(Site):
     async def serve(self, call: Call) -> Reply:
         """Answer another node."""
         start, arrays = time.perf_counter(), []
+        if call.path is None:
+            return Reply([], 0.0, self.clock, None)
+        current.set(self.trace)
+        self.trace.receive(call.path)
         if call.wanted is not None:
             arrays = list(await self.answer(*call.wanted))
         elif (name := call.message) is not None:
             address = Address(name.kind, name.round, name.part, name.site)
             arrays = [await self.shared.run(address, lambda: self.read(address), keep=False)]
-        return Reply(arrays, time.perf_counter() - start, self.clock)
+        return Reply(arrays, time.perf_counter() - start, self.clock, self.trace.now())
 
     async def _call(
         self, node: str, wanted: tuple[str, int] | None = None, message: MessageName | None = None
     ) -> Reply:
-        start, call = time.perf_counter(), Call(self._job, self.assignment.attempt, wanted, message)
+        start, path = time.perf_counter(), self.trace.now() if wanted or message else None
+        call = Call(self._job, self.assignment.attempt, wanted, message, path)
         reply = await self._host.rpc.call(node, CALL, call, None)
+        if reply.path is not None:
+            self.trace.receive(reply.path)
         self.clock.network_s += (time.perf_counter() - start - reply.busy_s) / self.tasks
         return reply
 
@@ -99,7 +113,7 @@ class NodeSite(Site):
         key, start = Key(self._job, name, unit), time.perf_counter()
         if (kept := self._scratch.hold(key, arrays, self._kept_bytes)) is not None:
             return kept
-        kept = await self._host.io(self._scratch.spill, key, arrays)
+        kept = await self._on_disk(self._scratch.spill, key, arrays)
         self.clock.disk_s += (time.perf_counter() - start) / self._host.config.threads
         return kept
 
@@ -107,23 +121,29 @@ class NodeSite(Site):
         self._scratch.drop(*(Key(self._job, name, unit) for unit in units))
 
     async def allocate(self, shape: tuple[int, int], dtype: DTypeLike) -> Array:
-        return await self._host.io(self._scratch.allocate, shape, np.dtype(dtype), self._kept_bytes)
+        return await self._on_disk(self._scratch.allocate, shape, np.dtype(dtype), self._kept_bytes)
 
     async def has(self, address: Address) -> bool:
         return await self._exchange.has(MessageName(*address))
 
     async def store(self, address: Address, payload: bytes) -> None:
         failpoint("engine.before_message")
-        await self._exchange.put(MessageName(*address), payload)
+        await self.trace.wait(_MESSAGES, self._exchange.put(MessageName(*address), payload))
         failpoint("engine.after_message")
 
     def offer(self, address: Address, to: Sequence[str]) -> None:
         self._exchange.offer(MessageName(*address), to)
         self._stored[address].set()
+        for site in to:
+            self.trace.sending(site)
 
     async def arrival(self, address: Address) -> None:
         if address.author != self.name:
-            await self._exchange.fetch(MessageName(*address))
+            if address not in self._wanted:
+                self._wanted.add(address)
+                self.trace.sending(address.author)
+            if delivery := await self._exchange.fetch(MessageName(*address)):
+                self.trace.delivered(address.author, delivery)
         elif not await self.has(address):
             await self._stored[address].wait()
 
@@ -131,7 +151,11 @@ class NodeSite(Site):
         if not self.leads:
             return (await self._call(self.leader, message=MessageName(*address))).arrays[0]
         await self.arrival(address)
-        return np.frombuffer(await self._exchange.read(MessageName(*address)), np.uint8)
+        payload = await self.trace.wait(_MESSAGES, self._exchange.read(MessageName(*address)))
+        return np.frombuffer(payload, np.uint8)
+
+    async def _on_disk(self, fn: Callable[[*Args], T], *args: *Args) -> T:
+        return await self.trace.wait("disk: scratch", self._host.io(fn, *args))
 
     @property
     def _exchange(self) -> Exchange:

@@ -6,7 +6,10 @@ from collections.abc import Callable
 from farspan.border.exchange import Exchange
 from farspan.runtime.calls import Clock
 from farspan.runtime.order import Progress
+from farspan.runtime.trace import REPLAY, Path, Trace
 from farspan.specs import RoundTimes
+
+_LEAST_S = 0.005
 
 
 class Timeline:
@@ -23,16 +26,29 @@ class Timeline:
         self._current = RoundTimes(name="snapshot")
         self.progress.timeline.append(self._current)
         self._last = self._totals()
+        self._trace: Trace | None = None
+        self._outside = "site network"  # what the time between attempts counts as
+        self._settled: dict[str, dict[str, float]] = {}  # by phase, of the paths that have ended
 
-    def follow(self, waiting_on: Callable[[], dict[str, float]]) -> None:
+    def follow(self, waiting_on: Callable[[], dict[str, float]], trace: Trace) -> None:
         """Start on a new attempt, whose nodes' clocks start at zero."""
-        self.tick()
-        self._clocks, self._waiting_on = [], waiting_on
+        trace.end_phase()
+        self._settle(Path())
+        self._clocks, self._waiting_on, self._trace = [], waiting_on, trace
         self._last = self._totals()
+
+    def interrupt(self) -> None:
+        """The attempt has failed. What it waited for last is lost, like the time until the next."""
+        path, self._trace, self._outside = self._trace and self._trace.so_far(), None, REPLAY
+        self._settle(path or Path())
+
+    def end_phase(self) -> None:
+        """Close the path of the current phase."""
+        self._settle(self._trace.end_phase() if self._trace else Path())
 
     def begin(self, phase: str, round: int | None = None) -> None:
         """Enter a phase."""
-        self.tick()
+        self.end_phase()
         name = phase if round is None else f"{phase} {round}"
         known = [times for times in self.progress.timeline if times.name == name]
         self._current = known[0] if known else RoundTimes(name=name)
@@ -60,7 +76,27 @@ class Timeline:
         if self._exchange.waiting_for():
             times.links_s += max(0, wall_s - compute_s)
         self.progress.waiting_on_nodes = self._waiting_on()
+        if self._trace:
+            self._show(self._trace.so_far())
         self._report(self.progress)
+
+    def _settle(self, path: Path) -> None:
+        self.tick()
+        times = self._current
+        self._show(path)
+        if (rest_s := times.wall_s - sum(times.critical_path_s.values())) > _LEAST_S:
+            spent_s = times.critical_path_s.get(self._outside, 0.0)
+            times.critical_path_s[self._outside] = round(spent_s + rest_s, 3)
+        self._settled[times.name] = times.critical_path_s
+
+    def _show(self, path: Path) -> None:
+        times = self._current
+        seconds = dict(self._settled.get(times.name, {}))
+        replayed = times is not self.progress.timeline[-1]
+        for kind, spent_s in path.seconds.items():
+            kind = REPLAY if replayed else kind
+            seconds[kind] = seconds.get(kind, 0.0) + spent_s
+        times.critical_path_s = {kind: round(s, 3) for kind, s in seconds.items() if round(s, 3)}
 
     def _totals(self) -> tuple[float, ...]:
         clocks, nodes = self._clocks, max(len(self._clocks), 1)
