@@ -12,6 +12,7 @@ from farspan.algorithm.solve import solve
 from farspan.border.exchange import Exchange
 from farspan.concurrency import first_of
 from farspan.errors import FarspanError, Refused, Unavailable
+from farspan.exposure.service import Budget
 from farspan.heap import release_above, release_freed_memory
 from farspan.rows.service import RowService
 from farspan.runtime.attempts import Attempts, Result
@@ -41,6 +42,7 @@ class Engine:
         self._versions = versions
         self._scratch = Scratch(host.config.data_dir / "scratch")
         self._secret = Secret(host)
+        self.budget = Budget(host, rows)
         self._sites: dict[str, NodeSite] = {}
         host.rpc.serve(OPEN, self._open)
         host.rpc.serve(CALL, self._serve)
@@ -89,6 +91,7 @@ class Engine:
             has_parent=order.parent is not None,
             warm=order.warm,
             parent_version=order.parent or 0,
+            allowance=order.allowance,
         )
         layout, relayed_bytes = job.layout, config.memory_bytes // 16 * (exchange is not None)
         strip_bytes = layout.strip_width * layout.width * (8 if layout.textbook else 4)
@@ -98,6 +101,10 @@ class Engine:
         site = NodeSite(self._host, self._scratch, assignment, memory, exchange)
         arithmetic = self._host.log.arithmetic()
         source = NodeSource(assignment, self._rows, self._versions, arithmetic, timeline)
+        if exchange is not None:
+            source.payer = self.budget.payer(
+                order.job, order.model, order.settings, order.start, order.cut, order.allowance
+            )
         if order.job in self._sites:
             self._sites[order.job].close()
         self._sites[order.job] = site
