@@ -27,9 +27,10 @@ TLS_RECORD_BYTES = 2**14
 TLS_RECORD_OVERHEAD_BYTES = 22  # TLS 1.3: header, content type and tag
 BODY_BYTES = 4 * TLS_RECORD_BYTES - HEADER.size
 MAX_NAMES_PER_WANT = 2048
+STAMP_US, STAMPS = 5000, 2**16  # a short time stamp repeats after five minutes
 
 Count = Annotated[int, Meta(ge=0)]
-Time = Annotated[int, Meta(ge=0, lt=2**62)]
+Stamp = Annotated[int, Meta(ge=0, lt=STAMPS)]
 Text = Annotated[str, Meta(max_length=4096)]
 Head = TypeVar("Head")
 
@@ -74,7 +75,7 @@ class Ping(Packet, frozen=True, tag=3):
 
 class Data(Packet, frozen=True, tag=4):
     ticket: Count
-    ready_us: Time  # when the message was both offered and wanted
+    ready: Stamp  # when the message was both offered and wanted
 
 
 class Answer(Packet, frozen=True, tag=5):
@@ -85,7 +86,7 @@ class Answer(Packet, frozen=True, tag=5):
 
 
 class Pong(Packet, frozen=True, tag=6):
-    now_us: Time
+    now_us: Annotated[int, Meta(ge=0, lt=2**62)]
 
 
 class Dropped(Packet, frozen=True, tag=7):
@@ -132,6 +133,17 @@ def wire_bytes(packet: Packet, payload_bytes: int = 0) -> int:
 def _wire_bytes(body: int) -> int:
     framed = body + HEADER.size * -(-body // BODY_BYTES)
     return framed + TLS_RECORD_OVERHEAD_BYTES * -(-framed // TLS_RECORD_BYTES)
+
+
+def stamp(time_us: int) -> int:
+    return round(time_us / STAMP_US) % STAMPS
+
+
+def age_s(stamped: int, now_us: int) -> float:
+    """The time since a stamp, on its author's clock. That may be judged a little early."""
+    early = STAMPS // 64
+    ticks = (now_us / STAMP_US - stamped + early) % STAMPS - early
+    return max(ticks, 0) * STAMP_US / 1e6
 
 
 def decode(payload: bytes | memoryview, kind: Any) -> Any:

@@ -24,6 +24,7 @@ from farspan.border.frames import (
     Reply,
     Run,
     Want,
+    age_s,
     decode,
     wire_bytes,
 )
@@ -261,5 +262,5 @@ class Requester:
         message = await hashed(self._host, payload)
         self.sender.note_arrival(receiver.meter, Transfer(head, message, name))
         trip_s, offset_s = min(self.samples, default=(self._guessed_trip_s, 0.0))
-        age_s = max((self._host.now_us() - head.ready_us) / 1e6 + offset_s, 0.0)
-        await receiver.accept(name, message, Delivery(monotonic() - age_s, trip_s))
+        ready_at = monotonic() - age_s(head.ready, self._host.now_us() + round(offset_s * 1e6))
+        await receiver.accept(name, message, Delivery(ready_at, trip_s))

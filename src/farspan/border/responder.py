@@ -11,7 +11,18 @@ import msgspec
 from farspan.border.api import Purpose
 from farspan.border.channel import Channel
 from farspan.border.exchange import Exchange
-from farspan.border.frames import Answer, Call, Data, Forget, Ping, Pong, Request, Want, decode
+from farspan.border.frames import (
+    Answer,
+    Call,
+    Data,
+    Forget,
+    Ping,
+    Pong,
+    Request,
+    Want,
+    decode,
+    stamp,
+)
 from farspan.border.messages import CROSSING_KINDS, MAX_MESSAGE_BYTES, MessageName, check_size
 from farspan.border.meter import Meter
 from farspan.border.requester import MAX_OPEN_CALLS
@@ -101,7 +112,7 @@ class Responder:
         if job not in self._ready:
             self._ready[job] = deque()
             self._tasks.start(self._pump(self._exchanges[job]))
-        self._ready[job].append((name, Data(wants.pop(name), self._host.now_us())))
+        self._ready[job].append((name, Data(wants.pop(name), stamp(self._host.now_us()))))
         if not wants:
             del self._wants[job]
 

@@ -64,8 +64,7 @@ class Attempts:
                 return await self._attempt(timeline)
             except Unavailable as error:
                 logger.warning("job %s resumes: %s", order.job, error)
-                timeline.progress.trouble = str(error)
-                timeline.interrupt()
+                timeline.interrupt(str(error))
             finally:
                 timeline.tick()
             await asyncio.sleep(pause_s)
@@ -129,7 +128,6 @@ class Attempts:
                 await asyncio.sleep(_TICK_S)
                 clocks = await together(map(site.clock_of, site.nodes))
                 timeline.tick(clocks)
-                timeline.progress.trouble = None
                 slow = laggard(
                     dict(zip(site.nodes, clocks, strict=True)), time.monotonic() - since_s
                 )

@@ -37,8 +37,10 @@ class Timeline:
         self._clocks, self._waiting_on, self._trace = [], waiting_on, trace
         self._last = self._totals()
 
-    def interrupt(self) -> None:
+    def interrupt(self, trouble: str) -> None:
         """The attempt has failed. What it waited for last is lost, like the time until the next."""
+        self.progress.trouble = trouble
+        self.progress.resumed += 1
         path, self._trace, self._outside = self._trace and self._trace.so_far(), None, REPLAY
         self._settle(path or Path())
 
@@ -54,6 +56,7 @@ class Timeline:
         self._current = known[0] if known else RoundTimes(name=name)
         if not known:
             self.progress.timeline.append(self._current)
+            self.progress.trouble, self.progress.resumed = None, 0
         self.progress.phase = phase
         if round is not None:
             self.progress.round = round
