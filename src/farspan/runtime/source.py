@@ -8,6 +8,7 @@ from farspan.exposure.service import Payer
 from farspan.rows.service import RowService
 from farspan.runtime.calls import Assignment
 from farspan.runtime.timeline import Timeline
+from farspan.runtime.trace import on_disk
 from farspan.versions.block import Block
 from farspan.versions.service import VersionService
 
@@ -32,7 +33,7 @@ class NodeSource:
         self.payer: Payer | None = None
 
     async def shard(self, index: int, count: int) -> Shard:
-        return Shard(*await self._rows.shard(self._order.cut, index, count))
+        return Shard(*await on_disk("rows", self._rows.shard(self._order.cut, index, count)))
 
     async def parent(self, span: slice) -> tuple[Array, Array]:
         return (await self.inherited(span))[:2]
@@ -40,7 +41,7 @@ class NodeSource:
     async def inherited(self, span: slice) -> Parent:
         model, number = self._order.model.name, self._order.parent
         assert number is not None
-        old = await self._versions.items(model, number, span.start, span.stop)
+        old = await on_disk("parent", self._versions.items(model, number, span.start, span.stop))
         items = span.stop - span.start
         return Parent.of(items, old.components, old.mean, old.reliability, old.spares)
 
@@ -54,11 +55,12 @@ class NodeSource:
         spares: Array | None = None,
     ) -> bytes:
         block = Block(components, mean, idf, reliability, spares)
-        return msgspec.msgpack.encode(await self._versions.stage(self._order.job, strip, block))
+        staged = await on_disk("staging", self._versions.stage(self._order.job, strip, block))
+        return msgspec.msgpack.encode(staged)
 
     async def pay(self, digest: bytes, exposure: float) -> None:
         if self.payer is not None:
-            await self.payer(digest, exposure)
+            await on_disk("exposure", self.payer(digest, exposure))
 
     async def blame(self, key_hash: int, cause: str) -> None:
         await self._rows.note_blocking_row(self._order.job, self._order.cut, key_hash, cause)
