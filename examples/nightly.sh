@@ -1,7 +1,8 @@
 #!/bin/sh
 # Loads one night's files at this site. Given a model, it also computes the next version.
 # Usage: nightly.sh DATASET FOLDER NIGHT [MODEL], with the night's files in FOLDER/NIGHT.
-# If the dataset has a window, NIGHT is a date, as in 2027-01-05. It is safe to run again.
+# If the dataset has a window, NIGHT is a date, as in 2027-01-05. It is safe to run again,
+# and if the night's files have changed, they take the place of the first ones.
 set -eu
 dataset=$1 folder=$2 night=$3 model=${4:-}
 files=$folder/$night
@@ -26,7 +27,7 @@ quiet() {
 }
 
 load() {
-    persist farspan ingest "$dataset" "$files" --id "$night" --seal "$night" \
+    persist farspan ingest "$dataset" "$files" --id "$night" --correct --seal "$night" \
         ${day:+--day "$day"} --unknown-items "$1"
 }
 
@@ -39,8 +40,8 @@ else
     if [ -n "${UNKNOWN_ITEMS:-}" ]; then
         load "$UNKNOWN_ITEMS"
     else
-        # 77: this profile may not add items here. 2: an earlier run left them out.
-        load add || { code=$? && case $code in 77 | 2) load skip ;; *) exit "$code" ;; esac; }
+        # 77: this profile may not add items here, so their entries wait until someone does.
+        load add || { code=$? && case $code in 77) load skip ;; *) exit "$code" ;; esac; }
     fi
 fi
 [ -n "$model" ] || exit 0

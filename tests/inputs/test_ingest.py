@@ -118,31 +118,6 @@ def test_unknown_items_can_be_left_out_and_loaded_later(federation, dataset, tmp
     assert (loaded["entries"], loaded["left_out"]) == (1002, {"d": 1})
 
 
-@pytest.mark.parametrize("load_id", [None, "monday"], ids=["unnamed", "named"])
-def test_a_grown_catalogue_adds_nothing_twice(federation, tmp_path, monkeypatch, load_id):
-    def crash(stage, share):
-        if stage == "saving" and share > 0.3:
-            raise Unavailable("the loader died")
-
-    monkeypatch.setattr(staging, "BATCH_BYTES", 4000)
-    rows, name = RowsClient(federation.connect("a")), f"grown-{load_id}"
-    rows.create_dataset(name, items=["a"])
-    path = write(tmp_path, "a.csv", LINES)
-    options = {"op": "add", "load_id": load_id, "unknown_items": "skip"}
-    with pytest.raises(Unavailable):
-        ingest(federation.connect("a"), name, path, on_progress=crash, **options)
-    rows.add_items(name, ["b"])
-    loaded = ingest(federation.connect("a"), name, path, **options)
-    assert 0 < loaded.batches_found < loaded.batches
-    assert loaded.rows == 500 and 500 < loaded.entries < 1000
-    assert rows.holdings(name).batches == loaded.batches + bool(load_id)
-    if load_id:
-        with pytest.raises(Conflict):
-            ingest(
-                federation.connect("a"), name, write(tmp_path, "b.csv", LINES + "x,a\n"), **options
-            )
-
-
 def test_a_bad_load_adds_no_items(federation, dataset, tmp_path, capsys):
     path = write(tmp_path, "a.csv", "user,item,value\nu,c,1\nu,a,nan\n")
     assert run(capsys, dataset, path, "--unknown-items", "add")[0] == 2

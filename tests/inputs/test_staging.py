@@ -40,12 +40,30 @@ def test_a_chunk_may_have_more_rows_than_one_radix_pass_sorts():
     assert rows == {str(user): {user % 9: 2} for user in range(70_000)}
 
 
-def test_the_digest_follows_the_content_and_the_op():
-    def digest(value, op):
-        return Staged(sources(user=["u"], item=[0], value=[value]), Columns(1), op).digest
+def test_the_content_is_the_lines_in_any_order_and_with_any_catalogue(monkeypatch):
+    def content(lines, items=("a", "b")):
+        user, item, value = zip(*lines, strict=True)
+        known = Columns(len(items), items, unknown_items="skip")
+        return Staged(sources(user=user, item=item, value=value), known).content
 
-    assert digest(1, "add") == digest(1, "add")
-    assert len({digest(1, "add"), digest(2, "add"), digest(1, "replace")}) == 3
+    lines = [("u", "a", 1), ("v", "b", 2), ("u", "b", 3), ("u", "a", 1)]
+    swapped = [("u", "a", 1), ("v", "b", 3), ("u", "b", 2), ("u", "a", 1)]
+    moved = [("u", "a", 1), ("v", "a", 2), ("u", "b", 3), ("u", "b", 1)]
+    first = content(lines)
+    assert len({first, content(swapped), content(moved), content(lines[:3])}) == 4
+    monkeypatch.setattr(tables, "CHUNK_ENTRIES", 3)
+    assert first == content(lines[::-1], ["b"]) == content(sorted(lines), ["c", "b", "a"])
+
+
+def test_a_batch_from_another_order_of_lines_is_made_to_fit(monkeypatch):
+    monkeypatch.setattr(tables, "CHUNK_ENTRIES", 10)
+    monkeypatch.setattr(staging, "BATCH_BYTES", 1000)
+    for module in (batch, staging):
+        monkeypatch.setattr(module, "MAX_BATCH_ROWS", 20)
+    staged = Staged(sources(user=np.arange(300) % 10, item=np.arange(300) // 10), Columns(30))
+    staged.split_at([0, staged.bounds[-1]])
+    assert rows_of(staged) == {str(user): dict.fromkeys(range(30), 1) for user in range(10)}
+    assert staged.batch(0).rows == 10
 
 
 def test_numbered_rows_go_on_through_sources_and_take_the_prefix():
@@ -98,4 +116,12 @@ def test_the_digest_is_the_same_in_every_release():
     """A rerun after an upgrade must still recognise its batches."""
     table = sources(user=["b", "a", "b"], item=[2, 0, 1], value=[1, 1, 1])
     matrix = open_sources(sp.csr_array(np.eye(3, dtype=np.float32)), ReadOptions())
-    assert Staged(table + matrix, Columns(3)).digest.startswith("a4b4de3db3a559f7")
+    staged = Staged(table + matrix, Columns(3), "add")
+    assert (staged.digest[:16], staged.content, staged.bounds) == (
+        "972759a7f23e0927",
+        "69fa7fcb75832ec76",
+        [63343, 2**18],
+    )
+    assert Staged(table, Columns(2, None, None, "skip"), "add").digest.startswith(
+        "3592ea9e996443f7"
+    )

@@ -68,9 +68,13 @@ class Days:
     """A plain model: for each day, `add` batches whose sum is that day's part of the rows."""
 
     def __init__(self):
-        self.loads = []
+        self.loads, self.erased_on = [], {}
 
     def put(self, batch_id, batch, day, full_from=None):
+        if batch.op == "erase":
+            self.erased_on |= dict.fromkeys(batch.keys, today())
+        elif day:
+            batch = without(batch, {k for k, on in self.erased_on.items() if day <= on}, batch.op)
         if batch.op != "add":
             self.loads = [
                 (i, d, without(b, set(batch.keys), "add") if batch.op == "erase" or d == day else b)

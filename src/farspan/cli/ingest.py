@@ -32,6 +32,9 @@ def ingest_files(
     load_id: Annotated[
         str | None, Option("--id", help="Names this load. Default: a digest of its content.")
     ] = None,
+    correct: Annotated[
+        bool, Option("--correct", help="If other content has that id, take its place.")
+    ] = False,
     key_prefix: Annotated[str, Option(help="Goes before every row key or row number.")] = "",
     seal: Annotated[
         str | None, Option(metavar="LABEL", help="Then tell jobs that this load is complete.")
@@ -39,7 +42,7 @@ def ingest_files(
     unknown_items: Annotated[
         UnknownItems,
         Option(
-            help="Skip the entries of items that the dataset lacks, or add those for all sites."
+            help="Let entries wait here for items that the dataset lacks, or add those for all."
         ),
     ] = "refuse",
     reading: ReadingOptions,
@@ -62,6 +65,7 @@ def ingest_files(
             day=day,
             full=full,
             load_id=load_id,
+            correct=correct,
             key_prefix=key_prefix,
             options=reading,
             unknown_items=unknown_items,
@@ -72,6 +76,10 @@ def ingest_files(
             RowsClient(connection).seal(dataset, seal)
     done = {"replace": "saved", "add": "added to", "erase": "erased"}[op]
     lines = [f"{dataset}: {done} {loaded.rows:,} rows with {loaded.entries:,} entries"]
+    if loaded.corrected:
+        lines.append(f"this takes the place of what was loaded as {load_id} before")
+    if loaded.erased_rows:
+        lines.append(f"left out {loaded.erased_rows:,} rows that have been erased since")
     if full:
         lines.append(f"all other rows{f' of {day}' if day else ''} are gone from later snapshots")
     if loaded.columns_added:
@@ -79,13 +87,12 @@ def ingest_files(
     if left_out := loaded.left_out:
         lines.append(
             f"left out {sum(left_out.values()):,} entries of {len(left_out):,} unknown items, "
-            f"most of all {next(iter(left_out))!r}; --json lists them"
+            f"most of all {next(iter(left_out))!r}; they count once the dataset has those items"
         )
     if loaded.batches_found:
         lines.append(
             f"{loaded.batches_found} of {loaded.batches} batches were there from an earlier run, "
             "and were not loaded twice"
             + ("; to add the same content again, give it a new --id" if op == "add" else "")
-            + ("; they lack the items that were unknown then" if unknown_items == "skip" else "")
         )
     show(loaded, as_json, "\n".join(lines))

@@ -115,9 +115,17 @@ def show_dataset(name: str, profile: ProfileOption = None, as_json: JsonOption =
 
 
 @datasets.command("items")
-def list_items(name: str, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+def list_items(
+    name: str,
+    awaited: Annotated[
+        bool, typer.Option("--awaited", help="Print the unknown items of this site's loads.")
+    ] = False,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
     """Print the catalogue, one name a line, in column order."""
-    names = _client(profile).catalogue(name)
+    client = _client(profile)
+    names = client.awaited_items(name) if awaited else client.catalogue(name)
     show(names, as_json, "\n".join(names))
 
 

@@ -8,23 +8,21 @@ from functools import partial
 from typing import Any, Literal, TypeAlias, get_args
 
 import msgspec
+import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
 from farspan.client.connection import Connection
 from farspan.client.rows import RowsClient
-from farspan.errors import BadInput, Conflict
+from farspan.errors import BadInput
 from farspan.inputs.columns import Columns
-from farspan.inputs.entries import Source
 from farspan.inputs.options import ReadOptions, UnknownItems
 from farspan.inputs.sources import open_sources, readings
 from farspan.inputs.staging import Staged
-from farspan.rows.api import Receipt
-from farspan.rows.batch import Batch, Op
+from farspan.rows.api import LOAD_NAME, Load, LoadRequest, Receipt
+from farspan.rows.batch import WAITING, Batch, Op
 
 SENDERS = 6
-MAX_RELOADS = 10_000
-LOAD_ID = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.@=+-]{0,149}")
 
 OnProgress: TypeAlias = Callable[[Literal["reading", "saving"], float], None]
 """Is told the stage, and the share of it that is done."""
@@ -41,8 +39,10 @@ class Loaded(Struct, frozen=True):
     batches: int
     batches_found: int  # saved by an earlier run, and so not sent again
     readings: list[str] = []  # how the sources were read, in words
-    left_out: dict[str, int] = {}  # by unknown item, its entries that were skipped
+    left_out: dict[str, int] = {}  # by unknown item, its entries that wait for it
     columns_added: int = 0
+    erased_rows: int = 0  # left out, since they are older than their erasure
+    corrected: bool = False  # it took the place of other content of its id
 
 
 def _silent(stage: str, share: float) -> None:
@@ -58,6 +58,7 @@ def ingest(
     day: date | str | None = None,
     full: bool = False,
     load_id: str | None = None,
+    correct: bool = False,
     key_prefix: str = "",
     options: ReadOptions = ReadOptions(),  # noqa: B008
     unknown_items: UnknownItems = "refuse",
@@ -67,40 +68,44 @@ def ingest(
     """Load `data`: a path or URL, a matrix, an Arrow table or data frame, or a list of these.
 
     All of it is checked before any is sent. Calling again with the same content, and the same
-    `load_id` if there is one, sends only the batches that the site lacks.
+    `load_id` if there is one, sends only the batches that the site lacks. Other content under that
+    id is an error, unless `correct` puts it in the place of the first.
 
     A dataset with a window needs the `day` that the load is of. After a `full` load, the rows that
     it lacks are gone: from that day, if it has one.
 
-    Items that the dataset lacks stop the load, unless `unknown_items` says to skip their entries,
-    or to add them to the dataset, which shows their names to every site.
+    Items that the dataset lacks stop the load, unless `unknown_items` says to add them to the
+    dataset, which shows their names to every site, or to skip them. Their entries then wait at this
+    site, and count once the dataset has the items.
     """
     if unknown_items not in (choices := get_args(UnknownItems)):
         raise BadInput(f"unknown_items is {unknown_items!r}; it must be one of {choices}")
-    if load_id is not None and not LOAD_ID.fullmatch(load_id):
-        raise BadInput(f"the load's id is {load_id!r}; it must match {LOAD_ID.pattern}")
+    if load_id is not None and not re.fullmatch(LOAD_NAME, load_id):
+        raise BadInput(f"the load's id is {load_id!r}; it must match {LOAD_NAME}")
+    if correct and load_id is None:
+        raise BadInput("a correction needs the id of the load that it corrects")
     if full and op != "replace":
         raise BadInput(f"a full load replaces the rows, so its op cannot be {op}")
     day, client = _day(day), RowsClient(connection)
-    client.dataset(dataset).check_day(day, op)
+    declared = client.dataset(dataset)
+    declared.check_day(day, op)
     sources = open_sources(data, options)
     for reading in (chosen := readings(sources)):
         on_reading(reading)
-
-    def columns(skip_unknown: bool) -> Columns:
-        declared = client.dataset(dataset)
-        by_name = declared.catalogue_digest and any(source.kind == "table" for source in sources)
-        items = client.catalogue(dataset) if by_name and op != "erase" else None
-        return Columns(declared.columns, items, options.index_base, skip_unknown)
-
-    added = 0
-    if unknown_items == "add" and op != "erase":
-        added = _add_unknown(client, dataset, sources, columns(True))
-    known = columns(unknown_items == "skip")
-    staged = Staged(sources, known, op, key_prefix, partial(on_progress, "reading"))
-    loaded = save(client, dataset, staged, load_id, on_progress, day, full)
-    left_out = dict(staged.left_out.most_common())
-    return replace(loaded, readings=chosen, left_out=left_out, columns_added=added)
+    by_name = declared.catalogue_digest and any(source.kind == "table" for source in sources)
+    items = client.catalogue(dataset) if by_name and op != "erase" else None
+    if declared.catalogue_digest and items is None:  # a new column would have no name
+        unknown_items = "refuse"
+    count = len(items) if items else declared.columns
+    columns = Columns(count, items, options.index_base, unknown_items)
+    staged = Staged(sources, columns, op, key_prefix, partial(on_progress, "reading"))
+    added = _add_unknown(client, dataset, staged) if unknown_items == "add" else 0
+    loaded = save(client, dataset, staged, load_id, on_progress, day, full, correct)
+    names = {number: name for name, number in columns.new.items()}
+    skipped = [] if added else staged.unknown.most_common()
+    entries = max(0, loaded.entries - staged.count_unknown()) if skipped else loaded.entries
+    left_out = {names.get(number, str(number)): lines for number, lines in skipped}
+    return replace(loaded, entries=entries, readings=chosen, left_out=left_out, columns_added=added)
 
 
 def _day(day: date | str | None) -> date | None:
@@ -111,97 +116,106 @@ def _day(day: date | str | None) -> date | None:
         raise BadInput(f"the load's day is {day!r}; it must be a date, as in 2027-01-31") from None
 
 
-def _add_unknown(client: RowsClient, dataset: str, sources: list[Source], known: Columns) -> int:
+def _add_unknown(client: RowsClient, dataset: str, staged: Staged) -> int:
     """Columns can never be removed, so the whole load is checked first."""
-    unknown = list(Staged(sources, known).left_out)
-    if not unknown:
+    if not staged.unknown:
         return 0
-    if known.items is not None:
-        client.add_items(dataset, sorted(unknown))
-        return len(unknown)
-    width = max(map(int, unknown)) + 1
+    if names := staged.columns.new:
+        client.add_items(dataset, sorted(names))
+        return len(names)
+    width = max(staged.unknown) + 1
     client.widen(dataset, width)
-    return width - known.count
+    return width - staged.columns.count
 
 
 def save(
     client: RowsClient,
     dataset: str,
     staged: Staged,
-    load_id: str | None = None,
+    name: str | None = None,
     on_progress: OnProgress = _silent,
     day: date | None = None,
     full: bool = False,
+    correct: bool = False,
 ) -> Loaded:
     """Send the batches that have no receipt yet. The last one goes last, and so marks the end."""
     if full and not len(staged):
         raise BadInput("a full load without a single row would remove every row")
-    own_id, nothing = load_id is None, Batch([], [0], [], [])
-    load_id = load_id or _own_id(client, dataset, staged, day, full)
-    ids = _batch_ids(load_id, staged)
-    earlier = _receipts(client, dataset, ids)
-    if other := next((each for each in earlier if each and each.day != day), None):
-        raise Conflict(f"load id {load_id} of dataset {dataset} is taken by a load of {other.day}")
-    marker = f"{load_id}:{(staged.source_digest or '')[:32]}"  # the id of an empty batch
+    if staged.columns.new:  # before the load begins, so that every run finds the same numbers
+        client.await_items(dataset, list(staged.columns.new))
+    request = LoadRequest(
+        op=staged.op,
+        content=staged.content,
+        bounds=staged.bounds,
+        columns=client.dataset(dataset).columns,
+        day=day,
+        name=name,
+        correct=correct,
+        former_id=staged.digest and f"{staged.digest[:32]}{f'.{day}' if day else ''}.0",
+    )
+    load = client.begin_load(dataset, request)
+    if load.bounds != staged.bounds:
+        staged.split_at(load.bounds)
+    ids = [f"{load.id}:{number}" for number in range(len(staged))]
 
     def send(number: int) -> Receipt:
-        return client.put(dataset, ids[number], staged.batch(number), day=day)
+        batch = _as_stored(client, dataset, load, staged.columns, staged.batch(number))
+        return client.put(dataset, ids[number], batch, day=day, waiting=batch.width > WAITING)
 
     with ThreadPoolExecutor(SENDERS) as pool:
+        earlier = list(pool.map(partial(client.receipt, dataset), ids))
         found = [number for number, receipt in enumerate(earlier) if receipt]
-        # The site checks a given id against the content, and takes back what it has lost.
-        if found and (not own_id or client.holdings(dataset).unreadable):
-            try:
-                list(pool.map(send, found))
-            except Conflict:  # unless the only change is that some items are now known
-                same_sources = staged.source_digest and (own_id or client.receipt(dataset, marker))
-                if not same_sources or client.holdings(dataset).unreadable:
-                    raise
-        if staged.left_out and not own_id:
-            client.put(dataset, marker, nothing, day=day)
+        # The site checks an id against the content, and takes back what it has lost.
+        if found and (load.unchecked or client.holdings(dataset).unreadable):
+            list(pool.map(send, found))
         receipts = [receipt for receipt in earlier if receipt]
         missing = [number for number, receipt in enumerate(earlier) if not receipt]
         for numbers in (missing[:-1], missing[-1:]):
             for receipt in pool.map(send, numbers):
                 receipts.append(receipt)
                 on_progress("saving", len(receipts) / len(ids))
-    if full:
-        first = min(receipts, key=lambda receipt: receipt.index).batch_id
-        client.put(dataset, _end_id(load_id), nothing, day=day, full_from=first)
-    rows, entries = sum(r.rows for r in receipts), sum(r.entries for r in receipts)
-    return Loaded(dataset, load_id, staged.op, rows, entries, len(staged), len(found))
+    if full or (load.corrects and day):
+        end = f"{load.id}:full"
+        first = min(receipts, key=lambda receipt: receipt.index).batch_id if receipts else end
+        client.put(dataset, end, Batch([], [0], [], []), day=day, full_from=first)
+    elif load.corrects:
+        client.undo_corrected(dataset, load.id)
+    return Loaded(
+        dataset,
+        load.id,
+        staged.op,
+        rows=sum(each.rows for each in receipts),
+        entries=sum(each.entries for each in receipts),
+        batches=len(staged),
+        batches_found=len(found),
+        erased_rows=sum(each.erased_rows for each in receipts),
+        corrected=load.corrects,
+    )
 
 
-def _batch_ids(load_id: str, staged: Staged) -> list[str]:
-    return [f"{load_id}:{number}" for number in range(len(staged))]
+def _as_stored(
+    client: RowsClient, dataset: str, load: Load, columns: Columns, batch: Batch
+) -> Batch:
+    """Give the items that the loader did not know their columns, or let their entries wait.
 
-
-def _end_id(load_id: str) -> str:
-    """Of the empty batch that ends a full load."""
-    return f"{load_id}:full"
-
-
-def _receipts(client: RowsClient, dataset: str, ids: list[str]) -> list[Receipt | None]:
-    with ThreadPoolExecutor(SENDERS) as pool:
-        return list(pool.map(partial(client.receipt, dataset), ids))
-
-
-def _own_id(client: RowsClient, dataset: str, staged: Staged, day: date | None, full: bool) -> str:
-    """An id that follows from the content.
-
-    To add the same content twice takes two ids from the caller. But to replace or erase rows again,
-    once other loads may have changed them, is a new load: skipping it would leave the wrong rows.
-    That goes for the saved part of an interrupted load too.
+    They wait if the dataset lacked them when the load began, so every run sends the same batch.
     """
-    for reload in range(MAX_RELOADS):
-        load_id = (
-            f"{staged.digest[:32]}.{day}.{reload}" if day else f"{staged.digest[:32]}.{reload}"
-        )
-        if staged.op == "add" or not len(staged):
-            return load_id
-        ids = _batch_ids(load_id, staged) + [_end_id(load_id)] * full
-        end = client.receipt(dataset, ids[-1])
-        saved = [r.index for r in ([end] if end else _receipts(client, dataset, ids)) if r]
-        if not saved or max(saved) >= client.holdings(dataset).last_receipt_index:
-            return load_id
-    raise Conflict(f"this content was loaded {MAX_RELOADS} times; give the load an id of its own")
+    first = min(load.columns, columns.count)
+    if batch.width <= first:
+        return batch
+    late = np.flatnonzero(batch.indices >= first)
+    numbers, positions = np.unique(batch.indices[late], return_inverse=True)
+    if columns.items is None:
+        stored = np.where(numbers < load.columns, numbers, WAITING + numbers).tolist()
+    else:
+        known, new = columns.items, list(columns.new)
+        names = [known[n] if n < len(known) else new[n - len(known)] for n in numbers.tolist()]
+        found = client.columns_of(dataset, names), client.await_items(dataset, names)
+        stored = [
+            column
+            if awaited is None or (column is not None and column < load.columns)
+            else WAITING + awaited
+            for column, awaited in zip(*found, strict=True)
+        ]
+    batch.indices[late] = np.array(stored)[positions]
+    return Batch(batch.keys, batch.indptr, batch.indices, batch.values, batch.op)

@@ -19,7 +19,10 @@ from farspan.rows.api import (
     Found,
     Holdings,
     Items,
+    Load,
+    LoadRequest,
     Lookup,
+    Names,
     Quarantine,
     QuarantineRequest,
     Receipt,
@@ -106,11 +109,30 @@ class RowsClient:
 
     def catalogue(self, name: str) -> list[str]:
         """Every item's name, by column."""
-        names: list[str] = []
-        path = url("datasets", name, "items")
-        while page := self._connection.call("GET", path, Items, query={"first": len(names)}).names:
-            names += page
-        return names
+        return self._all_names(url("datasets", name, "items"))
+
+    def awaited_items(self, name: str) -> list[str]:
+        """The names that loads at this site had entries for, and that the catalogue still lacks."""
+        return self._all_names(url("datasets", name, "awaited"))
+
+    def await_items(self, name: str, items: Sequence[str]) -> list[int | None]:
+        """Each name's number among those that entries wait for, or None if it needs none."""
+        path, pages = url("datasets", name, "awaited"), _pages(0, Texts.of(items))
+        calls = (
+            self._connection.call("POST", path, list[int | None], json=Names(names=page.names))
+            for page in pages
+        )
+        return [number for numbers in calls for number in numbers]
+
+    def begin_load(self, dataset: str, request: LoadRequest) -> Load:
+        """Find the load that some content is, or record a new one."""
+        return self._connection.call("POST", url("datasets", dataset, "loads"), Load, json=request)
+
+    def undo_corrected(self, dataset: str, load_id: str) -> None:
+        """Take back the rows that a correction without a day lacks."""
+        path, start = url("datasets", dataset, "loads", load_id, "undo"), 0
+        while start := self._connection.call("POST", path, int | None, query={"start": start}):
+            pass
 
     def columns_of(self, name: str, items: Sequence[str]) -> list[int | None]:
         """The column of each item, or None if the catalogue lacks it."""
@@ -132,12 +154,14 @@ class RowsClient:
         *,
         day: date | str | None = None,
         full_from: str | None = None,
+        waiting: bool = False,
     ) -> Receipt:
         """Save a batch on two nodes. The same id and rows get the same receipt, and load once.
 
         In a dataset with a window, `day` says which day's part of each row the batch is.
         `full_from` makes this batch the end of a full load, and is the id of that load's first
         batch, which may be this one. What was loaded (for that day) before that batch is gone.
+        `waiting` allows entries of items that the dataset lacks, as `ingest` sends them.
         """
         body = batch.encode()
         return self._connection.call(
@@ -145,7 +169,12 @@ class RowsClient:
             url("datasets", dataset, "batches", batch_id),
             Receipt,
             body=body,
-            query={"erase_within_s": erase_within_s, "day": day, "full_from": full_from},
+            query={
+                "erase_within_s": erase_within_s,
+                "day": day,
+                "full_from": full_from,
+                "waiting": waiting or None,
+            },
             timeout_s=self._connection.timeout_s + len(body) / SLOW_BYTES_PER_S,
             spread=next(self._turns) if batch.entries > 2**16 else 0,
         )
@@ -186,6 +215,12 @@ class RowsClient:
     def quarantines(self, dataset: str) -> list[Quarantine]:
         path = url("datasets", dataset, "quarantines")
         return self._connection.call("GET", path, list[Quarantine])
+
+    def _all_names(self, path: str) -> list[str]:
+        names: list[str] = []
+        while page := self._connection.call("GET", path, Items, query={"first": len(names)}).names:
+            names += page
+        return names
 
     def _put_width(self, name: str, columns: int, window_days: int | None = None) -> Dataset:
         width, query = Width(columns=int(columns)), {"window_days": window_days}

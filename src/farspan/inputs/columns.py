@@ -1,6 +1,6 @@
 """A dataset's columns: turning items into column numbers, and agreeing on them across files."""
 
-from collections import Counter
+import threading
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -13,6 +13,7 @@ from farspan.errors import BadInput
 from farspan.inputs.choice import check_same_roles
 from farspan.inputs.entries import Entries, Source, check_position, convert, reject
 from farspan.inputs.ids import as_texts, check_ids, distinct, hash_texts
+from farspan.inputs.options import UnknownItems
 from farspan.specs import MAX_COLUMNS
 
 NUMBERS_HINT = "; here items are column numbers, since the columns have no names"
@@ -24,7 +25,7 @@ MERGE_CHUNKS = 16
 class Columns:
     """`count` columns. If they have `items`, tables name them; all else goes by number.
 
-    With `skip_unknown`, a new name gets the column -1, and a number may be past the last column.
+    Unless `unknown_items` are refused, they are columns from `count` on, and new names join `new`.
     """
 
     def __init__(
@@ -32,16 +33,18 @@ class Columns:
         count: int,
         items: Sequence[str] | None = None,
         index_base: int | None = None,
-        skip_unknown: bool = False,
+        unknown_items: UnknownItems = "refuse",
     ) -> None:
         self.count = count
         self.items = items
         self.index_base = index_base
-        self.skip_unknown = skip_unknown
+        self.unknown_items = unknown_items
+        self.new: dict[str, int] = {}
+        self._numbering = threading.Lock()
         self._names = pa.array(items or [], pa.large_string())
-        hashes = hash_texts(as_texts(self._names))
-        self._order = np.argsort(hashes)
-        self._hashes = hashes[self._order]
+        self._by_column = hash_texts(as_texts(self._names))
+        self._order = np.argsort(self._by_column)
+        self._hashes = self._by_column[self._order]
 
     def of(self, source: Source, entries: Entries) -> NDArray[np.int32]:
         """The column of each entry. Raises BadInput for an item that has none."""
@@ -55,21 +58,22 @@ class Columns:
         base = 0 if source.kind == "matrix" else self.index_base or 0
         numbers = _numbers(entries)
         # A matrix's new columns have no names, so a catalogue could never take them.
-        may_skip = self.skip_unknown and self.items is None
+        may_skip = self.unknown_items != "refuse" and self.items is None
         check_position(
             numbers, base, MAX_COLUMNS if may_skip else self.count, "column", entries.where
         )
         return np.asarray(numbers - base if base else numbers, np.int32)
 
-    def lacks(self, columns: NDArray[np.int32]) -> NDArray[np.bool_]:
-        return (columns < 0) | (columns >= self.count)
-
-    def count_unknown(self, entries: Entries, columns: NDArray[np.int32]) -> Counter[str]:
-        """The entries of each name that the catalogue lacks, or of each column past the last."""
-        items = pa.array(columns) if self.items is None else entries.items
-        counts = items.filter(self.lacks(columns)).value_counts()
-        names = counts.field("values").cast(pa.large_string()).to_pylist()
-        return Counter(dict(zip(names, counts.field("counts").to_pylist(), strict=True)))
+    def identities(
+        self, source: Source, entries: Entries, columns: NDArray[np.int32]
+    ) -> NDArray[np.integer[Any]]:
+        """A number for each entry's item, which stays the same as the catalogue grows."""
+        if source.kind != "table" or self.items is None:
+            return columns
+        hashes, new = self._by_column.take(columns, mode="clip"), columns >= self.count
+        if new.any():
+            hashes[new] = hash_texts(as_texts(entries.items.filter(new)))
+        return hashes
 
     def describe(self) -> str:
         if self.items is not None:
@@ -88,13 +92,21 @@ class Columns:
             columns[order] = self._order.take(self._hashes.searchsorted(hashes[order]), mode="clip")
             if pc.not_equal(self._names.take(columns), names).true_count:
                 columns = pc.index_in(names, self._names).fill_null(-1).to_numpy()
-        found: NDArray[np.int32] = columns[positions]
-        reject(
-            (found < 0) & (not self.skip_unknown),
-            entries.where,
-            lambda i: f"the item {texts[positions[i]]!r} is not in the dataset's catalogue{HINT}",
-        )
-        return found
+        if len(unknown := np.flatnonzero(columns < 0)):
+            if self.unknown_items == "refuse":
+                cause = "the item {!r} is not in the dataset's catalogue" + HINT
+                reject(
+                    columns[positions] < 0,
+                    entries.where,
+                    lambda i: cause.format(texts[positions[i]]),
+                )
+            columns = columns.copy()
+            with self._numbering:
+                columns[unknown] = [
+                    self.new.setdefault(name, self.count + len(self.new))
+                    for name in names.take(unknown).to_pylist()
+                ]
+        return columns.take(positions)
 
 
 def agree_on_columns(sources: Sequence[Source], count: int | None, base: int | None) -> Columns:

@@ -42,8 +42,17 @@ def check_ids(ids: Texts, positions: NDArray[Any], role: str, where: Where) -> N
         )
 
 
+def scramble(numbers: NDArray[np.uint64]) -> NDArray[np.uint64]:
+    """SplitMix64's finaliser, in place."""
+    for shift, multiplier in (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB):
+        numbers ^= numbers >> np.uint64(shift)
+        numbers *= np.uint64(multiplier)
+    numbers ^= numbers >> np.uint64(31)
+    return numbers
+
+
 def hash_texts(texts: Texts) -> NDArray[np.uint64]:
-    """A well-spread hash of each text, eight bytes at a step. Nothing stored depends on it."""
+    """A well-spread hash of each text, eight bytes at a step. Reruns of loads depend on it."""
     padded = np.concatenate([texts.data, np.zeros(8, np.uint8)])
     words = np.ndarray(len(padded) - 7, "<u8", padded, strides=(1,))
     starts, left = texts.offsets[:-1], np.diff(texts.offsets)

@@ -21,16 +21,16 @@ from numpy.typing import NDArray
 from farspan.errors import TooLarge, Unavailable
 from farspan.inputs.columns import Columns
 from farspan.inputs.entries import Entries, Source, reject
-from farspan.inputs.ids import as_texts, check_ids, distinct, hash_texts
+from farspan.inputs.fingerprint import Fingerprint, fingerprint
+from farspan.inputs.ids import as_texts, check_ids, distinct, hash_texts, scramble
 from farspan.inputs.threads import map_ahead
-from farspan.rows.batch import MAX_BATCH_BYTES, MAX_VALUE, Batch, Op
-from farspan.rows.texts import Texts, offsets_of
+from farspan.rows.api import BUCKETS
+from farspan.rows.batch import MAX_BATCH_BYTES, MAX_BATCH_ROWS, MAX_VALUE, Batch, Op
+from farspan.rows.texts import Texts, offsets_of, take_runs
 
 BATCH_BYTES = 24 * 2**20
 ENTRY_BYTES = 12
 ROW_BYTES = 32  # more than a row takes, which also keeps a batch within its limit of rows
-BUCKET_BITS = 18
-LONG_ROW = 256  # from this length on, copying row by row beats indexing entry by entry
 
 
 class _Run(NamedTuple):
@@ -44,20 +44,20 @@ class _Run(NamedTuple):
 
 class _Sorted(NamedTuple):
     run: _Run
-    digest: bytes
     row_bytes: NDArray[Any]
-    source_digest: bytes
-    left_out: Counter[str]
+    content: Fingerprint
+    digests: bytes
+    unknown: Counter[int]
 
 
 class Staged:
-    """A checked load. The same sources always give the same batches and the same digest.
+    """A checked load. The same lines have the same `content`, whatever their order and files.
 
     Rows that have no keys are numbered from 0, on through all sources. Every key gets `key_prefix`.
+    `unknown` counts the entries of each column that `columns` has made for an unknown item.
 
-    If `columns` skips unknown items, `left_out` counts the entries of each. The dataset may learn
-    some before a rerun, so `source_digest` and each batch's rows do not depend on what it knows.
-    Nor does the `digest` of an addition, which must never be applied twice.
+    An addition also has a `digest` of its lines in their order, by which a site that has no record
+    of the load may still find its batches.
     """
 
     def __init__(
@@ -70,20 +70,20 @@ class Staged:
     ) -> None:
         self.op = op
         self.entries = 0
-        self.left_out: Counter[str] = Counter()
-        self._columns = columns
+        self.unknown: Counter[int] = Counter()
+        self.columns = columns
         self._key_prefix = key_prefix
-        digest, source_digest = hashlib.sha256(op.encode()), hashlib.sha256(op.encode())
-        sizes = np.zeros(2**BUCKET_BITS, np.int64)
+        content, digest = Fingerprint(), hashlib.sha256(op.encode())
+        sizes = np.zeros(BUCKETS, np.int64)
         layouts = []
         try:
             with tempfile.TemporaryFile() as file:  # it has no name, so a crash leaves no rows
                 for chunk in map_ahead(self._sort, _numbered_on(sources, on_progress)):
                     layouts.append([_append(file, array) for array in chunk.run])
-                    digest.update(chunk.digest + chunk.source_digest)
-                    source_digest.update(chunk.source_digest)
+                    content = content.plus(chunk.content)
+                    digest.update(chunk.digests)
                     self.entries += len(chunk.run.indices)
-                    self.left_out.update(chunk.left_out)
+                    self.unknown.update(chunk.unknown)
                     np.add.at(sizes, chunk.run.buckets, chunk.row_bytes)
                 file.flush()
                 view = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) if layouts else b""
@@ -93,29 +93,36 @@ class Staged:
                 f"set TMPDIR to a folder with up to {ENTRY_BYTES} free bytes for each entry"
             ) from error
         self._runs = [_Run(*(np.frombuffer(view, *at) for at in layout)) for layout in layouts]
-        self.source_digest = (
-            source_digest.hexdigest() if columns.skip_unknown and op != "erase" else None
-        )
-        self.digest = (op == "add" and self.source_digest) or digest.hexdigest()
+        self.content = str(content)
+        self.digest = digest.hexdigest() if op == "add" else None
         used = np.flatnonzero(sizes)
         batch_of = (np.cumsum(sizes[used]) - sizes[used]) // BATCH_BYTES
-        self._bounds = np.append(used[np.diff(batch_of, prepend=-1) > 0], len(sizes))
+        self._sizes = sizes
+        self.split_at([*used[np.diff(batch_of, prepend=-1) > 0].tolist(), BUCKETS])
+
+    def split_at(self, bounds: list[int]) -> None:
+        """Let the batches begin at these buckets, and the last one end."""
+        self.bounds, edges = bounds, np.array(bounds, np.int32)
         # A bit for each run and batch. With long rows, a batch draws on few of the runs.
         self._touched = np.zeros((len(self._runs), len(self) // 8 + 1), np.uint8)
         for bits, run in zip(self._touched, self._runs, strict=True):
-            touched = np.diff(run.buckets.searchsorted(self._bounds.astype("i4"))) > 0
+            touched = np.diff(run.buckets.searchsorted(edges)) > 0
             bits[:] = np.packbits(np.append(touched, False), bitorder="little")
-        for number in np.flatnonzero(np.add.reduceat(sizes, self._bounds[:-1]) > MAX_BATCH_BYTES):
+        self._large = np.add.reduceat(self._sizes, edges[:-1]) > min(
+            MAX_BATCH_BYTES, MAX_BATCH_ROWS * ROW_BYTES
+        )
+        for number in np.flatnonzero(self._large):
             self._check_fits(int(number))
 
     def __len__(self) -> int:
-        return len(self._bounds) - 1
+        return len(self.bounds) - 1
 
     def batch(self, number: int) -> Batch:
         keys, lengths, indices, values = [], [], [], []
+        edges = np.array(self.bounds[number : number + 2], np.int32)
         for at in np.flatnonzero(self._touched[:, number // 8] >> number % 8 & 1):
             run = self._runs[at]
-            start, stop = run.buckets.searchsorted(self._bounds[number : number + 2].astype("i4"))
+            start, stop = run.buckets.searchsorted(edges)
             indptr = run.indptr[start : stop + 1]
             keys.append(Texts(run.key_offsets, run.key_data).slice(start, stop))
             lengths.append(np.diff(indptr))
@@ -125,18 +132,27 @@ class Staged:
         indptr = offsets_of(np.concatenate(lengths))
         is_binary = all(part.strides == (0,) or not len(part) for part in values)
         joined = _ones(indptr[-1]) if is_binary else np.concatenate(values)
-        return Batch(Texts.join(keys), indptr, np.concatenate(indices), joined, self.op)
+        batch = Batch(Texts.join(keys), indptr, np.concatenate(indices), joined, self.op)
+        return _with_whole_rows(batch) if self._large[number] else batch
+
+    def count_unknown(self) -> int:
+        """The entries of unknown items, after summing duplicates and dropping zeros."""
+        count = 0
+        for batch in map(self.batch, range(len(self))):
+            at = np.flatnonzero(batch.indices >= self.columns.count)
+            keys = scramble(hash_texts(batch.keys))[batch.indptr.searchsorted(at, "right") - 1]
+            _, pairs = np.unique(keys + batch.indices[at].astype(np.uint64), return_inverse=True)
+            count += int(np.count_nonzero(np.bincount(pairs, batch.values[at])))
+        return count
 
     def _check_fits(self, number: int) -> None:
         batch = self.batch(number)
         try:
             batch.encode()
         except TooLarge as error:
-            lengths: Counter[str] = Counter()
-            for key, length in zip(batch.keys, np.diff(batch.indptr).tolist(), strict=True):
-                lengths[key] += length
-            key, entries = lengths.most_common(1)[0]
-            raise TooLarge(f"the row {key!r} has {entries:,} entries, so {error}") from None
+            lengths = np.diff(batch.indptr)
+            key = batch.keys[int(lengths.argmax())]
+            raise TooLarge(f"the row {key!r} has {lengths.max():,} entries, so {error}") from None
 
     def _sort(self, chunk: tuple[Source, Entries]) -> _Sorted:
         source, entries = chunk
@@ -153,26 +169,46 @@ class Staged:
         keys = keys.cast(pa.large_string())
         if self._key_prefix:
             keys = pc.binary_replace_slice(keys, 0, 0, self._key_prefix)
+        hashes, unknown = hash_texts(as_texts(keys)), Counter[int]()
         if self.op == "erase":
+            content = fingerprint(hashes, indptr)
             indptr, order = np.zeros_like(indptr), None
             indices, values = np.zeros(0, np.int32), np.zeros(0, np.float32)
         else:
-            indices, values = self._columns.of(source, entries), _checked_values(entries)
-        source_digest, left_out = b"", Counter[str]()
-        if self._columns.skip_unknown and self.op != "erase":
-            source_digest = _digest_as_given(entries, keys, indptr, order)
-            left_out = self._columns.count_unknown(entries, indices)
-        buckets = (hash_texts(as_texts(keys)) >> np.uint64(64 - BUCKET_BITS)).astype(np.int32)
+            indices, values = self.columns.of(source, entries), _checked_values(entries)
+            items = self.columns.identities(source, entries, indices)
+            content = fingerprint(hashes, indptr, items, values, order)
+        if self.columns.unknown_items != "refuse":
+            numbers, counts = np.unique(indices[indices >= self.columns.count], return_counts=True)
+            unknown.update(dict(zip(numbers.tolist(), counts.tolist(), strict=True)))
+        buckets = (hashes // np.uint64(2**64 // BUCKETS)).astype(np.int32)
         row_order = _stable_order(buckets)
-        texts = as_texts(keys.take(row_order))
-        indptr, indices, values = _take_rows(indptr, row_order, order, indices, values)
-        row_bytes = np.diff(indptr * ENTRY_BYTES + texts.offsets) + ROW_BYTES
-        if left_out:
-            known = ~self._columns.lacks(indices)
-            indptr, indices, values = offsets_of(known)[indptr], indices[known], values[known]
-        run = _Run(buckets[row_order], texts.offsets, texts.data, indptr, indices, values)
-        compact = run._replace(values=_compact(values))
-        return _Sorted(compact, _digest(run), row_bytes, source_digest, left_out)
+        texts, compact = as_texts(keys.take(row_order)), _compact(values)
+        arrays = [indices, compact] if len(compact) else [indices]
+        if order is None:
+            taken, *arrays = take_runs(indptr, row_order, *arrays)
+        else:
+            taken, places = take_runs(indptr, row_order, order)
+            arrays = [array[places] for array in arrays]
+        stored = arrays[1] if len(compact) else compact
+        run = _Run(buckets[row_order], texts.offsets, texts.data, taken, arrays[0], stored)
+        digests = b""
+        if self.op == "add" and self.columns.unknown_items == "skip":
+            digests = _digest_as_given(entries, keys, indptr, order)
+        elif self.op == "add":
+            plain = (stored if len(stored) else _ones(len(values))).astype(values.dtype, copy=False)
+            digests = _digest(run._replace(values=plain))
+        row_bytes = np.diff(taken * ENTRY_BYTES + texts.offsets) + ROW_BYTES
+        return _Sorted(run, row_bytes, content, digests, unknown)
+
+
+def _with_whole_rows(batch: Batch) -> Batch:
+    """Join the parts of each row, of which there may be one from every run."""
+    buffers = map(pa.py_buffer, (batch.keys.offsets, batch.keys.data))
+    keys, rows = distinct(pa.LargeStringArray.from_buffers(batch.rows, *buffers))
+    ordered = batch.take(_stable_order(rows))
+    indptr = ordered.indptr[offsets_of(np.bincount(rows))]
+    return Batch(as_texts(keys), indptr, ordered.indices, ordered.values, batch.op)
 
 
 def _digest(arrays: Iterable[NDArray[Any]]) -> bytes:
@@ -190,20 +226,6 @@ def _digest_as_given(
     arrays: list[NDArray[Any]] = [users.offsets, users.data, indptr, items.offsets, items.data]
     arrays.append(entries.values)
     return _digest(arrays if order is None else [*arrays, order])
-
-
-def _take_rows(
-    indptr: NDArray[Any], rows: NDArray[Any], order: NDArray[Any] | None, *arrays: NDArray[Any]
-) -> list[NDArray[Any]]:
-    """The indptr and the arrays of these rows. `indptr` is that of the entries in `order`."""
-    starts, lengths = indptr[rows], np.diff(indptr)[rows]
-    taken = offsets_of(lengths)
-    if order is None and len(rows) * LONG_ROW <= taken[-1]:
-        spans = [slice(*span) for span in zip(starts, starts + lengths, strict=True)]
-        return [taken, *(np.concatenate([array[span] for span in spans]) for array in arrays)]
-    entries = np.repeat(starts - taken[:-1], lengths) + np.arange(taken[-1])
-    entries = entries if order is None else order[entries]
-    return [taken, *(array[entries] for array in arrays)]
 
 
 def _compact(values: NDArray[Any]) -> NDArray[Any]:

@@ -13,10 +13,13 @@ from farspan.specs import MAX_COLUMNS, Name, Spec
 
 ERASE_WITHIN_S = 24 * 3600  # the default deadline for an erased row to leave every disk
 MAX_ERASE_WITHIN_S = 30 * 24 * 3600
+BUCKETS = 2**18  # of key hashes, in which a load's batches begin and end
 MAX_ITEMS = 2**17  # names in one request
 MAX_ITEM_BYTES = 4 * 2**20
 
 BatchId = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.:@=+-]{0,199}\Z")]
+LOAD_NAME = r"[A-Za-z0-9][A-Za-z0-9_.@=+-]{0,149}"
+LoadName = Annotated[str, Meta(pattern=rf"\A{LOAD_NAME}\Z")]
 WindowDays = Annotated[int, Meta(ge=1, le=3660)]
 RowId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{16}\Z")]
 """A row key's hash, which stands for the key wherever a record outlives the row."""
@@ -62,6 +65,47 @@ class Receipt(Struct, frozen=True):
     erased_by_us: int | None = None  # for an erasure, its deadline
     day: date | None = None
     full_since_us: int | None = None  # if it ends a full load, when that began
+    erased_rows: int = 0  # that it left out, since they were erased after its day or first load
+
+    @property
+    def load_id(self) -> str:
+        return self.batch_id.rpartition(":")[0]
+
+    @property
+    def load_name(self) -> str:
+        """The same for a load and its corrections."""
+        return self.load_id.partition(":")[0]
+
+
+class LoadRequest(Spec, frozen=True, kw_only=True):
+    """Asks which load some checked content is, and how to send it."""
+
+    op: Op
+    content: Annotated[str, Meta(pattern=r"\A[0-9a-f]{16,40}\Z")]  # whatever the lines' order
+    bounds: Annotated[
+        list[Annotated[int, Meta(ge=0, le=BUCKETS)]], Meta(min_length=1, max_length=BUCKETS + 1)
+    ]
+    columns: Annotated[int, Meta(ge=0)]  # the dataset's, as the loader saw it
+    day: date | None = None
+    name: LoadName | None = None
+    correct: bool = False  # it may take the place of other content of that name
+    former_id: LoadName | None = None  # that its batches have if the site has no record of it
+
+
+class Load(Struct, frozen=True, kw_only=True):
+    """How some content is sent, on every run. Its batches are called `id:0`, `id:1` and so on."""
+
+    id: str
+    name: str | None
+    op: Op
+    day: date | None
+    content: str
+    bounds: list[int]  # the bucket where each batch begins, and where the last one ends
+    columns: int  # entries in later ones are sent as waiting
+    index: int  # of its entry in the site log
+    first_us: int  # when the site first saw its content, or the load that it corrects
+    corrects: bool = False
+    unchecked: bool = False  # batches have its ids, and only sending them again compares them
 
 
 class Seal(Struct, frozen=True):
@@ -159,6 +203,10 @@ class Found(Struct, frozen=True):
 
     columns: list[int | None]  # None for a name that is not in the catalogue
     names: list[str]
+
+
+class Names(Spec, frozen=True, kw_only=True):
+    names: Annotated[list[str], Meta(min_length=1, max_length=MAX_ITEMS)]
 
 
 class JsonRow(Spec, frozen=True, kw_only=True):

@@ -8,7 +8,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from farspan.errors import BadInput, TooLarge
 from farspan.rows import wire
-from farspan.rows.texts import Texts, TextsLike, check_offsets, offsets_of
+from farspan.rows.texts import Texts, TextsLike, check_offsets, offsets_of, take_runs
 from farspan.specs import MAX_COLUMNS
 
 Op = Literal["replace", "add", "erase"]
@@ -17,6 +17,8 @@ OPS: tuple[Op, ...] = ("replace", "add", "erase")
 MAX_BATCH_BYTES = 64 * 2**20  # as arrays: 16 bytes a row, the keys, and 4, 8 or 12 bytes an entry
 MAX_BATCH_ROWS = 2**20
 MAX_VALUE = 1e30  # so that no sum of values can overflow
+WAITING = MAX_COLUMNS  # the first column of entries whose items the dataset lacks
+COLUMN_LIMIT = WAITING + MAX_COLUMNS
 
 _MAGIC = b"FSRB"
 _VERSION = 2
@@ -103,7 +105,8 @@ class Batch:
         check_offsets(self.indptr, len(columns), "indptr")
         if op == "erase" and len(columns):
             raise BadInput(f"an erase batch has keys only, but this has {len(columns)} entries")
-        self._check_range(columns, 0, MAX_COLUMNS - 1, "column")
+        _, last = self._check_range(columns, 0, COLUMN_LIMIT - 1, "column")
+        self.width = int(last) + 1 if len(columns) else 0
         self.indices: NDArray[np.int32] = np.ascontiguousarray(columns, np.int32)
         distinct = numbers[:1] if numbers.strides == (0,) else numbers
         low, high = self._check_range(distinct, -MAX_VALUE, MAX_VALUE, "value")
@@ -131,9 +134,17 @@ class Batch:
     def entries(self) -> int:
         return len(self.indices)
 
-    def check_width(self, columns: int) -> None:
-        """Raise BadInput if an entry lies outside a dataset of this width."""
-        self._check_range(self.indices, 0, columns - 1, "column")
+    def take(self, rows: NDArray[Any]) -> "Batch":
+        """Some of its rows."""
+        indptr, indices, values = take_runs(self.indptr, rows, self.indices, self.values)
+        return Batch(self.keys.take(rows), indptr, indices, values, self.op)
+
+    def check_width(self, columns: int, awaited: int = 0) -> None:
+        """Raise BadInput if an entry lies outside a dataset of this width, and does not wait."""
+        indices = self.indices
+        if awaited:
+            indices = np.where((indices >= WAITING) & (indices < WAITING + awaited), 0, indices)
+        self._check_range(indices, 0, columns - 1, "column")
 
     def encode(self) -> bytes:
         """The body of a request that stores this batch."""

@@ -8,11 +8,13 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from farspan.codec import exact
 from farspan.errors import BadInput, Conflict, Forbidden, NotFound, TooLarge
 from farspan.rows.api import MAX_ITEM_BYTES, MAX_ITEMS, Dataset, Items
 from farspan.rows.commands.datasets import Declare, Yield, check_generation, check_window
+from farspan.rows.commands.loads import Await
 from farspan.rows.pages import Bytes
 from farspan.rows.resending import restore
 from farspan.rows.segment import digest_of, hash_keys
@@ -69,6 +71,8 @@ class Catalogues:
         self._cache: dict[str, Names] = {}  # by file
         self._expiry: asyncio.TimerHandle | None = None
         self._loading = asyncio.Lock()
+        self._awaiting = asyncio.Lock()
+        self._awaited_columns: dict[str, tuple[str, NDArray[np.int32]]] = {}  # by piece's file
 
     async def set_width(self, name: str, columns: int, window_days: int | None = None) -> Dataset:
         """Declare a dataset of integer columns, or widen it. It never narrows."""
@@ -164,12 +168,56 @@ class Catalogues:
 
     async def columns_of(self, name: str, names: Sequence[str]) -> list[int | None]:
         """None for a name that is not in the catalogue."""
-        pieces = self._pieces(name)
+        columns = await self._find(self._pieces(name), await self._host.io(Texts.of, names))
+        return [None if column == MAX_COLUMNS else column for column in columns.tolist()]
+
+    async def await_items(self, name: str, names: Sequence[str]) -> list[int | None]:
+        """Each name's number among those that entries wait for, or None if it needs none."""
+        texts = await self._host.compute(Texts.of, names)
+        await self._host.compute(_check, texts)
+        await self._host.compute(_check_distinct, texts, [])
+        async with self._awaiting:
+            await self._host.log.sync()
+            ledger = self._store.state.ledger(name)
+            pieces, first = list(ledger.awaited), ledger.awaited_count
+            numbers = await self._find(pieces, texts)
+            unknown = await self._find(self._pieces(name), texts) == MAX_COLUMNS
+            if len(new := np.flatnonzero(unknown & (numbers == MAX_COLUMNS))):
+                numbers[new] = first + np.arange(len(new))
+                packed = await self._host.compute(_pack, texts.take(new))
+                file = await self._store.save(np.frombuffer(packed, np.uint8), digest_of(packed))
+                change = Await(name, ledger.dataset.generation, first, first + len(new), file)
+                await self._store.table.propose(change)
+        return [None if number == MAX_COLUMNS else number for number in numbers.tolist()]
+
+    async def awaited_columns(self, name: str) -> NDArray[np.int32]:
+        """The column of each awaited name, or MAX_COLUMNS if it has none yet."""
+        pieces, parts = self._pieces(name), [np.zeros(0, np.int32)]
+        for piece in list(self._store.state.ledger(name).awaited):
+            known = self._awaited_columns.get(piece.file)
+            if not known or known[0] != pieces[-1].digest:
+                (names,) = await self._load([piece])
+                known = pieces[-1].digest, await self._find(pieces, names.texts)
+                self._awaited_columns[piece.file] = known
+            parts.append(known[1])
+        return np.concatenate(parts)
+
+    async def awaited_page(self, name: str, first: int) -> Items:
+        """Some of the awaited names that the catalogue still lacks, from the `first` of those."""
+        lacking = np.flatnonzero(await self.awaited_columns(name) == MAX_COLUMNS)[first:]
+        if not len(lacking):
+            return Items(first=first, names=[])
+        pieces = self._store.state.ledger(name).awaited
+        (names,) = await self._load([piece := pieces[_piece_at(pieces, lacking[0])]])
+        texts = names.texts.take(lacking[lacking < piece.stop] - piece.first)
+        return Items(first=first, names=await self._host.compute(lambda: list(texts)))
+
+    async def _find(self, pieces: Sequence[Piece], texts: Texts) -> NDArray[np.int32]:
+        """Where each name is in the pieces, or MAX_COLUMNS."""
         loaded = await self._load(pieces)
 
-        def find() -> list[int | None]:
-            wanted = Names(Texts.of(names))
-            columns: list[int | None] = [None] * len(names)
+        def find() -> NDArray[np.int32]:
+            wanted, columns = Names(texts), np.full(len(texts), MAX_COLUMNS, np.int32)
             for piece, known in zip(pieces, loaded, strict=True):
                 for position, item in known.matches(wanted):
                     columns[position] = piece.first + item
@@ -229,7 +277,7 @@ class Catalogues:
         return [cache[piece.file] for piece in pieces]
 
     def _drop_cache(self) -> None:
-        self._cache = {}
+        self._cache, self._awaited_columns = {}, {}
 
 
 def _piece_at(pieces: Sequence[Piece], column: int) -> int:

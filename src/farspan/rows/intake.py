@@ -3,16 +3,20 @@
 import asyncio
 from datetime import date, timedelta
 
+from msgspec.structs import replace
+
 from farspan.errors import BadInput
 from farspan.failpoints import failpoint
-from farspan.rows import losses, pages, segment
+from farspan.rows import erasures, losses, pages, segment
 from farspan.rows.api import Dataset, Receipt
-from farspan.rows.batch import MAX_BATCH_BYTES, Batch
+from farspan.rows.batch import MAX_BATCH_BYTES, WAITING, Batch
 from farspan.rows.commands.batches import Record
 from farspan.rows.expiry import day_of
 from farspan.rows.resending import take_again
 from farspan.rows.segment import Built
+from farspan.rows.state import FOREVER_US
 from farspan.rows.store import Store
+from farspan.specs import MAX_COLUMNS
 
 BATCHES_IN_MEMORY_BUDGET = 8  # a batch needs up to four times its size while it is stored
 ROW_IN_MEMORY_BUDGET = 4  # for one very long row
@@ -31,13 +35,55 @@ class Intake:
         batch_id: str,
         batch: Batch,
         erase_within_s: float,
-        day: date | None,
-        full_from: str | None,
+        day: date | None = None,
+        full_from: str | None = None,
+        waiting: bool = False,
+        bars: bool = True,
     ) -> Receipt:
+        """With `waiting`, it may have such entries. With `bars`, an erasure bars older loads."""
         host, store, erasing = self._host, self._store, batch.op == "erase"
         if erasing:
             await store.reserves.release_where_full()
-        declared = await self._check(dataset, batch_id, batch, day, full_from)
+        declared = await self._check(dataset, batch_id, batch, day, full_from, waiting)
+        marks = await host.io(erasures.marks_of, batch.keys) if erasing and bars else b""
+        record: Record | None = None
+        while True:  # once more for each erasure that comes between
+            later = (
+                [] if erasing else erasures.later_than(store.state.ledger(dataset), batch_id, day)
+            )
+            seen_us = FOREVER_US if erasing else later[-1].time_us if later else 0
+            kept, erased_rows = (
+                await host.io(erasures.without, batch, later) if later else (batch, 0)
+            )
+            if not record or record.erased_rows != erased_rows:
+                stored = await self._save(dataset, batch_id, kept, day, full_from)
+                if isinstance(stored, Receipt):
+                    return stored
+                record = stored
+            segments = store.state.ledger(dataset).segments if full_from else {}
+            record = replace(
+                record,
+                erase_within_us=int(erase_within_s * 1e6),
+                proposed=host.steady(),
+                generation=declared.generation,
+                after_loss=bool(losses.unreadable(store.state, segments, host.log.live())),
+                erased_rows=erased_rows,
+                erasures_seen_us=seen_us,
+                marks=marks,
+                asked_on=day_of(record.asked_us) if marks else None,
+            )
+            failpoint("rows.before_receipt")
+            receipt: Receipt | None = await store.table.propose(record, Receipt | None)
+            if receipt:
+                failpoint("rows.after_receipt")
+                return receipt
+            await host.log.sync()
+
+    async def _save(
+        self, dataset: str, batch_id: str, batch: Batch, day: date | None, full_from: str | None
+    ) -> Receipt | Record:
+        """The batch's receipt if it has one, or else the record of its new copies."""
+        host, store = self._host, self._store
         async with self._room:
             built, digest = await self._build(batch)
             receipt = store.state.ledger(dataset).receipts.get(batch_id)
@@ -47,9 +93,8 @@ class Intake:
             await take_again(store, dataset, batch_id, built.content, digest)
             if receipt:
                 return receipt
-            file = await store.save(built.content, digest, urgent=erasing)
-        segments = store.state.ledger(dataset).segments if full_from else {}
-        record = Record(
+            file = await store.save(built.content, digest, urgent=batch.op == "erase")
+        return Record(
             dataset,
             batch_id,
             batch.op,
@@ -57,36 +102,36 @@ class Intake:
             built.rows,
             built.entries,
             asked_us=host.now_us(),
-            erase_within_us=int(erase_within_s * 1e6),
-            proposed=host.steady(),
-            generation=declared.generation,
+            erase_within_us=0,
             day=day,
             full_from=full_from,
-            after_loss=bool(losses.unreadable(store.state, segments, host.log.live())),
+            waiting=batch.width > WAITING,
         )
-        failpoint("rows.before_receipt")
-        receipt = await store.table.propose(record, Receipt)
-        failpoint("rows.after_receipt")
-        return receipt
 
     async def _check(
-        self, dataset: str, batch_id: str, batch: Batch, day: date | None, full_from: str | None
+        self,
+        dataset: str,
+        batch_id: str,
+        batch: Batch,
+        day: date | None,
+        full_from: str | None,
+        waiting: bool,
     ) -> Dataset:
         """The declaration that the batch fits. This node's log may lag, so only a yes counts."""
         host, store = self._host, self._store
-        needed = await host.io(lambda: int(batch.indices.max(initial=-1)) + 1)
         ledger = store.state.ledgers.get(dataset)
         if (
             not host.log.caught_up
             or ledger is None
-            or ledger.dataset.columns < needed
+            or ledger.dataset.columns < batch.width
             or bool(ledger.dataset.window_days) != bool(day)
             or batch_id in ledger.receipts  # the dataset may have been deleted since
         ):
             await host.log.sync()
             ledger = store.state.ledger(dataset)
-            if ledger.dataset.columns < needed:
-                await host.io(batch.check_width, ledger.dataset.columns)
+            if ledger.dataset.columns < batch.width:
+                awaited = ledger.awaited_count if ledger.pieces else MAX_COLUMNS
+                await host.io(batch.check_width, ledger.dataset.columns, awaited * waiting)
         ledger.dataset.check_day(day, batch.op)
         today = day_of(host.now_us())
         if day and day > today + timedelta(1):  # it is tomorrow in some time zones

@@ -11,18 +11,22 @@ from msgspec import Meta
 from farspan.errors import NotFound
 from farspan.rows import json_batch
 from farspan.rows.api import (
+    BUCKETS,
     ERASE_WITHIN_S,
     MAX_ERASE_WITHIN_S,
     MAX_ITEM_BYTES,
     BatchId,
     Found,
     Items,
+    LoadRequest,
     Lookup,
+    Names,
     QuarantineRequest,
     Width,
     WindowDays,
 )
 from farspan.rows.batch import MAX_BATCH_BYTES, Batch
+from farspan.rows.records import SLOTS
 from farspan.rows.texts import MAX_TEXT_BYTES
 from farspan.specs import Spec
 from farspan.transport.api import ANY_CLIENT, Role
@@ -51,6 +55,11 @@ class _PutQuery(Spec, frozen=True, kw_only=True):
     erase_within_s: Annotated[float, Meta(ge=0, le=MAX_ERASE_WITHIN_S)] = ERASE_WITHIN_S
     day: date | None = None
     full_from: BatchId | None = None
+    waiting: bool = False
+
+
+class _UndoQuery(Spec, frozen=True, kw_only=True):
+    start: Annotated[int, Meta(ge=0, lt=SLOTS)] = 0
 
 
 class _DeclareQuery(Spec, frozen=True, kw_only=True):
@@ -124,6 +133,25 @@ def add_routes(rows: "RowService") -> None:
         await host.log.sync_table(rows.store.table.name)
         return await find()
 
+    @route("POST", "/awaited", "loader")
+    async def await_items(request: web.Request, dataset: str) -> object:
+        wanted = await read_json(request, Names, MAX_NAMES_JSON_BYTES)
+        return await catalogues.await_items(dataset, wanted.names)
+
+    @route("GET", "/awaited", "loader")
+    async def list_awaited(request: web.Request, dataset: str) -> object:
+        await reserve(request, NAMES_FOOTPRINT * MAX_ITEM_BYTES)
+        return await catalogues.awaited_page(dataset, query(request, _PageQuery).first)
+
+    @route("POST", "/loads", "loader")
+    async def begin_load(request: web.Request, dataset: str) -> object:
+        return await rows.begin(dataset, await read_json(request, LoadRequest, 8 * BUCKETS))
+
+    @route("POST", "/loads/{load}/undo", "loader")
+    async def undo(request: web.Request, dataset: str) -> object:
+        load_id = str(path_value(request, "load", BatchId))
+        return await rows.undo(dataset, load_id, query(request, _UndoQuery).start)
+
     @route("PUT", "/batches/{batch}", "loader")
     async def put_batch(request: web.Request, dataset: str) -> object:
         batch_id, options = _batch_id(request), query(request, _PutQuery)
@@ -137,7 +165,13 @@ def add_routes(rows: "RowService") -> None:
             await reserve(request, Batch.footprint(body))
             batch = await host.io(Batch.decode, body)
         return await rows.put(
-            dataset, batch_id, batch, options.erase_within_s, options.day, options.full_from
+            dataset,
+            batch_id,
+            batch,
+            options.erase_within_s,
+            options.day,
+            options.full_from,
+            options.waiting,
         )
 
     @route("GET", "/batches/{batch}", "loader")

@@ -61,6 +61,12 @@ class Slice(NamedTuple):
     def field(self, offset: int) -> Words:
         return self.words[self.starts + offset]
 
+    def row_keys(self) -> list[str]:
+        sizes = zip(self.starts, self.field(FLAGS) & records.KEY_BYTES, strict=True)
+        return [
+            self.words[at + HEAD :].view(np.uint8)[:size].tobytes().decode() for at, size in sizes
+        ]
+
 
 def digest_of(content: Bytes | bytes) -> str:
     return hashlib.sha256(memoryview(content)).hexdigest()[:32]  # type: ignore[arg-type]
@@ -152,9 +158,8 @@ def unpack(parts: Sequence[Slice], shard: RowShard, first_row: int, columns: int
 def key_of(runs: Runs, key_hash: int) -> str | None:
     """The key of the row that has this hash now, if there is one."""
     for words, starts in rows_at(runs, FOREVER_US):
-        for record in starts[longs(words, starts) == np.uint64(key_hash)]:
-            key = words[record + HEAD :].view(np.uint8)[: words[record + FLAGS] & records.KEY_BYTES]
-            return key.tobytes().decode()
+        for key in Slice(words, starts[longs(words, starts) == np.uint64(key_hash)]).row_keys():
+            return key
     return None
 
 

@@ -7,24 +7,27 @@ from msgspec.structs import replace
 from farspan.config import COPIES
 from farspan.errors import NotFound, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import losses, retention, segment
+from farspan.rows import losses, retention, segment, undoing, waiting
 from farspan.rows.api import (
     ERASE_WITHIN_S,
     BlockingRow,
     Dataset,
     Erasure,
     Holdings,
+    Load,
+    LoadRequest,
     Quarantine,
     QuarantineRequest,
     Receipt,
     RowShard,
     Seal,
 )
-from farspan.rows.batch import Batch
+from farspan.rows.batch import COLUMN_LIMIT, Batch
 from farspan.rows.catalogue import Catalogues
 from farspan.rows.commands.batches import SetSeal
 from farspan.rows.commands.cuts import Keep, NoteBlocking, Pin, Release, SetQuarantine
 from farspan.rows.commands.datasets import Delete, Transfer
+from farspan.rows.commands.loads import Begin
 from farspan.rows.compaction import Compactor
 from farspan.rows.expiry import day_of
 from farspan.rows.intake import Intake
@@ -91,9 +94,22 @@ class RowService:
         erase_within_s: float = ERASE_WITHIN_S,
         day: date | None = None,
         full_from: str | None = None,
+        waiting: bool = False,
     ) -> Receipt:
         """Fsync a batch on two nodes, then enter it in the site log."""
-        return await self._intake.put(dataset, batch_id, batch, erase_within_s, day, full_from)
+        return await self._intake.put(
+            dataset, batch_id, batch, erase_within_s, day, full_from, waiting
+        )
+
+    async def begin(self, dataset: str, request: LoadRequest) -> Load:
+        """The load that this content is, which may be new."""
+        if request.op == "erase":
+            await self.store.reserves.release_where_full()
+        return await self.store.table.propose(Begin(dataset, request), Load)
+
+    async def undo(self, dataset: str, load_id: str, start: int) -> int | None:
+        """One step of taking back the rows that a correction lacks. It returns the next one."""
+        return await undoing.undo(self.store, self._shards, self._intake, dataset, load_id, start)
 
     def receipt(self, dataset: str, batch_id: str) -> Receipt | None:
         return self._ledger(dataset).receipts.get(batch_id)
@@ -143,6 +159,12 @@ class RowService:
         newest = next((receipt.time_us for receipt in reversed(ledger.receipts.values())), 0)
         return max([newest, *(each.until_us or each.from_us for each in ledger.quarantines)])
 
+    def changed_since(self, cut: Cut) -> bool:
+        """Whether a new cut may have other rows. Entries that waited count with no new receipt."""
+        ledger = self._ledger(cut.dataset)
+        widened = ledger.has_waiting and ledger.dataset.columns > cut.columns
+        return widened or self.last_change_us(cut.dataset) > cut.cutoff_us
+
     def check_cut(self, cut: Cut) -> None:
         """Raise Refused if an erasure that has fallen due has made the cut unreadable."""
         self.store.state.check_readable(cut)
@@ -166,7 +188,12 @@ class RowService:
 
     async def shard(self, cut: Cut, index: int, count: int) -> RowShard:
         """One of `count` (a power of two) ranges of key hashes: whole, or Unavailable."""
-        return await self._shards.shard(cut, index, count)
+        if cut not in self.store.state.pins.values():
+            await self.host.log.sync()
+        if not (ledger := self.store.state.ledger(cut.dataset)).has_waiting:
+            return await self._shards.shard(cut, index, count)
+        stored = await self._shards.shard(replace(cut, columns=COLUMN_LIMIT), index, count)
+        return await waiting.resolve(self.host, self.catalogues, ledger, cut, stored)
 
     async def note_blocking_row(self, job: str, cut: Cut, key_hash: int, reason: str) -> None:
         """Let this site's operator, and nobody else, find the row that stopped a job."""
@@ -205,7 +232,8 @@ class RowService:
     def holdings(self, dataset: str) -> Holdings:
         """What the site stores of a dataset, how safely, and how far its erasures have come."""
         state, ledger, live = self.store.state, self._ledger(dataset), set(self.host.log.live())
-        files = [state.files[f] for f in [*ledger.segments, *(p.file for p in ledger.pieces)]]
+        pieces = [piece.file for piece in [*ledger.pieces, *ledger.awaited]]
+        files = [state.files[name] for name in [*ledger.segments, *pieces]]
         copies = [len(file.intact_on(live)) for file in files]
         lost = losses.unreadable(state, ledger.segments, live)
         members = self.host.log.members()

@@ -6,7 +6,7 @@ from datetime import date, timedelta
 from msgspec import Struct, field
 
 from farspan.errors import Conflict, NotFound, Refused
-from farspan.rows.api import BlockingRow, Dataset, Quarantine, Receipt
+from farspan.rows.api import BlockingRow, Dataset, Load, Quarantine, Receipt
 from farspan.specs import Cut
 from farspan.steady import Instant, Moment
 
@@ -75,6 +75,14 @@ class Purge(Struct):
         return max(0, now_us - self.asked_us) >= share * self.within_us
 
 
+class Erased(Struct, frozen=True, array_like=True):
+    """An erasure, for as long as older rows could be loaded again."""
+
+    time_us: int
+    day: date | None  # in a dataset with a window, the last one that it covers
+    marks: bytes  # of its keys
+
+
 class Stamp(Struct, frozen=True, array_like=True):
     """Proof that neither a change nor any later one was acknowledged before `proposed`."""
 
@@ -103,6 +111,14 @@ class Ledger(Struct):
     resent: dict[str, str] = {}  # batch id -> a file that waits to stand in for a lost one
     full_loads: list[Receipt] = []  # of their last batches, while older versions are stored
     expired: date | None = None  # the latest day whose rows were dropped
+    loads: dict[str, Load] = {}  # by id, oldest first
+    erased: list[Erased] = []  # oldest first
+    awaited: list[Piece] = []  # the names of items that entries have waited for
+    has_waiting: bool = False  # some batch had such entries
+
+    @property
+    def awaited_count(self) -> int:
+        return self.awaited[-1].stop if self.awaited else 0
 
     def days(self) -> set[date | None]:
         return {part.day for part in self.segments.values()}

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from farspan.errors import BadInput
 
 MAX_TEXT_BYTES = 1024
+LONG_RUN = 256  # from this length on, copying run by run beats indexing
 
 
 @dataclass(frozen=True, eq=False)
@@ -47,6 +48,9 @@ class Texts:
         """Strings `start` to `stop`, sharing their bytes with this object."""
         offsets = self.offsets[start : stop + 1]
         return Texts(offsets - offsets[0], self.data[offsets[0] : offsets[-1]])
+
+    def take(self, positions: NDArray[Any]) -> "Texts":
+        return Texts(*take_runs(self.offsets, positions, self.data))
 
     def check(self, what: str) -> None:
         """Raise BadInput unless every string is valid UTF-8 of 1 to MAX_TEXT_BYTES bytes."""
@@ -92,6 +96,21 @@ def offsets_of(lengths: NDArray[Any]) -> NDArray[np.int64]:
     offsets = np.zeros(len(lengths) + 1, np.int64)
     np.cumsum(lengths, out=offsets[1:])
     return offsets
+
+
+def take_runs(
+    offsets: NDArray[Any], runs: NDArray[Any], *arrays: NDArray[Any]
+) -> list[NDArray[Any]]:
+    """The offsets of these runs, such as a CSR matrix's rows, and their parts of each array."""
+    starts = offsets[runs]
+    lengths = offsets[runs + 1] - starts
+    taken = offsets_of(lengths)
+    if 0 < len(runs) * LONG_RUN <= taken[-1]:
+        spans = list(map(slice, starts.tolist(), (starts + lengths).tolist()))
+        return [taken, *(np.concatenate([array[span] for span in spans]) for array in arrays)]
+    places = np.repeat(starts - taken[:-1], lengths)
+    places += np.arange(taken[-1])
+    return [taken, *(array[places] for array in arrays)]
 
 
 def check_offsets(offsets: NDArray[np.int64], total: int, what: str) -> None:

@@ -5,13 +5,22 @@ from itertools import islice
 from typing import Any
 
 from farspan.errors import Conflict, NotFound, Unavailable
-from farspan.rows import losses
+from farspan.rows import erasures, losses
 from farspan.rows.api import Receipt
 from farspan.rows.batch import Op
 from farspan.rows.commands.base import Change, add_file, check_fresh
 from farspan.rows.commands.upkeep import Drop, Forget
 from farspan.rows.records import SLOTS
-from farspan.rows.state import KEPT_RECEIPTS, File, Ledger, Purge, Segment, State
+from farspan.rows.state import (
+    FOREVER_US,
+    KEPT_RECEIPTS,
+    Erased,
+    File,
+    Ledger,
+    Purge,
+    Segment,
+    State,
+)
 from farspan.sitelog.table import Entry
 from farspan.steady import Instant
 
@@ -34,11 +43,21 @@ class Record(Change):
     day: date | None = None
     full_from: str | None = None  # the first batch of the full load that this one ends
     after_loss: bool = False  # files are lost, so what that load replaces should go at once
+    waiting: bool = False  # it has entries of items that the dataset lacks
+    erased_rows: int = 0
+    erasures_seen_us: int = FOREVER_US  # the latest erasure whose rows it was searched for
+    marks: bytes = b""  # of the keys that it erases
+    asked_on: date | None = None  # the day of an erasure
 
-    def apply(self, state: State, entry: Entry) -> Receipt:
+    def apply(self, state: State, entry: Entry) -> Receipt | None:
+        """None if an erasure has come between."""
         ledger = state.ledger(self.dataset)
         if ledger.dataset.generation != self.generation:
             raise Unavailable(f"dataset {self.dataset} was declared anew meanwhile; try again")
+        if ledger.erased and ledger.erased[-1].time_us > self.erasures_seen_us:
+            later = erasures.later_than(ledger, self.batch_id, self.day)
+            if later and later[-1].time_us > self.erasures_seen_us:
+                return None
         if receipt := ledger.receipt_for(self.batch_id, self.file.digest, self.day, self.full_from):
             return receipt
         check_fresh(state, self.file)
@@ -47,6 +66,9 @@ class Record(Change):
         purge = Purge(now, self.rows, self.asked_us, self.erase_within_us)
         if self.op == "erase":
             ledger.purges[self.batch_id] = purge
+        if self.marks:
+            self._remember(ledger, now)
+        ledger.has_waiting |= self.waiting
         receipt = ledger.receipts[self.batch_id] = Receipt(
             self.dataset,
             self.batch_id,
@@ -59,6 +81,7 @@ class Record(Change):
             erased_by_us=purge.deadline_us if self.op == "erase" else None,
             day=self.day,
             full_since_us=(since_us or now) if self.full_from else None,
+            erased_rows=self.erased_rows,
         )
         ledger.segments[add_file(state, self.file)] = _segment_of(receipt)
         _keep_newest(ledger.receipts, KEPT_RECEIPTS)
@@ -68,6 +91,17 @@ class Record(Change):
             Forget(self.dataset, now, now).apply(state, entry)
             Drop(self.dataset).apply(state, entry)
         return receipt
+
+    def _remember(self, ledger: Ledger, now_us: int) -> None:
+        """An erasure covers its own day, and any later one that it finds rows of."""
+        if ledger.dataset.window_days:
+            day = max(filter(None, [self.asked_on, *ledger.days()]))
+            ledger.erased = [each for each in ledger.erased if not ledger.has_expired(each.day)]
+            ledger.erased.append(Erased(now_us, day, self.marks))
+        elif ledger.loads:
+            first_us = min(load.first_us for load in ledger.loads.values())
+            ledger.erased = [each for each in ledger.erased if each.time_us > first_us]
+            ledger.erased.append(Erased(now_us, None, self.marks))
 
     def _since_us(self, ledger: Ledger) -> int | None:
         """When the full load began, if that was before this batch."""

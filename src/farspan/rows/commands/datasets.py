@@ -89,7 +89,7 @@ class Delete(Change):
             for file in [
                 *ledger.segments,
                 *ledger.resent.values(),
-                *(p.file for p in ledger.pieces),
+                *(p.file for p in [*ledger.pieces, *ledger.awaited]),
             ]:
                 del state.files[file]
             del state.ledgers[name]
