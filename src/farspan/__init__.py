@@ -4,13 +4,14 @@ from importlib import import_module
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from farspan.client.axes import Axes
     from farspan.client.long_table import LongTable
     from farspan.client.model import Model
     from farspan.client.site import Client
 
-__all__ = ["Client", "LongTable", "Model"]
+__all__ = ["Axes", "Client", "LongTable", "Model"]
 
-_MODULES = {"Client": "site", "LongTable": "long_table", "Model": "model"}
+_MODULES = {"Axes": "axes", "Client": "site", "LongTable": "long_table", "Model": "model"}
 
 
 def __getattr__(name: str) -> object:

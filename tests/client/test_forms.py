@@ -56,7 +56,8 @@ def test_integer_labels_are_positions_only_if_they_cannot_be_other_items(form):
     check(model().transform(form(shuffled([0, 1, 2]))))
     for names in (list("abc"), list("012")):
         check(model(names).transform(form(X)))
-    for names, rows in (("201", X), ("ab0", X), ("abc", shuffled([0, 1, 2])), ("abc", X[:, :2])):
+    check(model(list("abc")).transform(form(X[:, :2])), X * [1, 1, 0])
+    for names, rows in (("201", X), ("ab0", X), ("abc", shuffled([0, 1, 2]))):
         with pytest.raises(BadInput, match=r"rename\(columns=str\)"):
             model(list(names)).transform(form(rows))
 
@@ -95,6 +96,12 @@ def test_a_long_table_has_a_row_for_each_user(form):
     for items in ([2, 1, 0, 1, 2], list("21012"), [2.0, 1, 0, 1, 2]):
         check(model().transform(form(LINES | {"item": items})))
     check(model(list("201")).transform(form(LINES | {"item": [1, 0, 2, 0, 1]})))
+
+
+def test_a_user_as_a_number_and_as_text_is_one_user():
+    lines = pd.DataFrame(LINES | {"user_id": [7, 8, "7", 7, "7"]})
+    assert LongTable(lines).users == [7, 8]
+    check(model(list("abc")).transform(lines))
 
 
 def test_a_long_table_with_other_names_needs_them_said():

@@ -54,20 +54,38 @@ def test_the_fraud_score_finds_random_items_whatever_the_length(zipf):
     assert abs(np.corrcoef(scores[:1000], lengths)[0, 1]) < 0.5
 
 
+def share_in_common(found, exact):
+    pairs = zip(found, exact, strict=True)
+    return np.mean([len(dict(a).keys() & dict(b).keys()) / len(b) for a, b in pairs])
+
+
 def test_the_index_gives_its_share_of_the_exact_items_with_exact_values(equal):
     model, users = equal
     index = model.index(users[:500], 20)
     assert index.probes
     found, exact = index.recommend(users[500:]), model.recommend(users[500:], 20)
-    common = [dict(a).keys() & dict(b).keys() for a, b in zip(found, exact, strict=True)]
-    assert np.mean([*map(len, common)]) >= 0.95 * 20
+    assert share_in_common(found, exact) >= 0.95
     values = model.inverse_transform(model.transform(users[500:]))
     values[users[500:].nonzero()] = np.nan
     for row, picks in zip(values, found, strict=True):
         items, scores = zip(*picks, strict=True)
         assert len(set(items)) == 20 and list(scores) == sorted(scores, reverse=True)
         np.testing.assert_allclose(scores, row[list(items)], atol=1e-6)
-    assert pickle.loads(pickle.dumps(index)).recommend(users[500:]) == found
+    assert b"faiss" not in (pickled := pickle.dumps(index))
+    assert pickle.loads(pickled).recommend(users[500:]) == found
+
+    barred = {item for picks in exact for item, _ in picks[:10]}
+    found = index.recommend(users[500:], exclude=[*barred, 10**6])
+    exact = model.recommend(users[500:], 20, exclude=barred)
+    values[:, list(barred)] = np.nan
+    np.testing.assert_allclose(np.array(exact)[..., 1], -np.sort(-values)[:, :20], atol=1e-6)
+    assert barred.isdisjoint(item for picks in found + exact for item, _ in picks)
+    assert share_in_common(found, exact) >= 0.95
+
+    few = list(barred)[::20]
+    found, exact = index.recommend(users[500:], few), model.recommend(users[500:], 20, exclude=few)
+    assert set(few).isdisjoint(item for picks in found for item, _ in picks)
+    assert share_in_common(found, exact) >= 0.95
 
     nearly_all = np.ones((1, 12_000))
     nearly_all[0, [5, 11_000]] = 0

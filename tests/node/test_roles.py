@@ -38,6 +38,10 @@ ALLOWED = {
         "PUT /v1/datasets/{dataset}/batches/{batch}",
         "GET /v1/datasets/{dataset}/batches/{batch}",
         "PUT /v1/datasets/{dataset}/seals/{label}",
+        "POST /v1/datasets/{dataset}/awaited",
+        "GET /v1/datasets/{dataset}/awaited",
+        "POST /v1/datasets/{dataset}/loads",
+        "POST /v1/datasets/{dataset}/loads/{load}/undo",
     ],
     "loader submitter admin": ["GET /v1/datasets/{dataset}/holdings"],
     "submitter admin": [

@@ -195,7 +195,14 @@ def test_bad_rows_and_items_are_named(client):
     for item in ("newer item", "nothing", COLUMNS, -1):
         with pytest.raises(NotFound, match=str(item)):
             model.lookup([item])
-    for rows in (X[0], X[:, :9], {"NA": 1}, [{"NA": "x"}], [{1.5: 1}], [{}, {"NA": np.nan}]):
+    for rows in (
+        X[0],
+        np.hstack([X, X]),
+        {"NA": 1},
+        [{"NA": "x"}],
+        [{1.5: 1}],
+        [{}, {"NA": np.nan}],
+    ):
         with pytest.raises(BadInput):
             model.transform(rows)
     lenient = client.model("m", ignore_unknown=True)

@@ -1,6 +1,8 @@
 """What scikit-learn asks of a fitted transformer, without depending on it."""
 
+import sys
 from abc import ABC, abstractmethod
+from importlib import import_module
 from typing import Any, Self
 
 import numpy as np
@@ -8,20 +10,48 @@ from numpy.typing import NDArray
 
 from farspan.errors import BadInput
 
+Doubles = NDArray[np.float64]
+
+_OUTPUTS = ("default", "pandas", "polars")
+
 
 class FittedTransformer(ABC):
-    """Behaves as if frozen: fitting changes nothing, and a clone is the object itself."""
+    """Behaves as if frozen: fitting changes nothing, and a clone shares the version."""
 
     n_components_: int
+    _output: str | None = None  # None follows scikit-learn's configuration
 
     @abstractmethod
-    def transform(self, rows: Any) -> NDArray[np.float64]: ...
+    def _transform(self, rows: Any) -> Doubles: ...
+
+    @abstractmethod
+    def _row_labels(self, rows: Any) -> Any:
+        """The pandas index of the result, or None for 0, 1, 2 and so on."""
+
+    def transform(self, rows: Any) -> Any:
+        """The float64 scores (rows, k), after the model's weighting and centring."""
+        scores, sklearn = self._transform(rows), sys.modules.get("sklearn")
+        output = self._output or (sklearn and sklearn.get_config()["transform_output"])
+        if output == "pandas":
+            names = self.get_feature_names_out()
+            return import_module(output).DataFrame(scores, self._row_labels(rows), names)
+        if output == "polars":
+            names = self.get_feature_names_out()
+            return import_module(output).DataFrame(scores, list(names), orient="row")
+        return scores
+
+    def set_output(self, *, transform: str | None = None) -> Self:
+        """Have `transform` return an array ("default"), or a "pandas" or "polars" frame."""
+        if transform not in (None, *_OUTPUTS):
+            raise BadInput(f"transform is {transform!r}, but must be one of {', '.join(_OUTPUTS)}")
+        self._output = transform or self._output
+        return self
 
     def fit(self, rows: Any = None, y: Any = None) -> Self:
         """Does nothing, since only a job makes a version."""
         return self
 
-    def fit_transform(self, rows: Any, y: Any = None) -> NDArray[np.float64]:
+    def fit_transform(self, rows: Any, y: Any = None) -> Any:
         return self.transform(rows)
 
     def get_feature_names_out(self, input_features: Any = None) -> NDArray[np.object_]:
@@ -36,7 +66,9 @@ class FittedTransformer(ABC):
         return self
 
     def __sklearn_clone__(self) -> Self:
-        return self
+        clone = object.__new__(type(self))  # `copy` would go by the pickle, and download it all
+        vars(clone).update(vars(self))
+        return clone
 
     def __sklearn_is_fitted__(self) -> bool:
         return True

@@ -6,14 +6,16 @@ values are then computed exactly. So the index can miss an item, but never shows
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from itertools import pairwise
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from farspan.client.items import Item, Mask
 from farspan.client.local import LocalVersion
 from farspan.client.matrices import Rows
 from farspan.client.scoring import Best, Scored
@@ -34,6 +36,7 @@ _TRAINING_ITEMS_PER_LIST = 40
 _ITEMS_AT_ONCE = 2**16
 _VALUES_AT_ONCE = 2**24
 _ROUNDING = 1e-5
+_MOST_BARRED_SHARE = 0.2  # of a row's picks; any more, and the rest lie deeper than was tuned for
 
 
 class Index:
@@ -75,9 +78,9 @@ class Index:
                     return
         self._tail, self.probes, self.recall = None, None, 1.0
 
-    def recommend(self, rows: Rows) -> list[list[Scored]]:
+    def recommend(self, rows: Rows, exclude: Iterable[Item] = ()) -> list[list[Scored]]:
         """Like `Model.recommend(rows, n)`: for each row, unseen items and their values."""
-        parts = self._parts(self.model.matrix(rows))
+        parts = self._parts(self.model.matrix(rows), self.model.names.mask(exclude))
         return [picks for best in parts for picks in best.ranked(self.model.names)]
 
     def _reaches(self, recall: float, matrix: Any, exact: Best) -> bool:
@@ -90,10 +93,10 @@ class Index:
         self.recall = float(shares.mean())
         return bool(self.recall - _STANDARD_ERRORS * shares.std() / len(shares) ** 0.5 >= recall)
 
-    def _parts(self, matrix: Any) -> Iterator[Best]:
+    def _parts(self, matrix: Any, barred: Mask | None = None) -> Iterator[Best]:
         """The best items of one run of rows after another."""
         if self.probes is None:
-            yield self.model.best_items(matrix, self.n)
+            yield self.model.best_items(matrix, self.n, barred=barred)
             return
         cores = usable_cores()
         with ThreadPoolExecutor(cores) as pool:
@@ -105,7 +108,7 @@ class Index:
                 queries = self._tail.queries(scores) if self._tail else scores
                 arrays = (scores, queries, scores @ self._head_loadings.T)
                 split = (np.split(array, cuts[1:-1] - run.start) for array in arrays)
-                yield from pool.map(self._search, parts, *split)
+                yield from pool.map(partial(self._search, barred), parts, *split)
 
     def _scores(self, matrix: Any) -> Floats:
         whole, weighted = self._whole, matrix.astype(np.float32)
@@ -114,22 +117,29 @@ class Index:
         scores: Floats = weighted @ whole.components - self._mean_scores
         return scores
 
-    def _search(self, matrix: Any, scores: Floats, queries: Floats, values: Floats) -> Best:
+    def _search(
+        self, barred: Mask | None, matrix: Any, scores: Floats, queries: Floats, values: Floats
+    ) -> Best:
         """`values` starts as the products of the scores with the head's loadings."""
-        whole = self._whole
+        whole, untuned = self._whole, np.zeros(len(scores), bool)
+        if barred is not None:
+            usual = self._search(None, matrix, scores, queries, values.copy())
+            untuned = barred[usual.columns].mean(axis=1) > _MOST_BARRED_SHARE
         values += whole.mean[self._head]
         values[matrix[:, self._head].tocoo().coords] = -np.inf
+        if barred is not None:
+            values[:, barred[self._head]] = -np.inf
         columns, values = _highest(np.broadcast_to(self._head, values.shape), values, self.n)
         if self._tail and self.probes:
             count = self.n * (2 + self.probes.bit_length() // 2) + 40
-            more = self._tail.unseen(matrix, queries, self.probes, count)
+            more = self._tail.unseen(matrix, queries, self.probes, count, barred)
             both = np.hstack([values, _values(whole, scores, more)])
             columns, values = _highest(np.hstack([columns, more]), both, self.n)
         best = Best(len(scores), self.n)
         best.columns[:, : values.shape[1]], best.values[:, : values.shape[1]] = columns, values
-        short = np.flatnonzero(np.isinf(best.values[:, -1]))  # as if a row has the whole head
+        short = np.flatnonzero(untuned | np.isinf(best.values[:, -1]))  # or it has the whole head
         if len(short) and len(self._head) < matrix.shape[1]:
-            exact = self.model.best_items(matrix[short], self.n)
+            exact = self.model.best_items(matrix[short], self.n, barred=barred)
             best.columns[short], best.values[short] = exact.columns, exact.values
         return best
 
@@ -165,6 +175,15 @@ class _Tail:
             self._index.add_with_ids(vectors(some) * scale, some)
         centroids.metric_type = faiss.METRIC_INNER_PRODUCT
 
+    def __getstate__(self) -> dict[str, Any]:
+        """Faiss's own pickle names the module of one build, such as that for AVX2."""
+        return vars(self) | {"_index": _faiss().serialize_index(self._index)}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)
+        if isinstance(self._index, np.ndarray):  # earlier releases left it to Faiss
+            self._index = _faiss().deserialize_index(self._index)
+
     def efforts(self) -> list[int]:
         """The numbers of lists to try, in steps of about 1.4."""
         lists = self._index.nlist
@@ -174,10 +193,15 @@ class _Tail:
         result: Floats = scores @ self._to_query + self._mean_axis
         return result
 
-    def unseen(self, matrix: Any, queries: Floats, probes: int, count: int) -> NDArray[np.int64]:
+    def unseen(
+        self, matrix: Any, queries: Floats, probes: int, count: int, barred: Mask | None
+    ) -> NDArray[np.int64]:
         """For each row, about the `count` best columns that it lacks, filled up with -1."""
         _faiss().omp_set_num_threads(1)  # of this thread, which is one of a pool
         parameters = _faiss().SearchParametersIVF(nprobe=probes)
+        if barred is not None:
+            allowed = _faiss().IDSelectorBitmap(np.packbits(~barred, bitorder="little"))
+            parameters.sel = allowed  # a bare pointer, so `allowed` must outlive the search
         wanted = count + int(np.diff(matrix.indptr).max())
         found = self._index.search(queries, wanted, params=parameters)[1]
         rows = np.repeat(np.arange(len(found)), wanted)

@@ -15,6 +15,7 @@ _MAX_KNOWN_NAMES = 1_000_000
 
 Item = str | int
 """A name in the dataset's catalogue, or a column index. The name "7" is not the index 7."""
+Mask = NDArray[np.bool_]
 
 
 class Catalogue(Protocol):
@@ -116,6 +117,15 @@ class ItemNames:
         columns, places = columns.astype(np.int64), dict[Item, int]()
         columns[unknown] = [places.setdefault(given[i], self.width + len(places)) for i in unknown]
         return columns
+
+    def mask(self, items: Iterable[Item]) -> Mask | None:
+        """Whether each column is among `items`, or None if none is. Unknown items are ignored."""
+        columns = self.columns(items, allow_unknown=True)
+        if not len(known := columns[columns < self.width]):
+            return None
+        mask = np.zeros(self.width, bool)
+        mask[known] = True
+        return mask
 
     def _find(self, names: list[str]) -> dict[str, int]:
         if not names:

@@ -97,4 +97,8 @@ def _distinct(ids: NDArray[Any], role: str) -> tuple[list[Any], NDArray[np.int64
             raise BadInput(
                 f"the table, row {line + 1}: the {role} is {one!r}, not text or a whole number"
             )
-    return list(places), positions
+    texts: dict[str, int] = {}  # a load takes 7 and "7" for one id
+    merged = np.array([texts.setdefault(str(one), len(texts)) for one in places], np.int64)
+    spellings = list(places)
+    firsts = np.unique(merged, return_index=True)[1]
+    return [spellings[first] for first in firsts], merged[positions]

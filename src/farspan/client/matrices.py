@@ -21,7 +21,8 @@ _COLUMN_NUMBER = re.compile(r"[0-9]{1,18}")
 def as_matrix(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
     """A checked float64 CSR copy, with duplicates summed and no stored zeros.
 
-    It has D columns, and then, if they are allowed, one for each unknown item.
+    It has D columns, and then, if they are allowed, one for each unknown item. Rows with fewer
+    columns are from before the last items were added, and so lack those.
     """
     import scipy.sparse
 
@@ -34,14 +35,29 @@ def as_matrix(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
             "item, a table of users and items, or a list with one {item: value} for each row"
         ) from None
     width = matrix.shape[1]
-    if width < names.width or (width > names.width and not allow_unknown):
+    if width > names.width and not allow_unknown:
         raise BadInput(f"the rows have {width} columns, but the version has {names.width}")
+    matrix.resize(matrix.shape[0], max(width, names.width))
     matrix.sum_duplicates()
     matrix.eliminate_zeros()
     if len(bad := np.flatnonzero(~np.isfinite(matrix.data))):
         row = np.searchsorted(matrix.indptr, bad[0], side="right") - 1
         raise BadInput(f"row {row} has the value {matrix.data[bad[0]]}; it must be finite")
     return matrix
+
+
+def row_labels(rows: Rows, names: ItemNames) -> Any:
+    """The users of a long table, or the index of a pandas frame, or None."""
+    rows = _as_table(rows, names)
+    if isinstance(rows, LongTable):
+        return rows.users
+    return getattr(rows, "index", None) if hasattr(rows, "iloc") else None
+
+
+def _as_table(rows: Rows, names: ItemNames) -> Rows:
+    if hasattr(rows, "dims") and hasattr(rows, "to_pandas"):  # xarray
+        rows = rows.to_pandas()
+    return LongTable(rows) if _is_long(rows, names) else rows
 
 
 def _read(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
@@ -56,10 +72,7 @@ def _read(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
     if scipy.sparse.issparse(rows):
         _check_numbers(rows.dtype)
         return _two_dimensional(rows).astype(np.float64)
-    if hasattr(rows, "dims") and hasattr(rows, "to_pandas"):  # xarray
-        rows = rows.to_pandas()
-    if _is_long(rows, names):
-        rows = LongTable(rows)
+    rows = _as_table(rows, names)
     if isinstance(rows, LongTable):
         items = _numbered(rows.items) if not names.has_catalogue else [*map(str, rows.items)]
         columns = names.columns(items, allow_unknown)[rows.item_positions]
@@ -125,11 +138,6 @@ def _label_columns(labels: list[Any], names: ItemNames, allow_unknown: bool) -> 
     if labels and labels == positions.tolist():  # as in a frame that was made from an array
         named = names.columns(map(str, labels), True) if names.has_catalogue else positions
         if ((named >= names.width) | (named == positions)).all():
-            if len(labels) < names.width:
-                raise BadInput(
-                    f"the rows have the columns 0 to {len(labels) - 1}, but the version has "
-                    f"{names.width}; if these are ids, use `frame.rename(columns=str)`"
-                )
             return positions
     if names.has_catalogue and not all(isinstance(label, str) for label in labels):
         raise BadInput(

@@ -9,12 +9,13 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from farspan.client.estimator import FittedTransformer
+from farspan.client.axes import Aligned, Axes, sample
+from farspan.client.estimator import Doubles, FittedTransformer
 from farspan.client.export import Format, export
 from farspan.client.index import Index
-from farspan.client.items import Catalogue, Item, ItemNames, LocalCatalogue
+from farspan.client.items import Catalogue, Item, ItemNames, LocalCatalogue, Mask
 from farspan.client.local import LocalVersion
-from farspan.client.matrices import Rows, as_matrix
+from farspan.client.matrices import Rows, as_matrix, row_labels
 from farspan.client.saved import read_folder
 from farspan.client.scoring import Best, Scored, renumber, threaded_product
 from farspan.client.versions import PinnedVersion
@@ -23,8 +24,6 @@ from farspan.specs import MIN_RELIABILITY
 from farspan.versions.api import Manifest
 from farspan.versions.block import Block, Floats
 from farspan.weighting import weigh
-
-Doubles = NDArray[np.float64]
 
 _ZERO_VARIANCE = 1e-10  # as a share of the first component's
 _SCORES_AT_ONCE = 2**22
@@ -87,7 +86,8 @@ class Model(FittedTransformer):
         if isinstance(self._source, LocalVersion):
             return self
         catalogue = LocalCatalogue(self.names.all())
-        return type(self)(LocalVersion.of(self._source), catalogue, self.ignore_unknown)
+        local = type(self)(LocalVersion.of(self._source), catalogue, self.ignore_unknown)
+        return local.set_output(transform=self._output)
 
     def __getstate__(self) -> dict[str, Any]:
         """The whole version as plain data, with nothing of the connection."""
@@ -100,6 +100,7 @@ class Model(FittedTransformer):
             "mean_products": local.mean_products,
             "names": self.names.all(),
             "ignore_unknown": self.ignore_unknown,
+            "output": self._output,
         }
 
     def __setstate__(self, state: dict[str, Any]) -> None:
@@ -111,6 +112,7 @@ class Model(FittedTransformer):
         manifest = msgspec.json.decode(state["manifest"], type=Manifest)
         version = LocalVersion(manifest, Block(*state["arrays"]), state["mean_products"])
         Model.__init__(self, version, LocalCatalogue(state["names"]), state["ignore_unknown"])
+        self._output = state.get("output")
 
     def __repr__(self) -> str:
         shape = f"{self.n_components_} components of {self.n_features_in_} items"
@@ -182,9 +184,30 @@ class Model(FittedTransformer):
         width = self.n_features_in_
         return matrix[:, :width] if matrix.shape[1] > width else matrix
 
-    def transform(self, rows: Rows) -> Doubles:
-        """The scores (rows, k), after the model's weighting and centring."""
+    def axes(self) -> Axes:
+        """The version's axes, to keep beside whatever is trained on its scores."""
+        return sample(self)
+
+    def aligned_to(self, axes: "Axes | Model | str | Path") -> Aligned:
+        """A transformer with this version's scores on the axes of an earlier one.
+
+        That may be given as a model, its `axes()`, or the file or folder that either was saved as.
+        """
+        if isinstance(axes, str | Path):
+            axes = Model.load(axes) if Path(axes).is_dir() else Axes.load(axes)
+        if not isinstance(axes, Axes | Model):
+            raise BadInput(
+                f"{axes!r} is no axes, model or path. A site soon drops old versions, so keep "
+                "`client.model(name, version).axes()` yourself"
+            )
+        aligned = Aligned(self, axes.axes() if isinstance(axes, Model) else axes)
+        return aligned.set_output(transform=self._output)
+
+    def _transform(self, rows: Rows) -> Doubles:
         return self._scores(*self._weighted(rows))
+
+    def _row_labels(self, rows: Rows) -> Any:
+        return row_labels(rows, self.names)
 
     def inverse_transform(self, scores: ArrayLike) -> Doubles:
         """The dense weighted rows (rows, D) that `scores` (rows, k) stand for."""
@@ -204,7 +227,7 @@ class Model(FittedTransformer):
         """Hotelling's T-squared of each row, over the components that have any variance."""
         variance = self.explained_variance_
         real = variance > _ZERO_VARIANCE * variance[0]
-        result: Doubles = np.square(self.transform(rows)[:, real]) @ (1 / variance[real])
+        result: Doubles = np.square(self._transform(rows)[:, real]) @ (1 / variance[real])
         return result
 
     def fraud_score(self, rows: Rows) -> Doubles:
@@ -224,9 +247,15 @@ class Model(FittedTransformer):
         score: Doubles = 1 - correlation + (given - known) / np.maximum(given, 1)
         return score
 
-    def recommend(self, rows: Rows, n: int = 10, exclude_seen: bool = True) -> list[list[Scored]]:
-        """For each row, the `n` items with the highest reconstructed value, best first."""
-        return self.best_items(self.matrix(rows), n, exclude_seen).ranked(self.names)
+    def recommend(
+        self, rows: Rows, n: int = 10, exclude_seen: bool = True, exclude: Iterable[Item] = ()
+    ) -> list[list[Scored]]:
+        """For each row, the `n` items with the highest reconstructed value, best first.
+
+        None is among `exclude`, which may also have items that the version lacks.
+        """
+        barred = self.names.mask(exclude)
+        return self.best_items(self.matrix(rows), n, exclude_seen, barred).ranked(self.names)
 
     def index(self, sample: Rows, n: int = 10, recall: float = 0.95) -> Index:
         """A faster `recommend`, tuned to give rows like `sample` that share of their top `n`."""
@@ -234,9 +263,11 @@ class Model(FittedTransformer):
         assert isinstance(local._source, LocalVersion)
         return Index(local, local._source, sample, n, recall)
 
-    def best_items(self, matrix: Any, n: int, exclude_seen: bool = True) -> Best:
+    def best_items(
+        self, matrix: Any, n: int, exclude_seen: bool = True, barred: Mask | None = None
+    ) -> Best:
         """The exact scan behind `recommend`, of rows that `matrix` has checked."""
-        scores = self.transform(matrix).astype(np.float32)
+        scores = self._transform(matrix).astype(np.float32)
         best, by_column = Best(len(scores), n), matrix.tocsc()
         for columns, loadings, mean in self.resolved_items():
             seen_rows, seen_columns = by_column[:, columns].tocoo().coords
@@ -245,6 +276,8 @@ class Model(FittedTransformer):
                 chunk = slice(first, first + step)
                 values = scores[chunk] @ loadings.T
                 values += mean
+                if barred is not None:
+                    values[:, barred[columns]] = -np.inf
                 if exclude_seen:
                     here = (seen_rows >= first) & (seen_rows < first + step)
                     values[seen_rows[here] - first, seen_columns[here]] = -np.inf

@@ -1,0 +1,172 @@
+"""Puts a version's scores on the axes of an earlier one, which need not exist any more.
+
+Let W be the new loadings and V the old. The best linear guess of the old scores is the new ones
+times the overlap W'V. That fades as items leave, though new items may have taken their place in
+the same components. So as far as an old axis rests on items that have left, it gets the nearest
+rotation instead. All sums over items are estimated from a sample, drawn by the length of V's rows.
+"""
+
+import io
+import zipfile
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from farspan.client.estimator import Doubles, FittedTransformer
+from farspan.client.matrices import Rows
+from farspan.disk import write_durably
+from farspan.errors import BadInput, Conflict
+from farspan.specs import Weighting
+from farspan.versions.block import Floats
+
+if TYPE_CHECKING:
+    from farspan.client.model import Model
+
+SAMPLE_ITEMS = 2**15
+LEAST_SHARE_IN_USE = 0.15  # of the axes' variance; below it, the rotation is mostly chance
+_RANK_TOLERANCE = 1e-6
+
+
+class Origin(msgspec.Struct, frozen=True, kw_only=True):
+    """Whose axes they are, and the items of their sample."""
+
+    format: Literal[1] = 1
+    model: str
+    dataset: str
+    version: int
+    weighting: Weighting
+    items: list[str | int]
+
+
+class Axes(NamedTuple):
+    """What `Model.aligned_to` needs of a version: at most 130 kB a component, however wide."""
+
+    origin: Origin
+    loadings: Floats  # (sample, k)
+    mean: Floats  # (sample,)
+    weights: Doubles  # (sample,): how many items each stands for
+    gram: Doubles  # (k, k), of all items' loadings
+    variance: Doubles  # (k,)
+    offset: Doubles  # (k,): the scores of the mean
+
+    def save(self, path: str | Path) -> None:
+        """Write one file, which `aligned_to` takes in place of this object."""
+        arrays = self._asdict()
+        arrays["origin"] = np.frombuffer(msgspec.json.encode(self.origin), "u1")
+        np.savez(buffer := io.BytesIO(), **arrays)
+        write_durably(Path(path), buffer.getvalue(), mode=0o666)
+
+    @classmethod
+    def load(cls, path: str | Path) -> Self:
+        try:
+            with zipfile.ZipFile(path) as file:
+                origin, *arrays = (np.load(io.BytesIO(file.read(f"{n}.npy"))) for n in cls._fields)
+            return cls(msgspec.json.decode(origin.tobytes(), type=Origin), *arrays)
+        except (OSError, ValueError, KeyError, zipfile.BadZipFile, msgspec.DecodeError) as error:
+            raise BadInput(f"{path} is not a file that `Axes.save` wrote: {error}") from error
+
+    def __repr__(self) -> str:
+        return f"<Axes of model {self.origin.model} version {self.origin.version}>"
+
+
+class Aligned(FittedTransformer):
+    """Made by `Model.aligned_to`. It pickles, with its model."""
+
+    def __init__(self, model: "Model", axes: Axes) -> None:
+        origin, spec = axes.origin, model.manifest.model
+        if (origin.dataset, origin.weighting) != (spec.dataset, spec.weighting):
+            raise BadInput(
+                f"the axes are for dataset {origin.dataset} with {origin.weighting}, but model "
+                f"{spec.name} has dataset {spec.dataset} with {spec.weighting}"
+            )
+        self.model, self.version, self.axes_version = model, model.version, origin.version
+        self.n_components_ = len(axes.variance)
+        self._variance = axes.variance
+        columns = model.names.columns(origin.items, allow_unknown=True)
+        known = columns < model.n_features_in_
+        new, old = model.lookup(columns[known]), axes.loadings.astype(np.float64)
+        # Corrected so that the sample's sums are exact for whatever lies in the old span.
+        weighted = old * axes.weights[:, None]
+        duals = weighted @ np.linalg.pinv(old.T @ weighted, _RANK_TOLERANCE, True) @ axes.gram
+        gone = np.ones(len(old))
+        gone[known] = np.where(new.resolved, _decline(axes.mean[known], new.mean), 1)
+        left = old.T @ (duals * gone[:, None])
+        if axes.variance @ left.diagonal() > (1 - LEAST_SHARE_IN_USE) * axes.variance.sum():
+            raise Conflict(
+                f"version {model.version} of {model.name} has too few of the items of the axes of "
+                f"version {origin.version}. Train again, and where items last only weeks, renew "
+                "the saved axes each week with `aligned.axes().save(path)`"
+            )
+        overlap = new.components.T @ duals[known]
+        u, _, vt = np.linalg.svd(overlap, full_matrices=False)
+        u, gains, vt = np.linalg.svd(overlap + u @ vt @ left, full_matrices=False)
+        self.rotation_: Doubles = u * gains.clip(max=1) @ vt
+        """(the model's k, k): the scores are `model.transform(rows) @ rotation_ + offset_`."""
+        moved = (new.mean - axes.mean[known]) * (1 - gone[known])
+        self.offset_: Doubles = axes.offset + moved @ duals[known]
+        self.kept_: Doubles = np.square(self.rotation_).sum(axis=0)
+        """(k,): from 1 if the model still has an axis, down to 0 if its scores are now constant."""
+
+    def __repr__(self) -> str:
+        return f"<{self.model!r} on the axes of version {self.axes_version}>"
+
+    def axes(self) -> Axes:
+        """The same axes in terms of this version's items, for when the first ones have left."""
+        axes = sample(self.model, self.rotation_)
+        origin = msgspec.structs.replace(axes.origin, version=self.axes_version)
+        return axes._replace(origin=origin, variance=self._variance, offset=self.offset_)
+
+    def _transform(self, rows: Rows) -> Doubles:
+        return self.model._transform(rows) @ self.rotation_ + self.offset_
+
+    def _row_labels(self, rows: Rows) -> Any:
+        return self.model._row_labels(rows)
+
+
+def sample(model: "Model", rotation: Doubles | None = None) -> Axes:
+    """A model's axes, times any `rotation`, by priority sampling in one pass over its blocks."""
+    k = model.n_components_ if rotation is None else rotation.shape[1]
+    rng, gram, bar = np.random.default_rng(0), np.zeros((k, k)), 0.0
+    kept = [(np.empty(0), np.empty(0, np.intp), np.empty((0, k), np.float32), np.empty(0, "f4"))]
+
+    def highest() -> tuple[NDArray[Any], ...]:
+        nonlocal bar
+        fields = [np.concatenate(field) for field in zip(*kept, strict=True)]
+        if len(fields[0]) > SAMPLE_ITEMS:
+            bar = float(np.partition(fields[0], -SAMPLE_ITEMS - 1)[-SAMPLE_ITEMS - 1])
+        return tuple(field[fields[0] > bar] for field in fields)
+
+    for columns, loadings, mean in model.resolved_items():
+        rows = loadings if rotation is None else loadings @ rotation.astype(np.float32)
+        gram += rows.T @ rows
+        priority = _squares(rows) / (1 - rng.random(len(rows)))
+        above = priority > bar
+        kept.append((priority[above], columns[above], rows[above], mean[above]))
+        if sum(len(part[0]) for part in kept) > 2 * SAMPLE_ITEMS:
+            kept = [highest()]  # type: ignore[list-item]
+    _, columns, loadings, mean = highest()
+    spec = model.manifest.model
+    origin = Origin(
+        model=spec.name,
+        dataset=spec.dataset,
+        version=model.version,
+        weighting=spec.weighting,
+        items=list(model.names.of(columns.tolist())),
+    )
+    weights = np.maximum(bar / _squares(loadings), 1)
+    return Axes(origin, loadings, mean, weights, gram, model.explained_variance_, np.zeros(k))
+
+
+def _squares(rows: Floats) -> Doubles:
+    squares: Doubles = np.einsum("ij,ij->i", rows, rows, dtype=np.float64)
+    return squares
+
+
+def _decline(old_mean: Floats, new_mean: Floats) -> Doubles:
+    """How far each item has left, from 0 to 1. Squared, so that ups and downs count for little."""
+    ratio = np.divide(new_mean, old_mean, np.ones(len(old_mean)), where=old_mean != 0)
+    decline: Doubles = np.square(1 - np.abs(ratio).clip(max=1))
+    return decline
