@@ -87,13 +87,15 @@ def run(name: str, options: argparse.Namespace, start_line: Barrier) -> tuple[np
     zs = [random_narrow(rows, m, options.dense) for _ in xs]
     grid = np.full(columns, 1 / 256, np.float32)
 
-    def lay_out() -> list[products.Tiles]:
-        return [products.lay_out(x.indptr, x.indices, x.data, columns, STRIP_WIDTH) for x in xs]
+    def lay_out() -> tuple[list[products.Tiles], list[products.Tiles]]:
+        rows = [products.lay_out(x.indptr, x.indices, x.data, columns, STRIP_WIDTH) for x in xs]
+        return rows, [products.transposed(tiles) for tiles in rows]
 
-    pairs = list(zip(lay_out(), zs, strict=True))
+    by_row, by_column = lay_out()
+    pairs = list(zip(by_column, zs, strict=True))
 
     def scores() -> None:
-        for tiles, _ in pairs:
+        for tiles in by_row:
             products.scores(tiles, w)
 
     def loadings() -> None:
@@ -105,7 +107,7 @@ def run(name: str, options: argparse.Namespace, start_line: Barrier) -> tuple[np
     used = np.unique(some.indices)
     expected = some[:, used] @ products.widen(products.Narrow(w.values[used], w.scale[used]))
     np.testing.assert_allclose(
-        products.scores(pairs[0][0], w)[:3], expected, atol=1e-4 * expected.std()
+        products.scores(by_row[0], w)[:3], expected, atol=1e-4 * expected.std()
     )
     total = np.zeros((STRIP_WIDTH, m), np.int32 if options.dense.startswith("int") else np.int64)
     products.add_loadings(total, products.loadings(pairs, 0, grid[:STRIP_WIDTH]))
@@ -116,7 +118,7 @@ def run(name: str, options: argparse.Namespace, start_line: Barrier) -> tuple[np
     np.testing.assert_allclose(total, 256 * sum(parts), rtol=1e-5, atol=roundings / 2 + 1)
 
     entries = sum(x.nnz for x in xs)
-    size_bytes = sum(array.nbytes for tiles, _ in pairs for array in tiles)
+    size_bytes = sum(array.nbytes for tiles in by_row + by_column for array in tiles)
     return entries / 1e6 / timings([lay_out, scores, loadings], start_line), size_bytes / entries
 
 

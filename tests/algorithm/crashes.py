@@ -114,6 +114,7 @@ class Node(LocalSite):
     def __init__(self, storm, team, site, sites, node, leader, up):
         tasks = storm.chance.choice([1, 1, 2, 5])
         Site.__init__(self, site, sites, node, sorted(up), leader, tasks, work_bytes=2**32)
+        self.members = NODES
         self._storm, self._team = storm, team
         self._cache, self._held = storm.caches[site, node], storm.held[site]
 

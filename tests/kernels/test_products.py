@@ -3,7 +3,17 @@ import pytest
 import scipy.sparse as sp
 
 from farspan.kernels.device import CPU
-from farspan.kernels.products import Narrow, add_loadings, lay_out, loadings, narrow, scores, widen
+from farspan.kernels.products import (
+    Narrow,
+    add_loadings,
+    entries,
+    lay_out,
+    loadings,
+    narrow,
+    scores,
+    transposed,
+    widen,
+)
 from farspan.kernels.records import Records, packed
 
 KINDS = ["binary", "counts", "real", "double"]
@@ -53,7 +63,7 @@ def check_products(rng, xs, width, m, dtype, spread=0.5, place=lambda array: arr
         assert (z == scores(tiles, as_records(w, place))).all()
         assert (abs(z - x @ widen(w)) <= 16 * eps * (abs(x) @ abs(widen(w)))).all()
         z = Narrow(*map(place, dense(rng, x.shape[0], m, dtype, spread)))
-        pairs.append((tiles, z))
+        pairs.append(([place(array) for array in transposed(tiles)], z))
         expected, bound = expected + x.T @ widen(z), bound + abs(x.T) @ abs(widen(z))
     top = 60 if np.dtype(dtype).kind == "f" else 30
     grid = np.float32((bound.max(axis=1, initial=0) + 1) * 2.0 ** -rng.integers(0, top, columns))
@@ -78,6 +88,7 @@ def product_bits(m=43, dtype=np.int8, device=CPU):
         w, grid = side(5000, octaves), np.full(5000, 0.0003 * 2**octaves)
         pairs = [(tiled(x, 4096), side(900, octaves)) for x in xs]
         yield from (scores(tiles, w, device).tobytes() for tiles, _ in pairs)
+        pairs = [(transposed(tiles), z) for tiles, z in pairs]
         yield summed(pairs, grid, 4096, device=device).tobytes()
 
 
@@ -96,6 +107,24 @@ def test_every_type(m, kind, dtype):
     zipf = np.minimum(1, 3 / rng.permutation(np.arange(1, 5001)))
     xs = [shard(rng, rows, fills, kind) for rows in (0, 1, 4500) for fills in (zipf / 9, zipf * 9)]
     check_products(rng, [*xs, shard(rng, 9, 0 * zipf, kind)], 4096, m, dtype, spread=2)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("fill", [0.0005, 0.02])
+@pytest.mark.parametrize("width", [512, 8192])
+def test_a_strip_has_the_same_loadings_among_any_others(width, fill, kind):
+    rng, columns = np.random.default_rng(0), 17_000
+    x, z = shard(rng, 4200, np.full(columns, fill), kind), dense(rng, 4200, 64, np.int8)
+    tiles, count = tiled(x, width), -(-columns // width)
+    for mine, theirs in zip(entries(tiles), (x.indptr, x.indices, x.data), strict=True):
+        assert (mine == theirs).all()
+    whole = transposed(tiles)
+    for strips in [0], [count - 1], sorted(rng.choice(count, (count + 1) // 2, replace=False)):
+        some = transposed(tiles, strips)
+        for place, strip in enumerate(strips):
+            grid = np.full(min(width, columns - strip * width), 0.01)
+            parts = loadings([(some, z)], place, grid), loadings([(whole, z)], strip, grid)
+            assert all(map(np.array_equal, *parts))
 
 
 def test_tall_thin_shards_with_popular_items():
@@ -119,7 +148,8 @@ def test_the_largest_whole_sums_do_not_overflow(value, weight):
 @pytest.mark.parametrize(("kind", "size_bytes"), [("binary", 1.25), ("counts", 2.4)])
 def test_a_crowded_entry_takes_about_a_byte_in_each_order(kind, size_bytes):
     x = shard(np.random.default_rng(0), 2400, np.full(8192, 0.01), kind)
-    assert sum(array.nbytes for array in tiled(x, 8192)) < 2 * size_bytes * x.nnz
+    orders = [*tiled(x, 8192), *transposed(tiled(x, 8192))]
+    assert sum(array.nbytes for array in orders) < 2 * size_bytes * x.nnz
 
 
 @pytest.mark.parametrize(("dtype", "error"), [(np.int8, 0.02), (np.int16, 0.02 / 256)])
@@ -140,7 +170,8 @@ def test_a_row_that_is_not_finite_stays_so():
 def test_loadings_take_the_narrowest_integers():
     values = np.float32([0, -128, 127, 128, -129, 32767, 32768, -(2**31), 2**31])
     x = sp.csr_array((values, np.arange(9), [0, 9]), (1, 16))
-    part = loadings([(tiled(x, 16), narrow(np.ones((1, 20)), np.float32))], 0, np.ones(16))
+    pair = transposed(tiled(x, 16)), narrow(np.ones((1, 20)), np.float32)
+    part = loadings([pair], 0, np.ones(16))
     assert part[0].tolist() == [0, 1, 1, 2, 2, 2, 4, 4, 8] + [0] * 7
     total = np.ones((16, 20), np.int64)
     add_loadings(total, part)
@@ -157,12 +188,14 @@ def test_malformed_rows_are_refused(indices, columns):
 def test_arguments_that_do_not_fit_are_refused():
     rng = np.random.default_rng(0)
     tiles, z = tiled(shard(rng, 5, np.ones(20), "real"), 16), dense(rng, 5, 3, np.int8)
-    part = loadings([(tiles, z)], 1, np.ones(4))
+    by_column = transposed(tiles)
+    part = loadings([(by_column, z)], 1, np.ones(4))
     for call, cause in [
         (lambda: lay_out(np.array([0, 3, 2]), np.arange(2), np.ones(2), 8, 8), "indptr"),
         (lambda: scores(tiles, z), "not 20 rows"),
-        (lambda: loadings([(tiles, z)], 1, np.ones(16)), "does not have 16 items"),
-        (lambda: loadings([(tiles, dense(rng, 4, 3, np.int8))], 1, np.ones(4)), "not 5 rows"),
+        (lambda: transposed(tiles, [1, 2]), "do not ascend within 20"),
+        (lambda: loadings([(by_column, z)], 1, np.ones(16)), "does not have 16 items"),
+        (lambda: loadings([(by_column, dense(rng, 4, 3, np.int8))], 1, np.ones(4)), "not 5 rows"),
         (lambda: add_loadings(np.zeros((4, 4), np.int32), part), "rows of 4 values"),
         (lambda: add_loadings(np.zeros((5, 3), np.int32), part), "total is"),
     ]:

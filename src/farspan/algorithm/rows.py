@@ -7,17 +7,18 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from farspan.algorithm.columns import Columns
+from farspan.algorithm.grid import Grid, Shape, plan
 from farspan.algorithm.job import Job
 from farspan.algorithm.rounding import Precision
+from farspan.algorithm.transposed import Transposed
 from farspan.arrays import Array
 from farspan.concurrency import both, together
 from farspan.dataflow.blocks import Block, Deferred, cached, gram_rows, mixed, parts_of, stored
 from farspan.dataflow.messages import Split
-from farspan.dataflow.parts import Parts, in_runs, total
+from farspan.dataflow.parts import Parts, total
 from farspan.dataflow.site import Arrays, Site
 from farspan.kernels import products
 from farspan.kernels.dense import rescale, weighted_sum
-from farspan.kernels.device import OfStrip
 from farspan.kernels.products import Narrow
 from farspan.kernels.records import SPARE_ROWS, Records, on_a_line, packed, record_bytes
 from farspan.sums.strips import StripCode
@@ -68,6 +69,7 @@ class Rows:
         tiles: Parts,
         scale: float,
         shares: Parts,
+        grid: Grid,
     ) -> None:
         self.site = site
         self.layout = layout = job.layout
@@ -79,9 +81,27 @@ class Rows:
         self.shard_holders = tiles.holders
         self.code = StripCode(columns.item_scale, layout.exact_type)
         self.float_type = np.float64 if layout.textbook else np.float32
-        self._tiles = tiles
-        self._scale = scale
+        self.tiles = tiles
+        self.scale = scale
         self._shares = shares
+        self._transposed = Transposed(site, tiles, grid, split.holders)
+
+    @classmethod
+    async def of(
+        cls,
+        site: Site,
+        job: Job,
+        columns: Columns,
+        count: int,
+        tiles: Parts,
+        scale: float,
+        shares: Parts,
+    ) -> "Rows":
+        """The rows on the grid that suits them."""
+        split, shards = job.split(site, job.layout.strips), len(tiles.holders)
+        shape = await site.compute(Shape.of, columns, job.layout, count, shards)
+        grid = await site.compute(plan, site.members, tiles.holders, split.holders, shape)
+        return cls(site, job, split, columns, count, tiles, scale, shares, grid)
 
     async def shares(self, strip: int) -> Array:
         """The site's part of each item's entries."""
@@ -134,13 +154,14 @@ class Rows:
             return lambda: products.widen(make())
 
         async def collect() -> tuple[Narrow, Array]:
+            self._transposed.prefetch()
             shape = layout.columns + SPARE_ROWS, record_bytes(width, dtype)
             memory = on_a_line(await site.allocate(shape, np.uint8), layout.columns)
             whole = Records.over(memory, np.empty(layout.columns, np.float32), width, dtype)
 
             def place(strip: int, make: Callable[[], Narrow]) -> Array:
                 own, first = make(), layout.span(strip).start
-                whole.put(first, Narrow(own.values, own.scale * np.float32(self._scale)))
+                whole.put(first, Narrow(own.values, own.scale * np.float32(self.scale)))
                 return weighted_sum(own.values, own.scale * self.columns.centre(strip))
 
             async def one(strip: int) -> Array:
@@ -157,7 +178,7 @@ class Rows:
         async def score(shard: int) -> Arrays:
             if not waiting:
                 waiting.update(scores.missing())
-            tiles, whole = await both(self._tiles(shard), site.shared.run(name, collect))
+            tiles, whole = await both(self.tiles(shard), site.shared.run(name, collect))
             waiting.discard(shard)
             if not waiting:
                 site.shared.forget(name)
@@ -190,7 +211,7 @@ class Rows:
         """The site's `gram_rows` of some scores."""
 
         async def score_all() -> None:  # so that no block waits for another's strips
-            shards = self._tiles.units
+            shards = self.tiles.units
             await together(self.site.each(shards, block.part) for block in [*old, *new])
 
         async def term(shard: int) -> Deferred:
@@ -198,7 +219,7 @@ class Rows:
             parts = await parts_of(old, shard), await parts_of(new, shard)
             return partial(gram_rows, *parts, precise)
 
-        return total(self.site, name, self._tiles.units, term)
+        return total(self.site, name, self.tiles.units, term)
 
     async def _sizes(self) -> Array:
         """Powers of two just above each item's typical term, and above its length: (2, D).
@@ -219,7 +240,8 @@ class Rows:
         def of_all() -> Array:
             return np.hstack([of_strip(strip) for strip in range(self.layout.strips)])
 
-        return await self.site.shared.run("item sizes", lambda: self.site.compute(of_all))
+        key = "item sizes", self.tiles.name
+        return await self.site.shared.run(key, lambda: self.site.compute(of_all))
 
     def reported_gram(
         self, name: str, old: Sequence[Block], new: Sequence[Block], precise: bool
@@ -264,27 +286,16 @@ class Rows:
         async def rounded(shard: int) -> Deferred:
             return partial(products.widen, unpacked(await operands(shard)))
 
-        def grid(strip: int, sizes: Array) -> Array:
-            steps: Array = (sizes[:, self.layout.span(strip)] * fineness).max(axis=0)
-            return steps
+        def steps(strip: int, sizes: Array) -> Array:
+            own: Array = (sizes[:, self.layout.span(strip)] * fineness).max(axis=0)
+            return own
 
-        async def prepare() -> OfStrip:
-            shards = zip(await self._tiles.local(), await operands.local(), strict=True)
-            return await site.compute(
-                products.prepare_loadings, [(x, unpacked(z)) for x, z in shards]
-            )
-
-        async def on_this_node(strips: list[int]) -> list[Arrays]:
-            of_strip, sizes = (
-                await site.shared.run(("prepared", name), prepare),
-                await self._sizes(),
-            )
-            return await site.compute(
-                lambda: [of_strip(strip, grid(strip, sizes) / self._scale) for strip in strips]
-            )
+        async def steps_of_tiles() -> Callable[[int], Array]:
+            sizes = await self._sizes()
+            return lambda strip: steps(strip, sizes) / self.scale
 
         def drop() -> None:
-            site.shared.forget(("prepared", name))
+            forget()
             operands.drop()
 
         async def part(strip: int) -> Deferred:
@@ -294,13 +305,13 @@ class Rows:
                 whole = np.zeros((self.layout.items(strip), z.width), integer)
                 for own in parts:
                     products.add_loadings(whole, own)
-                steps = grid(strip, sizes).astype(self.float_type)
-                return rescale(whole, steps, factors, columns.centre(strip), sums * factors)
+                units = steps(strip, sizes).astype(self.float_type)
+                return rescale(whole, units, factors, columns.centre(strip), sums * factors)
 
             return add_up
 
         operands = Parts(site, f"operands of {name}", self.shard_holders, round_scores)
         score_sums = total(site, f"sums of {name}", operands.units, score_sum)
         run = max(1, _VALUES_PER_CALL // (self.layout.strip_width * z.width))
-        gather = in_runs(site, name, self.split.holders, self.shard_holders, run, on_this_node)
+        gather, forget = self._transposed.sums(name, operands, unpacked, steps_of_tiles, run)
         return Product(Block(z.width, part), Block(z.width, rounded, drop))

@@ -92,7 +92,7 @@ class Snapshot:
             )
         scale = columns.scale if plain and not layout.textbook else 1.0
         shares = self._shares(own, means)
-        return Rows(site, self._job, self._split, columns, int(size[0]), tiles, scale, shares)
+        return await Rows.of(site, self._job, columns, int(size[0]), tiles, scale, shares)
 
     async def guard(self, rows: Rows) -> Guard:
         """After `load`, if any site is private."""

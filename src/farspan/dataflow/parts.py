@@ -1,7 +1,8 @@
 """Arrays in parts, each computed on demand at the node that holds it, and sums over them."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 import numpy as np
 
@@ -24,23 +25,23 @@ class Parts:
         self.holders = holders
         self.units = [unit for unit, node in enumerate(holders) if node == site.node]
         self._site = site
-        self._name = name
+        self.name = name
         self._make = make
         self._at_once = len(holders) if task_bytes is None else site.fitting(task_bytes)
         self._slots = asyncio.Semaphore(self._at_once)
         site.define(name, self._here)
 
     async def __call__(self, unit: int) -> Arrays:
-        return await self._site.ask(self.holders[unit], self._name, unit)
+        return await self._site.ask(self.holders[unit], self.name, unit)
 
     async def local(self) -> list[Arrays]:
         """All of this node's parts."""
         site = self._site
-        found = [part for unit in self.units if (part := site.cached(self._name, unit)) is not None]
+        found = [part for unit in self.units if (part := site.cached(self.name, unit)) is not None]
         if len(found) == len(self.units):
             return found
         return await site.shared.run(
-            self._name, lambda: together(map(self._here, self.units)), False
+            self.name, lambda: together(map(self._here, self.units)), False
         )
 
     def lower_task_bytes(self, task_bytes: int) -> None:
@@ -51,24 +52,18 @@ class Parts:
 
     def missing(self) -> list[int]:
         """This node's units that are not in its cache."""
-        return [unit for unit in self.units if self._site.cached(self._name, unit) is None]
+        return [unit for unit in self.units if self._site.cached(self.name, unit) is None]
 
     async def put(self, unit: int, arrays: Arrays) -> None:
         """Cache a part that its holder came by in another way."""
-        await self._site.keep(self._name, unit, arrays)
+        await self._site.keep(self.name, unit, arrays)
 
     def drop(self, units: Iterable[int] | None = None) -> None:
         """Free the cache. A part that is needed after all is computed again."""
-        self._site.drop(self._name, range(len(self.holders)) if units is None else units)
+        self._site.drop(self.name, range(len(self.holders)) if units is None else units)
 
     async def _here(self, unit: int) -> Arrays:
-        async def make() -> Arrays:
-            async with self._slots:
-                return await self._site.keep(self._name, unit, await self._make(unit))
-
-        if (found := self._site.cached(self._name, unit)) is not None:
-            return found
-        return await self._site.shared.run((self._name, unit), make, keep=False)
+        return await self._site.kept(self.name, unit, lambda: self._make(unit), self._slots)
 
 
 def on_every_node(site: Site, name: str, make: Make) -> Callable[[int], Awaitable[list[Arrays]]]:
@@ -81,14 +76,16 @@ def in_runs(
     site: Site,
     name: str,
     holders: list[str],
-    nodes: Iterable[str],
+    nodes: Sequence[tuple[str, ...]],
     length: int,
     make: Callable[[list[int]], Awaitable[list[Arrays]]],
 ) -> Callable[[int], Awaitable[list[Arrays]]]:
-    """Like `on_every_node` for some nodes, but a holder asks for a run of its units in one call."""
-    nodes, runs, fetched = sorted(set(nodes)), dict[int, list[int]](), dict[int, list[Arrays]]()
-    for holder in set(holders):
-        own = [unit for unit, node in enumerate(holders) if node == holder]
+    """Like `on_every_node` for each unit's `nodes`, but a holder asks for a run in one call."""
+    runs, fetched = dict[int, list[int]](), dict[int, list[Arrays]]()
+    alike = defaultdict[object, list[int]](list)
+    for unit, parties in enumerate(zip(holders, nodes, strict=True)):
+        alike[parties].append(unit)
+    for own in alike.values():
         for first in range(0, len(own), length):
             runs |= dict.fromkeys(run := own[first : first + length], run)
 
@@ -96,9 +93,10 @@ def in_runs(
         return [array for part in await make(runs[first]) for array in part]
 
     async def fetch(run: list[int]) -> None:
-        turn = run[0] % len(nodes)  # so that no node is always asked first
+        asked = nodes[run[0]]
+        turn = run[0] % len(asked)  # so that no node is always asked first
         replies = await together(
-            site.ask(node, name, run[0]) for node in nodes[turn:] + nodes[:turn]
+            site.ask(node, name, run[0]) for node in asked[turn:] + asked[:turn]
         )
         each = len(replies[0]) // len(run)
         for place, unit in enumerate(run):

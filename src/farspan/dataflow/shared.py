@@ -16,19 +16,23 @@ class Shared:
         self._tasks: dict[Hashable, asyncio.Future[Any]] = {}
         self.closed_by: Exception | None = None
 
-    async def run(self, key: Hashable, work: Callable[[], Awaitable[T]], keep: bool = True) -> T:
-        """With `keep`, later callers get the same result. A failure is never kept."""
+    def start(self, key: Hashable, work: Callable[[], Awaitable[T]], keep: bool = True) -> None:
+        """Begin what `run` will wait for."""
 
         def settle(task: asyncio.Future[Any]) -> None:
             if task.cancelled() or task.exception() or not keep:
                 self.forget(key)
 
+        if not keep:
+            self.forget(key)  # its callback may be yet to run
+        if self.closed_by is None and key not in self._tasks:
+            self._tasks[key] = asyncio.ensure_future(work())
+            self._tasks[key].add_done_callback(settle)
+
+    async def run(self, key: Hashable, work: Callable[[], Awaitable[T]], keep: bool = True) -> T:
+        """With `keep`, later callers get the same result. A failure is never kept."""
         if self.closed_by is None:
-            if not keep:
-                self.forget(key)  # its callback may be yet to run
-            if key not in self._tasks:
-                self._tasks[key] = asyncio.ensure_future(work())
-                self._tasks[key].add_done_callback(settle)
+            self.start(key, work, keep)
             if not (task := self._tasks[key]).done():
                 await asyncio.wait([task])
             if not task.cancelled():

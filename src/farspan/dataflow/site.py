@@ -10,6 +10,7 @@ import asyncio
 from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
+from contextlib import nullcontext
 from typing import Any, NamedTuple, TypeVar, TypeVarTuple
 
 from numpy.typing import DTypeLike
@@ -57,6 +58,7 @@ class Site(ABC):
         self.sites = sites  # sorted; sums across sites follow this order
         self.node = node
         self.nodes = nodes
+        self.members = nodes  # with those that take no part in this attempt
         self.leader = leader
         self.leads = node == leader
         self.tasks = tasks
@@ -121,6 +123,23 @@ class Site(ABC):
     async def ask(self, node: str, name: str, unit: int) -> Arrays:
         """Have any node of the site compute a unit."""
         return await (self.answer(name, unit) if node == self.node else self.call(node, name, unit))
+
+    async def kept(
+        self,
+        name: str,
+        unit: int,
+        make: Callable[[], Awaitable[Arrays]],
+        slots: asyncio.Semaphore | None = None,
+    ) -> Arrays:
+        """A value from this node's cache. If it is not there, it is made once, in a slot."""
+
+        async def keep() -> Arrays:
+            async with slots or nullcontext():
+                return await self.keep(name, unit, await make())
+
+        if (found := self.cached(name, unit)) is not None:
+            return found
+        return await self.shared.run((name, unit), keep, keep=False)
 
     def fitting(self, task_bytes: int) -> int:
         """How many tasks of this size may run at once."""

@@ -27,7 +27,7 @@ from farspan.kernels.jit import (
 )
 from farspan.kernels.narrow import SLAB, Narrow, fixed_type, unit_of
 from farspan.kernels.records import like, row_bytes
-from farspan.kernels.runs import HOP, STEP, Crowded, Order
+from farspan.kernels.runs import HOP, STEP, Crowded
 from farspan.kernels.values import multiple_at, size_bytes, whole_at
 from farspan.kernels.vectors import (
     FLOAT32,
@@ -57,7 +57,7 @@ _thread = threading.local()
 def scores(shard: Crowded, w: Narrow, z: Array) -> None:
     """z = X @ w."""
     ones = np.ones(SLAB, z.dtype)
-    table = np.array([_line(shard, shard.by_row, w)])
+    table = np.array([_line(shard, w)])
     for top in range(0, len(z), SLAB):
         own = z[top : top + SLAB]
         sums = _multiply(table, like(w), top, SLAB, ones[: len(own)], z.dtype)
@@ -69,7 +69,7 @@ class Loadings:
 
     def __init__(self, shards: Sequence[tuple[Crowded, Narrow]]) -> None:
         self._shards = shards  # whose addresses the table holds
-        self._table = np.array([_line(shard, shard.by_column, z) for shard, z in shards])
+        self._table = np.array([_line(shard, z) for shard, z in shards])
         self._width, self._like = int(shards[0][0].shape[2]), like(shards[0][1])
 
     def __call__(self, strip: int, inverse: Array) -> Iterator[list[Array]]:
@@ -96,9 +96,9 @@ _STARTS, _BLOCKS, _LENGTHS, _TARGETS, _GAPS, _VALUES, _VALUE_BYTES = range(7)
 _UNIT, _WEIGHT_LIMIT, _DENSE, _SCALE, _SOURCES, _ROW_BYTES = range(7, 13)
 
 
-def _line(shard: Crowded, order: Order, dense: Narrow) -> tuple[int, ...]:
+def _line(shard: Crowded, dense: Narrow) -> tuple[int, ...]:
     """A line of the table through which one call reads all shards."""
-    starts, lengths, gaps, values = order
+    starts, lengths, gaps, values = shard[2:]
     return (
         *(address(starts), starts.shape[1], address(lengths), lengths.shape[1]),
         *(address(gaps), address(values), size_bytes(values)),

@@ -20,22 +20,24 @@ __all__ = [
     "Narrow",
     "Tiles",
     "add_loadings",
+    "entries",
     "lay_out",
     "loadings",
     "narrow",
     "prepare_loadings",
     "scores",
+    "transposed",
     "widen",
 ]
 
 MAX_ROWS, MAX_STRIP_WIDTH = 1 << thin.ROW_BITS, 1 << thin.ITEM_BITS
 
 Tiles = Sequence[Array]
-"""A shard's entries, arranged for the products. The arrays may become read-only memory maps."""
+"""A shard's entries by row, for `scores`, or by column, for `loadings`. They may be read-only."""
 
 
 def lay_out(indptr: Array, indices: Array, values: Array, columns: int, strip_width: int) -> Tiles:
-    """Arrange a CSR shard, whose indices ascend within each row. Values are float32 or float64.
+    """Arrange a CSR shard by row. Its indices ascend within each row, and its values are floats.
 
     The result may share the arguments' memory. `values` may be one number, broadcast.
     """
@@ -53,6 +55,32 @@ def lay_out(indptr: Array, indices: Array, values: Array, columns: int, strip_wi
     return layout(shape, frozen(indptr, np.int64), frozen(indices, np.int32), shrink(values))
 
 
+def transposed(tiles: Tiles, strips: Sequence[int] | None = None) -> Tiles:
+    """Arrange X by column, or only some ascending strips of it, as a narrower matrix.
+
+    Their loadings have the same bits whichever other strips are taken.
+    """
+    (_, columns, width), shard = tiles[0][:3].tolist(), _shard(tiles)
+    chosen = np.array(range(-(-columns // width)) if strips is None else strips, np.int64)
+    widths = np.minimum(width, columns - chosen * width)
+    if not len(chosen) or chosen[0] < 0 or widths[-1] <= 0 or (np.diff(chosen) <= 0).any():
+        raise ValueError(f"the strips {strips} do not ascend within {columns} columns")
+    if isinstance(shard, runs.Crowded):
+        return runs.transposed(shard, chosen, int(widths.sum()))
+    return thin.transposed(shard, chosen, int(widths.sum()))
+
+
+def entries(tiles: Tiles) -> tuple[Array, Array, Array]:
+    """The CSR arrays that `lay_out` was given. Values that are all the same come broadcast."""
+    shard = _shard(tiles)
+    *csr, values = runs.entries(shard) if isinstance(shard, runs.Crowded) else thin.entries(shard)
+    if not len(values):
+        values = np.broadcast_to(shard.unit[0], len(csr[1]))
+    elif values.dtype.kind != "f":
+        values = values * np.float32(shard.unit[0])
+    return csr[0], csr[1], values
+
+
 def scores(tiles: Tiles, w: Narrow, device: Device = CPU) -> Array:
     """X @ w (rows, m), for all columns at once, typed as `widen(w)` and as exact as that type."""
     rows, columns, _ = tiles[0][:3].tolist()
@@ -66,7 +94,7 @@ def scores(tiles: Tiles, w: Narrow, device: Device = CPU) -> Array:
 def loadings(
     shards: Sequence[tuple[Tiles, Narrow]], strip: int, grid: Array, device: Device = CPU
 ) -> list[Array]:
-    """The sum of X[:, strip].T @ z over the pairs (X, z), with item i's row in units of grid[i].
+    """The sum of X[:, strip].T @ z over the pairs (X by column, z), item i's in units of grid[i].
 
     Each shard's part is rounded to integers by itself, whole or in slabs of 4,096 rows, so the sum
     is the same however the shards are grouped. It wraps: the caller picks a grid on which the total
@@ -105,4 +133,4 @@ def add_loadings(total: Array, part: Sequence[Array]) -> None:
 
 
 def _shard(tiles: Tiles) -> Shard:
-    return runs.Crowded.of(tiles) if len(tiles) == runs.ARRAYS else thin.Thin(*tiles)
+    return (runs.Crowded if len(tiles) == len(runs.Crowded._fields) else thin.Thin)(*tiles)

@@ -1,4 +1,4 @@
-"""The layout of a crowded shard: about a byte an entry, once for each product.
+"""The layout of a crowded shard: about a byte an entry, by row or by column.
 
 Either product adds rows of the dense side (sources) into rows of the result (targets). Sources
 come in slabs of `SLAB`, and each target has a run of gaps for each slab. A gap is the distance
@@ -6,7 +6,6 @@ from the run's last source. In a run of bytes, `HOP` moves on without an entry, 
 run to a multiple of `STEP`. Beside real values, gaps take two bytes and need neither.
 """
 
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -20,25 +19,15 @@ HOP, STEP = 255, 4
 _LEAST_FILL, _LEAST_RUN = 0.002, 4
 
 
-class Order(NamedTuple):
+class Crowded(NamedTuple):
+    """One order. Targets come in blocks of SLAB, or by column in strips if those are narrower."""
+
+    shape: Array  # rows, columns, strip width, a bound on a run's entries, `Values.largest`
+    unit: Array  # (1,) float64, by which all values are multiplied
     starts: Array  # (slabs, blocks of targets) where a block's runs start, one after another
     lengths: Array  # (slabs, targets) uint16
     gaps: Array
     values: Array  # `Values.multiples`, beside the gaps, and 0 beside a hop
-
-
-class Crowded(NamedTuple):
-    shape: Array  # rows, columns, strip width, the longest run, `Values.largest`
-    unit: Array  # (1,) float64, by which all values are multiplied
-    by_row: Order  # in blocks of SLAB rows
-    by_column: Order  # in blocks of SLAB columns, or in strips if those are narrower
-
-    @classmethod
-    def of(cls, arrays: Sequence[Array]) -> "Crowded":
-        return cls(arrays[0], arrays[1], Order(*arrays[2:6]), Order(*arrays[6:]))
-
-
-ARRAYS = 10
 
 
 def suits(rows: int, columns: int, entries: int) -> bool:
@@ -51,35 +40,69 @@ def slabs_of(count: int) -> int:
     return -(-count // SLAB)
 
 
-def lay_out(shape: Array, indptr: Array, indices: Array, shrunk: Values) -> list[Array]:
-    rows, columns, width = shape.tolist()
+def lay_out(shape: Array, indptr: Array, indices: Array, shrunk: Values) -> Crowded:
+    """CSR rows, by row."""
+    rows, columns, _ = shape.tolist()
     unit, largest, values = shrunk
-    gap_type = np.uint16 if values.dtype.kind == "f" else np.uint8
-
-    def room(sources: int, targets: int, block: int) -> Order:
-        lengths = np.empty((slabs_of(sources), targets), np.uint16)
-        size = len(indices) + (sources * targets // HOP + STEP * lengths.size)
-        starts = np.empty((len(lengths), -(-targets // block)), np.int64)
-        own_values = np.empty(size if len(values) else 0, values.dtype)
-        return Order(starts, lengths, np.empty(size, gap_type), own_values)
-
-    block = min(width, SLAB)
-    orders = room(columns, rows, SLAB), room(rows, columns, block)
-    scratch = np.empty((3, SLAB), np.int64), np.empty((2, SLAB), np.int32)
-    csr = indptr, indices, frozen(values)
-    malformed, *ends = _encode(csr, block, tuple(orders[0]), tuple(orders[1]), *scratch)
+    order = _room(columns, rows, SLAB, len(indices), values)
+    malformed, end = _by_row(indptr, indices, frozen(values), columns, indptr[:-1].copy(), *order)
     if malformed >= 0:
         raise ValueError(f"row {malformed} does not hold ascending indices below {columns}")
-    for order, end in zip(orders, ends, strict=True):
-        order.gaps.resize(end, refcheck=False)
-        order.values.resize(min(end, len(order.values)), refcheck=False)
-    longest = max(order.lengths.max() for order in orders)
-    return [np.r_[shape, longest, largest], np.array([unit], np.float64), *orders[0], *orders[1]]
+    shape = np.r_[shape, order[1].max(), largest]
+    return Crowded(shape, np.array([unit], np.float64), *_cut(order, end))
+
+
+def transposed(shard: Crowded, strips: Array, columns: int) -> Crowded:
+    """Some ascending strips, which have that many columns, side by side and by column."""
+    rows, all_columns, width, _, largest = shard.shape.tolist()
+    block = min(width, SLAB)
+    chosen = np.zeros(-(-all_columns // width), np.bool_)
+    chosen[strips] = True
+    blocks = np.zeros((len(shard.starts), SLAB // block), np.bool_)
+    count = -(-all_columns // block)
+    blocks.ravel()[:count] = chosen.repeat(width // block)[:count]
+    sizes = np.diff(shard.starts.T.ravel(), append=len(shard.gaps)).reshape(-1, len(blocks)).T
+    order = _room(rows, columns, block, int(sizes[blocks.any(axis=1)].sum()), shard.values)
+    scratch = np.empty((3, SLAB + 1), np.int32)
+    end = _by_column(*map(frozen, shard[2:]), blocks, *scratch, *order)
+    shape = np.array([rows, columns, width, min(rows, SLAB), largest], np.int64)
+    return Crowded(shape, shard.unit, *_cut(order, end))
+
+
+def entries(shard: Crowded) -> tuple[Array, Array, Array]:
+    """The CSR arrays that were laid out by row, with the values as multiples."""
+    order, indptr = tuple(map(frozen, shard[2:])), np.zeros(shard.shape[0] + 1, np.int64)
+    _count_entries(*order[:3], indptr[1:])
+    np.cumsum(indptr, out=indptr)
+    indices = np.empty(indptr[-1], np.int32)
+    values = np.empty(len(indices) if len(shard.values) else 0, shard.values.dtype)
+    _list_entries(*order, indptr[:-1].copy(), indices, values)
+    return indptr, indices, values
+
+
+def _room(sources: int, targets: int, block: int, entries: int, like: Array) -> list[Array]:
+    """An order that is large enough, and has a spare place at its end. Most is never touched."""
+    lengths = np.empty((slabs_of(sources), targets), np.uint16)
+    size = entries + sources * targets // HOP + STEP * lengths.size + 1
+    starts = np.empty((len(lengths), -(-targets // block)), np.int64)
+    gaps = np.empty(size, np.uint16 if like.dtype.kind == "f" else np.uint8)
+    return [starts, lengths, gaps, np.empty(size if len(like) else 0, like.dtype)]
+
+
+def _cut(order: list[Array], end: int) -> list[Array]:
+    for array in order[2:]:
+        array.resize(min(end, len(array)), refcheck=False)
+    return order
 
 
 @inlined
 def _hops(gaps: Array, gap: int) -> int:
     return gap * 4113 >> 20 if item_bytes(gaps) == 1 else 0  # gap // HOP, up to SLAB
+
+
+@inlined
+def _is_entry(gaps: Array, gap: int) -> bool:
+    return item_bytes(gaps) != 1 or gap != HOP
 
 
 @inlined
@@ -94,82 +117,156 @@ def _clear(gaps: Array, values: Array, start: int, stop: int) -> None:
 
 
 @kernel
-def _encode(
-    csr: tuple[Array, Array, Array],
-    block: int,
-    by_row: tuple[Array, ...],
-    by_column: tuple[Array, ...],
-    of_rows: Array,
-    of_columns: Array,
-) -> tuple[int, int, int]:
-    """Measure and then write each tile of SLAB rows and columns, in both orders.
-
-    Returns the first malformed row or -1, and each order's length.
-    """
-    indptr, indices, values = csr
-    row_starts, row_lengths, row_gaps, row_values = by_row
-    column_starts, column_lengths, column_gaps, column_values = by_column
-    cursors, stops, last, places = of_rows[0], of_rows[1], of_columns[0], of_columns[1]
-    columns, weighted, row_end, column_end = column_lengths.shape[1], len(values) > 0, 0, 0
-    for high in range(len(column_lengths)):
-        top = high * SLAB
-        rows = min(SLAB, len(indptr) - 1 - top)
-        for row in range(rows):
-            cursors[row] = indptr[top + row]
-        for wide in range(len(row_lengths)):
+def _by_row(
+    indptr: Array,
+    indices: Array,
+    values: Array,
+    columns: int,
+    cursors: Array,
+    starts: Array,
+    lengths: Array,
+    gaps: Array,
+    own_values: Array,
+) -> tuple[int, int]:
+    """Returns the first malformed row or -1, and the order's length."""
+    rows, weighted, end, cleared = len(cursors), len(values) > 0, 0, 0
+    for top in range(0, rows, SLAB):
+        bottom = min(top + SLAB, rows)
+        for wide in range(len(lengths)):
             left = wide * SLAB
             right = min(left + SLAB, columns)
-            row_starts[wide, high] = row_start = row_end
-            last[:] = places[:] = 0
-            for row in range(rows):
-                later = cursors[min(row + 8, rows - 1)]
+            starts[wide, top // SLAB] = end
+            for row in range(top, bottom):
+                if cleared < end + 2 * SLAB:
+                    _clear(gaps, own_values, cleared, cleared + 4 * SLAB)
+                    cleared += 4 * SLAB
+                later = cursors[min(row + 8, bottom - 1)]
                 for line in range(4):
                     prefetch_to_l2(indices, later + 16 * line)
-                entry, stop, previous, length = cursors[row], indptr[top + row + 1], -1, 0
-                while entry < stop and element(indices, entry) < right:
-                    column = element(indices, entry) - left
-                    if column <= previous:
-                        return top + row, 0, 0
-                    length += _hops(row_gaps, column - max(previous, 0)) + 1
-                    own = np.uint64(column)
-                    places[own] += _hops(row_gaps, row - last[own]) + 1
-                    last[own], previous = row, column
-                    entry += 1
-                if right == columns and entry < stop:
-                    return top + row, 0, 0
-                stops[row] = entry
-                row_lengths[wide, top + row] = length = _padded(row_gaps, length)
-                row_end += length
-
-            column_start = column_end
-            for column in range(right - left):
-                if column & block - 1 == 0:
-                    column_starts[high, (left + column) // block] = column_end
-                column_lengths[high, left + column] = length = _padded(row_gaps, places[column])
-                places[column], last[column] = column_end - column_start, 0
-                column_end += length
-            _clear(row_gaps, row_values, row_start, row_end)
-            _clear(column_gaps, column_values, column_start, column_end)
-
-            for row in range(rows):
-                if weighted:
-                    for line in range(4):
-                        prefetch_to_l2(values, cursors[min(row + 8, rows - 1)] + 16 * line)
-                place, previous = row_start, 0
-                for entry in range(cursors[row], stops[row]):
-                    column = element(indices, entry) - left
-                    own, hops = np.uint64(column), _hops(row_gaps, column - previous)
-                    place += hops
-                    row_gaps[np.uint64(place)] = column - previous - HOP * hops
-                    gap = row - last[own]
-                    hops = _hops(row_gaps, gap)
-                    other = places[own] + hops
-                    column_gaps[np.uint64(column_start + other)] = gap - HOP * hops
                     if weighted:
-                        row_values[np.uint64(place)] = value = element(values, entry)
-                        column_values[np.uint64(column_start + other)] = value
-                    places[own], last[own], previous = other + 1, row, column
-                    place += 1
-                cursors[row] = stops[row]
-                row_start += row_lengths[wide, top + row]
-    return -1, row_end, column_end
+                        prefetch_to_l2(values, later + 16 * line)
+                entry, stop, place, previous, least = cursors[row], indptr[row + 1], end, left, left
+                while entry < stop and element(indices, entry) < right:
+                    column = element(indices, entry)
+                    if column < least:
+                        return row, 0
+                    hops = _hops(gaps, column - previous)
+                    place += hops
+                    gaps[np.uint64(place)] = column - previous - HOP * hops
+                    if weighted:
+                        own_values[np.uint64(place)] = element(values, entry)
+                    entry, place, previous, least = entry + 1, place + 1, column, column + 1
+                if right == columns and entry < stop:
+                    return row, 0
+                cursors[row] = entry
+                lengths[wide, row] = length = _padded(gaps, place - end)
+                end += length
+    return -1, end
+
+
+@kernel
+def _by_column(
+    starts: Array,
+    lengths: Array,
+    gaps: Array,
+    values: Array,
+    blocks: Array,
+    slots: Array,
+    last: Array,
+    places: Array,
+    own_starts: Array,
+    own_lengths: Array,
+    own_gaps: Array,
+    own_values: Array,
+) -> int:
+    """Measure and then write each tile of SLAB rows and columns. Returns the order's length.
+
+    Hops, and entries outside the chosen `blocks`, go to a spare slot, which saves a branch.
+    """
+    block, weighted, end = SLAB // blocks.shape[1], len(values) > 0, 0
+    for high in range(len(own_lengths)):
+        top, target = high * SLAB, 0
+        rows = min(SLAB, lengths.shape[1] - top)
+        for wide in range(len(lengths)):
+            count = 0
+            for part in range(blocks.shape[1]):
+                for column in range(block):
+                    slots[part * block + column] = count + column if blocks[wide, part] else SLAB
+                count += block * blocks[wide, part]
+            count, slots[SLAB] = min(count, own_lengths.shape[1] - target), SLAB
+            if not count:
+                continue
+
+            last[:] = places[:] = 0
+            entry = starts[wide, high]
+            for row in range(rows):
+                stop, column = entry + lengths[wide, top + row], 0
+                while entry < stop:
+                    gap = element(gaps, entry)
+                    column += gap
+                    own = np.uint64(element(slots, column if _is_entry(gaps, gap) else SLAB))
+                    places[own] += _hops(gaps, row - last[own]) + 1
+                    last[own], entry = row, entry + 1
+
+            start = end
+            for slot in range(count):
+                if slot & block - 1 == 0:
+                    own_starts[high, (target + slot) // block] = end
+                own_lengths[high, target + slot] = length = _padded(gaps, places[slot])
+                places[slot], last[slot] = end - start, 0
+                end += length
+            _clear(own_gaps, own_values, start, end)
+            target += count
+
+            entry = starts[wide, high]
+            for row in range(rows):
+                stop, column = entry + lengths[wide, top + row], 0
+                while entry < stop:
+                    gap = element(gaps, entry)
+                    column += gap
+                    own = np.uint64(element(slots, column if _is_entry(gaps, gap) else SLAB))
+                    down = row - last[own]
+                    hops = _hops(gaps, down)
+                    place = places[own] + hops
+                    to = np.uint64(start + place if own < SLAB else end)
+                    own_gaps[to] = down - HOP * hops
+                    if weighted:
+                        own_values[to] = element(values, entry)
+                    places[own], last[own], entry = place + 1, row, entry + 1
+    return end
+
+
+@kernel
+def _count_entries(starts: Array, lengths: Array, gaps: Array, counts: Array) -> None:
+    for wide in range(len(lengths)):
+        entry = 0
+        for row in range(len(counts)):
+            entry = starts[wide, row // SLAB] if row % SLAB == 0 else entry
+            for at in range(entry, entry + lengths[wide, row]):
+                counts[row] += _is_entry(gaps, element(gaps, at))
+            entry += lengths[wide, row]
+
+
+@kernel
+def _list_entries(
+    starts: Array,
+    lengths: Array,
+    gaps: Array,
+    values: Array,
+    places: Array,
+    indices: Array,
+    own_values: Array,
+) -> None:
+    for wide in range(len(lengths)):
+        entry = 0
+        for row in range(len(places)):
+            entry = starts[wide, row // SLAB] if row % SLAB == 0 else entry
+            place, column = np.uint64(places[row]), wide * SLAB
+            for at in range(entry, entry + lengths[wide, row]):
+                column += element(gaps, at)
+                if _is_entry(gaps, element(gaps, at)):
+                    indices[place] = column
+                    if len(values):
+                        own_values[place] = element(values, at)
+                    place += np.uint64(1)
+            places[row], entry = place, entry + lengths[wide, row]

@@ -55,36 +55,49 @@ _FEW_COLUMNS = 32  # take less time to add to their row than an entry takes to m
 
 
 class Thin(NamedTuple):
+    """One order. By row, the keys are the columns."""
+
     shape: Array  # rows, columns, strip width
     unit: Array  # (1,) float64, by which all values are multiplied
-    indptr: Array
-    indices: Array
-    values: Array  # `Values.multiples`
-    starts: Array  # (strips + 1,) of each strip's keys
+    starts: Array  # of each row's keys, or each strip's, and their end
     keys: Array
-    key_values: Array
+    values: Array  # `Values.multiples`
 
 
 def lay_out(shape: Array, indptr: Array, indices: Array, shrunk: Values) -> Thin:
+    """CSR rows, by row."""
+    if (malformed := _first_malformed(indptr, indices, shape[1])) >= 0:
+        raise ValueError(f"row {malformed} does not hold ascending indices below {shape[1]}")
     unit, values = np.array([shrunk.unit], np.float64), frozen(shrunk.multiples)
-    _, columns, width = shape.tolist()
-    bits = width.bit_length() - 1
-    starts = np.zeros(-(-columns // width) + 1, np.int64)
-    malformed = _count_strips(indptr, indices, columns, bits, starts[1:])
-    if malformed >= 0:
-        raise ValueError(f"row {malformed} does not hold ascending indices below {columns}")
-    most = int(starts.max())
-    np.cumsum(starts, out=starts)
-    keys, key_values = np.empty(len(indices), np.uint32), np.empty_like(values)
-    _sort_by_strip(indptr, indices, values, bits, starts.copy(), keys, key_values)
+    return Thin(shape, unit, indptr, indices, values)
+
+
+def transposed(shard: Thin, strips: Array, columns: int) -> Thin:
+    """Some ascending strips, which have that many columns, side by side and by column."""
+    (rows, all_columns, width), csr = shard.shape.tolist(), tuple(map(frozen, shard[2:]))
+    bits, counts = width.bit_length() - 1, np.zeros(-(-all_columns // width), np.int64)
+    _count_strips(csr[1], bits, counts)
+    starts = np.r_[0, np.cumsum(counts[strips])]
+    places, steps = np.full(len(counts), starts[-1]), np.zeros(len(counts), np.uint8)
+    places[strips], steps[strips] = starts[:-1], 1  # the others all go to one spare place
+    keys = np.empty(starts[-1] + 1, np.uint32)
+    values = np.empty(len(keys) if len(shard.values) else 0, shard.values.dtype)
+    _sort_by_strip(*csr, bits, places, steps, keys, values)
+    most = int(counts[strips].max(initial=0))
     scratch = np.empty(width, np.uint32), np.empty(most, np.uint32), np.empty(most, values.dtype)
-    _sort_by_item(starts, keys, key_values, *scratch)
-    return Thin(shape, unit, indptr, indices, values, starts, keys, key_values)
+    _sort_by_item(starts, keys, values, *scratch)
+    shape = np.array([rows, columns, width], np.int64)
+    return Thin(shape, shard.unit, starts, keys[:-1], values[:-1])
+
+
+def entries(shard: Thin) -> tuple[Array, Array, Array]:
+    """The CSR arrays that were laid out by row, with the values as multiples."""
+    return shard[2:]
 
 
 def scores(shard: Thin, w: Narrow, z: Array) -> None:
     """z = X @ w."""
-    csr, (half, spans) = (frozen(shard.indptr), frozen(shard.indices)), spans_of(z.shape[1])
+    csr, (half, spans) = (frozen(shard.starts), frozen(shard.keys)), spans_of(z.shape[1])
     values = address(shard.values), size_bytes(shard.values), float(shard.unit[0])
     dense, stride, offset = address(w.values), row_bytes(w), scale_offset(w)
     scales = (dense + offset, stride) if offset >= 0 else (address(w.scale), 4)
@@ -146,37 +159,49 @@ def spans_of(m: int) -> tuple[int, Array]:
 
 def _line(shard: Thin, z: Narrow) -> tuple[int, ...]:
     """A line of the table through which one call reads all shards. It fills in the first two."""
-    arrays = shard.starts, shard.keys, shard.key_values, shard.unit, *z
-    return 0, 0, *map(address, arrays), size_bytes(shard.key_values), row_bytes(z)
+    arrays = shard.starts, shard.keys, shard.values, shard.unit, *z
+    return 0, 0, *map(address, arrays), size_bytes(shard.values), row_bytes(z)
 
 
 _START, _STOP, _STARTS, _KEYS, _VALUES, _UNIT, _DENSE, _SCALE, _VALUE_BYTES, _ROW_BYTES = range(10)
 
 
 @kernel
-def _count_strips(indptr: Array, indices: Array, columns: int, bits: int, counts: Array) -> int:
-    """Returns the first malformed row, or -1."""
+def _first_malformed(indptr: Array, indices: Array, columns: int) -> int:
+    """A row, or -1."""
     for row in range(len(indptr) - 1):
-        previous = 0
-        for entry in range(np.uint64(indptr[row]), np.uint64(indptr[row + 1])):
-            column = indices[entry]
-            if not previous <= column < columns:
-                return row
-            counts[np.uint32(column >> bits)] += 1
-            previous = column + 1
+        own, falls = indices[indptr[row] : indptr[row + 1]], False
+        later = own[1:]
+        for entry in range(len(later)):
+            falls |= later[entry] <= own[entry]
+        if len(own) and (falls or own[0] < 0 or own[len(later)] >= columns):
+            return row
     return -1
 
 
 @kernel
+def _count_strips(indices: Array, bits: int, counts: Array) -> None:
+    for column in indices:
+        counts[np.uint32(column >> bits)] += 1
+
+
+@kernel
 def _sort_by_strip(
-    indptr: Array, indices: Array, values: Array, bits: int, places: Array, keys: Array, out: Array
+    indptr: Array,
+    indices: Array,
+    values: Array,
+    bits: int,
+    places: Array,
+    steps: Array,
+    keys: Array,
+    out: Array,
 ) -> None:
     for row in range(len(indptr) - 1):
         for entry in range(np.uint64(indptr[row]), np.uint64(indptr[row + 1])):
             column = indices[entry]
             strip = np.uint32(column >> bits)
             place = places[strip]
-            places[strip] = place + 1
+            places[strip] = place + steps[strip]
             append(keys, place, (column & (1 << bits) - 1) << ROW_BITS | row)
             if len(values):
                 append(out, place, values[entry])

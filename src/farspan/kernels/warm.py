@@ -19,10 +19,11 @@ def compile_products(dtype: str) -> None:
         for other in 1, 2, 0.3:
             values = np.resize(np.array([1, other], np.float32), count)
             tiles = products.lay_out(indptr, indices[:count], values, _SIDE, _SIDE)
+            rows.Renumbering(indices[:1], _SIDE).rows(*products.entries(tiles))
             for m in _WIDTHS:
                 w = products.narrow(np.ones((_SIDE, m), np.float32), dtype)
                 z = products.narrow(products.scores(tiles, w), dtype)
-                part = products.loadings([(tiles, z)], 0, np.ones(_SIDE))
+                part = products.loadings([(products.transposed(tiles), z)], 0, np.ones(_SIDE))
                 products.add_loadings(products.widen(w).astype(np.int32), part)
     dense.weighted_sum(w.values, w.scale)
 
