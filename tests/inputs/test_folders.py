@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from datetime import date
 
 import pyarrow as pa
 import pyarrow.dataset as ds
@@ -13,6 +14,7 @@ from deltalake import DeltaTable, write_deltalake
 from farspan.errors import BadInput
 from farspan.inputs.columns import agree_on_columns
 from farspan.inputs.options import ReadOptions
+from farspan.inputs.partitions import check_day
 from farspan.inputs.sources import open_sources
 from tests.inputs.support import read
 
@@ -39,10 +41,76 @@ def test_partition_folders_are_columns(tmp_path, kind, columns):
     assert read(tmp_path, value_column="stars") == ROWS
 
 
-def test_a_null_partition_is_a_gap(tmp_path):
-    put(tmp_path / "item=__HIVE_DEFAULT_PARTITION__/0.parquet", LINES.drop_columns("item"))
+@pytest.mark.parametrize(
+    "value", ["__HIVE_DEFAULT_PARTITION__", "NULL", "null", "None", "nan", "", "%5CN", "%3CNA%3E"]
+)
+def test_a_null_partition_is_a_gap(tmp_path, value):
+    put(tmp_path / f"item={value}/0.parquet", LINES.drop_columns("item"))
     with pytest.raises(BadInput, match="the item is missing"):
         read(tmp_path)
+
+
+@pytest.mark.parametrize("value", ["7.0", "4.0000000001e%2B10", "4.0000000001E10", "1e+05"])
+def test_a_float_in_a_folder_s_name_is_no_id(tmp_path, value):
+    put(tmp_path / f"user={value}/0.csv", "item,rating\na,1\n")
+    with pytest.raises(BadInput, match="as a float prints it"):
+        read(tmp_path)
+    assert len(read(tmp_path, verbatim_ids=True)) == 1
+
+
+@pytest.mark.parametrize("item", ["spare.part", "a.tmp", "a.lance", "1e5", "1.5"])
+def test_a_partition_s_value_is_no_marker(tmp_path, item):
+    put(tmp_path / f"item={item}/0.csv", "user,rating\nu,2\n")
+    assert read(tmp_path) == read(tmp_path / f"item={item}/0.csv") == {"u": {item: 2}}
+
+
+def test_a_column_outranks_a_folder_s_name(tmp_path):
+    put(tmp_path / "user=etl/product=music/score=3/0.csv", "listener,song_id,plays\nu,a,2\n")
+    assert read(tmp_path) == {"u": {"a": 2}}
+    assert read(tmp_path, item_column="product") == {"u": {"music": 2}}
+
+
+@pytest.mark.parametrize(
+    ("path", "named", "text", "option"),
+    [
+        ("product=music/0.csv", "", "user,tune,plays\nu,a,2\n", "--item-column"),
+        ("product=music/0.csv", "", "u,a,2\n", "--item-column"),
+        ("rating=5/0.csv", "", "user,item,grade\nu,a,2\n", "--value-column"),
+        ("n=1000/0.csv", "", "user,item\nu,a\n", "--value-column"),
+        ("rating=5/0.csv", "rating=5", "user,item\nu,a\n", "--value-column"),
+        ("rating=5/00/0.csv", "rating=5/00/0.csv", "user,item\nu,a\n", "--value-column"),
+    ],
+)
+def test_a_folder_s_name_guesses_no_role(tmp_path, path, named, text, option):
+    put(tmp_path / path, text)
+    with pytest.raises(BadInput, match=f"the folder's .* {option}"):
+        read(tmp_path / named)
+    if "rating" in path:
+        assert read(tmp_path / named, value_column="rating") == {"u": {"a": 5}}
+
+
+@pytest.mark.parametrize(
+    ("same", "other"),
+    [
+        ("day=2027-01-05", "day=2026-11-26"),
+        ("dt=20270105/hour=03", "dt=20270104/hour=03"),
+        ("event_date=2027-01-05 00%3A00%3A00/00", "event_date=2027-01-06 00%3A00%3A00/00"),
+        ("year=2027/month=1/day=05", "year=2027/month=2/day=05"),
+        ("month=2027-01/birth_year=1990", "month=202612"),
+    ],
+)
+def test_partitions_must_agree_with_the_day(tmp_path, same, other):
+    def check(path):
+        for source in open_sources(path, ReadOptions()):
+            for values in source.partitions:
+                check_day(source.name, values, date(2027, 1, 5))
+
+    put(tmp_path / same / "0.parquet")
+    check(tmp_path)
+    put(tmp_path / other / "0.parquet")
+    for path in tmp_path, tmp_path / other, tmp_path / other / "0.parquet":
+        with pytest.raises(BadInput, match="the load's day is 2027-01-05"):
+            check(path)
 
 
 def test_a_partition_that_may_have_a_role_needs_an_option(tmp_path):
@@ -111,9 +179,56 @@ def test_what_is_not_a_plain_folder_is_named(tmp_path, marker, message):
     put(tmp_path / marker, json.dumps({"added": [], "removed": ["0.parquet"]}))
     with pytest.raises(BadInput, match=message):
         read(tmp_path)
-    if message in ("Iceberg", "Hudi"):
+
+
+@pytest.mark.parametrize(
+    ("marker", "message"),
+    [
+        ("_delta_log/00000000000000000000.json", "Delta"),
+        ("metadata/00001-a.metadata.json", "Iceberg"),
+        (".hoodie/hoodie.properties", "Hudi"),
+        ("snapshot/snapshot-1", "Paimon"),
+        ("_spark_metadata/0", "Spark stream"),
+    ],
+)
+def test_no_path_leads_round_a_table_s_log(tmp_path, marker, message):
+    put(file := tmp_path / "table/data/2027/01/x7/0.parquet")
+    put(tmp_path / "table" / marker, "{}")
+    (links := tmp_path / "links").mkdir()
+    (links / "0.parquet").symlink_to(file)
+    for path in file, file.parent, links, links / "0.parquet", links / "../table/data":
         with pytest.raises(BadInput, match=message):
-            read(tmp_path / "data/0.parquet")
+            read(path)
+
+
+@pytest.mark.parametrize("key", ["iceberg.schema", "hoodie_min_record_key"])
+def test_a_table_s_file_is_known_away_from_its_log(tmp_path, key):
+    with pq.ParquetWriter(tmp_path / "0.parquet", LINES.schema, store_schema=False) as writer:
+        writer.write_table(LINES)
+        writer.add_key_value_metadata({key: "{}"})
+    with pytest.raises(BadInput, match=r"is part of an? (Iceberg|Hudi) table"):
+        read(tmp_path)
+
+
+def test_a_delta_log_beside_another_may_be_the_older(tmp_path):
+    write_deltalake(tmp_path, LINES)
+    put(tmp_path / ".hoodie/hoodie.properties", "")
+    with pytest.raises(BadInput, match="Hudi"):
+        read(tmp_path)
+
+
+def test_a_delta_partition_is_read_through_the_log(tmp_path):
+    days = pa.array([date(2027, 1, day) for day in (4, 5, 5, 5)])
+    lines = LINES.append_column("day", days).append_column("shop", [["it's"] * 3 + ["b"]])
+    for _ in range(2):
+        write_deltalake(tmp_path, lines, mode="overwrite", partition_by=["day", "shop"])
+    assert read(tmp_path / "day=2027-01-04") == {"007": {"a": 5}}
+    assert read(tmp_path / "day=2027-01-05/shop=it%27s") == {"007": {"b/c d": 3}, "7": {"a": 4}}
+    assert {"day": "2027-01-04", "shop": "it's"} in open_sources(tmp_path, ReadOptions())[
+        0
+    ].partitions
+    with pytest.raises(BadInput, match="not a partition"):
+        read(tmp_path / "day=2027-01-06")
 
 
 @pytest.mark.parametrize("partition_by", [None, ["stars"]])

@@ -26,6 +26,9 @@ def ingest_files(
         str | None,
         Option(metavar="YYYY-MM-DD", help="The day that it is of, if the dataset has a window."),
     ] = None,
+    any_day: Annotated[
+        bool, Option("--any-day", help="Accept folders such as day=DATE that name another day.")
+    ] = False,
     full: Annotated[
         bool, Option("--full", help="Then drop the rows that it lacks (from that day, if given).")
     ] = False,
@@ -63,6 +66,7 @@ def ingest_files(
             files,
             op=op,
             day=day,
+            any_day=any_day,
             full=full,
             load_id=load_id,
             correct=correct,

@@ -17,6 +17,7 @@ from farspan.client.rows import RowsClient
 from farspan.errors import BadInput
 from farspan.inputs.columns import Columns
 from farspan.inputs.options import ReadOptions, UnknownItems
+from farspan.inputs.partitions import check_day
 from farspan.inputs.sources import open_sources, readings
 from farspan.inputs.staging import Staged
 from farspan.rows.api import LOAD_NAME, Load, LoadRequest, Receipt
@@ -56,6 +57,7 @@ def ingest(
     *,
     op: Op = "replace",
     day: date | str | None = None,
+    any_day: bool = False,
     full: bool = False,
     load_id: str | None = None,
     correct: bool = False,
@@ -71,8 +73,9 @@ def ingest(
     `load_id` if there is one, sends only the batches that the site lacks. Other content under that
     id is an error, unless `correct` puts it in the place of the first.
 
-    A dataset with a window needs the `day` that the load is of. After a `full` load, the rows that
-    it lacks are gone: from that day, if it has one.
+    A dataset with a window needs the `day` that the load is of. Folders such as `day=2027-01-05`
+    must agree with it, unless `any_day`. After a `full` load, the rows that it lacks are gone: from
+    that day, if it has one.
 
     Items that the dataset lacks stop the load, unless `unknown_items` says to add them to the
     dataset, which shows their names to every site, or to skip them. Their entries then wait at this
@@ -90,6 +93,10 @@ def ingest(
     declared = client.dataset(dataset)
     declared.check_day(day, op)
     sources = open_sources(data, options)
+    if day and not any_day:
+        for source in sources:
+            for values in source.partitions:
+                check_day(source.name, values, day)
     for reading in (chosen := readings(sources)):
         on_reading(reading)
     by_name = declared.catalogue_digest and any(source.kind == "table" for source in sources)

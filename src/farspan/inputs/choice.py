@@ -9,6 +9,7 @@ import pyarrow as pa
 from farspan.errors import BadInput
 from farspan.inputs.entries import Source
 from farspan.inputs.options import ReadOptions
+from farspan.inputs.partitions import Partition, check_id
 from farspan.inputs.roles import ROLES, Layout, choose_columns, is_period
 
 
@@ -44,7 +45,7 @@ def choose(
     name: str,
     names: Sequence[str],
     options: ReadOptions,
-    partitions: Mapping[str, str | None],
+    partitions: Mapping[str, Partition],
     has_header: bool = True,
     *,
     index: Sequence[int] = (),
@@ -52,12 +53,13 @@ def choose(
 ) -> Choice:
     """`index` and `idle` are as in `Layout`. A column in the file hides a partition's."""
     added = {key: value for key, value in partitions.items() if key not in names}
-    constants = dict(enumerate(added.values(), len(names)))
+    constants = {at: each.value for at, each in enumerate(added.values(), len(names))}
     every = [*names, *added]
     layout = Layout(
         numbered=0 if has_header else len(names),
         index=index,
         partitions=constants,
+        outside=[at for at in constants if added[every[at]].outside],
         not_values=[at for at, v in constants.items() if not re.fullmatch(r"-?[\d.]*", v or "")],
         idle=[*idle, *(at for at in constants if is_period(every[at]))],
     )
@@ -65,6 +67,9 @@ def choose(
     choice = Choice(tuple(every[at] for at in positions), positions, constants)
     if not choice.stored:
         raise BadInput(f"{name}: the user or the item must be a column in the file")
+    for role, at in zip(ROLES[:2], positions, strict=False):
+        if at in constants and not options.verbatim_ids:
+            check_id(name, role, every[at], constants[at])
     return choice
 
 

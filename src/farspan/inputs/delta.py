@@ -1,20 +1,22 @@
 """Delta tables, as their log says they are now."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
+from dataclasses import replace
 
 import pyarrow as pa
 
 from farspan.errors import BadInput
 from farspan.inputs.entries import Source
 from farspan.inputs.files import File
+from farspan.inputs.folders import check_plain
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.roles import is_period
 from farspan.inputs.tables import open_batches
 
 
-def open_delta(folder: File, options: ReadOptions) -> Source:
-    """The latest version. It stays the same one however often the source is read."""
+def open_delta(folder: File, options: ReadOptions, chosen: Mapping[str, str | None]) -> Source:
+    """The chosen partitions of the latest version, which stays the same for the source."""
     from deltalake import DeltaTable
     from deltalake.exceptions import DeltaError
 
@@ -29,12 +31,13 @@ def open_delta(folder: File, options: ReadOptions) -> Source:
         try:
             yield
         except DeltaError as error:
-            raise BadInput(f"{folder} cannot be read as a Delta table: {error}") from None
+            raise ValueError(str(error)) from None
 
     def batches(columns: list[str]) -> Iterator[tuple[pa.RecordBatch, float]]:
-        # One partition gives one order, which a rerun needs to recognise its batches.
+        # One partition gives one order, on which `Staged.digest` depends.
+        settings = {"datafusion.execution.target_partitions": 1}
         with naming_faults():
-            scan = table.scan(columns, session_config={"datafusion.execution.target_partitions": 1})
+            scan = table.scan(columns, " AND ".join(map(_equals, chosen.items())) or None, settings)
             rows, seen = max(1, table.count()), 0
         for batch in pa.RecordBatchReader.from_stream(scan):
             seen += len(batch)
@@ -42,7 +45,22 @@ def open_delta(folder: File, options: ReadOptions) -> Source:
 
     with naming_faults():
         table = DeltaTable(folder.url)
-    periods = list(filter(is_period, table.metadata().partition_columns))
-    name = f"{folder} (version {table.version()})"
-    schema = pa.schema(table.schema().to_arrow())
-    return open_batches(name, schema, batches, options, folder.partitions, periods)
+    metadata = table.metadata()
+    # Another format's log beside it may be the newer one, unless the table itself writes that.
+    mirrors = metadata.configuration.get("delta.universalFormat.enabledFormats", "")
+    check_plain(folder, folder.list(), but=mirrors)
+    held = table.partitions() if metadata.partition_columns else []
+    held = [values for values in held if chosen.items() <= values.items()]
+    name = "/".join([str(folder), *(f"{column}={value}" for column, value in chosen.items())])
+    if chosen and (not held or None in chosen.values()):
+        raise BadInput(f"{name} is not a partition of the Delta table {folder} as it is now")
+    periods = list(filter(is_period, metadata.partition_columns))
+    name, schema = f"{name} (version {table.version()})", pa.schema(table.schema().to_arrow())
+    source = open_batches(name, schema, batches, options, folder.partitions, periods)
+    return replace(source, partitions=held)
+
+
+def _equals(pair: tuple[str, str | None]) -> str:
+    """In SQL, with both as quoted text."""
+    column, value = pair[0].replace('"', '""'), str(pair[1]).replace("'", "''")
+    return f"\"{column}\" = '{value}'"

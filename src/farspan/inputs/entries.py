@@ -1,6 +1,6 @@
 """The form that every reader produces: a stream of entries that remember where they stood."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, TypeAlias
 
@@ -42,6 +42,7 @@ class Source:
     columns: int | None = None  # the width, if the source states one
     reading: str = ""  # how it is read, in words for the user
     roles: tuple[str, ...] = ()  # a table's columns for the user, the item and perhaps the value
+    partitions: Sequence[Mapping[str, str | None]] = ()  # the values of each that it spans
 
 
 def matrix_source(name: str, columns: int, read: Callable[[], Iterator[Entries]]) -> Source:

@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.fs
 
 from farspan.errors import BadInput
+from farspan.inputs.partitions import Partition
 
 COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
 URL = re.compile(r"(?P<scheme>[a-z][a-z0-9+]*://)(?P<keys>[^/@:]*:[^@]*@)?(?P<rest>[^?]*)(\?.*)?")
@@ -22,7 +23,7 @@ class File:
     path: PurePosixPath  # within `system`
     name: str  # as the user wrote it, but without a URL's keys and settings
     url_has_settings: bool = False
-    partitions: Mapping[str, str | None] = field(default_factory=dict)  # from folders' names
+    partitions: Mapping[str, Partition] = field(default_factory=dict)  # from folders' names
     finished: bool = False  # its writer left a marker that says so
 
     def __str__(self) -> str:
@@ -44,7 +45,18 @@ class File:
         return Path(self.path).as_uri() if self.is_local else _escape(self.name)
 
     def type(self) -> pyarrow.fs.FileType:
-        return self.system.get_file_info(str(self.path)).type
+        """In a store, an empty object may mark a folder of the same name."""
+        info = self.system.get_file_info(str(self.path))
+        if info.is_file and not info.size and not self.is_local:
+            below = pyarrow.fs.FileSelector(str(self.path), allow_not_found=True)
+            if self.system.get_file_info(below):
+                return pyarrow.fs.FileType.Directory
+        return info.type
+
+    @property
+    def parent(self) -> "File":
+        name = str(self.path.parent) if self.is_local else self.name.rstrip("/").rpartition("/")[0]
+        return replace(self, path=self.path.parent, name=name)
 
     def list(self) -> dict[str, pyarrow.fs.FileType]:
         """What a folder holds, in order of name."""
@@ -73,7 +85,7 @@ def locate(place: str | os.PathLike[str]) -> File:
     """A path, or the URL of any file system that pyarrow has, such as `s3://bucket/key`."""
     text, name = os.fspath(place), shown(place)
     if not (url := URL.fullmatch(text)):
-        return File(pyarrow.fs.LocalFileSystem(), PurePosixPath(Path(text).absolute()), name)
+        return File(pyarrow.fs.LocalFileSystem(), PurePosixPath(_absolute(text)), name)
     start, stop = url.span("rest")
     escaped = (
         text if text.startswith("file:") else text[:start] + _escape(url["rest"]) + text[stop:]
@@ -83,6 +95,12 @@ def locate(place: str | os.PathLike[str]) -> File:
     except (ValueError, ImportError, pa.ArrowException) as error:
         raise BadInput(f"cannot open {name}: {str(error).replace(escaped, name)}") from None
     return File(system, PurePosixPath(path), name, url_has_settings=name != text)
+
+
+def _absolute(text: str) -> Path:
+    """Without `..`, so that its parents are the folders that it lies in."""
+    path = Path(text).absolute()
+    return Path(os.path.realpath(path)) if ".." in path.parts else path
 
 
 def _escape(text: str) -> str:

@@ -4,24 +4,27 @@ A table format's folder also holds files that its log has deleted, and an unfini
 some. Neither may be read as a plain folder.
 """
 
+import os
 import re
-from collections.abc import Iterator, Mapping
-from contextlib import suppress
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import replace
 from pathlib import PurePosixPath
-from typing import Literal
+from typing import NamedTuple
 
 import msgspec
-import pyarrow as pa
 from pyarrow.fs import FileType
 
 from farspan.errors import BadInput
-from farspan.inputs.files import File
+from farspan.inputs import partitions
+from farspan.inputs.files import File, locate
+from farspan.inputs.partitions import Partition, is_partition
+from farspan.inputs.roles import is_time, role_of
 
 DELTA_LOG = "_delta_log"
 # For each table format, the name of something in its folder.
 TABLE_FORMATS = {
-    "an Iceberg table": r"metadata/v?\d[^/]*\.metadata\.json(\.gz)?",
+    "an Iceberg table": r"metadata/([^/]*\.metadata\.json(\.gz)?|snap-.*\.avro)",
     "a Hudi table": r"\.hoodie.*",
     "a Paimon table": r"snapshot/snapshot-\d+",
     "a Lance table": r"_versions|.*\.lance",
@@ -29,6 +32,8 @@ TABLE_FORMATS = {
     "a transactional Hive table": r"(delete_)?delta_\d{7}_\d{7}(_v?\d+)*|base_\d{7}(_v\d+)?",
     "the output of a Spark stream": r"_spark_metadata",
 }
+MARKERS = (DELTA_LOG, ".hoodie", "_spark_metadata", "metadata", "snapshot")  # to look for by name
+DENIED = r"ACCESS_DENIED|PERMISSION_DENIED|Error: 403|AuthorizationPermissionMismatch"
 UNFINISHED = (
     r"_temporary|_?_tmp([._].*)?|__magic.*|\.(spark|hive)-staging.*"
     r"|.*\.(_COPYING_|inprogress(\..*)?|tmp|part|partial|filepart|crdownload)"
@@ -42,88 +47,142 @@ class _Commit(msgspec.Struct):
     removed: list[str] = []
 
 
-def walk(root: File) -> list[tuple[Literal["file", "delta"], File]]:
-    """The files and Delta tables at or below `root`, in order of name."""
-    found = list(_walk(_within_its_table(root), root.type()))
-    if not found:
-        raise BadInput(f"the folder {root} has no files")
-    return found
+class Found(NamedTuple):
+    """A file, or a Delta table with the values of the partitions to read from it."""
+
+    place: File
+    delta: Mapping[str, str | None] | None = None
 
 
-def _walk(place: File, kind: FileType) -> Iterator[tuple[Literal["file", "delta"], File]]:
-    if kind == FileType.File:
-        yield "file", place
-        return
-    if kind != FileType.Directory:
-        wrong = "does not exist" if kind == FileType.NotFound else "is not a regular file"
-        raise BadInput(f"{place} {wrong}")
-    listing = place.list()
-    if DELTA_LOG in listing:
-        yield "delta", place
-        return
-    _check_plain(place, listing)
-    _check_finished(place, listing)
-    folder = replace(_with_partition(place, place.path.name), finished="_SUCCESS" in listing)
-    for name, kind in listing.items():
-        if not re.fullmatch(HIDDEN, name):
-            yield from _walk(
-                replace(folder / name, finished=folder.finished or place.finished), kind
-            )
+class Walker:
+    """Finds one load's files. It looks only once into each folder above those that are named."""
 
+    def __init__(self, named: Iterable[str]) -> None:
+        folders = {part for path in named for part in path.split("/") if is_partition(part)}
+        values = Counter(folder.partition("=")[0] for folder in folders)
+        self._varied = {name for name, count in values.items() if count > 1}  # so, of the table
+        self._markers: dict[str, dict[str, FileType]] = {}
 
-def _within_its_table(place: File) -> File:
-    """A user may name one partition or file of a table. Adds the partition folders above it."""
-    named = place
-    for parent in place.path.parents:
-        if not parent.name:
-            break
-        folder = File(place.system, parent, str(parent))
-        with suppress(OSError):  # the user need not have the right to look there
-            if (folder / DELTA_LOG).type() == FileType.Directory:
-                raise BadInput(
-                    f"{named} is part of the Delta table {folder}, whose log says which files "
-                    "still count; load that folder"
-                )
-            markers = (".hoodie", "_spark_metadata", "metadata")
-            _check_plain(folder, {marker: (folder / marker).type() for marker in markers})
-        if "=" in parent.name:
-            place = _with_partition(place, parent.name)
-        elif parent.name != "data":  # Iceberg's files are one folder further down
-            break
-    return place
+    def walk(self, root: File) -> list[Found]:
+        """The files and Delta tables at or below `root`, in order of name."""
+        found = list(self._walk(self._below_partitions(root), root.type(), named=True))
+        if not found:
+            raise BadInput(f"the folder {root} has no files")
+        return found
 
+    def _walk(self, place: File, kind: FileType, named: bool = False) -> Iterator[Found]:
+        listing = place.list() if kind == FileType.Directory else {}
+        if DELTA_LOG in listing:
+            yield Found(place, {})
+            return
+        if (named or (place.is_local and os.path.islink(place.path))) and (
+            table := self._table_around(place)
+        ):
+            yield table
+        elif kind == FileType.File:
+            yield Found(place)
+        elif kind == FileType.Directory:
+            check_plain(place, listing)
+            _check_finished(place, listing)
+            folder = self._with_partition(place, place.path.name, named)
+            finished = place.finished or "_SUCCESS" in listing
+            for name, kind in listing.items():
+                if not re.fullmatch(HIDDEN, name):
+                    yield from self._walk(replace(folder / name, finished=finished), kind)
+        else:
+            wrong = "does not exist" if kind == FileType.NotFound else "is not a regular file"
+            raise BadInput(f"{place} {wrong}")
 
-def _with_partition(place: File, folder: str) -> File:
-    """Read a name like `day=2`. The value stays text, so that `007` is not `7`."""
-    name, is_partition, _ = folder.partition("=")
-    if not (name and is_partition):
+    def _below_partitions(self, place: File) -> File:
+        """Adds the partition folders above it. Past another folder, only known names count."""
+        adjacent = True
+        for parent in place.path.parents:
+            name = parent.name.partition("=")[0]
+            adjacent &= is_partition(parent.name)
+            if name not in place.partitions and (adjacent or role_of(name) or is_time(name)):
+                place = self._with_partition(place, parent.name, named=True)
         return place
-    import pyarrow.dataset as ds
 
-    partitioning = ds.HivePartitioning(pa.schema({name: pa.string()}))
-    value = ds.get_partition_keys(partitioning.parse(f"{folder}/")).get(name)
-    return replace(place, partitions={name: value, **place.partitions})
+    def _with_partition(self, place: File, folder: str, named: bool) -> File:
+        if not (found := partitions.parse(folder)):
+            return place
+        name, value = found
+        partition = Partition(value, outside=named and name not in self._varied)
+        return replace(place, partitions={**place.partitions, name: partition})
+
+    def _table_around(self, named: File) -> Found | None:
+        """A user may name any file or folder of a table, or a link to one."""
+        real = [locate(os.path.realpath(named.path))] if named.is_local else []
+        for place in [named, *real]:
+            below: list[str] = []
+            while place.path.parent.name:
+                below.insert(0, place.path.name)
+                markers = self._markers_in(place := place.parent)
+                if DELTA_LOG in markers:
+                    return _delta_partition(named, place, below)
+                _check_names(place, _unless_partition(below[0]))
+        return None
+
+    def _markers_in(self, folder: File) -> dict[str, FileType]:
+        """Raises BadInput for a table that cannot be read."""
+        if folder.url not in self._markers:
+            found = {}
+            try:
+                kinds = {marker: (folder / marker).type() for marker in MARKERS}
+                found = {name: kind for name, kind in kinds.items() if kind != FileType.NotFound}
+                if DELTA_LOG not in found:
+                    check_plain(folder, found)
+            except OSError as error:  # the user need not have the right to look there
+                if not isinstance(error, PermissionError) and not re.search(DENIED, str(error)):
+                    raise
+            self._markers[folder.url] = found
+        return self._markers[folder.url]
 
 
-def _check_plain(folder: File, listing: Mapping[str, FileType]) -> None:
-    names = [name for name, kind in listing.items() if kind != FileType.NotFound]
+def _delta_partition(named: File, table: File, below: list[str]) -> Found:
+    values = list(map(partitions.parse, below))
+    if None in values or named.type() == FileType.File:
+        raise BadInput(
+            f"{named} is part of the Delta table {table}, whose log says which files still count; "
+            "load that folder"
+        )
+    return Found(table, dict(filter(None, values)))
+
+
+def _unless_partition(name: str) -> list[str]:
+    return [] if is_partition(name) else [name]
+
+
+def check_plain(folder: File, listing: Mapping[str, FileType], but: str = "") -> None:
+    """Raise BadInput if the folder is a table that cannot be read, other than `but`."""
+    names = [other for name in listing for other in _unless_partition(name)]
     for below in ("metadata", "snapshot"):
-        if listing.get(below) == FileType.Directory:
-            names += [
-                f"{below}/{n}"
-                for n, kind in (folder / below).list().items()
-                if kind == FileType.File
-            ]
+        if below in listing and (folder / below).type() == FileType.Directory:
+            inside = (folder / below).list().items()
+            names += [f"{below}/{name}" for name, kind in inside if kind == FileType.File]
+    _check_names(folder, names, but)
+
+
+def _check_names(folder: File, names: Iterable[str], but: str = "") -> None:
     for table, marker in TABLE_FORMATS.items():
-        if any(re.fullmatch(marker, name) for name in names):
-            raise BadInput(
-                f"{folder} is {table}, whose files may hold rows that it has deleted; export its "
-                "present rows as Parquet, or pass them to Client.ingest as an Arrow table"
-            )
+        if (
+            any(re.fullmatch(marker, name) for name in names)
+            and table.split()[1].lower() not in but
+        ):
+            raise not_plain(f"{folder} is {table}")
+
+
+def not_plain(finding: str) -> BadInput:
+    return BadInput(
+        f"{finding}, whose files may hold rows that it has deleted; export its present rows as "
+        "Parquet, or pass them to Client.ingest as an Arrow table"
+    )
 
 
 def _check_finished(folder: File, listing: Mapping[str, FileType]) -> None:
-    for name in listing:
+    for name, kind in listing.items():
+        if kind == FileType.Directory and is_partition(name):
+            continue
         started = name.startswith("_started_")
         committed = name.replace("_started_", "_committed_") in listing
         if re.fullmatch(UNFINISHED, name) or (started and not committed):

@@ -1,7 +1,7 @@
 """Which columns of a table hold the user, the item and the value.
 
 Options come first, then known names. Order decides only where nothing speaks against it, and under
-a header it never decides the value.
+a header it never decides the value. A folder's name gets only a role that no column could have.
 """
 
 import re
@@ -41,6 +41,7 @@ MOMENT = (
     r"|.*ed_(at|on)|(.*_)?(created|updated)|date_?(added|created)"
 )
 PERIOD = r"(.*_)?(year|month|week|day|night|hour|dt|ds)"  # as the name of a partition
+SETTING = r"n|data|val|tf|cnt|count|freq|frequency|units|weight|score"  # as in `trials/n=1000`
 LINE_NUMBER = r"index|unnamed_0|level_0|index_level_\d+"
 
 
@@ -54,6 +55,10 @@ def is_period(name: str) -> bool:
     return re.fullmatch(PERIOD, "_".join(_words(name))) is not None
 
 
+def is_time(name: str) -> bool:
+    return is_period(name) or _is(MOMENT, name)
+
+
 def asked_columns(options: ReadOptions) -> dict[str, str | None]:
     return {"user": options.user_column, "item": options.item_column, "value": options.value_column}
 
@@ -65,6 +70,7 @@ class Layout:
     numbered: int = 0  # this many have no header
     index: Sequence[int] = ()  # a data frame's index, which is stored last but stands first
     partitions: Collection[int] = ()  # these come from folders' names, and so have no order
+    outside: Collection[int] = ()  # those of them that may be no part of the table
     not_values: Collection[int] = ()
     idle: Collection[int] = ()  # these can have no role, such as timestamps
 
@@ -91,13 +97,15 @@ def choose_columns(
     try:
         for role in roles:
             if role not in chosen:
-                chosen |= _by_name(role, names, chosen.values())
-        open_roles = [role for role in roles if role not in chosen]
+                chosen |= _by_name(role, names, [*chosen.values(), *layout.partitions])
         spare = [
             at
             for at in dict.fromkeys([*layout.index, *range(len(names))])
             if at not in chosen.values() and at not in layout.idle and not _is(MOMENT, names[at])
         ]
+        chosen |= _by_folder([role for role in roles if role not in chosen], spare, names, layout)
+        open_roles = [role for role in roles if role not in chosen]
+        spare = [at for at in spare if at not in chosen.values()]
         if layout.numbered:
             chosen |= _by_position(open_roles, spare, layout)
         elif open_roles:
@@ -122,6 +130,23 @@ def _by_name(role: str, names: Sequence[str], taken: Collection[int]) -> dict[st
         if named:
             return {role: named[0]}
     return {}
+
+
+def _by_folder(
+    roles: list[str], spare: list[int], names: Sequence[str], layout: Layout
+) -> dict[str, int]:
+    others = [at for at in range(len(names)) if at not in spare or at not in layout.partitions]
+    found = {role: at for each in roles for role, at in _by_name(each, names, others).items()}
+    stored = [at for at in spare if at not in layout.partitions and not _is(LINE_NUMBER, names[at])]
+    open_ids = len(set(roles) - {"value", *found})
+    for role, at in found.items():
+        rivals = [each for each in stored if role != "value" or not _is("id", names[each])]
+        unsure = role == "value" and (
+            at in layout.outside or re.fullmatch(SETTING, _letters(names[at]))
+        )
+        if unsure or len(rivals) > open_ids:
+            raise _Doubt(f"the folder's {names[at]!r} may or may not be the {role}")
+    return found
 
 
 def _by_position(roles: list[str], spare: list[int], layout: Layout) -> dict[str, int]:

@@ -20,8 +20,8 @@ from farspan.inputs.choice import check_all_or_no_values, check_same_roles
 from farspan.inputs.delimited import open_delimited
 from farspan.inputs.delta import open_delta
 from farspan.inputs.entries import Entries, Source
-from farspan.inputs.files import File, locate, shown
-from farspan.inputs.folders import walk
+from farspan.inputs.files import URL, File, locate, shown
+from farspan.inputs.folders import Walker
 from farspan.inputs.matrix_market import open_matrix_market
 from farspan.inputs.options import Format, ReadOptions
 from farspan.inputs.svmlight import open_svmlight
@@ -46,12 +46,20 @@ DAMAGE = (
     msgspec.DecodeError,
     pa.ArrowException,
 )
-OUTAGE = r"AWS Error (NETWORK_CONNECTION|SLOW_DOWN|SERVICE_UNAVAILABLE|INTERNAL_FAILURE)"
+# How the stores' clients word a failure that may pass.
+OUTAGE = (
+    r"AWS Error (NETWORK_CONNECTION|SLOW_DOWN|SERVICE_UNAVAILABLE|INTERNAL_FAILURE|THROTTLING"
+    r"|REQUEST_TIMEOUT)|(?i:status( code)?:? |Error: )(5\d\d|408|429)\b|[Ee]rror sending request"
+    r"|\b(UNAVAILABLE|DEADLINE_EXCEEDED|RESOURCE_EXHAUSTED)\b|Retry policy exhausted|timed out"
+    r"|(decoding|request or) response body|Fail to get a new connection|Connection (refused|reset)"
+)
 
 
 def open_sources(data: Any, options: ReadOptions) -> list[Source]:
     """Open one load: a path or URL, a matrix, an Arrow table or data frame, or a list of these."""
-    sources = list(_open(data, options))
+    parts = list(_flattened(data))
+    walker = Walker(shown(part) for part in parts if isinstance(part, str | os.PathLike))
+    sources = [source for part in parts for source in _open(part, options, walker)]
     check_same_roles(sources)
     check_all_or_no_values(sources)
     return sources
@@ -68,22 +76,30 @@ def readings(sources: Sequence[Source]) -> list[str]:
     ]
 
 
-def _open(data: Any, options: ReadOptions) -> Iterator[Source]:
+def _flattened(data: Any) -> Iterator[Any]:
     if isinstance(data, list | tuple):
         for part in data:
-            yield from _open(part, options)
-    elif hasattr(data, "__arrow_c_stream__"):
+            yield from _flattened(part)
+    else:
+        yield data
+
+
+def _open(data: Any, options: ReadOptions, walker: Walker) -> Iterator[Source]:
+    if hasattr(data, "__arrow_c_stream__"):
         yield _opened("the table", "arrow", partial(open_frame, data, options))
     elif not isinstance(data, str | os.PathLike):
         yield open_matrix(data)
     else:
         with _naming_damage(shown(data), "a file or folder"):
-            found = walk(locate(data))
-        for kind, file in found:
-            if kind == "delta":
-                yield _opened(file.name, "a Delta table", partial(open_delta, file, options))
+            found = walker.walk(locate(data))
+        for file, delta in found:
+            if delta is None:
+                source = _open_file(file, options)
             else:
-                yield _open_file(file, options)
+                opener = partial(open_delta, file, options, delta)
+                source = _opened(file.name, "a Delta table", opener)
+            above = {name: partition.value for name, partition in file.partitions.items()}
+            yield replace(source, partitions=[above, *source.partitions])
 
 
 def _open_file(file: File, options: ReadOptions) -> Source:
@@ -123,6 +139,14 @@ def _naming_damage(name: str, kind: str) -> Iterator[None]:
     try:
         yield
     except DAMAGE as error:
-        if re.search(OUTAGE, str(error)):
-            raise Unavailable(f"the store of {name} does not answer: {error}") from error
-        raise BadInput(f"{name} cannot be read as {kind}: {error}") from error
+        cause: BaseException | None = error
+        while cause and URL.fullmatch(name):  # `zipfile` hides the error that it met
+            if re.search(OUTAGE, text := _one_line(cause)):
+                raise Unavailable(f"the store of {name} does not answer: {text}") from error
+            cause = cause.__context__
+        raise BadInput(f"{name} cannot be read as {kind}: {_one_line(error)}") from error
+
+
+def _one_line(error: BaseException) -> str:
+    """deltalake breaks its messages at each colon, with a coloured arrow."""
+    return re.sub(r"\s*\x1b\[31m.\x1b\[0m\s*", ": ", str(error))

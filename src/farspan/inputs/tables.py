@@ -12,10 +12,14 @@ from farspan.errors import BadInput
 from farspan.inputs.choice import choose
 from farspan.inputs.entries import CHUNK_ENTRIES, Entries, Source, Where, convert, reject
 from farspan.inputs.files import File
+from farspan.inputs.folders import not_plain
 from farspan.inputs.options import ReadOptions
+from farspan.inputs.partitions import Partition
 from farspan.inputs.roles import ROLES
 
 READ_BYTES = 2**20
+# Keys in the footer of a table's own files, which may lie far from its log.
+FOOTER_KEYS = {b"iceberg.schema": "an Iceberg table", b"hoodie_min_record_key": "a Hudi table"}
 
 Batches = Callable[[list[str]], Iterable[tuple[pa.RecordBatch, float]]]
 """Streams the named columns, each time with the share of the table that has been read."""
@@ -36,7 +40,11 @@ def open_parquet(file: File, options: ReadOptions) -> Source:
                 yield batch, seen / max(1, parquet.metadata.num_rows)
 
     with file.open() as raw:
-        schema = pq.ParquetFile(raw).schema_arrow
+        parquet = pq.ParquetFile(raw)
+        schema = parquet.schema_arrow
+    for key in FOOTER_KEYS.keys() & (parquet.metadata.metadata or {}):
+        if b"ARROW:schema" not in parquet.metadata.metadata:  # else it is an export's copy
+            raise not_plain(f"{file} is part of {FOOTER_KEYS[key]}")
     return open_batches(file.name, schema, batches, options, file.partitions)
 
 
@@ -85,7 +93,7 @@ def open_batches(
     schema: pa.Schema,
     batches: Batches,
     options: ReadOptions,
-    partitions: Mapping[str, str | None],
+    partitions: Mapping[str, Partition],
     idle: Sequence[str] = (),
 ) -> Source:
     """Any typed table. The columns named in `idle` get no role unless an option gives them one."""

@@ -1,0 +1,69 @@
+"""What folders such as `item=7` and `day=2027-01-05` say about the lines below them."""
+
+import re
+from collections.abc import Mapping
+from datetime import date
+from typing import NamedTuple
+
+import pyarrow as pa
+
+from farspan.errors import BadInput
+from farspan.inputs.roles import is_time
+
+# How Hive, DuckDB, pandas, R and databases write a gap, and how a float is printed.
+GAP = r"(?i)|null|none|nan|nat|na|n/a|<na>|\\n"
+FLOAT = r"(?i)[+-]?(\d+\.0*|\d+(\.\d+)?e[+-]\d+|\d\.\d+e\d+|inf(inity)?)"
+DATE = r"(\d{4})([-/_.]?)(\d\d)\2(\d\d)([-T _]?\d\d.*)?|(\d{4})-(\d\d?)(-(\d\d?))?"
+
+
+class Partition(NamedTuple):
+    value: str | None  # text, so that `007` is not `7`
+    outside: bool = False  # it is in every path that the user gave, so may be no part of the table
+
+
+def parse(folder: str) -> tuple[str, str | None] | None:
+    """The column and the value in a folder's name, if it has them."""
+    if not is_partition(folder):
+        return None
+    import pyarrow.dataset as ds
+
+    name = folder.partition("=")[0]
+    partitioning = ds.HivePartitioning(pa.schema({name: pa.string()}))
+    return name, ds.get_partition_keys(partitioning.parse(f"{folder}/")).get(name)
+
+
+def is_partition(folder: str) -> bool:
+    return folder.find("=") > 0
+
+
+def check_id(file: str, role: str, name: str, value: str | None) -> None:
+    """Raise BadInput if a folder's value stands for a gap, or may not be the id as it was."""
+    if value is None or re.fullmatch(GAP, value):
+        cause = f"says that the {role} is missing"
+    elif re.fullmatch(FLOAT, value):
+        cause = f"has the {role} as a float prints it, which would not match the plain number"
+    else:
+        return
+    raise BadInput(
+        f"{file}: the folder {name}={value} {cause}; correct the export, or take ids as they are "
+        "written with --verbatim-ids"
+    )
+
+
+def check_day(source: str, values: Mapping[str, str | None], day: date) -> None:
+    """Raise BadInput if a partition's values put its lines on another day."""
+    parts = {"year": day.year, "month": day.month, "day": day.day}
+    for name, value in values.items():
+        stated: dict[str, str | None] = {}
+        if is_time(name) and (found := re.fullmatch(DATE, value or "")):
+            numbers = found.group(1, 3, 4) if found[1] else found.group(6, 7, 9)
+            stated = dict(zip(parts, numbers, strict=True))
+        elif name.lower() == "month" and re.fullmatch(r"\d{6}", value or ""):
+            stated = {"year": str(value)[:4], "month": str(value)[4:]}
+        elif name.lower() in parts and re.fullmatch(r"\d{1,4}", value or ""):
+            stated = {name.lower(): value}
+        if any(number and int(number) != parts[part] for part, number in stated.items()):
+            raise BadInput(
+                f"{source} has the partition {name}={value}, but the load's day is {day}; name "
+                "that day's folder, or if these lines do belong to it, pass --any-day"
+            )
