@@ -181,7 +181,7 @@ FAMILIES = [
     low_rank,
     power_law,
 ]
-NIGHTS = "new rows", "trend", "trend with the mean unmoved", "trend with the mean unmoved"
+NIGHTS = "new rows", "trend", "trend with the mean unmoved", "trend with the mean unmoved", "chain"
 
 
 def case(seed: int, families=FAMILIES, most_k: int = 200) -> Case:
@@ -206,14 +206,33 @@ def without_some_rows(sites, seed):
     return [x[random.random(x.shape[0]) >= share] for x in sites]
 
 
-def with_trend(sites, variance, moves_mean, seed):
-    """New rows at every site, on rare items, that make 1.02 to 2 times that `variance`."""
+def chain(sites, variance, seed):
+    """Five nights of some new rows, in which one trend fades past `variance` and one creeps up."""
+    random = np.random.default_rng([seed, 3])
+    fading = np.linspace(between(random, 1.1, 2), random.uniform(0.8, 1), 5)
+    creeping = np.linspace(random.uniform(0.2, 0.9), between(random, 1, 1.3), 5)
+    ages = [random.random(x.shape[0]) / between(random, 0.001, 0.03) for x in sites]
+    for night, sizes in enumerate(zip(fading, creeping, strict=True)):
+        tonight = [x[age > 4 - night] for x, age in zip(sites, ages, strict=True)]
+        trends = [
+            with_trend(sites, variance, seed % 4 == 1, seed + place, size)
+            for place, size in enumerate(sizes)
+        ]
+        yield [
+            sp.vstack([x, *(y[old.shape[0] :] for y in more)], "csr")
+            for x, old, *more in zip(tonight, sites, *trends, strict=True)
+        ]
+
+
+def with_trend(sites, variance, moves_mean, seed, size=None):
+    """New rows at every site, on rare items, that make `size` (1.02 to 2) times that `variance`."""
     random, x = np.random.default_rng([seed, 2]), sp.vstack(sites, "csr")
     items = count(random, 2, min(1000, x.shape[1] // 4))
     rare = np.argsort(x.power(2).sum(axis=0) + 1e-12 * random.random(x.shape[1]))[: 2 * items]
     rows, axis = 2 * count(random, 1, 20), np.zeros((1, x.shape[1]))
     axis[0, random.permutation(rare)[:items]] = 1 / np.sqrt(items)
-    total = (1 + between(random, 0.02, 1)) * variance * (x.shape[0] - 1)
+    usual = 1 + between(random, 0.02, 1)
+    total = (size or usual) * variance * (x.shape[0] - 1)
     scores = np.resize([1.0, 1.0 if moves_mean else -1.0], (rows, 1))
     trend = sp.csr_array(scores * np.sqrt(total / rows / len(sites))) @ sp.csr_array(axis)
     return [sp.vstack([own, trend], "csr") for own in sites]

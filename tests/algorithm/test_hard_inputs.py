@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
-from farspan.algorithm import coordinator, textbook
+from farspan.algorithm import coordinator, stop, textbook
 from farspan.algorithm.layout import Layout
+from farspan.algorithm.ritz import Spectrum
 from farspan.errors import Refused
 from farspan.inputs.generate import Recipe, matrix
 from farspan.report.accuracy import check
@@ -57,3 +58,19 @@ def test_a_flat_spectrum_gets_a_wider_block_and_takes_fewer_rounds(monkeypatch):
     monkeypatch.setattr(Layout, "m", 20)
     assert passes(sites, wide)
     assert wide.solution.rounds < fit(sites, 12).solution.rounds
+
+
+def test_near_ties_that_lack_the_same_direction_go_on():
+    """The spares are those of a night that missed its contract: one mix of them rose 5%."""
+    layout = Layout(3000, 3, SolverSettings(loss=0.01))
+    values = np.r_[1.085, 1.027, 1, 0.977, 0.973, 0.921, 0.915, 0.887, 0.873, 0.819, 0.792]
+    residuals = np.r_[0.003, 0.003, 0.003, 0.069, 0.059, 0.112, 0.047, 0.098, 0.038, 0.07, 0.07]
+    values, residuals = (np.pad(a, (0, layout.scouts)) for a in (values, residuals))
+
+    def unmet(sketch):
+        now = Spectrum(values, residuals, 0 * residuals, np.ones(layout.width), sketch)
+        return stop.judge([now] * 4, 0, layout, 1e3).unmet
+
+    apart = np.eye(32, layout.width)
+    assert unmet(apart) is None
+    assert unmet(apart[:, [0] * layout.width]) is not None

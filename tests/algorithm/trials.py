@@ -11,12 +11,14 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
+from unittest.mock import patch
 
 import numpy as np
 from msgspec.structs import replace
 
+from farspan.algorithm.layout import Layout
 from farspan.errors import Refused
-from farspan.report.accuracy import check, exact_pca
+from farspan.report.accuracy import check
 from farspan.sim.inprocess import fit
 from tests.algorithm import hard_inputs
 
@@ -31,23 +33,34 @@ class Outcome(NamedTuple):
 
 
 def trial(seed: int, families=hard_inputs.FAMILIES, most_k: int = 200) -> Outcome:
+    """Two cases of five are treated as large jobs, which round coarsely and step sparingly."""
+    with patch.object(Layout, "small", seed % 5 > 1):
+        return _trial(seed, families, most_k)
+
+
+def _trial(seed, families, most_k):
     family, sites, k, settings, night = hard_inputs.case(seed, families, most_k)
     about = f"k = {k}, {len(sites)} sites, {settings.method}, loss {settings.loss:g}, {night}"
-    outcome, parent = partial(Outcome, seed, family, night is not None), None
+    outcome, result, nights = partial(Outcome, seed, family, night is not None), None, [sites]
     try:
         if night:
             before = hard_inputs.without_some_rows(sites, seed)
-            parent = fit(before, k, replace(settings, method="fast", seed=seed + 1))
-        if night and night != "new rows":
-            variances = [v for v in parent.solution.explained_variance if v > 0]
-            sites = hard_inputs.with_trend(sites, variances[-1], night == "trend", seed)
-        result = fit(sites, k, settings, parent=parent, warm=parent is not None)
+            result = fit(before, k, replace(settings, method="fast", seed=seed + 1))
+            variance = [v for v in result.solution.explained_variance if v > 0][-1]
+        if night == "chain":
+            nights = hard_inputs.chain(sites, variance, seed)
+        elif night and night != "new rows":
+            nights = [hard_inputs.with_trend(sites, variance, night == "trend", seed)]
+        for rows in nights:
+            result = fit(rows, k, settings, parent=result, warm=result is not None)
+            answer = result.components, result.solution.explained_variance, result.mean
+            accuracy = check(rows, *answer, loss=settings.loss)
+            if not accuracy.passes:
+                break
     except Refused as refusal:
         return outcome("refused", 0, f"{about}: {refusal}")
-    components, mean, solution = result.components, result.mean, result.solution
-    truth, variances = exact_pca(sites, k), solution.explained_variance
-    accuracy = check(sites, components, variances, mean, truth, loss=settings.loss)
-    return outcome("met" if accuracy.passes else "missed", solution.rounds, f"{about}: {accuracy}")
+    remark = f"{about}, version {result.version}: {accuracy}"
+    return outcome("met" if accuracy.passes else "missed", result.solution.rounds, remark)
 
 
 def main() -> None:

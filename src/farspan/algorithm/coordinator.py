@@ -18,17 +18,18 @@ from farspan.errors import Refused
 MOST_ROUNDS = 60
 _FLOAT32_RANGE = 1e6  # of eigenvalues, beyond which Gram matrices need float64
 _PRECISE_BITS = 20  # more, in a mix
+_COMPONENT_BITS, _SPARE_BITS = 32, 16  # in the final mix
 _MOST_REWEIGHTING = 1.5  # or a few tiny items could take all of a message's bits
 _MOST_PASSING = 4  # a residual passes fully into directions up to this many times weaker
 
 
-def final(now: Spectrum, mix: Array, missed: float | None, columns: Columns) -> Decision:
-    """The decision that ends the rounds, given the components' mix."""
-    k = mix.shape[1]
+def final(now: Spectrum, mix: Array, k: int, missed: float | None, columns: Columns) -> Decision:
+    """The decision that ends the rounds, given the mix of the k components and any spares."""
     numbers = np.pad(
         [now.values[:k], now.residuals[:k]], ((0, len(Columnwise._fields) - 2), (0, 0))
     )
-    exact = rounded(mix, np.ones(len(mix)), np.ldexp(abs(mix).max(axis=0), -32))
+    bits = np.where(np.arange(mix.shape[1]) < k, _COMPONENT_BITS, _SPARE_BITS)
+    exact = rounded(mix, np.ones(len(mix)), np.ldexp(abs(mix).max(axis=0), -bits))
     captured = float(now.values[:k].sum() / (columns.trace or 1))
     return Decision(
         final=True, missed=missed, captured=captured, columnwise=pack(numbers), mix=pack(*exact)
@@ -84,7 +85,7 @@ class Coordinator:
             wanted = wanted & (bool(unmet) | (np.arange(layout.width) >= layout.m))
             self._precise, unmet = True, "the last round must be measured more precisely"
         if remedy == "averaging" or stops(len(self._history), unmet, layout, MOST_ROUNDS):
-            last = final(now, mix[:, : layout.k], missed, self._columns)
+            last = final(now, mix[:, : layout.m], layout.k, missed, self._columns)
             return replace(last, noise_cost=floor.cost(now, missed), remedy=remedy)
 
         wanted = np.flatnonzero(wanted) if wanted.any() else np.zeros(1, np.int64)

@@ -45,7 +45,7 @@ class Decision(Struct, frozen=True, array_like=True, kw_only=True):
     missed: float | None
     captured: float  # the share of the total variance
     columnwise: bytes
-    mix: bytes  # of the basis, after any restart
+    mix: bytes  # of the basis, after any restart; a final one ends with the spares
     forecast: list[bytes] = []  # for the residuals, as in `sums.api.Forecast`
     restart: list[bytes] = []  # the mix that is the new basis, and the forecast that it keeps
     precise: bool = True  # whether the next Gram matrices are measured whole, in float64
@@ -147,6 +147,7 @@ def _checked(decision: Decision, basis: int) -> Decision:
     for payload in [*decision.forecast, *decision.restart[1:]]:
         matrix(payload)
     heights = [matrix(payload).shape for payload in [*decision.restart[:1], decision.mix]]
-    if heights[0][0] != basis or heights[-1][1] != len(columnwise(decision).values):
+    spares = heights[-1][1] - len(columnwise(decision).values)
+    if heights[0][0] != basis or spares < 0 or (spares and not decision.final):
         raise BadInput(f"its matrices of shapes {heights} do not fit a basis of {basis}")
     return decision

@@ -6,6 +6,7 @@ from functools import cached_property
 from farspan.specs import SolverSettings
 
 SCOUTS = 4
+_FOUND_SCOUTS, _WARM_SUMMARY = 8, 28
 _PRODUCT_WIDTH = 32  # products cost as much as the next multiple of this
 _SCALE_BYTES = 4  # follow an item's int8 values, and are best in the same cache line
 _MOST_WIDENING = 128
@@ -36,7 +37,8 @@ class Layout:
     columns: int
     k: int
     settings: SolverSettings
-    inherited: int = 0  # leading directions of the start that come from the parent version
+    inherited: int = 0  # leading directions of the start: the parent's components and spares
+    parent_version: int = 0  # so that each night draws other random directions
     flat: bool = False  # whether the merge has shown a flat spectrum, which calls for more spares
 
     @property
@@ -56,20 +58,32 @@ class Layout:
 
     @property
     def m(self) -> int:
-        """The directions that the rounds refine: k and some spares, fewer after a warm start."""
-        spares = 0 if self.textbook else max(8, self.k // (8 if self.inherited else 4))
-        spares += self.flat * min(self.k + spares + self.scouts, _MOST_WIDENING)
-        width = self.k + spares + self.scouts
+        """The directions that the rounds refine: k and some spares."""
+        if self.textbook:
+            return self.k
+        spares = max(8, self.k // 4)
+        spares += self.flat * min(self.k + spares + SCOUTS, _MOST_WIDENING)
+        width = self.k + spares + SCOUTS
         padded = width if self.flat else width + _SCALE_BYTES  # a flat job needs every spare
         overs = padded % _PRODUCT_WIDTH, width % _PRODUCT_WIDTH, 0
         return min(self.columns, self.k + spares - next(o for o in overs if o <= spares // 4))
 
     @property
-    def scouts(self) -> int:
-        """Directions that start from noise and look for what the merged start cannot see."""
+    def found_scouts(self) -> int:
+        """A warm job's scouts that start from the merge of what lies outside the parent."""
+        return _FOUND_SCOUTS if self.inherited else 0
+
+    @property
+    def random_scouts(self) -> int:
+        """Those that start from noise, and look for what the merge cannot see."""
         if self.inherited and self.small:  # its rounds are mostly a search, and bytes are cheap
-            return 4 * SCOUTS
+            return 3 * SCOUTS
         return 0 if self.textbook else SCOUTS
+
+    @property
+    def scouts(self) -> int:
+        """Directions that climb on their own, however weak they are at first."""
+        return self.found_scouts + self.random_scouts
 
     @property
     def width(self) -> int:
@@ -84,17 +98,18 @@ class Layout:
     @property
     def merged_rank(self) -> int:
         """The directions of the start that come from the merge."""
-        return self.m - self.inherited
+        return self.m - self.inherited + self.found_scouts
 
     def summary_rank(self, sites: int) -> int:
         """The directions that each site contributes to the merge."""
-        return min(self.merged_rank, max(_WIDEST_MERGE, 2 * self.merged_rank) // sites)
+        rank = max(self.merged_rank, min(_WARM_SUMMARY, self.columns) if self.inherited else 0)
+        return min(rank, max(_WIDEST_MERGE, 2 * rank) // sites)
 
     @cached_property
     def strip_width(self) -> int:
         """Columns in a strip, a power of two."""
-        if self.flat:  # which is known only after the strips are in use
-            return replace(self, flat=False).strip_width
+        if self.flat or self.inherited:  # which are known only after the strips are in use
+            return replace(self, flat=False, inherited=0).strip_width
         fitting = min(_WIDEST_STRIP, _STRIP_BYTES // (4 * self.width))
         if self.columns > _MANY_STRIPS * fitting:  # their calls would cost more than their memory
             fitting = min(_WIDEST_STRIP, 2 * fitting)

@@ -48,13 +48,13 @@ def principal_axes(gram: Array, count: int) -> tuple[Array, Array]:
     return values, axes * reciprocal(values)
 
 
-async def local_svd(rows: Rows, known: list[Block]) -> tuple[Block, list[Block]]:
+async def local_svd(rows: Rows, rank: int, known: list[Block]) -> tuple[Block, list[Block]]:
     """Shifted subspace iteration on the site's own rows, outside the `known` scores.
 
     Returns X'Z for orthonormal Z, a rotation of the right singular vectors times their values.
     Also what can be dropped once that has been sent.
     """
-    rank, last = rows.layout.summary_rank(len(rows.site.sites)), local_passes(rows) - 1
+    last = local_passes(rows) - 1
     w, z = random_directions(rows, "local start", rank, key=0)
     spent: list[Block] = []
     for number in range(last + 1):

@@ -8,7 +8,7 @@ import numpy as np
 
 from farspan.algorithm.layout import Layout
 from farspan.algorithm.local_svd import principal_axes
-from farspan.algorithm.probes import random_bytes
+from farspan.algorithm.probes import job_bytes, random_bytes
 from farspan.algorithm.rounding import rounding
 from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array, reciprocal
@@ -31,12 +31,12 @@ _BYTE_RMS = 74
 
 
 async def merge(
-    rows: Rows, summary: Block, old_means: Parts | None
+    rows: Rows, layout: Layout, summary: Block, old_means: Parts | None
 ) -> tuple[Directions, Layout, float]:
     """The top singular vectors of all sites' summaries side by side, and then the scouts."""
-    site, layout, code, split = rows.site, rows.layout, rows.code, rows.split
+    site, code, split = rows.site, rows.code, rows.split
     may_widen = not (layout.inherited or layout.textbook or rows.columns.private_sites)
-    layouts = layout, replace(layout, flat=may_widen)
+    layouts = layout, replace(layout, flat=layout.flat or may_widen)
     side, errors = len(site.sites) * summary.width, rounding(layout)
     bits = _MERGE_BITS[layout.settings.method]
 
@@ -76,7 +76,7 @@ async def merge(
     *packed, room = (await answer.read(0)).arrays(*matrices.forms(side, ranks), ("f8",))
     mix = Rounded(*packed).value()
     layout = layouts[mix.shape[1] > layout.merged_rank]
-    rank, width = layout.merged_rank, layout.merged_rank + layout.scouts
+    rank, width = layout.merged_rank, layout.merged_rank + layout.random_scouts
     room = room + np.ldexp(len(site.sites) * np.sqrt(summary.width), exponent)  # its rounding
 
     def encode_start(strip: int, parts: list[Deferred]) -> bytes:
@@ -94,7 +94,7 @@ async def merge(
         a = np.empty((len(scale), width), rows.float_type)
         a[:, :rank] = code.decode(message, rank)
         size = 1 / (_BYTE_RMS * columns.item_scale_rms * np.sqrt(columns.used_count))
-        noise = random_bytes((len(a), int(blank.sum())), layout.settings.seed, 1, strip)
+        noise = job_bytes(layout, int(blank.sum()), 1, strip)
         a[:, blank] = noise * (scale * size)[:, None]
         if scout is not None:
             a[:, -1] = scout() + _TREND_NOISE * a[:, -1]
@@ -104,7 +104,7 @@ async def merge(
         return partial(fill, strip, await starts.read(strip), await trend(strip) if trend else None)
 
     trend = _trend(rows, old_means) if old_means else None
-    blank = np.r_[~mix.any(axis=0), np.ones(layout.scouts, bool)]
+    blank = np.r_[~mix.any(axis=0), np.ones(layout.random_scouts, bool)]
     starts = Channel(site, "start", 0, split)
     starts.send_to_all(send_start, summaries)
     return rows.directions("start", width, start), layout, float(room)

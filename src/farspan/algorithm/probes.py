@@ -4,6 +4,7 @@ from functools import partial
 
 import numpy as np
 
+from farspan.algorithm.layout import Layout
 from farspan.algorithm.ritz import PLAIN_PROBES
 from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array, reciprocal
@@ -16,6 +17,12 @@ def random_bytes(shape: tuple[int, int], *seed: int) -> Array:
     return words.view(np.int8)[: shape[0] * shape[1]].reshape(shape)
 
 
+def job_bytes(layout: Layout, width: int, key: int, strip: int) -> Array:
+    """One strip of a job's noise. A warm job's is not its parent's, which may have fitted that."""
+    night = layout.parent_version * bool(layout.inherited)
+    return random_bytes((layout.items(strip), width), layout.settings.seed, key, strip, night)
+
+
 def random_directions(
     rows: Rows, name: str, width: int, key: int, weighted: bool = False
 ) -> Directions:
@@ -24,7 +31,7 @@ def random_directions(
 
     def make(strip: int) -> Narrow:
         scale = rows.columns.item_scale(strip)
-        signs = random_bytes((len(scale), width), rows.layout.settings.seed, key, strip) >> 7 | 1
+        signs = job_bytes(rows.layout, width, key, strip) >> 7 | 1
         scale = reciprocal(scale) if weighted else np.sign(scale)
         return Narrow(signs.astype(dtype, copy=False), scale)
 

@@ -48,6 +48,7 @@ class Spectrum(NamedTuple):
     residuals: Array  # |Cw - value w| / value
     weighted_residuals: Array
     weighted_lengths: Array  # of w
+    sketch: Array  # (probes, width): unit vectors at about the angles of the residuals
 
 
 def orthonormal(overlap: Array, precise: bool, least_new: float = 0) -> Array:
@@ -95,4 +96,5 @@ def spectrum(scatter: Gram, overlap: Gram, values: Array, mix: Array) -> Spectru
     vectors = overlap.probes @ mix
     residuals = (scatter.probes @ mix - vectors * values) * reciprocal(values)
     plain, weighted = lengths(residuals)
-    return Spectrum(values, plain, weighted, lengths(vectors)[1])
+    sketch = residuals[:PLAIN_PROBES] * reciprocal(plain * np.sqrt(PLAIN_PROBES))
+    return Spectrum(values, plain, weighted, lengths(vectors)[1], sketch)

@@ -66,7 +66,7 @@ def errors(share: float, residuals: Array, lengths: Array, gaps: Array, layout: 
     gaps = np.maximum(gaps, max(gaps[k - 1], 4 * loss))
     crowding = np.maximum(1, _USUAL_GAP / gaps)
     shares = np.maximum(share / crowding, _FINEST_ERROR)
-    shares[m:] = min(_SCOUT_ERROR, shares[m - 1])
+    shares[m + layout.found_scouts :] = min(_SCOUT_ERROR, shares[m - 1])
     floor = _FLOOR * np.sqrt(loss / crowding) * lengths
     allowed: Array = shares * np.maximum(sizes, floor)
     return allowed

@@ -17,7 +17,8 @@ class Search:
 
     def __init__(self, layout: Layout, items: int) -> None:
         self._k = layout.k
-        random = slice(layout.m, layout.width - bool(layout.inherited))  # one follows the mean
+        # In a warm job, the last scout follows the mean.
+        random = slice(layout.m + layout.found_scouts, layout.width - bool(layout.inherited))
         self._basis: Array = np.eye(layout.width)[random] / np.sqrt(max(items, 1))  # for each scout
         self._steps = np.zeros_like(self._basis)
 

@@ -1,15 +1,20 @@
 """The first blocks of the basis: any parent, and the merge of the sites' truncated SVDs."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
-from farspan.algorithm.job import Source
+import numpy as np
+
+from farspan.algorithm.job import Parent, Source
 from farspan.algorithm.layout import Layout
 from farspan.algorithm.local_svd import local_svd
 from farspan.algorithm.merge import merge
 from farspan.algorithm.rows import Directions, Rows
+from farspan.codec.exact import pack
 from farspan.dataflow.blocks import Block
+from farspan.dataflow.messages import note
 from farspan.dataflow.parts import Parts
 from farspan.dataflow.site import Arrays
 from farspan.kernels.products import Narrow, narrow
@@ -27,31 +32,52 @@ class Start(NamedTuple):
 async def begin(rows: Rows, source: Source) -> Start:
     """A warm job starts from its parent, and its local SVDs look only outside that."""
     source.begin("local SVD")
-    parent = _parent(rows, source) if rows.layout.inherited else None
-    summary, spent = await local_svd(rows, [parent[0].scores] if parent else [])
+    layout, basis, means = rows.layout, [], None
+    if layout.inherited:
+        layout = await _with_spares(rows, source)
+        parent, means = _parent(rows, layout, source)
+        basis = [parent]
+    rank = layout.summary_rank(len(rows.site.sites))
+    summary, spent = await local_svd(rows, rank, [block.scores for block in basis])
     source.begin("merge")
-    merged, layout, room = await merge(rows, summary, parent[1] if parent else None)
-    return Start([parent[0], merged] if parent else [merged], layout, room, spent)
+    merged, layout, room = await merge(rows, layout, summary, means)
+    return Start([*basis, merged], layout, room, spent)
 
 
-def _parent(rows: Rows, source: Source) -> tuple[Directions, Parts]:
-    """Its components, rounded, and for each strip also its mean."""
-    site, layout = rows.site, rows.layout
+async def _with_spares(rows: Rows, source: Source) -> Layout:
+    """The layout that inherits the parent's spares. More than usual mean a flat spectrum."""
+
+    async def count() -> bytes:
+        return pack(np.array((await source.inherited(slice(0, 1))).spares.shape[1], np.int64))
+
+    (spares,) = (await note(rows.site, "spares", 0, count)).arrays(("i8",))
+    held = rows.layout.k + int(spares)
+    layout = replace(rows.layout, flat=held > rows.layout.m + rows.layout.k // 8)
+    return replace(layout, inherited=min(held, layout.m))
+
+
+def _parent(rows: Rows, layout: Layout, source: Source) -> tuple[Directions, Parts]:
+    """Its components and spares, rounded, and for each strip also its mean."""
+    site = rows.site
     dtype = layout.exact_type or ("int8" if layout.settings.loss >= 1e-3 else "int16")
+
+    def rounded(old: Parent) -> Narrow:
+        spares = old.spares[:, : layout.inherited - layout.k]
+        return narrow(np.hstack([old.components, spares], dtype=np.float32), dtype)
 
     async def read(strip: int) -> Arrays:
         span = layout.span(strip)
-        w, mean = await source.parent(span)
-        values, scale = await site.compute(narrow, w, dtype)
-        await means.put(strip, [mean.copy()])
+        old = await source.inherited(span)
+        values, scale = await site.compute(rounded, old)
+        await means.put(strip, [old.mean.copy()])
         return values, scale * rows.columns.used[span]
 
     async def read_mean(strip: int) -> Arrays:
-        return [(await source.parent(layout.span(strip)))[1].copy()]
+        return [(await source.inherited(layout.span(strip))).mean.copy()]
 
     async def part(strip: int) -> partial[Narrow]:
         return partial(Narrow, *await strips(strip))
 
     strips = Parts(site, "parent", rows.split.holders, read)
     means = Parts(site, "parent's mean", rows.split.holders, read_mean)
-    return rows.rounded_directions("parent", layout.k, dtype, part), means
+    return rows.rounded_directions("parent", layout.inherited, dtype, part), means

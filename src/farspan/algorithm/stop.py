@@ -22,6 +22,10 @@ _FEW = 1.5  # with few components, the probes' errors do not average out
 _MOST_WEIGHT = 4  # of a component over the median one, so that none can drown the others
 _TAIL_RESIDUAL, _TAIL_ROUNDS = 0.045, 4  # with rare items weighted up: the median item is 10% off
 _SETTLED = 0.02  # of the loss: a component with less to gain takes no step
+_LEFT_BY_A_STEP = 0.22  # of a squared residual
+_AIM, _SMALL_JOB_AIM = 0.7, 0.2  # of each limit, for the last round
+_SPARING_ROUNDS, _ROUGHEST_SPARE = 4, 0.1  # so long, a large job lets spares keep this residual
+_NEIGHBOURS = 6  # on each side of eigenvalue k; the probes cannot show the angles among many more
 
 _REACH = 1.2  # how many residuals above its value a spare or scout may end, if there is room
 _NEAREST = 1.02  # a search for a direction closer to eigenvalue k would take too long
@@ -66,29 +70,66 @@ def judge(history: Sequence[Spectrum], room: float, layout: Layout, evidence: fl
     gap = gaps(values, layout, now.residuals[k:m].mean() / 2 if m > k else 0)
     gain = to_gain(now.residuals, gap)
     next_value = min((values * (1 + gain / _MARGIN))[min(k, m - 1)], values[k - 1])
-    gap, gain = gap[:k], gain[:k]
+    gap, gain = gap[:k], np.maximum(gain[:k], _joint_gain(now, gap[k - 1], layout))
     missed = _missed(history, gain)
-    if len(history) < 2:
-        return Verdict(missed, "no round has run", real)
-
-    def again(unmet: str, components: Array | bool) -> Verdict:
-        return Verdict(missed, unmet, real & np.r_[np.broadcast_to(components, k), real[k:]])
-
-    if missed > loss:
-        unmet = f"it still misses about {missed:.2g} of the variance, and {loss:g} is allowed"
-        return again(unmet, gain > _SETTLED * min(loss, USUAL_LOSS))
-    tail = np.square(now.weighted_residuals * reciprocal(now.weighted_lengths))[:k].mean()
-    if len(history) <= _TAIL_ROUNDS and tail > _TAIL_RESIDUAL**2 * max(1, loss / USUAL_LOSS):
-        return again("the loadings of rare items have not settled", True)
     clear = values[:k] > (_IN_SPAN - _VARIANCE_ERROR) * next_value
     allowed = np.where(clear, _SINE_SQUARED * gap, 1).clip(0, _MOST_TO_GAIN)
+    tail = np.square(now.weighted_residuals * reciprocal(now.weighted_lengths))[:k] / k
+    tail *= (len(history) <= _TAIL_ROUNDS) / _TAIL_RESIDUAL**2 / max(1, loss / USUAL_LOSS)
+    loads = np.array([gain * reciprocal(gain.sum(keepdims=True)) * missed / loss, tail])
     behind = gain > allowed / _MARGIN  # these step too, or they would lag a round later
-    if (gain > allowed).any():
-        lagging = int((gain > allowed).argmax()) + 1
-        return again(f"the variance of component {lagging} is still rising", behind)
-    if real[k - 1] and real[k:].any() and not _searched(history, room, layout, evidence):
-        return again(f"another direction may yet overtake component {k}", behind)
-    return Verdict(missed, None, real)
+    wanted = real & _wanted(history, loads, behind, layout)
+
+    if len(history) < 2:
+        unmet = "no round has run"
+    elif missed > loss:
+        unmet = f"it still misses about {missed:.2g} of the variance, and {loss:g} is allowed"
+    elif tail.sum() > 1:
+        unmet = "the loadings of rare items have not settled"
+    elif (gain > allowed).any():
+        unmet = f"the variance of component {int((gain > allowed).argmax()) + 1} is still rising"
+    elif real[k - 1] and real[k:].any() and not _searched(history, room, layout, evidence):
+        unmet, wanted[k:] = f"another direction may yet overtake component {k}", real[k:]
+    else:
+        return Verdict(missed, None, real)
+    return Verdict(missed, unmet, wanted)
+
+
+def _joint_gain(now: Spectrum, gap: float, layout: Layout) -> Array:
+    """How far the last components can rise together with the first spares, relatively.
+
+    Near-ties whose residuals point the same way lack one direction, which lifts one mix of them by
+    the sum of their gains. That mix can pass several components.
+    """
+    k, gain = layout.k, np.zeros(layout.k)
+    near = slice(max(k - _NEIGHBOURS, 0), min(k + _NEIGHBOURS, layout.m))
+    values = now.values[near]
+    coupling = now.sketch[:, near] * (now.residuals[near] * values)
+    outside = np.eye(len(coupling)) * now.values[k - 1] * (1 - gap)
+    risen = np.linalg.eigvalsh(np.block([[np.diag(values), coupling.T], [coupling, outside]]))
+    last = values[: k - near.start]
+    gain[near.start :] = (risen[::-1][: len(last)] - last) * reciprocal(last)
+    return gain
+
+
+def _wanted(history: Sequence[Spectrum], loads: Array, behind: Array, layout: Layout) -> Array:
+    """The fewest directions whose steps should end the job, or else all that have much to gain.
+
+    `loads` (limits, k) are each component's shares of the limits on totals.
+    """
+    k, m, now, wanted = layout.k, layout.m, history[-1], np.ones(layout.width, bool)
+    order = np.argsort(-loads.sum(axis=0), kind="stable")
+    removed = (1 - _LEFT_BY_A_STEP) * np.pad(loads[:, order].cumsum(axis=1), ((0, 0), (1, 0)))
+    left = (loads.sum(axis=1, keepdims=True) - removed).max(axis=0)
+    enough = left <= (_SMALL_JOB_AIM if layout.small else _AIM)
+    wanted[:k] = loads.max(axis=0) * k * max(1, layout.settings.loss / USUAL_LOSS) > _SETTLED
+    if enough.any():
+        wanted[order[enough.argmax() :]] = False
+    wanted[:k] |= behind
+    if not layout.small and len(history) <= _SPARING_ROUNDS:
+        near = now.values * (1 + _REACH * now.residuals) > now.values[k - 1]
+        wanted[k:m] = (near | (now.residuals > _ROUGHEST_SPARE))[k:m]
+    return wanted
 
 
 def _missed(history: Sequence[Spectrum], gain: Array) -> float:

@@ -98,7 +98,7 @@ class _Coordinator:
                 unmet = f"another direction may yet overtake component {layout.k}"
         last = stops(len(self._residuals), unmet, layout, MOST_ROUNDS)
         self._residuals.append(now.residuals)
-        return replace(final(now, mix, missed, self._rows.columns), final=last)
+        return replace(final(now, mix, layout.k, missed, self._rows.columns), final=last)
 
 
 def _settled(k: int, rounds: int) -> float:
