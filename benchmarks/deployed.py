@@ -22,12 +22,15 @@ import json
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import numba
 import numpy as np
 import scipy.sparse as sp
+from critical_path import show
 
 from farspan import Client
 from farspan.inputs.generate import Recipe, matrix, planted_directions
@@ -38,7 +41,7 @@ from farspan.specs import ModelSpec, SolverSettings
 BATCH_ENTRIES = {"counts": 4_000_000, "real": 4_000_000, "binary": 12_000_000}
 MOST_BATCH_ENTRIES = 16_000_000
 NIGHTLY_SHARE = 0.02
-BUCKETS = 4096  # of a count sketch, which keeps a vector's length to about 1%
+BUCKETS = 2048  # of a count sketch, which keeps a vector's length to about 2%
 
 
 def runs_of_rows(recipe, site, night, new_only=False):
@@ -83,31 +86,26 @@ def run(client, recipe, options):
     settings = SolverSettings(
         method=options.method, rounds=options.rounds, max_privacy_cost=options.max_privacy_cost
     )
-    start = (
-        {"warm": True, "parent": options.parent or "latest"}
-        if options.night
-        else {"parent": "none"}
-    )
-    request = JobRequest(model=options.name, settings=settings, **start)
-    planned_s = client.jobs.plan(request).seconds
+    parent = (options.parent or "latest") if options.night else "none"
+    request = JobRequest(model=options.name, settings=settings, parent=parent)
+    plan = client.jobs.plan(request)
     job = client.jobs.submit(request).job
     status = client.jobs.wait(job)
     manifest = client.versions.open(options.name, status.version).manifest
     for site, timeline in manifest.timeline.items():
-        for t in timeline:
-            print(
-                f"{site:10} {t.name:10} wall {t.wall_s:6.1f}  compute {t.compute_s:6.1f}  disk "
-                f"{t.disk_s:6.1f}  local network {t.local_network_s:6.1f}  links {t.links_s:6.1f}"
-            )
+        show(site, msgspec.to_builtins(timeline), status.seconds, status.seconds / 200)
+    quality = manifest.solution.quality
     return {
         "job_seconds": status.seconds,
-        "planned_seconds": planned_s,
+        "planned_seconds": plan.seconds,
         "version": status.version,
         "entries": manifest.solution.entries,
         "rounds": manifest.solution.rounds,
         "bits_per_entry": 8 * status.wan_bytes / ((recipe.sites - 1) * recipe.columns * options.k),
-        "missed_estimate": manifest.solution.quality.missed_estimate,
-        "privacy_cost": manifest.solution.quality.privacy_cost,
+        "missed_estimate": quality.missed_estimate,
+        "privacy_cost": quality.privacy_cost,
+        "resolved_items": quality.resolved_items,
+        "variance": sum(manifest.solution.explained_variance),
         "first_block": manifest.digests[0][:16],
         "coordinator": manifest.coordinator,
     }
@@ -134,11 +132,12 @@ def pick(client, recipe, options):
         overlap += planted[:, span] @ block.components
     np.save(options.folder / "components.npy", w)
     claimed = {"picked": picked, "variance": model.explained_variance_[picked]}
+    claimed["residuals"] = np.array(model.manifest.solution.quality.residuals, float)[picked]
     np.savez(options.folder / "claimed.npz", sketch=sketch, overlap=overlap, **claimed)
-    return {"components": picked.tolist()}
+    return {"components": len(picked)}
 
 
-@numba.njit(nogil=True)
+@numba.njit(nogil=True, fastmath=True)
 def products(indptr, indices, values, w, buckets):
     """With z = [X w, 1]: X'z summed in buckets, and the sums of z and of its squares."""
     z = np.ones(w.shape[1] + 1)
@@ -172,6 +171,11 @@ def multiply(client, recipe, options):
     return {"rows": int(sums[-1, -1])}
 
 
+def spread(numbers):
+    """The least, the median and the largest."""
+    return np.quantile(numbers, [0, 0.5, 1]).round(4).tolist()
+
+
 def check(client, recipe, options):
     claimed = np.load(options.folder / "claimed.npz")
     total = sum(np.load(path) for path in options.folder.glob("sums-*.npy"))
@@ -187,10 +191,12 @@ def check(client, recipe, options):
     outside /= np.sqrt(1 - w.shape[1] / BUCKETS)  # the part that chance puts in the sketched span
     cosines = np.minimum(np.linalg.norm(claimed["overlap"], axis=1), 1)
     return {
-        "components": claimed["picked"].tolist(),
-        "variances": variance.round(4).tolist(),
-        "residuals": np.linalg.norm(residuals, axis=0).round(4).tolist(),
-        "outside_the_span": np.linalg.norm(outside, axis=0).round(4).tolist(),
+        "components": len(variance),
+        "variance": variance.sum(),
+        "variances": spread(variance),
+        "residuals": spread(np.linalg.norm(residuals, axis=0)),
+        "over_the_reported": spread(np.linalg.norm(residuals, axis=0) / claimed["residuals"]),
+        "outside_the_span": spread(np.linalg.norm(outside, axis=0)),
         "variance_error": abs(claimed["variance"] / variance - 1).max(),
         "mean_error": np.linalg.norm(mean - true_mean) / np.linalg.norm(true_mean),
         "planted_degrees": np.degrees(np.arccos(cosines)).max(initial=0),
@@ -217,7 +223,7 @@ def main():
     parser.add_argument("--method", default="fast")
     parser.add_argument("--rounds", type=int)
     parser.add_argument("--max-privacy-cost", type=float)
-    parser.add_argument("--components", type=int, default=8, help="to check, first to last")
+    parser.add_argument("--components", type=int, default=1024, help="to check, first to last")
     parser.add_argument("--folder", type=Path, default=Path(), help="for the check's files")
     parser.add_argument("--site", type=int, default=0)
     parser.add_argument("--part", type=int, default=0)
@@ -232,7 +238,7 @@ def main():
         values=options.values,
     )
     started_s = time.perf_counter()
-    with Client(options.profile) as client:
+    with nullcontext() if options.command == "check" else Client(options.profile) as client:
         result = commands[options.command](client, recipe, options)
     print(json.dumps(result | {"command_seconds": round(time.perf_counter() - started_s, 1)}))
 
