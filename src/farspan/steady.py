@@ -4,9 +4,11 @@ import hashlib
 import time
 from functools import cache
 from pathlib import Path
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 from msgspec import Struct
+
+DRIFT_PARTS = 5000  # two clocks' rates differ by at most one part in this many
 
 Moment: TypeAlias = dict[int, int]
 """By clock: the most that it can have read at one moment."""
@@ -24,6 +26,31 @@ class Instant(Struct, frozen=True, array_like=True):
     def follows(self, moment: Moment) -> bool:
         """Whether this is known to be later than the moment."""
         return self.us > moment.get(self.clock, self.us)
+
+
+class Span(NamedTuple):
+    """Bounds on a reading, or on a length of time."""
+
+    least_us: int
+    most_us: int
+
+    @property
+    def width_us(self) -> int:
+        return self.most_us - self.least_us
+
+    def later(self, by: "Span") -> "Span":
+        """The reading after a time that another clock has measured."""
+        return Span(
+            self.least_us + by.least_us - _drift_us(by.least_us),
+            self.most_us + by.most_us + _drift_us(by.most_us),
+        )
+
+    def since(self, earlier: "Span") -> "Span":
+        return Span(self.least_us - earlier.most_us, self.most_us - earlier.least_us)
+
+
+def _drift_us(elapsed_us: int) -> int:
+    return abs(elapsed_us) // DRIFT_PARTS + 1
 
 
 def now(node: str) -> Instant:

@@ -7,11 +7,11 @@ from types import SimpleNamespace
 import pytest
 
 from farspan.errors import Unavailable
-from farspan.jobs.clocks import DRIFT_PARTS, Clocks
+from farspan.jobs.clocks import Clocks
 from farspan.rows import state
 from farspan.rows.api import Dataset
 from farspan.rows.state import Ledger
-from farspan.steady import Instant
+from farspan.steady import DRIFT_PARTS, Instant
 from tests.jobs.builders import SECOND_US
 
 NODES = ["n0", "n1", "n2"]

@@ -30,5 +30,5 @@ def test_calls_that_were_held_up_do_not_move_the_submission(delays_s, late_s):
     host = SimpleNamespace(now_us=lambda: 60 * SECOND_US, steady=lambda: Instant(1, world.us))
     changed = SimpleNamespace(fire=lambda: None)
     site = SimpleNamespace(name="a", state=log.state, call=call, host=host, changed=changed)
-    asyncio.run(Decider(site, "j", participant=None)._tell("b", Instant(1, 0)))
+    asyncio.run(Decider(site, "j", None, None)._tell("b", Instant(1, 0)))
     assert not delays_us and placed[-1] == Instant(2, int((700 + late_s) * SECOND_US))

@@ -11,8 +11,8 @@ from tests.jobs.builders import CAP_BYTES, SECOND_US, SITES, home_with_job, repo
 
 
 def rule(job, reports, after_s=1, may_start=True):
-    now_us = job.submitted_us + after_s * SECOND_US
-    return next_command(job, reports, now_us, may_start=may_start, awaited=["c"])
+    awaited = ["c"] if after_s >= job.definition.request.deadline_s else None
+    return next_command(job, reports, after_s * SECOND_US, may_start=may_start, awaited=awaited)
 
 
 def everyone(stage, **fields):

@@ -13,7 +13,7 @@ import pytest
 from farspan import failpoints
 from farspan.errors import Refused, Unavailable
 from farspan.failpoints import Faults, Trap
-from farspan.rows import compaction, pages, segment, shards
+from farspan.rows import ageing, compaction, pages, segment, shards
 from farspan.rows.batch import Batch
 from tests.rows.support import (
     COLUMNS,
@@ -40,7 +40,7 @@ def no_faults_left():
 @pytest.fixture
 def eager_compaction(monkeypatch):
     """Small data then takes the paths of large data: many parts, steps and joins."""
-    monkeypatch.setattr(compaction, "LEAST_NEW_BYTES", 1)
+    monkeypatch.setattr(ageing, "LEAST_NEW_BYTES", 1)
     monkeypatch.setattr(compaction, "SMALL_SEGMENTS", 3)
     monkeypatch.setattr(shards, "PART_BYTES", 16 * 1024)
 

@@ -15,7 +15,7 @@ from farspan.client.loading import ingest
 from farspan.disk import Reserve
 from farspan.errors import Conflict, Unavailable
 from farspan.failpoints import Faults
-from farspan.rows import compaction, shards
+from farspan.rows import ageing, compaction, shards
 from farspan.rows.api import Items
 from farspan.rows.batch import Batch
 from tests.rows.support import (
@@ -72,7 +72,7 @@ def test_the_batches_of_a_merged_file_repair_it_once_all_are_back(tmp_path, monk
                     for each in site.services.values():
                         patch.setattr(each._shards, "part_bytes", shards.PART_BYTES)
                 else:
-                    patch.setattr(compaction, "LEAST_NEW_BYTES", 1)
+                    patch.setattr(ageing, "LEAST_NEW_BYTES", 1)
                     for each in site.services.values():
                         patch.setattr(each._shards, "part_bytes", 2**14)
                 segments = rows.store.state.ledger("d").segments

@@ -83,8 +83,9 @@ class Admission:
         site = self._site
         if not site.state.submitted(submission):
             await site.until(lambda: not site.state.unasked, JOIN_WAIT_S)
+            now_us = (await site.host.clock.read()).most_us
             self._check_site()
-            command = self._acceptance(submission)
+            command = self._acceptance(submission, now_us)
             failpoint("jobs.before_accept")
             await site.propose(command)
             failpoint("jobs.after_accept")
@@ -92,7 +93,7 @@ class Admission:
         if decider := self._runner.deciders.get(submission.job):
             await site.until(decider.all_joined, JOIN_WAIT_S)
 
-    def _acceptance(self, submission: Submission) -> Accept:
+    def _acceptance(self, submission: Submission, now_us: int) -> Accept:
         site, request, sites = self._site, submission.request, self._site.sites
         model = site.state.model(request.model)
         dataset = site.rows.dataset(model.spec.dataset)
@@ -108,8 +109,9 @@ class Admission:
             allowances=budget.first_allowances(cap_bytes, sites),
             plan=self._early_plan(request, model, dataset, estimate_bytes),
             queue_limit=site.host.config.limits.max_queued_jobs,
-            now_us=site.host.now_us(),
+            now_us=now_us,
             accepted=site.host.steady(),
+            windowed=bool(dataset.window_days),
         )
 
     def _early_plan(

@@ -2,16 +2,15 @@
 
 import contextlib
 from itertools import islice
-from typing import NamedTuple, TypeAlias
+from typing import TypeAlias
 
 from farspan.concurrency import together, wait_at_most
 from farspan.errors import Unavailable
 from farspan.sitelog.host import Host
 from farspan.sitelog.table import Entry
-from farspan.steady import Instant, Moment
+from farspan.steady import Instant, Moment, Span
 from farspan.transport.api import Method
 
-DRIFT_PARTS = 5000  # two clocks' rates differ by at most one part in this many
 KEPT_ABSENT = 256  # clocks of nodes that are down, or whose machines have booted since
 READ_TIMEOUT_S = 0.5
 RECORD_S = 300.0
@@ -20,29 +19,8 @@ RECORD_AGAIN_S = 5.0  # after a live node did not answer
 READ: Method[None, Instant] = Method("jobs.clock", None, Instant)
 
 
-class Span(NamedTuple):
-    """Bounds on a reading, or on a length of time."""
-
-    least_us: int
-    most_us: int
-
-    def later(self, by: "Span") -> "Span":
-        """The reading after a time that another clock has measured."""
-        return Span(
-            self.least_us + by.least_us - _drift_us(by.least_us),
-            self.most_us + by.most_us + _drift_us(by.most_us),
-        )
-
-    def since(self, earlier: "Span") -> "Span":
-        return Span(self.least_us - earlier.most_us, self.most_us - earlier.least_us)
-
-
 Readings: TypeAlias = dict[int, Span]
 """By clock: what it read at one moment, the same for all."""
-
-
-def _drift_us(elapsed_us: int) -> int:
-    return abs(elapsed_us) // DRIFT_PARTS + 1
 
 
 def extended(fresh: Readings, old: Readings) -> Readings:
@@ -50,7 +28,7 @@ def extended(fresh: Readings, old: Readings) -> Readings:
     elapsed = [fresh[clock].since(old[clock]) for clock in fresh.keys() & old.keys()]
     if not elapsed:
         return fresh
-    by = min(elapsed, key=lambda span: span.most_us - span.least_us)
+    by = min(elapsed, key=lambda span: span.width_us)
     absent = ((clock, span.later(by)) for clock, span in old.items() if clock not in fresh)
     return fresh | dict(islice(absent, KEPT_ABSENT))
 
@@ -81,12 +59,16 @@ class Clocks:
 
     async def passed_by(self, instant: Instant | None) -> Instant:
         """The earliest reading of this node's clock by which a past instant had surely come."""
+        return await self.related(instant) or self._host.steady()
+
+    async def related(self, instant: Instant | None) -> Instant | None:
+        """`passed_by`, or None if all machines have booted since."""
         now = self._host.steady()
         if instant is None or instant.clock == now.clock:
-            return instant or now
+            return instant
         readings = extended(await self._read(), self._table.state)
         if instant.clock not in readings:
-            return now
+            return None
         return Instant(now.clock, min(now.us, moment_of(instant, readings)[now.clock]))
 
     async def record(self) -> bool:

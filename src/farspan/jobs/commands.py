@@ -75,6 +75,7 @@ class Accept(Struct, tag=True, kw_only=True):
     queue_limit: int
     now_us: int
     accepted: Instant | None = None
+    windowed: bool = False
 
 
 class Follow(Struct, tag=True):
@@ -85,6 +86,7 @@ class Follow(Struct, tag=True):
     age_us: int
     now_us: int
     cutoff_us: int | None = None  # counts if the job is new; at most the entry's own time
+    accepted: Instant | None = None
 
 
 class Reopen(Struct, tag=True):
@@ -167,6 +169,12 @@ class FixPlan(_OnJob, tag="Fix"):
     plan: Plan
 
 
+class Date(_OnJob):
+    """At the home: fix the time of the submission, once most sites agree on it."""
+
+    as_of_us: int
+
+
 class Grant(_OnJob):
     """At the home: raise a site's allowance, if all still sum to at most `limit_bytes`."""
 
@@ -242,4 +250,5 @@ Command = (
     | Delete
     | Disown
     | Revise
+    | Date
 )

@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Callable
 from typing import Literal, TypeAlias
 
+from msgspec.structs import replace
+
 from farspan.errors import Refused
 from farspan.failpoints import failpoint
 from farspan.jobs.api import Finding
@@ -11,6 +13,8 @@ from farspan.jobs.protocol import Definition
 from farspan.jobs.site import Site
 from farspan.jobs.state import Job
 from farspan.specs import Cut
+
+LOG_OFF_US = 60_000_000  # a log whose time is further from its site's cannot place a cutoff
 
 OnStep: TypeAlias = Callable[[str, Finding | None], None]
 """Is told what the site is doing, and what it needs from people meanwhile."""
@@ -25,7 +29,7 @@ async def make_cut(site: Site, job: Job, on_step: OnStep) -> Cut:
             f"the cut of site {site.name} is from before its admin settled a loss, so it lacks "
             "what was loaded or erased again; submit a new job that takes its present rows"
         )
-    return cut
+    return replace(cut, columns=min(cut.columns, job.plan.columns)) if job.plan else cut
 
 
 async def _cut_when_due(site: Site, job: Job, on_step: OnStep) -> Cut:
@@ -42,11 +46,18 @@ async def _cut_when_due(site: Site, job: Job, on_step: OnStep) -> Cut:
     _check_same_dataset(site, definition)
     if site.name in request.keep_previous_cut:
         return await site.rows.keep_previous_cut(name, definition.job)
+    waiting("site", f"site {owner}'s new items of dataset {name}", advice)
+    await site.until(lambda: site.rows.dataset(name).columns >= definition.columns)
     cutoff_us, as_of_us = job.cutoff_us, definition.submitted_us
     if request.cutoff_us is not None:
-        cutoff_us = as_of_us = request.cutoff_us
+        as_of_us = request.cutoff_us
         waiting("cutoff", "the job's cutoff time", "Wait, or submit without a cutoff.")
-        await _until_logged(site, cutoff_us)
+        cutoff_us = await _logged_at(site, name, request.cutoff_us)
+    elif definition.windowed:
+        advice = "If all sites answer, set their clocks; `farspan status` shows how they differ."
+        waiting("site", "most sites to agree on the job's day", advice)
+        await site.until(lambda: site.state.job(definition.job).as_of_us)
+        as_of_us = site.state.job(definition.job).as_of_us or as_of_us
     if label := request.wait_for_seal:
         advice = f"Finish its load, then run `farspan rows seal {name} {label}` there."
         waiting("seal", f"seal {label}", advice)
@@ -76,10 +87,19 @@ def _check_same_dataset(site: Site, definition: Definition) -> None:
             )
 
 
-async def _until_logged(site: Site, time_us: int) -> None:
-    """A cut ahead of the log would push later receipts past the next job's cutoff."""
-    while site.host.log.applied_time_us < time_us:
-        if (left_us := time_us - site.host.now_us()) >= 0:
-            await asyncio.sleep(min(left_us / 1e6, 5.0) + 0.001)
-        else:
+async def _logged_at(site: Site, dataset: str, time_us: int) -> int:
+    """Wait for a time, and return the log's time then. That follows the leader's clock, or a leap.
+
+    A cut ahead of the log would push later receipts past the next job's cutoff.
+    """
+    host = site.host
+    while True:
+        now_us, steady = (await host.clock.read()).least_us, host.steady()
+        if now_us > time_us:
             await site.clocks.record()  # any entry moves the log's time
+            if abs((logged_us := host.log.applied_time_us) - now_us) > LOG_OFF_US:
+                moment = await site.clocks.moment(steady.before(now_us - time_us))
+                return site.rows.cutoff_at(dataset, moment, min(time_us, logged_us))
+            if logged_us >= time_us:
+                return time_us
+        await asyncio.sleep(min(abs(time_us - now_us) / 1e6, 1.0) + 0.001)

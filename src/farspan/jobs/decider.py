@@ -1,12 +1,14 @@
 """The home's side of a job: it keeps every site told, hears their reports, and decides."""
 
 import asyncio
+import contextlib
 import logging
 
 from farspan.concurrency import Backoff, race
 from farspan.errors import FarspanError, NotReady, Refused, Unavailable
 from farspan.failpoints import failpoint
-from farspan.jobs.commands import Command, Decide
+from farspan.jobs.calendar import TOLERANCE_US, Calendar
+from farspan.jobs.commands import Command, Date, Decide
 from farspan.jobs.decisions import behind, merged, next_command
 from farspan.jobs.participant import MAX_INTERNAL_ERRORS, Participant
 from farspan.jobs.protocol import DELAY_US, DIRECT, Directive, Outcome, Report, Stage, Timing
@@ -24,10 +26,12 @@ logger = logging.getLogger(__name__)
 class Decider:
     """Runs on the home's leader. It keeps reports in memory only: a new leader asks again."""
 
-    def __init__(self, site: Site, name: str, participant: Participant) -> None:
+    def __init__(self, site: Site, name: str, participant: Participant, calendar: Calendar) -> None:
         self._site = site
         self._name = name
         self._participant = participant
+        self._calendar = calendar
+        self._past_deadline = False  # by most sites' wall clocks
         self._reports: dict[str, Report] = {}
         self._peers = sorted(self._job.allowances.keys() - {site.name})  # as at submission
 
@@ -55,15 +59,34 @@ class Decider:
 
     async def run(self) -> None:
         """Return once every site has the job's account."""
-        accepted = await self._site.clocks.passed_by(self._job.accepted)
+        site, job = self._site, self._job
+        related = await site.clocks.related(job.accepted)
+        accepted = related or site.host.steady()
+        unseen_us = 0 if related else max(0, site.host.now_us() - job.submitted_us)
         async with asyncio.TaskGroup() as tasks:
-            for site in self._peers:
-                tasks.create_task(self._keep_told(site, accepted))
-            await self._keep_deciding()
+            for peer in self._peers:
+                tasks.create_task(self._keep_told(peer, accepted))
+            tasks.create_task(
+                race(self._keep_time(accepted), site.until(lambda: self._job.outcome))
+            )
+            await self._keep_deciding(accepted, unseen_us)
 
-    async def _keep_deciding(self) -> None:
+    async def _keep_time(self, accepted: Instant) -> None:
+        """Date the job. Then watch its deadline, in case the steady clocks have lost count."""
+        calendar, backoff = self._calendar, Backoff(RETRY_S)
+        while not self._past_deadline:
+            with contextlib.suppress(Unavailable):
+                if (as_of_us := self._job.as_of_us) is not None:
+                    late_us = as_of_us + self._job.definition.allowed_us + TOLERANCE_US
+                    self._past_deadline = await calendar.has_come(late_us, self._job, backoff)
+                elif as_of_us := await calendar.date(self._job, accepted, backoff):
+                    await self._site.propose(Date(self._name, as_of_us))
+            await backoff.wait(CLOCK_CHECK_S)
+
+    async def _keep_deciding(self, accepted: Instant, unseen_us: int) -> None:
+        """`unseen_us` passed before a boot, by one wall clock. Only the account has it."""
         while self._job.account is None:
-            if command := self._next_command():
+            if command := self._next_command(self._site.host.steady().us - accepted.us, unseen_us):
                 step = str(command.__struct_config__.tag).lower()
                 failpoint(f"jobs.before_{step}")
                 await self._site.propose(command)
@@ -71,13 +94,15 @@ class Decider:
             else:
                 await self._site.changed.wait(CLOCK_CHECK_S)
 
-    def _next_command(self) -> Command | None:
+    def _next_command(self, age_us: int, unseen_us: int) -> Command | None:
         site, job = self._site, self._job
         self._reports[site.name] = merged(self._reports.get(site.name), self._participant.report())
-        now_us = site.host.now_us()
-        awaited = self._awaited() if now_us >= job.deadline_us else []
+        overdue = self._past_deadline or age_us >= job.definition.allowed_us
+        awaited = self._awaited() if overdue else None
         may_start = site.state.may_start(site.name)
-        return next_command(job, self._reports, now_us, may_start=may_start, awaited=awaited)
+        return next_command(
+            job, self._reports, age_us + unseen_us, may_start=may_start, awaited=awaited
+        )
 
     def _awaited(self) -> list[str]:
         """Where one site is away every site lags, so name the unreachable ones if there are any."""

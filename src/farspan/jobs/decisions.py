@@ -53,11 +53,16 @@ def deadline_outcome(job: Job, awaited: Collection[str]) -> Outcome:
 
 
 def next_command(
-    job: Job, reports: dict[str, Report], now_us: int, *, may_start: bool, awaited: Collection[str]
+    job: Job,
+    reports: dict[str, Report],
+    age_us: int,
+    *,
+    may_start: bool,
+    awaited: Collection[str] | None,
 ) -> Command | None:
     """The next command for the home's log, or None if it can only wait.
 
-    `awaited` are the sites to name if the deadline has passed.
+    `awaited` is None until the deadline has passed, and then has the sites to name.
     """
     name = job.definition.job
     for report in reports.values():
@@ -66,13 +71,13 @@ def next_command(
     if job.outcome is not None:
         if job.account or behind(job, reports, Stage.ENDED):
             return None
-        return RecordAccount(name, _account(job, reports, now_us), _capacities(reports))
+        return RecordAccount(name, _account(job, reports, age_us), _capacities(reports))
     for _, report in sorted(reports.items()):
         if report.outcome and not report.outcome.committed:
             return Decide(name, report.outcome)
     if not behind(job, reports, Stage.HELD):
         return Decide(name, _verdict(reports))
-    if now_us >= job.deadline_us:
+    if awaited is not None:
         return Decide(name, deadline_outcome(job, awaited))
     try:
         if grant := _grant(job, reports):
@@ -136,7 +141,7 @@ def _capacities(reports: dict[str, Report]) -> dict[str, Capacity]:
     return {site: report.capacity for site, report in reports.items() if report.capacity}
 
 
-def _account(job: Job, reports: dict[str, Report], now_us: int) -> Account:
+def _account(job: Job, reports: dict[str, Report], age_us: int) -> Account:
     home = job.definition.home
     paid = {site: Counter(report.sent_bytes) for site, report in sorted(reports.items())}
     closing_bytes = CLOSING_BYTES + CLOSING_BYTES_PER_LINK * len(paid) ** 2
@@ -151,4 +156,4 @@ def _account(job: Job, reports: dict[str, Report], now_us: int) -> Account:
             sender, receiver = ends_of_hop(site, hop)
             sent = links.setdefault(sender, {})
             sent[receiver] = sent.get(receiver, 0) + size_bytes
-    return Account(max(0, now_us - job.submitted_us) / 1e6, links)
+    return Account(age_us / 1e6, links)

@@ -201,7 +201,10 @@ class Participant:
     async def _watch_deadline(self) -> None:
         """A site that cannot hear the home still ends the job, unless it may have committed."""
         site = self._site
-        while (left_s := (self._job.deadline_us - site.host.now_us()) / 1e6) > -DEADLINE_GRACE_S:
+        due_us = (
+            await site.clocks.passed_by(self._job.accepted)
+        ).us + self._job.definition.allowed_us
+        while (left_s := (due_us - site.host.steady().us) / 1e6) > -DEADLINE_GRACE_S:
             await asyncio.sleep(min(left_s + DEADLINE_GRACE_S, 5.0))
         awaited = sorted(site.unreachable() or self.waiting_for())
         await site.propose(Withdraw(self._name, deadline_outcome(self._job, awaited)))
@@ -347,6 +350,7 @@ class Participant:
             await repair.obtain(site, definition, definition.version)
             aged = (site.name, *definition.request.keep_previous_cut)
             cutoff_us = min(outcome.cuts[each].cutoff_us for each in aged)
+            cutoff_us = min(cutoff_us, (await site.host.clock.read()).most_us)  # a log may be ahead
             await self._amend(cuts=outcome.cuts, cutoff_us=cutoff_us, losses=list(outcome.losses))
             await site.rows.keep_cut(self._name)
             failpoint("jobs.before_publish")

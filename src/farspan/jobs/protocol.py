@@ -39,14 +39,16 @@ class Definition(Struct, frozen=True, kw_only=True):
     estimate_bytes: Count
     columns: Count  # the width that the estimate is for
     arithmetic: str  # the home's fingerprint, which is also the version of the job's messages
+    windowed: bool = False  # then the sites cut only once they know the job's day
 
     @property
     def home(self) -> str:
         return self.model.home
 
     @property
-    def deadline_us(self) -> int:
-        return self.submitted_us + int(self.request.deadline_s * 1e6)
+    def allowed_us(self) -> int:
+        """From the submission to the deadline."""
+        return int(self.request.deadline_s * 1e6)
 
 
 class Outcome(Struct, frozen=True):
@@ -68,6 +70,7 @@ class Directive(Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
     definition: Definition = field(name="charter")
     allowance_bytes: Count
+    as_of_us: Count | None = None  # in a window: the submission, by most sites' clocks
     plan: Plan | None = None
     outcome: Outcome | None = None
     account: Account | None = None

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from farspan.errors import Forbidden, Unavailable
 from farspan.failpoints import failpoint
 from farspan.jobs import budget
+from farspan.jobs.calendar import Calendar
 from farspan.jobs.commands import Close, Follow, Reopen
 from farspan.jobs.decider import Decider
 from farspan.jobs.history_sync import HistorySync
@@ -36,6 +37,7 @@ class JobRunner:
     def __init__(self, site: Site) -> None:
         self._site = site
         self._history = HistorySync(site)
+        self._calendar = Calendar(site)
         self._tasks: asyncio.TaskGroup | None = None
         self.participants: dict[str, Participant] = {}
         self.deciders: dict[str, Decider] = {}
@@ -53,7 +55,7 @@ class JobRunner:
             if name not in self.participants:
                 participant = self.participants[name] = Participant(site, self._history, name)
                 if job.definition.home == site.name:
-                    self.deciders[name] = Decider(site, name, participant)
+                    self.deciders[name] = Decider(site, name, participant, self._calendar)
                 self._tasks.create_task(self._run_job(name))
         site.changed.fire()
 
@@ -96,7 +98,8 @@ class JobRunner:
             cutoff_us = await self._cutoff_us(dataset, submitted, now_us - age_us)
         if job is None or job.directive(site.name) != directive:
             failpoint("jobs.before_follow")
-            await site.propose(Follow(site.name, directive, age_us, now_us, cutoff_us))
+            accepted = heard.before(age_us)
+            await site.propose(Follow(site.name, directive, age_us, now_us, cutoff_us, accepted))
             failpoint("jobs.after_follow")
             self.start_new_jobs()
         if participant := self.participants.get(name):

@@ -26,7 +26,8 @@ class Job(Struct, kw_only=True):
     submitted_us: int  # on the clock of this site's nodes
     cutoff_us: int  # the same moment on its log's clock, which never goes back
     allowances: dict[str, int]  # this site's; at the home, every site's
-    accepted: Instant | None = None  # at the home: the submission, on a steady clock
+    accepted: Instant | None = None  # the submission, on a steady clock
+    as_of_us: int | None = None  # the same, by most sites' clocks
     plan: Plan | None = None
     copied_job: str | None = field(default=None, name="sheltered")  # it copies that job's version
     promised: bool = False  # it may have reported that it holds the version
@@ -35,7 +36,8 @@ class Job(Struct, kw_only=True):
 
     @property
     def deadline_us(self) -> int:
-        return self.definition.deadline_us - self.definition.submitted_us + self.submitted_us
+        """For people. Steady clocks decide."""
+        return self.submitted_us + self.definition.allowed_us
 
     @property
     def committed(self) -> bool:
@@ -45,6 +47,7 @@ class Job(Struct, kw_only=True):
         return Directive(
             definition=self.definition,
             allowance_bytes=self.allowances.get(site, 0),
+            as_of_us=self.as_of_us if self.definition.windowed else None,
             plan=self.plan,
             outcome=self.outcome,
             account=self.account,

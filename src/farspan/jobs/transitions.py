@@ -12,6 +12,7 @@ from farspan.jobs.commands import (
     CheckMark,
     Close,
     Command,
+    Date,
     Decide,
     Declare,
     Delete,
@@ -250,6 +251,7 @@ def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
         estimate_bytes=command.estimate_bytes,
         columns=command.columns,
         arithmetic=command.arithmetic,
+        windowed=command.windowed,
     )
     state.open[definition.job] = Job(
         definition=definition,
@@ -273,6 +275,7 @@ def _follow(state: Jobs, command: Follow, entry: Entry) -> None:
             submitted_us=command.now_us - command.age_us,
             cutoff_us=min(command.cutoff_us or entry.time_us, entry.time_us),
             allowances={},
+            accepted=command.accepted,
             outcome=state.refusal(),
         )
     elif job.definition != definition:
@@ -281,6 +284,7 @@ def _follow(state: Jobs, command: Follow, entry: Entry) -> None:
         )
     allowance = job.allowances.get(command.site, 0)
     job.allowances[command.site] = max(allowance, directive.allowance_bytes)
+    job.as_of_us = job.as_of_us or directive.as_of_us
     job.plan = job.plan or directive.plan
     if not job.committed:
         job.outcome = directive.outcome or job.outcome
@@ -321,6 +325,8 @@ def _advance(job: Job, command: Command) -> None:
         case Grant(_, site, allowance, limit) if allowance > job.allowances[site]:
             if sum(job.allowances.values()) - job.allowances[site] + allowance <= limit:
                 job.allowances[site] = allowance
+        case Date(_, as_of_us):
+            job.as_of_us = job.as_of_us or as_of_us
         case KeepBlocks(_, other):
             job.copied_job = other
         case Promise() if job.outcome is None:

@@ -14,8 +14,8 @@ from farspan.concurrency import together
 from farspan.errors import NotFound, Refused, Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows import losses, retention, segment
-from farspan.rows.commands.upkeep import Drop, Forget, Swap
-from farspan.rows.expiry import Expiry
+from farspan.rows.ageing import Ageing
+from farspan.rows.commands.upkeep import Drop, Swap
 from farspan.rows.records import SLOTS
 from farspan.rows.shards import Shards, overlapping, split, stored_bytes
 from farspan.rows.state import FOREVER_US, File, Ledger, Segment
@@ -27,11 +27,6 @@ SMALL_SEGMENTS = 32  # this many are joined into one
 MANY_SEGMENTS = 2048  # a shard asks for each, so from here on larger ones are joined too
 LARGER_SEGMENTS = 8
 MAX_JOINED = 1024
-LEAST_NEW_BYTES = 2**20  # worth a full compaction
-# Shares of an erasure's time. One that is due takes the ripe ones along, so that a stream of
-# erasures causes a few rewrites a day, and not one each.
-ERASURE_RIPE = 0.5
-ERASURE_DUE = 0.75
 MERGE_TIMEOUT_S = 600.0
 LONGEST_BACKOFF_TICKS = 60
 
@@ -67,7 +62,7 @@ class Compactor:
         self._host = store.host
         self._shards = shards
         self._timing = timing
-        self._expiry = Expiry(store.host)
+        self._ageing = Ageing(store, timing)
         self._host.rpc.serve(MERGE, self._merge_here)
 
     async def run(self) -> None:
@@ -85,9 +80,9 @@ class Compactor:
 
     async def _tend(self, dataset: str) -> None:
         store = self._store
-        if forget := self._history_to_forget(store.state.ledger(dataset)):
+        forget, expired = await self._ageing.due(dataset)
+        if forget:
             await store.table.propose(forget)
-        expired = await self._expiry.last_day(store.state, store.state.ledger(dataset))
         ledger = store.state.ledger(dataset)
         finished = retention.unfinished(ledger) != ledger.full_loads
         if expired or finished or retention.unused(store.state, ledger):
@@ -99,26 +94,6 @@ class Compactor:
         for day in store.state.ledger(dataset).days():
             while small := self._small_segments(store.state.ledger(dataset), day):
                 await self._join(store.state.ledger(dataset), small, day)
-
-    def _history_to_forget(self, ledger: Ledger) -> Forget | None:
-        """Fold when an erasure is due, a full load is old, or old loads have grown by half."""
-        state, now_us = self._store.state, self._host.now_us()
-        erased_us = ledger.erased_us
-        pending = [purge for purge in ledger.purges.values() if purge.time_us > erased_us]
-        if any(purge.has_used(ERASURE_DUE, now_us) for purge in pending):
-            erased_us = max(p.time_us for p in pending if p.has_used(ERASURE_RIPE, now_us))
-        wait_s = self._timing.history_s * (2 if state.pins else 1)  # jobs go first, for a while
-        until_us = now_us - int(wait_s * 1e6)
-        old = {file: s for file, s in ledger.segments.items() if s.last_us <= until_us}
-        new = {file: s for file, s in old.items() if s.last_us > ledger.horizon_us}
-        new_bytes, old_bytes = (stored_bytes(state, files, 0, SLOTS) for files in (new, old))
-        grown = new_bytes >= max(LEAST_NEW_BYTES, old_bytes // 3)
-        ends_us = [load.time_us for load in retention.unfinished(ledger)]
-        ends_us = [end_us for end_us in ends_us if ledger.horizon_us < end_us <= until_us]
-        if erased_us == ledger.erased_us and not grown and not ends_us:
-            return None
-        horizon_us = max([0, *ends_us, *(s.last_us for s in old.values())])
-        return Forget(ledger.dataset.name, horizon_us, erased_us)
 
     async def _compact(self, ledger: Ledger) -> None:
         """Each day's merges read the erasures, which have no day. So those are folded last."""

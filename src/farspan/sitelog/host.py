@@ -13,6 +13,7 @@ from farspan.config import NodeConfig
 from farspan.errors import Unavailable
 from farspan.failpoints import now_us
 from farspan.sitelog.api import Hardware, NodeInfo
+from farspan.sitelog.clock import SiteClock
 from farspan.sitelog.log import SiteLog
 from farspan.supervisor import Loop, Supervisor
 from farspan.transport.api import Answer, Method, Request
@@ -67,6 +68,7 @@ class Host:
         )
         self.supervisor = Supervisor()
         self.log = SiteLog(config, rpc, info, self.now_us, self.supervisor)
+        self.clock = SiteClock(rpc, self.log.live, lambda: self.now_us(), self.steady)
         self._compute = ThreadPoolExecutor(config.threads, "compute")
         self._io = ThreadPoolExecutor(IO_THREADS, "io")
         self._tasks = Tasks()
@@ -134,7 +136,7 @@ class Host:
         raise Unavailable(f"node {node} is down")
 
     def now_us(self) -> int:
-        """This node's wall clock, which may be skewed against the others'."""
+        """This node's wall clock, which may be wrong. What matters goes by `clock`."""
         return now_us()
 
     def steady(self) -> steady.Instant:

@@ -1,0 +1,123 @@
+"""The time by most sites: which day a job is of, and what may be deleted as old."""
+
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from msgspec import Struct
+
+from farspan.border.accounts import DAY_US
+from farspan.concurrency import Backoff
+from farspan.errors import FarspanError, Unavailable
+from farspan.jobs.protocol import Count
+from farspan.jobs.site import Site
+from farspan.jobs.state import Job
+from farspan.sitelog.clock import OtherSites, Poll, median
+from farspan.steady import Instant, Span
+from farspan.transport.api import Method
+
+TOLERANCE_US = 3600 * 10**6  # sites whose clocks are this close agree
+TIMEOUT_S = 3.0
+
+
+class SiteTime(Struct, frozen=True, array_like=True):
+    """One site's answer."""
+
+    least_us: Count
+    most_us: Count
+    needed_from_us: Count  # the earliest time that its clocks or its unfinished jobs stand at
+
+
+TIME: Method[None, SiteTime] = Method("jobs.time", None, SiteTime)
+
+
+def submitted_at(logged_us: int, age_us: int, home: Span, sites: Span) -> int | None:
+    """When a job was submitted, given the present time by its home and by most sites.
+
+    The home logged a time, and the job is at least `age_us` old. None: the sites do not agree.
+    """
+    least_us, most_us = sites.least_us - age_us, sites.most_us - age_us
+    if sites.width_us > TOLERANCE_US and least_us // DAY_US != most_us // DAY_US:
+        return None
+    behind = home.most_us < sites.most_us - TOLERANCE_US
+    return most_us if behind else min(logged_us, most_us)
+
+
+def _needed_from_us(job: Job) -> int:
+    cutoff_us, as_of_us = job.definition.request.cutoff_us, job.as_of_us or 0
+    return as_of_us if cutoff_us is None else min(cutoff_us, as_of_us)
+
+
+class Calendar:
+    """Runs on the leader. It sends nothing unless a job starts or something has grown old."""
+
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        site.serve(TIME, self._tell)
+        site.host.clock.ask_other_sites = self._ask_before_deleting
+
+    async def date(self, job: Job, accepted: Instant, backoff: Backoff) -> int | None:
+        """The time of a job's submission, if most sites agree on it."""
+        host = self._site.host
+        poll, home = Poll(host.steady), await host.clock.read()
+
+        def verdict() -> int | None:
+            age_us = host.steady().us - accepted.us
+            return submitted_at(job.submitted_us, age_us, home, self._median(poll))
+
+        await poll.ask(self._clocks(job, backoff), lambda: verdict() is not None)
+        return verdict()
+
+    async def has_come(self, time_us: int, job: Job, backoff: Backoff) -> bool:
+        """Whether this site and most sites say so."""
+        host = self._site.host
+        if (await host.clock.read()).least_us < time_us:
+            return False
+        poll = Poll(host.steady)
+        await poll.ask(self._clocks(job, backoff), lambda: self._median(poll).least_us >= time_us)
+        return self._median(poll).least_us >= time_us
+
+    def _median(self, poll: Poll) -> Span:
+        return median(poll.readings(), len(self._voters()))
+
+    def _voters(self) -> list[str]:
+        """A site that is not a member has only itself to ask."""
+        site = self._site
+        return site.sites if site.name in site.sites else [site.name]
+
+    def _clocks(self, job: Job, backoff: Backoff) -> list[Callable[[], Awaitable[Span]]]:
+        async def read(where: str) -> Span:
+            time = await self._ask(where, job.definition.job, backoff)
+            return Span(time.least_us, time.most_us)
+
+        return [partial(read, where) for where in self._voters()]
+
+    async def _ask_before_deleting(self) -> OtherSites:
+        poll, voters, needed_us = Poll(self._site.host.steady), self._voters(), []
+
+        async def read(where: str) -> Span:
+            time = await self._ask(where)
+            needed_us.append(time.needed_from_us)
+            return Span(time.least_us, time.most_us)
+
+        await poll.ask([partial(read, where) for where in voters], lambda: False)
+        silent = len(needed_us) < len(voters)
+        return OtherSites(self._median(poll).most_us, 0 if silent else min(needed_us))
+
+    async def _ask(
+        self, where: str, job: str | None = None, backoff: Backoff | None = None
+    ) -> SiteTime:
+        site = self._site
+        if where == site.name:
+            return await self._tell(where, None)
+        try:
+            return await site.border.call(
+                where, TIME, None, job=job, timeout_s=TIMEOUT_S, backoff=backoff
+            )
+        except FarspanError as error:
+            raise Unavailable(f"site {where} has not told the time: {error}") from error
+
+    async def _tell(self, _peer: str, _request: None) -> SiteTime:
+        site = self._site
+        now = await site.host.clock.read()
+        own = map(_needed_from_us, site.state.undecided(site.name))
+        return SiteTime(*now, min([now.least_us, *own]))

@@ -1,0 +1,123 @@
+"""The time by most wall clocks, for whatever one wrong clock must not decide."""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import NamedTuple
+
+from farspan.errors import Unavailable
+from farspan.steady import Instant, Span
+from farspan.transport.api import Method
+from farspan.transport.rpc import Rpc
+
+UNKNOWN = Span(0, 2**62)
+AGREE_US = 1_000_000  # a site's clocks that are this close need no further witness
+CONFIRMED_US = 10_000_000  # how long a node then goes by its own, unless that is set
+LEAST_VOTERS = 3  # so that a node that nobody answers knows nothing
+TIMEOUT_S = 1.0
+
+READ: Method[None, int] = Method("sitelog.wall_clock", None, int)
+
+
+def median(spans: Sequence[Span], voters: int) -> Span:
+    """Bounds on the median of all voters, whatever those that have not answered would say."""
+    every = [*spans, *[UNKNOWN] * (voters - len(spans))]
+    least, most = (sorted(bounds) for bounds in zip(*every, strict=True))
+    return Span(least[(voters - 1) // 2], most[voters // 2])
+
+
+class Poll:
+    """Readings of several wall clocks, carried forward by this node's steady one."""
+
+    def __init__(self, steady: Callable[[], Instant]) -> None:
+        self._steady = steady
+        self._heard: list[tuple[Span, Span]] = []  # what a clock read, and when
+
+    async def ask(
+        self, clocks: Sequence[Callable[[], Awaitable[Span]]], enough: Callable[[], bool]
+    ) -> None:
+        """Read the clocks at once, until there are enough. Some may be unavailable."""
+
+        async def read(clock: Callable[[], Awaitable[Span]]) -> None:
+            with contextlib.suppress(Unavailable):
+                asked_us = self._steady().us
+                reading = await clock()
+                self._heard.append((reading, Span(asked_us, self._steady().us)))
+
+        tasks = [asyncio.create_task(read(clock)) for clock in clocks]
+        try:
+            for task in asyncio.as_completed(tasks):
+                await task
+                if enough():
+                    return
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    def readings(self) -> list[Span]:
+        """What the clocks that answered read now."""
+        now_us = self._steady().us
+        return [reading.later(Span(now_us, now_us).since(when)) for reading, when in self._heard]
+
+
+class OtherSites(NamedTuple):
+    """The federation's word on deleting something that has grown old."""
+
+    now_us: int  # the most that the time can be, by most sites
+    needed_from_us: int  # no site's clock or unfinished job is earlier; 0 if a site is silent
+
+
+async def _alone() -> OtherSites:
+    return OtherSites(UNKNOWN.most_us, UNKNOWN.most_us)
+
+
+class SiteClock:
+    """The median of the wall clocks of a site's nodes."""
+
+    def __init__(
+        self,
+        rpc: Rpc,
+        live: Callable[[], Sequence[str]],
+        now_us: Callable[[], int],
+        steady: Callable[[], Instant],
+    ) -> None:
+        self._rpc = rpc
+        self._live = live
+        self._now_us = now_us
+        self._steady = steady
+        self._confirmed = -math.inf, 0  # this node's steady and wall clock, when the site agreed
+        self.ask_other_sites: Callable[[], Awaitable[OtherSites]] = _alone
+        """Works on the leader. The service that talks to them sets it."""
+        rpc.serve(READ, self._tell)
+
+    async def read(self) -> Span:
+        """It is wide if a node is down and the others differ. Raises Unavailable if none answer."""
+        steady_us, wall_us = self._steady().us, self._now_us()
+        since_us = steady_us - self._confirmed[0]
+        if since_us < CONFIRMED_US and abs(wall_us - self._confirmed[1] - since_us) < AGREE_US:
+            return Span(wall_us, wall_us)
+        poll, nodes = Poll(self._steady), self._live()
+
+        def time(voters: int) -> Span:
+            return median(poll.readings(), max(LEAST_VOTERS, voters))
+
+        clocks = [partial(self._read_at, node) for node in nodes]
+        await poll.ask(clocks, lambda: time(len(nodes)).width_us < AGREE_US)
+        if (found := time(len(nodes))).width_us >= AGREE_US:
+            found = time(len(poll.readings()))
+        if found == UNKNOWN:
+            raise Unavailable("no other node of this site has told the time")
+        wall_us = self._now_us()
+        if found.most_us - AGREE_US < wall_us < found.least_us + AGREE_US:
+            self._confirmed = self._steady().us, wall_us
+            return Span(wall_us, wall_us)
+        return found
+
+    async def _read_at(self, node: str) -> Span:
+        wall_us = await self._rpc.call(node, READ, None, TIMEOUT_S)
+        return Span(wall_us, wall_us)
+
+    async def _tell(self, _request: None) -> int:
+        return self._now_us()
