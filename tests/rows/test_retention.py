@@ -13,7 +13,7 @@ from farspan.client.loading import ingest
 from farspan.client.rows import RowsClient
 from farspan.errors import BadInput, Conflict, NotFound, Refused, Unavailable
 from farspan.failpoints import Faults, Trap
-from farspan.rows import compaction, shards
+from farspan.rows import ageing, compaction, shards
 from farspan.rows.api import Items
 from farspan.rows.batch import Batch
 from farspan.rows.expiry import day_of
@@ -94,7 +94,7 @@ class Days:
 def test_nights_of_days_full_loads_and_erasures_match_the_model(
     tmp_path, monkeypatch, window_days, seed
 ):
-    monkeypatch.setattr(compaction, "LEAST_NEW_BYTES", 1)
+    monkeypatch.setattr(ageing, "LEAST_NEW_BYTES", 1)
     monkeypatch.setattr(compaction, "SMALL_SEGMENTS", 3)
     monkeypatch.setattr(shards, "PART_BYTES", 8 * 1024)
     rng, model = np.random.default_rng(seed), Days()

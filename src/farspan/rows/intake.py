@@ -46,6 +46,7 @@ class Intake:
             await store.reserves.release_where_full()
         declared = await self._check(dataset, batch_id, batch, day, full_from, waiting)
         marks = await host.io(erasures.marks_of, batch.keys) if erasing and bars else b""
+        asked_us = (await host.clock.read()).most_us if erasing else 0
         record: Record | None = None
         while True:  # once more for each erasure that comes between
             later = (
@@ -63,6 +64,7 @@ class Intake:
             segments = store.state.ledger(dataset).segments if full_from else {}
             record = replace(
                 record,
+                asked_us=asked_us,
                 erase_within_us=int(erase_within_s * 1e6),
                 proposed=host.steady(),
                 generation=declared.generation,
@@ -70,7 +72,7 @@ class Intake:
                 erased_rows=erased_rows,
                 erasures_seen_us=seen_us,
                 marks=marks,
-                asked_on=day_of(record.asked_us) if marks else None,
+                asked_on=day_of(asked_us) if marks else None,
             )
             failpoint("rows.before_receipt")
             receipt: Receipt | None = await store.table.propose(record, Receipt | None)
@@ -101,7 +103,7 @@ class Intake:
             file,
             built.rows,
             built.entries,
-            asked_us=host.now_us(),
+            asked_us=0,
             erase_within_us=0,
             day=day,
             full_from=full_from,
@@ -133,8 +135,8 @@ class Intake:
                 awaited = ledger.awaited_count if ledger.pieces else MAX_COLUMNS
                 await host.io(batch.check_width, ledger.dataset.columns, awaited * waiting)
         ledger.dataset.check_day(day, batch.op)
-        today = day_of(host.now_us())
-        if day and day > today + timedelta(1):  # it is tomorrow in some time zones
+        # It is tomorrow in some time zones.
+        if day and day > (today := day_of((await host.clock.read()).most_us)) + timedelta(1):
             raise BadInput(f"the load's day is {day}, but today is {today} (UTC)")
         if full_from and batch.op == "erase":
             raise BadInput("an erasure cannot end a full load")
