@@ -314,6 +314,7 @@ def _prediction(prediction: Prediction) -> str:
             f"{share / total:.0%}",
             describe_bytes(prediction.node_memory_bytes[site]),
             describe_bytes(prediction.node_spill_bytes[site]),
+            prediction.exposure.get(site, "none: the policy is open"),
         ]
         for site, share in prediction.shares.items()
     ]
@@ -322,5 +323,5 @@ def _prediction(prediction: Prediction) -> str:
         f"(links {prediction.link_seconds:.1f} s, compute {prediction.compute_seconds:.1f} s)\n"
         f"{describe_bytes(prediction.wan_bytes)} between sites, "
         f"under a cap of {describe_bytes(prediction.cap_bytes)}\n\n"
-        + table(["site", "share", "memory a node", "spilled to disk"], rows)
+        + table(["site", "share", "memory a node", "spilled to disk", "exposure budget"], rows)
     )

@@ -6,8 +6,9 @@ from msgspec.structs import replace
 
 from farspan.concurrency import race
 from farspan.errors import BadInput, Conflict, NotFound, Refused, Unavailable
+from farspan.exposure.pacing import covers
 from farspan.failpoints import failpoint
-from farspan.jobs import budget
+from farspan.jobs import allowance, budget
 from farspan.jobs.api import JobRequest, Model, Plan, Prediction
 from farspan.jobs.commands import Accept, Decide, Measured, Withdraw
 from farspan.jobs.planning import Precedent, make_plan, predict, worth_asking, worth_measuring
@@ -107,7 +108,7 @@ class Admission:
             columns=dataset.columns,
             arithmetic=site.host.log.arithmetic(),
             allowances=budget.first_allowances(cap_bytes, sites),
-            plan=self._early_plan(request, model, dataset, estimate_bytes),
+            plan=self._early_plan(submission, model, dataset, estimate_bytes),
             queue_limit=site.host.config.limits.max_queued_jobs,
             now_us=now_us,
             accepted=site.host.steady(),
@@ -115,14 +116,14 @@ class Admission:
         )
 
     def _early_plan(
-        self, request: JobRequest, model: Model, dataset: Dataset, estimate_bytes: int
+        self, submission: Submission, model: Model, dataset: Dataset, estimate_bytes: int
     ) -> Plan | None:
         """A plan from the sites' last reports, which saves a small job a round trip.
 
         It needs the job's width, which only the dataset's owner knows before the sites have cut,
-        and only if they cut at once.
+        and only if they cut at once. And no site may have less of its exposure budget left.
         """
-        site, known = self._site, self._site.state.capacities
+        site, known, request = self._site, self._site.state.capacities, submission.request
         if (
             dataset.owner != site.name
             or request.wait_for_seal
@@ -136,7 +137,12 @@ class Admission:
         capacities[site.name] = site.capacity(dataset.name)
         job = (request, model.spec.k, dataset.columns, capacities)
         stale = site.host.now_us() - site.state.reported_us > REPORTS_LAST_US
-        return None if stale and worth_asking(*job) else make_plan(*job)
+        alike = covers(capacities[site.name].exposure, (c.exposure for c in capacities.values()))
+        if not alike or (stale and worth_asking(*job)):
+            return None
+        parent = self._parent(request)
+        own = allowance.offer(site, submission.job, model.spec, request, parent, None)
+        return replace(make_plan(*job), allowance=own)
 
     def _size_up(self, request: JobRequest, model: Model, columns: int) -> tuple[int, int]:
         """Check a request, and return its estimate and its cap, in bytes."""

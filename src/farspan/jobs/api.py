@@ -6,8 +6,9 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from farspan.exposure.api import Standing
 from farspan.runtime.order import Progress
-from farspan.specs import MAX_SITES, ModelSpec, Name, SolverSettings, Spec
+from farspan.specs import MAX_SITES, Allowance, ModelSpec, Name, SolverSettings, Spec
 from farspan.versions.api import Loss
 
 DAY_S = 86_400.0
@@ -77,6 +78,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     coordinator: Name
     shares: dict[Name, Annotated[int, Meta(ge=0)]]  # each site's weight in the ownership of strips
     columns: int
+    allowance: Allowance = Allowance(0.0, 0.0)  # of the exposure budget; open sites need none
 
 
 class Account(Struct, frozen=True):
@@ -224,3 +226,4 @@ class Prediction(Struct, frozen=True, kw_only=True):
     cap_bytes: int
     node_memory_bytes: dict[str, int]  # by site; beyond the budget a node spills to disk
     node_spill_bytes: dict[str, int]
+    exposure: dict[str, Standing] = {}  # by site, unless its policy is open

@@ -5,6 +5,7 @@ import logging
 
 from farspan.concurrency import together
 from farspan.errors import Conflict, FarspanError, Forbidden
+from farspan.exposure.books import Witnessed
 from farspan.failpoints import failpoint
 from farspan.jobs import repair
 from farspan.jobs.commands import CatchUp, Fetched
@@ -19,6 +20,7 @@ LONGEST_PAUSE_S = 30.0
 
 INVENTORY: Method[None, Inventory] = Method("jobs.inventory", None, Inventory)
 PIECE: Method[tuple[str, int], bytes] = Method("jobs.dataset_piece", tuple[Name, int], bytes)
+EXPOSURE: Method[None, dict[str, Witnessed]] = Method("jobs.exposure", None, dict[Name, Witnessed])
 
 logger = logging.getLogger(__name__)
 
@@ -30,6 +32,7 @@ class CatchingUp:
         self._site = site
         self._copying = asyncio.Lock()  # so that only one site sends each catalogue
         site.serve(INVENTORY, self._inventory)
+        site.serve(EXPOSURE, lambda _peer, _request: site.engine.budget.testify())
         site.serve(PIECE, lambda _peer, request: site.rows.export(*request))
         site.host.log.while_leader("jobs.catch_up", self._run)
 
@@ -58,6 +61,8 @@ class CatchingUp:
                     await self._copy_dataset(peer, dataset)
             except (Conflict, Forbidden) as error:  # its owner's next declaration reports this
                 logger.warning("site %s has another dataset %s: %s", peer, dataset.name, error)
+        if site.state.history.open_loss():
+            await site.engine.budget.recover(await site.border.call(peer, EXPOSURE, None))
         failpoint("jobs.before_catch_up")
         await site.propose(CatchUp(peer, inventory))
         failpoint("jobs.after_catch_up")

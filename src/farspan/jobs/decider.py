@@ -66,12 +66,13 @@ class Decider:
         async with asyncio.TaskGroup() as tasks:
             for peer in self._peers:
                 tasks.create_task(self._keep_told(peer, accepted))
-            tasks.create_task(
-                race(self._keep_time(accepted), site.until(lambda: self._job.outcome))
-            )
+            tasks.create_task(self._keep_time(accepted))
             await self._keep_deciding(accepted, unseen_us)
 
     async def _keep_time(self, accepted: Instant) -> None:
+        await race(self._date_and_watch(accepted), self._site.until(lambda: self._job.outcome))
+
+    async def _date_and_watch(self, accepted: Instant) -> None:
         """Date the job. Then watch its deadline, in case the steady clocks have lost count."""
         calendar, backoff = self._calendar, Backoff(RETRY_S)
         while not self._past_deadline:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from farspan.border.api import ends_of_hop, second_hop
 from farspan.errors import Refused
+from farspan.exposure.pacing import least
 from farspan.jobs import budget
 from farspan.jobs.api import Account
 from farspan.jobs.commands import Command, Decide, FixPlan, Grant, RecordAccount, Reinstate
@@ -130,7 +131,9 @@ def _fix(job: Job, reports: dict[str, Report]) -> FixPlan:
     columns = max(cut.columns for cut in _cuts(reports).values())
     estimate_bytes = definition.estimate_bytes * columns // max(1, definition.columns)
     budget.admit(definition.cap_bytes, estimate_bytes, len(reports))
-    return FixPlan(definition.job, make_plan(definition.request, k, columns, _capacities(reports)))
+    plan = make_plan(definition.request, k, columns, _capacities(reports))
+    allowance = least(report.allowance for report in reports.values() if report.allowance)
+    return FixPlan(definition.job, replace(plan, allowance=allowance))
 
 
 def _cuts(reports: dict[str, Report]) -> dict[str, Cut]:

@@ -16,7 +16,7 @@ from farspan.border.exchange import Exchange
 from farspan.concurrency import Backoff, race
 from farspan.errors import FarspanError, NotFound, NotReady, Refused, Unavailable
 from farspan.failpoints import failpoint
-from farspan.jobs import budget, repair
+from farspan.jobs import allowance, budget, repair
 from farspan.jobs.api import Finding, Plan
 from farspan.jobs.commands import Follow, Promise, Withdraw
 from farspan.jobs.cutting import make_cut
@@ -27,7 +27,7 @@ from farspan.jobs.protocol import RECALL, REPORT, Capacity, Outcome, Report, Sta
 from farspan.jobs.site import RETRY_S, Site
 from farspan.jobs.state import Job
 from farspan.runtime.order import Order, Progress
-from farspan.specs import Cut
+from farspan.specs import Allowance, Cut
 from farspan.versions.api import Loss, Manifest
 
 MAX_INTERNAL_ERRORS = 3  # unexpected errors on one leader before the job fails
@@ -49,6 +49,7 @@ class Participant:
         self._cut: Cut | None = None
         self._losses: tuple[Loss, ...] = ()
         self._capacity: Capacity | None = None
+        self._allowance: Allowance | None = None
         self._digest: str | None = None
         self._wanted_outcome: Outcome | None = None
         self._internal_errors = 0
@@ -78,6 +79,7 @@ class Participant:
             cut=self._cut,
             losses=self._losses,
             capacity=self._capacity,
+            allowance=self._allowance,
             digest=self._digest,
             outcome=self._job.outcome or self._wanted_outcome,
             needs_bytes=self.needs_bytes,
@@ -225,6 +227,11 @@ class Participant:
         cut = self._cut = await make_cut(site, self._job, self._note_step)
         if self._job.plan is None:
             await self._measure_links()
+        if self._job.plan is None and site.engine.budget.enforced:
+            asked = self._job.definition
+            self._allowance = allowance.offer(
+                site, self._name, asked.model.spec, asked.request, asked.parent, cut
+            )
         self._capacity = site.capacity(cut)
         self._reach(Stage.CUT, "waiting for the plan")
         await site.until(lambda: self._job.plan)
@@ -324,6 +331,7 @@ class Participant:
             cut=cut,
             parent=definition.parent,
             warm=definition.request.starts_from(definition.parent),
+            allowance=plan.allowance,
         )
 
     def _note(self, progress: Progress) -> None:

@@ -10,10 +10,11 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
 
+from farspan.exposure.api import Standing
 from farspan.jobs.api import Account, Ending, Finding, JobRequest, Model, Plan
 from farspan.rows.api import Dataset
 from farspan.sitelog.api import Hardware
-from farspan.specs import Cut, Name
+from farspan.specs import Allowance, Cut, Name
 from farspan.steady import Instant
 from farspan.transport.api import Method
 from farspan.versions.api import Loss
@@ -102,6 +103,7 @@ class Capacity(Struct, frozen=True, kw_only=True):
     rows: Count
     entries: Count
     links: dict[str, Link]
+    exposure: Standing | None = None  # None: its policy is open
 
 
 class Stage(IntEnum):
@@ -122,6 +124,7 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
     cut: Cut | None = None
     losses: tuple[Loss, ...] = ()
     capacity: Capacity | None = None
+    allowance: Allowance | None = None  # that its exposure budget offers the job
     digest: str | None = None  # of the version that it holds
     outcome: Outcome | None = None  # the one in its log, or the one that it asks for
     needs_bytes: Count = 0  # the allowance that its next send needs

@@ -57,7 +57,7 @@ class JobService:
         self, host: Host, rows: RowService, versions: VersionService, border: Border, engine: Engine
     ) -> None:
         self._host = host
-        site = self._site = Site(host, rows, versions, border, engine)
+        site = self._site = self.site = Site(host, rows, versions, border, engine)
         runner = JobRunner(site)
         admission, inspector = Admission(site, runner), Inspector(site, runner)
         self._declarations = Declarations(site, runner)

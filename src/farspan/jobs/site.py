@@ -14,6 +14,7 @@ from farspan.border.exchange import Exchange
 from farspan.border.service import Border
 from farspan.concurrency import Backoff, Wakeup, wait_at_most
 from farspan.errors import Forbidden, NotFound, Refused, Unavailable
+from farspan.exposure.service import Budget
 from farspan.jobs.clocks import Clocks
 from farspan.jobs.commands import Command
 from farspan.jobs.protocol import Capacity, Link
@@ -34,6 +35,8 @@ RETRY_S = 0.2
 
 class Engine(Protocol):
     """What a job needs of `farspan.runtime`."""
+
+    budget: Budget
 
     async def run(
         self, order: Order, exchange: Exchange, on_progress: Callable[[Progress], None], /
@@ -188,6 +191,7 @@ class Site:
             rows=_coarse(rows),
             entries=_coarse(entries),
             links=self.links(),
+            exposure=self.engine.budget.standing(cut if isinstance(cut, str) else cut.dataset),
         )
 
 

@@ -1,0 +1,20 @@
+"""What a job may spend of this site's exposure budget."""
+
+from itertools import takewhile
+
+from farspan.jobs.api import JobRequest
+from farspan.jobs.site import Site
+from farspan.specs import Allowance, Cut, ModelSpec
+
+
+def offer(
+    site: Site, job: str, model: ModelSpec, request: JobRequest, parent: int | None, cut: Cut | None
+) -> Allowance:
+    """Cold jobs that are ahead of it may not have paid yet, so it leaves room for them."""
+    others = (each.definition for each in site.state.undecided())
+    ahead = sum(
+        other.model.spec.dataset == model.dataset and not other.request.starts_from(other.parent)
+        for other in takewhile(lambda other: other.job != job, others)
+    )
+    start = parent if request.starts_from(parent) else None
+    return site.engine.budget.offer(model, request.settings, start, cut, ahead)
