@@ -111,6 +111,9 @@ def submit(
     model: str,
     settings: SolverOptions,
     job: Annotated[str | None, Option("--id", help="Makes a repeat find the first job.")] = None,
+    renew: Annotated[
+        bool, Option("--renew", help="Run ID.2, ID.3 ... if ID published nothing or rows changed.")
+    ] = False,
     wait: Annotated[bool, Option("--wait", help="Wait until the version is readable.")] = False,
     timeout: Timeout = None,
     cutoff: Annotated[str | None, Option(help="An ISO 8601 time with a zone.")] = None,
@@ -141,7 +144,7 @@ def submit(
         deadline_s=parse_seconds(deadline),
     )
     client, timeout_s = _client(profile), parse_seconds(timeout) if timeout else None
-    status = client.submit(request, job)
+    status = client.submit(request, job, renew)
     if wait:
         note(f"job {status.job} is submitted")
         status = client.wait(status.job, timeout_s, _narrator())

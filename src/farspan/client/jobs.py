@@ -59,8 +59,14 @@ class JobsClient:
                 sites = ", ".join(status.pending_sites)
                 raise NotReady(f"{what} has not reached site {sites} in {timeout_s:g} s")
 
-    def submit(self, request: JobRequest, job: str | None = None) -> JobStatus:
-        """Start a job. Submitting the same request under the same id again finds the first one."""
+    def submit(self, request: JobRequest, job: str | None = None, renew: bool = False) -> JobStatus:
+        """Start a job. Submitting the same request under the same id again finds the first one.
+
+        If its model was deleted since, the job is ID.2, ID.3 and so on. With `renew` it also is
+        if the last one published nothing, had another request, or lacks a change of the rows.
+        """
+        if job and renew:
+            job = self._connection.call("POST", url("jobs", job, "renewal"), str, json=request)
         job = job or f"{request.model[:40]}-{secrets.token_hex(6)}"
         return self._connection.call("PUT", url("jobs", job), JobStatus, json=request)
 
@@ -125,6 +131,8 @@ def _committed(status: JobStatus) -> JobStatus:
             raise Refused(f"job {status.job} was refused: {status.reason}")
         case "cancelled":
             raise Refused(f"job {status.job} was {status.reason}")
+        case "deleted":
+            raise Refused(f"job {status.job} has no version: {status.reason}")
         case "failed":
             raise FarspanError(f"job {status.job} failed: {status.reason}")
     waiting = f" for site {', '.join(status.waiting_for)}" if status.waiting_for else ""

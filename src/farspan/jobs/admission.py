@@ -40,6 +40,8 @@ class Admission:
         site = self._site
         self._runner.start_new_jobs()
         if not site.state.find(submission.job):
+            await site.until(lambda: not site.state.unasked, JOIN_WAIT_S)  # it may have lost it
+        if not site.state.find(submission.job):
             self._check_site()
         home = site.state.model(submission.request.model).home
         if home == site.name:

@@ -21,7 +21,7 @@ LIMITS = tuple(
 """The fields of a model that can be changed."""
 
 Ending = Literal["committed", "refused", "cancelled", "failed"]
-JobState = Literal["waiting", "queued", "running", "committing"] | Ending
+JobState = Literal["waiting", "queued", "running", "committing", "deleted"] | Ending
 
 
 class Model(Struct, frozen=True):
@@ -116,7 +116,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
 
     @property
     def ended(self) -> bool:
-        return self.state in ("committed", "refused", "cancelled", "failed")
+        return self.state in ("committed", "refused", "cancelled", "failed", "deleted")
 
     @property
     def final(self) -> bool:

@@ -1,4 +1,4 @@
-"""Fetches what the other sites know and this one has lost: datasets, models and versions."""
+"""Fetches what the other sites know and this one has lost: datasets, models, jobs, versions."""
 
 import asyncio
 import logging
@@ -8,18 +8,21 @@ from farspan.errors import Conflict, FarspanError, Forbidden
 from farspan.exposure.books import Witnessed
 from farspan.failpoints import failpoint
 from farspan.jobs import repair
-from farspan.jobs.commands import CatchUp, Fetched
+from farspan.jobs.commands import CatchUp, Fetched, Recollect
 from farspan.jobs.declarations import PIECE_TIMEOUT_S
-from farspan.jobs.protocol import Inventory, VersionName
+from farspan.jobs.protocol import Directive, Inventory, VersionName
 from farspan.jobs.site import RETRY_S, Site
 from farspan.rows.api import Dataset
 from farspan.specs import Name
 from farspan.transport.api import Method
 
 LONGEST_PAUSE_S = 30.0
+JOBS_A_COMMAND = 100
 
 INVENTORY: Method[None, Inventory] = Method("jobs.inventory", None, Inventory)
 PIECE: Method[tuple[str, int], bytes] = Method("jobs.dataset_piece", tuple[Name, int], bytes)
+FINISHED: Method[set[str], list[Directive]] = Method("jobs.finished", set[Name], list[Directive])
+"""A site's finished jobs, other than those named."""
 EXPOSURE: Method[None, dict[str, Witnessed]] = Method("jobs.exposure", None, dict[Name, Witnessed])
 
 logger = logging.getLogger(__name__)
@@ -33,6 +36,7 @@ class CatchingUp:
         self._copying = asyncio.Lock()  # so that only one site sends each catalogue
         site.serve(INVENTORY, self._inventory)
         site.serve(EXPOSURE, lambda _peer, _request: site.engine.budget.testify())
+        site.serve(FINISHED, self._finished)
         site.serve(PIECE, lambda _peer, request: site.rows.export(*request))
         site.host.log.while_leader("jobs.catch_up", self._run)
 
@@ -63,7 +67,11 @@ class CatchingUp:
                 logger.warning("site %s has another dataset %s: %s", peer, dataset.name, error)
         if site.state.history.open_loss():
             await site.engine.budget.recover(await site.border.call(peer, EXPOSURE, None))
+        known = site.state.open.keys() | site.state.closed.keys()
+        finished = await site.border.call(peer, FINISHED, known, timeout_s=PIECE_TIMEOUT_S)
         failpoint("jobs.before_catch_up")
+        for first in range(0, len(finished), JOBS_A_COMMAND):
+            await site.propose(Recollect(finished[first : first + JOBS_A_COMMAND]))
         await site.propose(CatchUp(peer, inventory))
         failpoint("jobs.after_catch_up")
 
@@ -94,6 +102,10 @@ class CatchingUp:
         if site.versions.highest(model) < version.number:
             await repair.copy_version(site, model, version.number)
         await site.propose(Fetched(model, version))
+
+    async def _finished(self, peer: str, known: set[str]) -> list[Directive]:
+        jobs = (self._site.state.closed | self._site.state.open).items()
+        return [job.directive(peer) for name, job in jobs if job.account and name not in known]
 
     async def _inventory(self, _peer: str, _request: None) -> Inventory:
         site = self._site

@@ -152,6 +152,12 @@ class CatchUp(Struct, tag=True):
     inventory: Inventory
 
 
+class Recollect(Struct, tag=True):
+    """Take in finished jobs that this site has lost, or that came before it was added."""
+
+    directives: list[Directive]
+
+
 class Fetched(Struct, tag=True):
     """This site has the version that it wanted, or a later one."""
 
@@ -251,4 +257,5 @@ Command = (
     | Disown
     | Revise
     | Date
+    | Recollect
 )

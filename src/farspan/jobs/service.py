@@ -20,6 +20,7 @@ from farspan.jobs.deletion import delete_dataset, delete_model
 from farspan.jobs.extension import Extensions
 from farspan.jobs.models import create_model, set_limits
 from farspan.jobs.protocol import CANCEL, SUBMIT, Submission
+from farspan.jobs.renewal import RENEW, Renewal, past_deleted
 from farspan.jobs.runner import JobRunner
 from farspan.jobs.site import Engine, Site
 from farspan.jobs.site_routes import SiteRoutes, who
@@ -64,6 +65,7 @@ class JobService:
         self.sites = SiteRoutes(site)
         Extensions(site, self._ask_leader)
         CatchingUp(site)
+        Renewal(site)
         repair.serve(site)
         versions.track_jobs(self._parents)
         host.keep_running("jobs.sweep", self._keep_swept)
@@ -87,6 +89,7 @@ class JobService:
         route("PUT", "/v1/jobs/{job}", "submitter", self._submit)
         route("GET", "/v1/jobs/{job}", "submitter", self._get_job)
         route("POST", "/v1/jobs/{job}/cancel", "submitter", self._cancel)
+        route("POST", "/v1/jobs/{job}/renewal", "submitter", self._renewal)
         route("GET", "/v1/jobs/{job}/why", "submitter", self._why)
 
     def models(self) -> list[str]:
@@ -182,9 +185,16 @@ class JobService:
 
     async def _submit(self, request: web.Request) -> web.Response:
         name, asked = path_name(request, "job"), await read_json(request, JobRequest)
+        if self._site.state.find(name):
+            await self._host.log.sync()
+            name = past_deleted(self._site.state, name)
         await self._ask_leader(SUBMIT, Submission(name, asked, who(request)))
         await self._catch_up(self._site.state.find(name))
         return json_response(await self._status(name))
+
+    async def _renewal(self, request: web.Request) -> web.Response:
+        asked = path_name(request, "job"), await read_json(request, JobRequest)
+        return json_response(await self._ask_leader(RENEW, asked))
 
     async def _get_job(self, request: web.Request) -> web.Response:
         name = path_name(request, "job")

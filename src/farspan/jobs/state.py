@@ -91,6 +91,16 @@ class Jobs(Struct):
             return found
         raise NotFound(f"this site knows no job {job}; see `farspan job list`")
 
+    def deleted(self, job: Job) -> bool:
+        """Whether the job's model is gone, though another may have its name."""
+        definition = job.definition
+        return definition.version < self.first_versions.get(definition.model.spec.name, 1)
+
+    def lacks_version(self, job: Job) -> bool:
+        """Whether the job's version is on its way back to this site, after a loss."""
+        wanted = self.wanted.get(job.definition.model.spec.name)
+        return bool(wanted and wanted.job == job.definition.job)
+
     def undecided(self, home: str | None = None) -> list[Job]:
         """Oldest first."""
         return [

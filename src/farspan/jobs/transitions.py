@@ -29,6 +29,7 @@ from farspan.jobs.commands import (
     Measured,
     OfferMark,
     Promise,
+    Recollect,
     RecordAccount,
     Reinstate,
     Reopen,
@@ -40,6 +41,7 @@ from farspan.jobs.commands import (
 from farspan.jobs.protocol import (
     Capacity,
     Definition,
+    Directive,
     Inventory,
     Outcome,
 )
@@ -93,6 +95,8 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
         case CatchUp(peer, inventory):
             _catch_up(state, inventory)
             state.unasked = [other for other in state.unasked if other != peer]
+        case Recollect(directives):
+            _recollect(state, directives)
         case Fetched(model, version):
             if state.wanted.get(model) == version:
                 del state.wanted[model]
@@ -213,6 +217,23 @@ def _catch_up(state: Jobs, inventory: Inventory) -> None:
                 state.wanted[name] = max(latest, state.wanted.get(name, latest))
 
 
+def _recollect(state: Jobs, directives: list[Directive]) -> None:
+    for directive in directives:
+        definition = directive.definition
+        if not state.find(definition.job):
+            state.closed[definition.job] = Job(
+                definition=definition,
+                submitted_us=definition.submitted_us,
+                cutoff_us=definition.submitted_us,
+                allowances={},
+                plan=directive.plan,
+                outcome=directive.outcome,
+                account=directive.account,
+            )
+    oldest_first = sorted(state.closed.values(), key=lambda job: job.submitted_us)
+    state.closed = {job.definition.job: job for job in oldest_first[-KEPT_JOBS:]}
+
+
 def _count(state: Jobs, model: str, number: int) -> None:
     state.numbers[model] = max(number, state.numbers.get(model, 0))
 
@@ -281,6 +302,7 @@ def _follow(state: Jobs, command: Follow, entry: Entry) -> None:
     elif job.definition != definition:
         raise Conflict(
             f"job id {definition.job} is taken by a job of model {job.definition.model.spec.name}"
+            "; submit a new job"
         )
     allowance = job.allowances.get(command.site, 0)
     job.allowances[command.site] = max(allowance, directive.allowance_bytes)
