@@ -85,7 +85,7 @@ class Intake:
         self, dataset: str, batch_id: str, batch: Batch, day: date | None, full_from: str | None
     ) -> Receipt | Record:
         """The batch's receipt if it has one, or else the record of its new copies."""
-        host, store = self._host, self._store
+        store = self._store
         async with self._room:
             built, digest = await self._build(batch)
             receipt = store.state.ledger(dataset).receipts.get(batch_id)
