@@ -1,5 +1,7 @@
 """`farspan model` and `farspan job`."""
 
+import contextlib
+import math
 from collections.abc import Callable
 from datetime import datetime
 from pathlib import Path
@@ -11,6 +13,7 @@ from typer import Option
 from farspan.cli.common import JsonOption, ProfileOption, connect, note, printable, show, table
 from farspan.cli.options import (
     PRIVACY_COST_HELP,
+    Group,
     SolverOptions,
     WeightingOptions,
     checked,
@@ -35,6 +38,44 @@ Warm = Annotated[bool, Option("--warm/--cold", help="Start from the parent, if t
 Timeout = Annotated[str | None, Option(help="Stop waiting after this long, with exit code 75.")]
 
 
+def _limits(
+    max_privacy_cost: Annotated[
+        str | None,
+        Option(metavar="SHARE", help=f"{PRIVACY_COST_HELP} A new model has {MAX_PRIVACY_COST}."),
+    ] = None,
+    max_drift: Annotated[
+        str | None,
+        Option(
+            metavar="SHARE|none",
+            help="Hold a version back if the variance along any direction has grown or shrunk by "
+            "more than this since its parent; 1 is a doubling or halving.",
+        ),
+    ] = None,
+    max_row_change: Annotated[
+        str | None,
+        Option(
+            metavar="SHARE|none",
+            help="Hold a version back if any site's rows have changed in number by more than this "
+            "share since its parent.",
+        ),
+    ] = None,
+) -> dict[str, float | None]:
+    """Those that are given."""
+    return {name: _share(name, text) for name, text in locals().items() if text is not None}
+
+
+def _share(name: str, text: str) -> float | None:
+    if text == "none":
+        return None
+    with contextlib.suppress(ValueError):
+        if math.isfinite(share := float(text)):
+            return share
+    raise BadInput(f"{name} is {text!r}, which is not a number such as 0.05")
+
+
+LimitOptions = Annotated[dict[str, float | None], Group(_limits)]
+
+
 def _client(profile: Path | None) -> JobsClient:
     return JobsClient(connect(profile))
 
@@ -46,23 +87,14 @@ def create_model(
     dataset: Annotated[str, Option(help="A dataset that this site knows.")],
     k: Annotated[int, Option("-k", help="The number of components.")],
     weighting: WeightingOptions,
-    max_privacy_cost: Annotated[
-        float, Option(metavar="SHARE", help=PRIVACY_COST_HELP)
-    ] = MAX_PRIVACY_COST,
+    limits: LimitOptions,
     wait: Annotated[bool, Option(help="Wait until every site has the model.")] = True,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Declare a model to every site. This site becomes its home."""
     client = _client(profile)
-    spec = checked(
-        ModelSpec,
-        name=name,
-        dataset=dataset,
-        k=k,
-        weighting=weighting,
-        max_privacy_cost=max_privacy_cost,
-    )
+    spec = checked(ModelSpec, name=name, dataset=dataset, k=k, weighting=weighting, **limits)
     status = client.create_model(spec)
     if wait:
         status = client.wait_declared(name)
@@ -70,18 +102,15 @@ def create_model(
 
 
 @model_app.command("set")
+@grouped
 def set_limits(
     name: str,
-    max_privacy_cost: Annotated[
-        float | None, Option(metavar="SHARE", help=PRIVACY_COST_HELP)
-    ] = None,
+    limits: LimitOptions,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """At its home: change a model's limits, for the jobs that are submitted from now on."""
-    limits = {"max_privacy_cost": max_privacy_cost}
-    given = {limit: value for limit, value in limits.items() if value is not None}
-    status = _client(profile).set_limits(name, **given)
+    status = _client(profile).set_limits(name, **limits)
     show(status, as_json, _models([status]))
 
 

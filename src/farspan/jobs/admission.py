@@ -128,6 +128,7 @@ class Admission:
         site, known, request = self._site, self._site.state.capacities, submission.request
         if (
             dataset.owner != site.name
+            or dataset.window_days
             or request.wait_for_seal
             or request.cutoff_us is not None
             or worth_measuring(estimate_bytes, len(site.sites))
