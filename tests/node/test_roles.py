@@ -56,6 +56,7 @@ ALLOWED = {
         "PUT /v1/jobs/{job}",
         "GET /v1/jobs/{job}",
         "POST /v1/jobs/{job}/cancel",
+        "POST /v1/jobs/{job}/renewal",
         "GET /v1/jobs/{job}/why",
     ],
     "submitter reader admin": [
@@ -73,6 +74,7 @@ ALLOWED = {
         "POST /v1/datasets/{dataset}/extensions",
         "POST /v1/datasets/{dataset}/exposure/renew",
         "POST /v1/models/{model}/rollback",
+        "POST /v1/models/{model}/promote",
         "GET /v1/audit/segments",
         "GET /v1/audit/segments/{segment}",
         "PUT /v1/audit/tap",

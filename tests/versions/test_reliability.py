@@ -4,7 +4,6 @@ import pickle
 
 import numpy as np
 import pytest
-import scipy.sparse
 
 from farspan import Client, Model
 from farspan.errors import NotFound
@@ -61,7 +60,7 @@ def test_unresolved_items_are_never_offered(model):
     assert {s.item for s in model.recommend([{}], COLUMNS)[0]} == resolved
     assert {s.item for s in model.similar_items(0, COLUMNS)} == resolved - {0}
     assert {s.item for s in model.top_items(COLUMNS)[0]} == resolved
-    rows = scipy.sparse.random_array((100, COLUMNS), density=0.02, rng=0)
+    rows = np.random.default_rng(0).random((100, COLUMNS)) < 0.02
     for picks in model.index(rows, 200).recommend(rows):
         assert {s.item for s in picks} <= resolved
     with pytest.raises(NotFound, match=r"reliability is below 0\.3"):

@@ -1,4 +1,4 @@
-"""`farspan version`: list, await, read, export and roll back a model's versions."""
+"""`farspan version`: list, await, read, export, roll back and promote a model's versions."""
 
 from datetime import UTC, datetime
 from pathlib import Path
@@ -31,17 +31,20 @@ def list_versions(model: str, profile: ProfileOption = None, as_json: JsonOption
     history = _client(profile).versions.history(model)
     rows: list[list[object]] = [
         [
-            f"{s.version} (latest)" if s.latest else s.version,
+            f"{s.version} (latest)"
+            if s.latest
+            else f"{s.version}{' (held back)' * bool(s.held_back)}",
             s.job,
             f"{datetime.fromtimestamp(s.cutoff_us / 1e6, UTC):%Y-%m-%d %H:%M:%S}",
             f"{s.rows:,}",
             f"{s.columns:,}",
             "unknown" if s.missed_estimate is None else f"{s.missed_estimate:.3%}",
+            "" if s.drift is None else f"{s.drift:.3f}",
             s.copies,
         ]
         for s in history
     ]
-    header = ["version", "job", "cutoff (UTC)", "rows", "items", "missed", "copies"]
+    header = ["version", "job", "cutoff (UTC)", "rows", "items", "missed", "drift", "copies"]
     show(history, as_json, table(header, rows) if rows else f"{model} has no version here yet")
 
 
@@ -76,13 +79,30 @@ def wait(
 @versions.command()
 def rollback(
     model: str,
-    to: Annotated[int | None, typer.Option(help="Default: the one before the latest.")] = None,
+    to: Annotated[int | None, typer.Option(help="Default: the last good one before it.")] = None,
+    here: Annotated[bool, typer.Option("--here", help="At your site only.")] = False,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Make another version your site's latest, until the next one is published."""
-    number = _client(profile).versions.roll_back(model, to)
-    show({"latest": number}, as_json, f"the latest version of {model} at this site is {number}")
+    """Make another version the latest at every site. The next job starts from it."""
+    client = _client(profile)
+    number = client.versions.roll_back(model, to, everywhere=not here)
+    if here:
+        show({"latest": number}, as_json, f"the latest version of {model} at this site is {number}")
+    else:
+        _chose(client, model, number, as_json)
+
+
+@versions.command()
+def promote(
+    model: str,
+    version: Annotated[int | None, typer.Option("--version", help="Default: the newest.")] = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Make a version that is held back the latest at every site, or accept an unusual one."""
+    client = _client(profile)
+    _chose(client, model, client.versions.promote(model, version), as_json)
 
 
 @versions.command("export")
@@ -174,6 +194,13 @@ def _client(profile: Path | None) -> "Client":
     from farspan.client.site import Client
 
     return Client(connect(profile))
+
+
+def _chose(client: "Client", model: str, number: int, as_json: bool) -> None:
+    unaware = [site for summary in client.versions.history(model) for site in summary.unaware]
+    where = f"here; site {', '.join(unaware)} follows once it hears" if unaware else "at every site"
+    text = f"version {number} of {model} is the latest {where}"
+    show({"latest": number, "unaware": unaware}, as_json, text)
 
 
 def _item(model: "Model", text: str) -> "Item":

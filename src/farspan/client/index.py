@@ -243,6 +243,6 @@ def _runs(sizes: NDArray[Any]) -> Iterator[slice]:
 def _faiss() -> Any:
     try:
         import faiss
-    except ModuleNotFoundError:
-        raise ImportError("this index needs Faiss: pip install faiss-cpu") from None
+    except ModuleNotFoundError as error:
+        raise ImportError("this index needs Faiss: pip install faiss-cpu") from error
     return faiss

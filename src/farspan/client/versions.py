@@ -1,4 +1,4 @@
-"""Opens, lists and rolls back versions, and reads the blocks of a pinned one."""
+"""Opens, lists, rolls back and promotes versions, and reads the blocks of a pinned one."""
 
 import contextlib
 import threading
@@ -58,17 +58,30 @@ class VersionsClient:
         """The versions that the site keeps, oldest first."""
         return self._connection.call("GET", url("models", model, "versions"), list[VersionSummary])
 
-    def roll_back(self, model: str, to: int | None = None) -> int:
-        """Make `to`, by default the one before, this site's latest until a new one is published."""
-        history = self.history(model)
-        current = next((summary.version for summary in history if summary.latest), 0)
+    def roll_back(self, model: str, to: int | None = None, everywhere: bool = True) -> int:
+        """Make `to` the latest until there is a new one. By default, it is the last good one."""
+        history, current = self._history_and_latest(model)
         if to is None:
-            to = max((s.version for s in history if s.version < current), default=None)
+            earlier = (s.version for s in history if s.version < current and not s.held_back)
+            to = max(earlier, default=None)
         if to is None:
             raise NotFound(f"this site keeps no earlier version of model {model} to roll back to")
-        rollback = Rollback(to, current)
+        rollback = Rollback(to, current, everywhere)
         self._connection.request("POST", url("models", model, "rollback"), json=rollback)
         return to
+
+    def promote(self, model: str, version: int | None = None) -> int:
+        """Make a version, by default the newest, the latest at every site, whatever its limits."""
+        history, current = self._history_and_latest(model)
+        if not history:
+            raise NotFound(f"this site has no version of model {model} to promote")
+        choice = Rollback(history[-1].version if version is None else version, current)
+        self._connection.request("POST", url("models", model, "promote"), json=choice)
+        return choice.to
+
+    def _history_and_latest(self, model: str) -> tuple[list[VersionSummary], int]:
+        history = self.history(model)
+        return history, next((summary.version for summary in history if summary.latest), 0)
 
 
 class PinnedVersion:

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
 
-from farspan.specs import MAX_COLUMNS, Cut, ModelSpec, RoundTimes, Solution, SolverSettings
+from farspan.specs import MAX_COLUMNS, Cut, ModelSpec, Name, RoundTimes, Solution, SolverSettings
 from farspan.versions.block import Layout
 
 MAX_LOOKUP_ITEMS = 4096
@@ -63,6 +63,10 @@ class Manifest(Struct, frozen=True, kw_only=True):
     cutoff_us: int = 0  # the snapshot's cutoff, from which a version's age counts
     parent: int | None = None
     warm: bool = False
+    drift: float | None = None  # from the parent; see `gate.drift`
+    row_changes: dict[str, float] = field(
+        default_factory=dict
+    )  # by site, as a share of the parent's
     coordinator: str = ""
     cuts: dict[str, Cut] = field(default_factory=dict)  # by site
     kept_previous_cut: list[str] = field(default_factory=list)  # sites whose newer rows are out
@@ -100,6 +104,9 @@ class VersionSummary(Struct, frozen=True, kw_only=True):
     columns: int
     missed_estimate: float | None  # privacy's cost included
     copies: int  # of its least copied block, on nodes that are up
+    drift: float | None = None
+    held_back: list[str] = []  # why it is not the latest, and no job may start from it
+    unaware: list[str] = []  # the sites that have yet to hear that an admin chose it
 
 
 class Wish(Struct, frozen=True, forbid_unknown_fields=True):
@@ -119,7 +126,23 @@ class Lookup(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Rollback(Struct, frozen=True, forbid_unknown_fields=True):
-    """Makes `to` a site's latest version, provided that `current` still is."""
+    """Makes `to` the latest version, provided that `current` still is at this site."""
 
     to: VersionNumber
     current: VersionNumber
+    everywhere: bool = True
+
+
+class Choice(Struct, frozen=True, kw_only=True):
+    """An admin's word, for every site, that `to` is the best version up to `through`."""
+
+    to: VersionNumber
+    job: Name  # that made `to`
+    through: VersionNumber  # the highest version that the admin's site knew of
+    serial: VersionNumber  # higher than that of the choice that the admin's site had
+    by: str  # "admin@site"
+
+    @property
+    def weight(self) -> tuple[int, int, int, str]:
+        """Of two choices, the better informed wins, and failing that, the more cautious."""
+        return self.through, self.serial, -self.to, self.by

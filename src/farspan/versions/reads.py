@@ -3,15 +3,18 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import Callable
 
 import msgspec
 import numpy as np
 from aiohttp import web
 
+from farspan.concurrency import wait_at_most
 from farspan.errors import BadInput, FarspanError, NotReady
 from farspan.sitelog.host import Host
 from farspan.sitelog.table import Table
 from farspan.transport.http import (
+    caller,
     json_response,
     path_name,
     path_value,
@@ -25,9 +28,11 @@ from farspan.versions.block import Block, split
 from farspan.versions.copies import Copies
 from farspan.versions.state import Command, Held, RollBack, Versions
 from farspan.versions.upkeep import Upkeep
+from farspan.versions.warnings import warnings
 
 BLOCKS_IN_MEMORY = 16  # further bulk reads wait their turn
 _SYNC_TIMEOUT_S = 4.0  # outlasts an election, yet lets the client of a cut-off node move on
+SPREAD_WAIT_S = 3.0  # then a rollback answers with the sites that have yet to hear
 _RECORDS_FOOTPRINT = 3  # as a multiple of the records' size
 _JSON_FOOTPRINT = 14
 
@@ -43,12 +48,15 @@ class Reads:
         self._copies = copies
         self._upkeep = upkeep
         self._block_slots = asyncio.Semaphore(BLOCKS_IN_MEMORY)
+        self.peers: Callable[[], list[str]] = list
+        """The federation's other sites."""
         versions = "/v1/models/{model}/versions"
         host.api.route("GET", versions, ("reader", "submitter"), self._list)
         host.api.route("GET", versions + "/{version}", ("reader", "submitter"), self._open)
         host.api.route("GET", versions + "/{version}/blocks/{block}", "reader", self._block)
         host.api.route("POST", versions + "/{version}/items", "reader", self._items)
-        host.api.route("POST", "/v1/models/{model}/rollback", "admin", self._roll_back)
+        host.api.route("POST", "/v1/models/{model}/rollback", "admin", self._choose_latest)
+        host.api.route("POST", "/v1/models/{model}/promote", "admin", self._choose_latest)
 
     def summaries(self, model: str) -> list[VersionSummary]:
         """A model's published versions as this node knows them, oldest first."""
@@ -65,10 +73,18 @@ class Reads:
                 columns=held.manifest.solution.columns,
                 missed_estimate=held.manifest.solution.quality.missed_in_all,
                 copies=min(len(live.intersection(nodes)) for nodes in held.holders),
+                drift=held.manifest.drift,
+                held_back=history.held_back(number),
+                unaware=history.unaware(self.peers()) if number == history.latest else [],
             )
             for number, held in sorted(history.versions.items())
             if held.published
         ]
+
+    def warnings(self, model: str) -> list[tuple[str, str]]:
+        """What an admin should know about a model's versions: each cause, with its advice."""
+        history = self._table.state.models.get(model)
+        return list(warnings(model, history, self.peers())) if history else []
 
     async def _list(self, request: web.Request) -> web.Response:
         model = path_name(request, "model")
@@ -163,9 +179,16 @@ class Reads:
         body = await self._host.io(_as_json, block)
         return web.Response(body=body, content_type="application/json")
 
-    async def _roll_back(self, request: web.Request) -> web.Response:
+    async def _choose_latest(self, request: web.Request) -> web.Response:
         model, rollback = path_name(request, "model"), await read_json(request, Rollback)
-        await self._table.propose(RollBack(model, rollback.to, rollback.current))
+        who = caller(request)
+        by = f"{who.name}@{who.site}" if rollback.everywhere else None
+        await self._table.propose(RollBack(model, rollback.to, rollback.current, by))
+        if by:
+            heard = self._host.log.until(
+                lambda: not self._table.state.models[model].unaware(self.peers())
+            )
+            await wait_at_most(heard, SPREAD_WAIT_S)
         return json_response(self.summaries(model))
 
 

@@ -10,10 +10,11 @@ import math
 import numpy as np
 
 from farspan.config import COPIES
-from farspan.errors import BadInput, Unavailable
+from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.failpoints import failpoint
 from farspan.sitelog.host import Host
-from farspan.versions.api import Manifest, StagedBlock
+from farspan.versions import gate
+from farspan.versions.api import Choice, Manifest, StagedBlock
 from farspan.versions.block import (
     Block,
     Payload,
@@ -29,6 +30,7 @@ from farspan.versions.state import (
     Command,
     Discard,
     DropBefore,
+    HearChoices,
     Held,
     Hold,
     Publish,
@@ -81,6 +83,9 @@ class VersionService:
                 f"{len(short)} blocks of job {manifest.job} are on fewer than {COPIES} nodes that "
                 f"are up, such as block {short[0]}"
             )
+        if solution.overlap is not None and manifest.parent is not None:
+            parent = await self._held(manifest.model.name, manifest.parent)
+            manifest = await self._host.compute(gate.measured, manifest, parent.manifest)
         shares = zip(*(block.mean_products for block in blocks), strict=True)
         products = [math.fsum(column) for column in shares]
         held = Held(manifest, holders, products, has_reliability=blocks[0].has_reliability)
@@ -104,16 +109,41 @@ class VersionService:
 
     def has_any_before(self, model: str, number: int) -> bool:
         history = self._table.state.models.get(model)
-        return bool(history and min(history.versions, default=number) < number)
+        chosen = [history.choice.to] if history and history.choice else []
+        return bool(history and min([*history.versions, *chosen], default=number) < number)
 
     async def drop_before(self, model: str, number: int) -> None:
         """Drop a deleted model's versions, also those that readers have pinned."""
         await self._table.propose(DropBefore(model, number))
 
     def latest(self, model: str) -> int | None:
-        """The version that readers get by default."""
+        """The version that readers get by default, or will once this site has copied it."""
+        if choice := self.awaited().get(model):
+            return choice.to
         history = self._table.state.models.get(model)
         return history.latest if history else None
+
+    def check_parent(self, model: str, number: int) -> None:
+        """Raise unless a job may start from a published version."""
+        if reasons := self._table.state.models[model].held_back(number):
+            raise Conflict(
+                f"no job may start from version {number} of model {model} until an admin runs "
+                f"`farspan version promote`: {'; '.join(reasons)}"
+            )
+
+    def choices(self) -> dict[str, Choice]:
+        """By model: the last rollback or promotion that this site knows of."""
+        return {model: h.choice for model, h in self._table.state.models.items() if h.choice}
+
+    def awaited(self) -> dict[str, Choice]:
+        """Those of `choices` whose version this site has yet to publish."""
+        return self._table.state.awaited()
+
+    async def hear_choices(self, peer: str, choices: dict[str, Choice]) -> None:
+        """Follow those of another site's choices that outweigh this site's."""
+        failpoint("versions.before_hear_choices")
+        await self._table.propose(HearChoices(peer, choices))
+        failpoint("versions.after_hear_choices")
 
     def highest(self, model: str) -> int:
         """The highest version ever published here, or 0."""

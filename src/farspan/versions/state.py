@@ -3,7 +3,8 @@
 from msgspec import Struct, field
 
 from farspan.errors import Conflict, NotFound, NotReady
-from farspan.versions.api import Manifest
+from farspan.versions import gate
+from farspan.versions.api import Choice, Manifest
 from farspan.versions.block import Layout
 from farspan.versions.store import file_name
 
@@ -17,6 +18,8 @@ class Held(Struct):
     published: bool = False
     renewals: int = 0
     has_reliability: bool = False
+    chosen: bool = False  # by an admin, which lifts the model's limits
+    rolled_back_by: str | None = None
 
     @property
     def layout(self) -> Layout:
@@ -39,6 +42,69 @@ class History(Struct):
     versions: dict[int, Held] = field(default_factory=dict)
     latest: int | None = None
     highest: int = -1  # the highest version ever published; above `latest` after a rollback
+    choice: Choice | None = None
+    aware: list[str] = field(default_factory=list)  # the other sites that have the choice
+    awaited: bool = False  # the choice is of a version that has yet to be published here
+
+    @property
+    def through(self) -> int:
+        """The highest version that an admin has had a say on."""
+        return self.choice.through if self.choice else -1
+
+    def unaware(self, peers: list[str]) -> list[str]:
+        """The sites whose latest version may differ, for want of the choice."""
+        matters = self.choice and self.choice.to == self.latest
+        return [peer for peer in peers if matters and peer not in self.aware]
+
+    def held_back(self, number: int) -> list[str]:
+        """Why a version may not be the latest, unless an admin chooses it."""
+        held = self.versions.get(number)
+        if held is None or held.chosen:
+            return []
+        reasons = gate.past_limits(held.manifest)
+        if held.rolled_back_by:
+            return reasons or [f"{held.rolled_back_by} rolled it back"]
+        parent = held.manifest.parent
+        if parent is not None and number > self.through and self._rejects(parent):
+            reasons.append(f"it was built on version {parent}, which is rolled or held back")
+        return reasons
+
+    def publish(self, number: int) -> None:
+        held = self.versions[number]
+        if not held.published:
+            held.published, self.highest = True, max(self.highest, number)
+            self._mark(number)
+            if self._due() == number:
+                self.latest, self.awaited = number, False
+
+    def hear(self, choice: Choice) -> None:
+        """Follow a choice, unless a weightier one is known. So their order does not matter."""
+        if self.choice and choice.weight <= self.choice.weight:
+            return
+        self.choice, self.aware = choice, []
+        for number in self.versions:
+            self._mark(number)
+        held = self.versions.get(self._due() or 0)
+        self.awaited = not (held and held.published)
+        if held and held.published:
+            self.latest = held.manifest.version
+
+    def _due(self) -> int | None:
+        """The version that should be the latest."""
+        later = [n for n, held in self.versions.items() if held.published and n > self.through]
+        fit = (number for number in later if not self.held_back(number))
+        return max(fit, default=self.choice.to if self.choice else None)
+
+    def _rejects(self, number: int) -> bool:
+        if self.choice and number <= self.through:
+            return number > self.choice.to
+        return bool(self.held_back(number))
+
+    def _mark(self, number: int) -> None:
+        held, choice = self.versions[number], self.choice
+        if choice and choice.to <= number <= choice.through:
+            held.chosen = number == choice.to
+            held.rolled_back_by = None if held.chosen else choice.by
 
 
 class Versions(Struct):
@@ -70,6 +136,10 @@ class Versions(Struct):
     def every(self) -> list[Held]:
         """All versions of all models."""
         return [held for history in self.models.values() for held in history.versions.values()]
+
+    def awaited(self) -> dict[str, Choice]:
+        """By model: the choices of versions that this site has yet to publish."""
+        return {model: h.choice for model, h in self.models.items() if h.choice and h.awaited}
 
     def surplus(self, keep: int) -> list[Held]:
         """The published versions that are neither latest nor among a model's newest `keep`."""
@@ -119,6 +189,14 @@ class RollBack(_OnVersion):
     """Make a version the latest, if `current` still is."""
 
     current: int
+    by: str | None = None  # whose choice it is for every site; None: for this site only
+
+
+class HearChoices(Struct, tag=True):
+    """Take in the choices that another site has, by model."""
+
+    peer: str
+    choices: dict[str, Choice]
 
 
 class Place(_OnVersion):
@@ -137,7 +215,9 @@ class Retire(_OnVersion):
     renewals: int
 
 
-Command = Hold | Amend | Discard | DropBefore | Publish | RollBack | Place | Renew | Retire
+Command = (
+    Hold | Amend | Discard | DropBefore | Publish | RollBack | HearChoices | Place | Renew | Retire
+)
 
 
 def apply(state: Versions, command: Command, _entry: object = None) -> None:
@@ -163,17 +243,19 @@ def apply(state: Versions, command: Command, _entry: object = None) -> None:
             history = state.models[model]
             history.versions = {n: held for n, held in history.versions.items() if n >= number}
             history.latest = history.latest if history.latest in history.versions else None
+            if history.choice and history.choice.to < number:
+                history.choice, history.awaited = None, False
         case Publish(model, number):
-            state.held(model, number).published = True
-            history = state.models[model]
-            if number > history.highest:
-                history.latest = history.highest = number
-        case RollBack(model, number, current):
-            state.published(model, number)
-            history = state.models[model]
-            if history.latest not in (current, number):
-                raise Conflict(f"the latest version of {model} is {history.latest}, not {current}")
-            history.latest = number
+            state.held(model, number)
+            state.models[model].publish(number)
+        case RollBack():
+            _roll_back(state, command)
+        case HearChoices(peer, choices):
+            for model, choice in choices.items():
+                history = state.models.setdefault(model, History())
+                history.hear(choice)
+                if history.choice == choice:
+                    history.aware = sorted({*history.aware, peer})
         case Place(model, number, changes):
             if held := state.find(model, number):
                 held.holders = [changes.get(i, nodes) for i, nodes in enumerate(held.holders)]
@@ -183,6 +265,23 @@ def apply(state: Versions, command: Command, _entry: object = None) -> None:
             held = state.find(model, number)
             if held and held.renewals == renewals and number != state.models[model].latest:
                 del state.models[model].versions[number]
+
+
+def _roll_back(state: Versions, command: RollBack) -> None:
+    model, number = command.model, command.number
+    job, history = state.published(model, number).manifest.job, state.models[model]
+    if (history.latest or 0) not in (command.current, number):
+        raise Conflict(f"the latest version of {model} is {history.latest}, not {command.current}")
+    old, through = history.choice, max(history.highest, history.through)
+    if command.by is None:
+        if reasons := history.held_back(number):
+            raise Conflict(
+                f"version {number} of {model} can only be promoted at every site: {reasons[0]}"
+            )
+    elif not old or (old.to, old.through) != (number, through):
+        serial = old.serial + 1 if old else 0
+        history.hear(Choice(to=number, job=job, through=through, serial=serial, by=command.by))
+    history.latest = number
 
 
 def _check_same(old: Manifest, new: Manifest) -> None:

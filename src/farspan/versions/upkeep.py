@@ -139,7 +139,9 @@ class Upkeep:
             await asyncio.sleep(TICK_S)
 
     def _needed_jobs(self) -> set[str]:
-        return {held.manifest.job for held in self._table.state.every()} | {*self.unfinished_jobs()}
+        state = self._table.state
+        awaited = {choice.job for choice in state.awaited().values()}
+        return {held.manifest.job for held in state.every()} | awaited | {*self.unfinished_jobs()}
 
     async def _tidy_once(self) -> None:
         """Report the files that this node has lost, and delete those that nothing needs."""

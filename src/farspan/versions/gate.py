@@ -1,0 +1,92 @@
+"""Measures how a version differs from its parent, and says when that is too much.
+
+All of it follows from the two manifests, so every site comes to the same verdict by itself.
+"""
+
+import numpy as np
+from msgspec.structs import replace
+
+from farspan.arrays import Array
+from farspan.specs import Solution
+from farspan.versions.api import Manifest
+
+USUAL_DRIFT = 0.5
+USUAL_ROW_CHANGE = 0.1
+_NOTICEABLE_ROW_CHANGE = 0.01
+_DIGITS = 4
+
+
+def measured(manifest: Manifest, parent: Manifest) -> Manifest:
+    """With its drift and row changes, in place of the large matrix that the drift comes from."""
+    new, old = manifest.solution, parent.solution
+    assert new.overlap is not None
+    overlap = np.frombuffer(new.overlap, "<f4").reshape(new.k, old.k).astype(np.float64)
+    variances = (np.array(each.explained_variance) for each in (new, old))
+    return replace(
+        manifest,
+        solution=replace(new, overlap=None),
+        drift=round(drift(overlap, *variances), _DIGITS),
+        row_changes=_row_changes(new, old),
+    )
+
+
+def drift(overlap: Array, new: Array, old: Array) -> float:
+    """The largest change of variance along any direction, over the parent's first variance.
+
+    Outside its span, a version counts as having its last variance. So components that only swap,
+    among themselves or with the next best, add next to nothing, though their angles are large.
+    """
+    floor, k = min(new[-1], old[-1]), len(old)
+    outside, axes = np.linalg.eigh(np.eye(len(new)) - overlap @ overlap.T)
+    loadings = np.hstack([overlap, axes * np.sqrt(outside.clip(min=0))])
+    change = loadings.T * (new - floor) @ loadings
+    change[range(k), range(k)] -= old - floor
+    return float(np.abs(np.linalg.eigvalsh(change)).max() / (old[0] or new[0] or 1))
+
+
+def past_limits(manifest: Manifest) -> list[str]:
+    """Why the version must wait to be promoted, if it must."""
+    reasons, model = [], manifest.model
+    if model.max_drift is not None and (manifest.drift or 0) > model.max_drift:
+        reasons.append(f"{_drift_words(manifest)}, above the limit of {model.max_drift:g}")
+    if (limit := model.max_row_change) is not None:
+        reasons += [
+            f"{_row_words(site, change)}, past the limit of {100 * limit:g}%"
+            for site, change in manifest.row_changes.items()
+            if abs(change) > limit
+        ]
+    return reasons
+
+
+def oddities(manifest: Manifest) -> list[str]:
+    """What is unusual about the version, in the measures for which its model sets no limit."""
+    found, changes = [], manifest.row_changes
+    if manifest.model.max_drift is None and (manifest.drift or 0) > USUAL_DRIFT:
+        found.append(_drift_words(manifest))
+    if manifest.model.max_row_change is None:
+        for site, change in changes.items():
+            others = [other for name, other in changes.items() if name != site] or [change]
+            stalled = change == 0 and min(others) >= _NOTICEABLE_ROW_CHANGE
+            # A young dataset grows fast, but at every site.
+            apart = abs((1 + change) / (1 + max(float(np.median(others)), 0)) - 1)
+            if stalled or apart > USUAL_ROW_CHANGE:
+                found.append(_row_words(site, change))
+    return found
+
+
+def _row_changes(new: Solution, old: Solution) -> dict[str, float]:
+    """Of the sites that both have. Versions of earlier releases have only the total."""
+    now, before = new.site_rows, old.site_rows
+    if now is None or before is None:
+        now, before = {"": new.rows}, {"": old.rows}
+    return {site: (now[site] - rows) / max(rows, 1) for site, rows in before.items() if site in now}
+
+
+def _drift_words(manifest: Manifest) -> str:
+    return f"its drift from version {manifest.parent} is {manifest.drift:.3g}"
+
+
+def _row_words(site: str, change: float) -> str:
+    whose = f"site {site}'s" if site else "the"
+    how = f"changed by {change:+.1%}" if change else "stood still, while the others grew"
+    return f"{whose} number of rows {how}"

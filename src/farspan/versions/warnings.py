@@ -1,0 +1,31 @@
+"""What an admin should know about which of a model's versions is the latest."""
+
+from collections.abc import Iterator
+
+from farspan.versions import gate
+from farspan.versions.state import History
+
+
+def warnings(model: str, history: History, peers: list[str]) -> Iterator[tuple[str, str]]:
+    """Each cause, with its advice."""
+    latest, newest = history.latest, history.highest
+    if choice := history.choice:
+        chosen = f"{choice.by} made version {choice.to} of model {model} the latest"
+        if history.awaited:
+            yield f"{chosen}, and this site has yet to copy it", "Check the links to other sites."
+        elif unaware := ", ".join(history.unaware(peers)):
+            yield f"{chosen}, and site {unaware} has yet to hear", "It follows once it is back."
+    inspect = f"Look at `farspan version report {model} --version {{}} --out FILE`"
+    if newest > history.through and (reasons := history.held_back(newest)):
+        yield (
+            f"version {newest} of model {model} is held back: {'; '.join(reasons)}",
+            f"{inspect.format(newest)}. Then run `farspan version promote {model}`, or mend the "
+            "rows and submit a new job.",
+        )
+    held = history.versions.get(latest or 0)
+    if held and held.manifest.version > history.through and (odd := gate.oddities(held.manifest)):
+        yield (
+            f"version {latest} of model {model} is the latest, and unusual: {'; '.join(odd)}",
+            f"{inspect.format(latest)}. Then run `farspan version rollback {model}`, or `promote` "
+            "to accept it. With `farspan model set`, limits hold such versions back.",
+        )
