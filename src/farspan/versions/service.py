@@ -34,6 +34,7 @@ from farspan.versions.state import (
     Held,
     Hold,
     Publish,
+    Retire,
     Versions,
     apply,
 )
@@ -192,6 +193,11 @@ class VersionService:
             for held in self._table.state.every()
             if (indices := [i for i, nodes in enumerate(held.holders) if live.isdisjoint(nodes)])
         ]
+
+    async def give_up(self, model: str, number: int) -> None:
+        """Drop a version whose lost blocks no site has, even if it is pinned. The latest stays."""
+        if held := self._table.state.find(model, number):
+            await self._table.propose(Retire(model, number, held.renewals))
 
     async def export_block(self, model: str, number: int, index: int) -> bytes:
         """A block's bytes, for `import_block` at another site."""
