@@ -106,6 +106,30 @@ def test_messages_in_flight_arrive_through_faults(tmp_path, fault):
         failpoints.reset()
 
 
+def test_a_link_that_was_only_slow_for_a_moment_soon_carries_everything_again(tmp_path):
+    async def scenario():
+        async with world(tmp_path, "abc", WAN) as w:
+            a, b, _ = [await w.exchange(site) for site in "abc"]
+            await asyncio.gather(*[(await w.border(site)).measure("j") for site in "abc"])
+            border = await w.border("b")
+
+            async def send(count, round_):
+                which = names("a", count, round_)
+                await asyncio.gather(collect(b, which, 200_000), publish(a, which, 200_000, "b"))
+
+            w.links.change([("a", "b")], mbit_s=6)
+            sending = asyncio.create_task(send(40, 1))
+            await eventually(lambda: border.links()["a"].via)
+            w.links.restore([("a", "b")])
+            await sending
+            await send(20, 2)
+            before = w.links.sent_bytes()
+            await send(10, 3)
+            assert w.links.sent_bytes()["a", "b"] - before["a", "b"] > 2_000_000
+
+    uvloop.run(scenario())
+
+
 def test_a_relay_can_neither_read_nor_change_a_message(tmp_path, monkeypatch):
     seen, changed = bytearray(), []
 

@@ -9,58 +9,16 @@ from time import monotonic
 from typing import Any, Generic, cast
 
 from farspan.border.frames import BULK, HEADER, MORE, Assembler, Frame, Head, Packet, split
+from farspan.border.rate import Rate
 from farspan.errors import Unavailable
-from farspan.transport.sockets import TCP_NOTSENT_LOWAT
+from farspan.transport.sockets import TCP_NOTSENT_LOWAT, tune_for_distance
 
 READ_BUFFER_BYTES = 2**20
 UNSENT_BYTES = 256 * 2**10  # in each layer below the lanes, where an urgent frame cannot overtake
 QUEUED_BYTES = 2**20  # past this, `room` waits
 JOIN_IN_THREAD_FRAMES = 16
 
-RATE_MIN_BYTES = 192 * 2**10
-RATE_MEMORY_BYTES = 8 * 2**20
-WINDOW_S = 0.4  # of receiving without a break
-WINDOWS = 3  # one stall of either process spoils only one
-
 Refund = Callable[[int], None]
-
-
-class Rate:
-    """A link's speed, from the arrival of frames that were sent back to back."""
-
-    def __init__(self) -> None:
-        self.forget()
-        self.restart()
-
-    def forget(self) -> None:
-        """Measure `bytes_per_s` afresh."""
-        self._bytes = 0.0
-        self._seconds = 0.0
-
-    def restart(self) -> None:
-        """Forget the sustained speed, which was that of an earlier connection."""
-        self._windows: deque[float] = deque(maxlen=WINDOWS)
-        self._window_bytes, self._window_s = 0, 0.0
-
-    def add(self, size_bytes: int, seconds: float) -> None:
-        keep = 1 - size_bytes / RATE_MEMORY_BYTES
-        self._bytes = keep * self._bytes + size_bytes
-        self._seconds = keep * self._seconds + seconds
-        self._window_bytes += size_bytes
-        self._window_s += seconds
-        if self._window_s >= WINDOW_S:
-            self._windows.append(self._window_bytes / self._window_s)
-            self._window_bytes, self._window_s = 0, 0.0
-
-    @property
-    def sustained_bytes_per_s(self) -> float | None:
-        """The best speed of the last few windows."""
-        return max(self._windows) if len(self._windows) == WINDOWS else None
-
-    @property
-    def bytes_per_s(self) -> float | None:
-        enough = self._bytes >= RATE_MIN_BYTES and self._seconds > 0
-        return self._bytes / self._seconds if enough else None
 
 
 class Channel(Generic[Head]):
@@ -80,7 +38,7 @@ class Channel(Generic[Head]):
         self._writer = writer
         self._assembler = Assembler[Head](heads)
         self._rate = rate or Rate()
-        self._more = False
+        self._burst_at: float | None = None  # since when frames have come back to back
         self._urgent: deque[tuple[Frame, Refund | None]] = deque()
         self._bulk: deque[tuple[Frame, Refund | None]] = deque()
         self._queued_bytes = 0
@@ -90,6 +48,7 @@ class Channel(Generic[Head]):
         with contextlib.suppress(OSError, AttributeError):  # it may be closed already
             sock = writer.get_extra_info("socket")
             sock.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+            tune_for_distance(sock)
         self._writing = asyncio.create_task(self._write_all())
 
     def send(
@@ -131,9 +90,9 @@ class Channel(Generic[Head]):
             except (OSError, asyncio.IncompleteReadError) as error:
                 raise Unavailable("the connection closed") from error
             now = monotonic()
-            if self._more:
-                self._rate.add(size, now - self.heard_at)
-            self.heard_at, self._more = now, bool(flags & MORE)
+            if self._burst_at is not None:
+                self._rate.add(size, now - self.heard_at, self.heard_at - self._burst_at)
+            self.heard_at, self._burst_at = now, (self._burst_at or now) if flags & MORE else None
             self.on_frame()
             whole = self._assembler.add(flags, head_bytes, body)
         head, chunks = whole

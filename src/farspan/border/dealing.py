@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Mapping
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from farspan.border.messages import MessageName
 
@@ -10,6 +10,14 @@ ASSUMED_MESSAGE_BYTES = 64 * 2**10
 ASSUMED_BYTES_PER_S = 6.25e6
 
 Way = TypeVar("Way")
+
+
+class Speed(NamedTuple):
+    round_trip_s: float
+    bytes_per_s: float  # 0 if it is not measured
+
+    def seconds(self, size_bytes: float) -> float:
+        return self.round_trip_s / 2 + size_bytes / (self.bytes_per_s or ASSUMED_BYTES_PER_S)
 
 
 class Dealer:
@@ -28,12 +36,9 @@ class Dealer:
     def reset(self) -> None:
         self._dealt.clear()
 
-    def choose(
-        self, name: MessageName, round_trips_s: Mapping[Way, float], bytes_per_s: float | None
-    ) -> Way:
+    def choose(self, name: MessageName, ways: Mapping[Way, Speed]) -> Way:
         dealt = self._dealt[name.kind, name.round]
         size_bytes = self._sizes.get(name.kind, ASSUMED_MESSAGE_BYTES)
-        each_s = size_bytes / (bytes_per_s or ASSUMED_BYTES_PER_S)
-        way = min(round_trips_s, key=lambda way: round_trips_s[way] / 2 + dealt[way] * each_s)
+        way = min(ways, key=lambda way: ways[way].seconds((dealt[way] + 1) * size_bytes))
         dealt[way] += 1
         return way

@@ -1,7 +1,8 @@
 """The gateway's way to one other site: connected while there is demand, and silent otherwise.
 
 It has one direct connection. While that is cut or thin, it has one through each of several third
-sites instead, and deals its requests among them so that no other link carries much more.
+sites, and deals its requests among them so that no other link carries much more. A thin link keeps
+the share that its speed allows, and so shows it soon if it was only slow for a moment.
 """
 
 import asyncio
@@ -16,14 +17,14 @@ from typing import cast
 import msgspec
 
 from farspan.border.api import LinkState, Purpose
-from farspan.border.channel import Rate
-from farspan.border.dealing import Dealer
+from farspan.border.dealing import Dealer, Speed
 from farspan.border.demand import Demand
 from farspan.border.dial import Dialler
 from farspan.border.frames import decode
 from farspan.border.handshake import HANDSHAKE_BYTES, Connected, Handshake
 from farspan.border.messages import MessageName
 from farspan.border.meter import Meter, Payer
+from farspan.border.rate import Rate
 from farspan.border.relay import RELAY, RelayOffer, RelayRequest
 from farspan.border.relay_dial import Candidate, RelayDialler
 from farspan.border.requester import PING_BYTES, Receiver, Requester, Sample
@@ -45,8 +46,9 @@ FRESH_S = 0.25  # a sign of life this recent shows that the link works now
 
 MAX_RELAYS = 4
 THIN_SHARE = 1 / 4  # of the other links' speed
+RELAY_SHARE = 1 / 2  # of a relay's speed, since its links have their own traffic too
 GATHER_S = 1.0  # how long a relay that is still connecting keeps its share of the requests
-FIRST_HOLD_S = 120.0  # how long a direct link that is thin, or keeps failing, is left alone
+FIRST_HOLD_S = 120.0  # how long a direct link that is thin, or keeps failing, is gone round
 LONGEST_HOLD_S = 3600.0
 
 logger = logging.getLogger(__name__)
@@ -85,6 +87,7 @@ class Link:
         self._doubted_at = -math.inf  # when the other site last reached us through a relay
         self._given_up_at = -math.inf
         self._hold = Backoff(FIRST_HOLD_S, LONGEST_HOLD_S)
+        self._found_thin: float | None = None  # at this speed, while relays take most requests
         self._wake = asyncio.Event()
         self._stepped = Wakeup()
 
@@ -161,10 +164,10 @@ class Link:
             self.wake()
         names[name] = None
         self._demand.moved_at = monotonic()
-        if direct := self._direct():
+        if direct := self._sound_direct():
             self._ask(direct, receiver, name)
-        elif ways := {each: each.round_trip_s for each in self._usable()}:
-            self._ask(self._dealer.choose(name, ways, self._usual_bytes_per_s()), receiver, name)
+        elif ways := {each: self._speed(each) for each in self._usable()}:
+            self._ask(self._dealer.choose(name, ways), receiver, name)
         else:
             self._undealt = True
 
@@ -184,6 +187,7 @@ class Link:
         try:
             while True:
                 self._wake.clear()
+                self._judge_again()
                 self._drop_unwanted()
                 self._deal()
                 self._tend()
@@ -239,18 +243,26 @@ class Link:
         direct = self._connections.get(None)
         return direct if direct and self._works(direct) else None
 
+    def _sound_direct(self) -> Requester | None:
+        return None if self._found_thin else self._direct()
+
     def _relayed(self) -> list[Requester]:
         return [each for each in self._working() if each.sender.via]
 
     def _usable(self) -> list[Requester]:
-        """Where new requests go, the nearest first."""
-        if direct := self._direct():
+        """Where new requests go, the nearest first, and a thin link last."""
+        if direct := self._sound_direct():
             return [direct]
         relayed, far = self._relayed(), self._relays.far_bytes_per_s
         rates = [far[cast(str, each.sender.via)] for each in relayed]
         floor = THIN_SHARE * max(filter(None, rates), default=0)
         fast = [each for each, rate in zip(relayed, rates, strict=True) if (rate or floor) >= floor]
-        return sorted(fast, key=lambda each: each.round_trip_s)
+        return [*sorted(fast, key=lambda each: each.round_trip_s), *filter(None, [self._direct()])]
+
+    def _speed(self, connection: Requester) -> Speed:
+        if connection.sender.via is None and self._found_thin:
+            return Speed(connection.round_trip_s, self._found_thin / RELAY_SHARE)
+        return Speed(connection.round_trip_s, self._usual_bytes_per_s())
 
     def _usual_bytes_per_s(self) -> float:
         """The speed of the site's other links, or 0 if none is measured."""
@@ -260,7 +272,15 @@ class Link:
     def _thin_bytes_per_s(self) -> float | None:
         """The direct link's speed, if it has lately been far below that of the others."""
         lately = self.rate.sustained_bytes_per_s
-        return lately if lately and lately < THIN_SHARE * self._usual_bytes_per_s() else None
+        thin = lately and lately < THIN_SHARE * self._usual_bytes_per_s()
+        return lately if thin else self._found_thin
+
+    def _judge_again(self) -> None:
+        """A link that was found thin gets all requests back once it is faster, or after a while."""
+        if self._found_thin:
+            lately = max(self.rate.bytes_per_s or 0, self.rate.sustained_bytes_per_s or 0)
+            fast = lately >= THIN_SHARE * self._usual_bytes_per_s()
+            self._found_thin = None if fast or self._hold.due else lately or self._found_thin
 
     def _silent_gateway(self) -> str | None:
         """The gateway, if the direct connection to it is open but no longer answers."""
@@ -287,13 +307,17 @@ class Link:
                 self._drop(connection)
         if not (direct and (relayed := self._relayed())):
             return
-        if (thin := self._thin_bytes_per_s()) or self._seems_cut():
+        if (thin := not self._found_thin and self._thin_bytes_per_s()) or self._seems_cut():
             if thin or monotonic() < self._given_up_at + FIRST_HOLD_S:
                 self._hold.note_try()
             self._given_up_at = monotonic()
             logger.warning("the link to site %s is %s", self.sender.peer, "thin" if thin else "cut")
-            self._drop(direct)
-        else:
+            self._drop(direct)  # which takes back its requests
+            self._found_thin = thin or None
+            if thin:
+                self.rate.forget()
+                self.rate.restart()
+        elif not self._found_thin:
             for connection in filter(Requester.idle, relayed):
                 self._drop(connection)
 
@@ -312,20 +336,19 @@ class Link:
         """
         if not (self._undealt and (usable := self._usable())):
             return
-        gathering = not self._direct() and monotonic() < self._gather_until
+        gathering = not self._sound_direct() and monotonic() < self._gather_until
         pending = self._relays.pending - (newcomer is not None) if gathering else 0
-        ways: dict[Requester | int, float] = {each: each.round_trip_s for each in usable}
+        ways: dict[Requester | int, Speed] = {each: self._speed(each) for each in usable}
         if pending > 0:
             if newcomer is None or newcomer not in usable:
                 return
-            ways = dict.fromkeys(range(pending), newcomer.round_trip_s + GATHER_S / 4)
-            ways[newcomer] = newcomer.round_trip_s
+            later = Speed(newcomer.round_trip_s + GATHER_S / 4, self._usual_bytes_per_s())
+            ways = {**dict.fromkeys(range(pending), later), newcomer: ways[newcomer]}
         self._undealt = pending > 0
         self._dealer.reset()
-        bytes_per_s = self._usual_bytes_per_s()
         for receiver, names in self._demand.wanted.items():
             for name in [name for name, asked_on in names.items() if asked_on is None]:
-                if isinstance(way := self._dealer.choose(name, ways, bytes_per_s), Requester):
+                if isinstance(way := self._dealer.choose(name, ways), Requester):
                     self._ask(way, receiver, name)
 
     def _ask(self, connection: Requester, receiver: Receiver, name: MessageName) -> None:
@@ -338,6 +361,8 @@ class Link:
         self._down_since = None
         if samples := [min(each.samples) for each in self._usable() if each.samples]:
             self._sample = min(samples)
+        if direct := self._direct():
+            self.rate.round_trip_s = direct.round_trip_s
         idle_s, awaited = self._demand.idle_s(), self._demand.awaited()
         gap_s = min(max(PING_AFTER_S, PING_IDLE_SHARE * idle_s), LONGEST_PING_GAP_S)
         for each in working:
@@ -352,7 +377,7 @@ class Link:
         expected, direct = self._demand.expected(), self._direct()
         if direct:
             self._dialler.rest()
-        elif expected and (self._hold.due or not self._relayed()):
+        elif expected and (self._hold.due or self._found_thin or not self._relayed()):
             if not self._working():
                 self._down_since = self._down_since or monotonic()
             self._dialler.advance(self._silent_gateway())

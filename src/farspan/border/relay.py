@@ -84,6 +84,8 @@ class Relay:
         source, target, connecting = self._passes.pop(secret)
         if (far := await connecting) is None:
             return
+        for sock in (near, far):
+            sockets.tune_for_distance(sock)
         tunnels, replaced = self._tunnels[source, target], asyncio.Event()
         tunnels.append(replaced)
         if len(tunnels) > MAX_TUNNELS:

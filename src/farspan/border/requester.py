@@ -10,7 +10,7 @@ from time import monotonic
 from typing import NamedTuple, Protocol
 
 from farspan.border.api import Delivery, Purpose
-from farspan.border.channel import Channel, Rate
+from farspan.border.channel import Channel
 from farspan.border.frames import (
     MAX_NAMES_PER_WANT,
     Answer,
@@ -31,6 +31,7 @@ from farspan.border.frames import (
 from farspan.border.handshake import Connected
 from farspan.border.messages import CROSSING_KINDS, MessageName
 from farspan.border.meter import Meter, Payer
+from farspan.border.rate import Rate
 from farspan.border.sender import Transfer
 from farspan.border.store import Message, hashed
 from farspan.concurrency import Tasks

@@ -31,6 +31,7 @@ StartLimitIntervalSec=0
 [Service]
 Type=exec
 User={user}
+ExecStartPre=-+/sbin/modprobe tcp_bbr
 ExecStart={python} -P -m farspan.node {config} {site} {node}
 Restart=always
 RestartSec=1

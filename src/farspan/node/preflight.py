@@ -4,6 +4,7 @@ import email.utils
 import errno
 import http.client
 import shutil
+import socket
 import ssl
 import time
 from collections.abc import Callable
@@ -19,7 +20,7 @@ from farspan.errors import FarspanError, Unavailable
 from farspan.node.folder import check_label
 from farspan.node.status_problems import CERTIFICATE_NOTICE_DAYS, DAY_S, LOW_DISK_BYTES
 from farspan.transport.identity import ROTATE_ADVICE, Identity
-from farspan.transport.sockets import CONNECT_TIMEOUT_S, listen
+from farspan.transport.sockets import CONNECT_TIMEOUT_S, listen, tune_for_distance
 
 SLOW_SYNC_S = 0.1
 CLOCK_WARNING_S = 3.0
@@ -42,6 +43,7 @@ def preflight(config: NodeConfig) -> list[Check]:
         _run("disk", partial(_disk, config)),
         _run("machine", partial(_machine, config)),
         _run("port", partial(_port, config)),
+        _run("links", _links),
     ]
     if checks[0].verdict == "failed":
         return checks
@@ -125,6 +127,16 @@ def _port(config: NodeConfig) -> Finding:
             return "failed", f"another program listens on {config.listen}"
         return "ok", f"this node is already serving on {config.listen}"
     return "ok", f"{config.listen} is free"
+
+
+def _links() -> Finding:
+    with socket.socket() as sock:
+        if tune_for_distance(sock):
+            return "ok", "connections to other sites use BBR"
+    return "warning", (
+        "BBR is not available, so long links that lose packets will be slow; the systemd unit "
+        "loads it, and so does `sudo modprobe tcp_bbr`"
+    )
 
 
 def _reach(identity: Identity, site: str, node: str, address: str) -> Finding:

@@ -2,7 +2,7 @@
 
 import asyncio
 import socket
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 from farspan.config import split_address
 from farspan.errors import Unavailable
@@ -31,6 +31,17 @@ def tune(sock: socket.socket) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     if hasattr(socket, "TCP_USER_TIMEOUT"):
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAD_PEER_S * 1000)
+
+
+def tune_for_distance(sock: socket.socket) -> bool:
+    """Ask for BBR, which neither backs off for a stray loss nor starts slowly after a pause.
+
+    Returns whether the host allows it.
+    """
+    with suppress(OSError, AttributeError):
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+        return True
+    return False
 
 
 def keep_alive(sock: socket.socket) -> None:
