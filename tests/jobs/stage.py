@@ -7,6 +7,7 @@ a test can see exactly which rows a job included, and can hold it at a gate.
 import asyncio
 import contextlib
 import functools
+import hashlib
 import inspect
 import shutil
 from collections import defaultdict
@@ -45,6 +46,7 @@ class Script:
         self.rounds = 2
         self.strip_width = 64
         self.padding_bytes = 0
+        self.pays = False  # all of its usual allowance, over the rounds
         self.bias = defaultdict(float)
 
     def gate(self, site, step):
@@ -80,6 +82,11 @@ class Adder:
         for number in range(script.rounds):
             on_progress(Progress(phase="adding", round=number + 1, rounds_estimate=script.rounds))
             names = [MessageName("moments", number, 0, each) for each in order.sites]
+            if script.pays:
+                terms = order.model, order.settings, order.start, order.cut, order.allowance
+                digest = hashlib.sha256(own + repr((number, order.start)).encode()).digest()
+                pay = self.budget.payer(order.job, *terms)
+                await pay(digest, order.allowance.usual / script.rounds)
             mine = names[order.sites.index(site)]
             await exchange.put(mine, own + bytes(script.padding_bytes))
             exchange.offer(mine, order.sites)
@@ -150,6 +157,9 @@ class Stage:
         number = (await self.wait(job)).version
         await eventually(lambda: self.latest() == [number] * len(SITES))
         return self.manifest("b", number)
+
+    def spent(self, site, dataset="d"):
+        return self.services(site).jobs.site.engine.budget.standing(dataset).spent
 
     def table(self, site):
         return self.services(site).jobs._site.state

@@ -87,7 +87,9 @@ class HistorySync:
         """Changes with all that this site must not forget, and when `peer` has forgotten it."""
         site = self._site
         datasets = [(d, site.rows.last_change_us(d.name)) for d in site.rows.datasets()]
-        return datasets, list(site.state.models), site.state.history.losses, self._view_for(peer)
+        state = site.state
+        paid_job = site.engine.budget.enforced and next(reversed(state.closed), None)
+        return datasets, list(state.models), paid_job, state.history.losses, self._view_for(peer)
 
     def _view_for(self, peer: str) -> object:
         return self._membership.view(), self._site.state.history.heard_from(peer).mark.epoch

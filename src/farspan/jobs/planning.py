@@ -158,4 +158,5 @@ def predict(
         cap_bytes=cap_bytes,
         node_memory_bytes={s: min(n, capacities[s].memory_bytes) for s, n in needs.items()},
         node_spill_bytes={s: max(0, n - capacities[s].memory_bytes) for s, n in needs.items()},
+        exposure={site: c.exposure for site, c in capacities.items() if c.exposure},
     )

@@ -1,0 +1,82 @@
+"""The budget at real sites: jobs, crashes, losses and renewals."""
+
+import pytest
+
+from farspan.errors import Refused
+from farspan.jobs.api import JobRequest, Resume
+from farspan.specs import COLD_ALLOWANCE, ModelSpec, SolverSettings
+from tests.jobs.stage import COLUMNS, SITES, on_stage
+from tests.support.site import eventually
+
+NIGHT = 13.5 / 365
+
+
+async def spent(stage, *amounts):
+    await eventually(lambda: [stage.spent(site) for site in SITES] == pytest.approx(amounts))
+
+
+@on_stage()
+async def test_jobs_pay_once_whatever_becomes_of_them_and_their_rows(stage):
+    stage.script.pays = True
+    reached, opened = stage.script.gate("b", "end")
+    await stage.submit("first")
+    await reached.wait()
+    await stage.stop("b")
+    opened.set()
+    await stage.start("b")
+    assert (await stage.wait("first")).plan.allowance == COLD_ALLOWANCE
+    await stage.commit("repeat", warm=False)
+    await spent(stage, 3, 3, 3)
+
+    reached, _ = stage.script.gate("a", "end")
+    await stage.submit("cancelled")
+    await reached.wait()
+    await stage.jobs["a"].cancel("cancelled")
+    await spent(stage, *[3 + NIGHT] * 3)
+
+    await eventually(lambda: not stage.table("a").open)
+    await stage.jobs["a"].delete_model("m")
+    await stage.rows["a"].delete_dataset("d")
+    await stage.rows["a"].create_dataset("d", columns=COLUMNS)
+    await stage.jobs["a"].create_model(ModelSpec(name="m", dataset="d", k=3))
+    await stage.jobs["a"].wait_declared("m")
+    budgets = (await stage.jobs["a"].plan(JobRequest(model="m"))).exposure
+    assert [(round(b.spent, 2), b.nights_left) for b in budgets.values()] == [(3.04, 404)] * 3
+
+
+@on_stage()
+async def test_a_site_that_loses_its_log_gets_nothing_back_until_its_admin_renews(stage):
+    stage.script.pays = True
+    await stage.commit("first")
+    await stage.back_up("b")
+    await stage.put("b", "second")
+    await stage.commit("second", warm=False, settings=SolverSettings(seed=1))
+    await spent(stage, 3, 6, 3)  # the others' passes had the same bits
+    await eventually(lambda: not any(stage.table(site).open for site in SITES))
+    for site in "bc":
+        await stage.lose(site)
+        await eventually(lambda: stage.table(site).history.open_loss())  # noqa: B023
+        await stage.operator[site].resume(Resume(rows="lost"))
+    await spent(stage, 3, 6, 6)
+
+    await stage.submit("poorer", warm=False, settings=SolverSettings(seed=2))
+    assert (await stage.wait("poorer")).plan.allowance.usual < 3
+    renewed = await stage.operator["b"].renew_exposure("d")
+    assert (renewed.spent, renewed.renewal.by) == (0, "admin@b")
+    assert stage.spent("c") > 6
+
+
+@on_stage()
+async def test_one_site_that_has_used_its_budget_up_refuses_the_job(stage):
+    stage.script.pays = True
+    await stage.commit("first")
+    budget = stage.cluster["c"].services[stage.cluster["c"].nodes[0]].jobs.site.engine.budget
+    seen = (await budget.testify())["d"]
+    await budget.recover({"d": type(seen)(dict.fromkeys(seen.exposure, 18.0), 0, 0.0)})
+    await spent(stage, 3, 3, 18)
+    for job in ("planned-early", "planned-late"):
+        await stage.submit(job)
+        with pytest.raises(Refused, match=r"site c, dataset d: .* 18 of 18 is spent"):
+            await stage.wait(job)
+    await stage.operator["c"].renew_exposure("d")
+    await stage.commit("renewed")
