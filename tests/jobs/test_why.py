@@ -37,6 +37,12 @@ def test_the_site_that_sets_the_pace_is_named_but_not_one_that_only_waits():
     assert list(chain) == [("site", "c")]
 
 
+def test_a_long_wait_is_never_left_unexplained():
+    chain = found(a={"waiting_for": {"b": 9.0}}, b={"waiting_for": {"c": 8.0}})
+    assert list(chain) == [("site", "c")]
+    assert len(found(a={"waiting_for": {"b": 9.0}}, b={"waiting_for": {"a": 9.0}})) == 2
+
+
 def test_a_silent_site_is_told_from_a_cut_link_and_a_stalled_site():
     lost = {"unreachable": {"c": "timed out"}}
     assert "down or cut off" in found(["c"], a=lost, b=lost)["site", "c"]

@@ -11,11 +11,13 @@ from pathlib import Path
 import pytest
 import scipy.sparse
 
+from farspan import Client
 from farspan.client.connection import url
 from farspan.client.jobs import JobsClient
 from farspan.client.rows import RowsClient
 from farspan.errors import EXIT_RETRY, NotFound
 from farspan.jobs.api import JobRequest
+from farspan.node.status import ENDED_JOBS_SHOWN
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
 from farspan.specs import ModelSpec
@@ -91,13 +93,44 @@ def test_status_names_what_is_wrong_as_the_site_falls_apart(federation):
     assert result.returncode == EXIT_RETRY and "site home is unavailable" in result.stderr
 
 
-def test_looking_at_the_status_sends_nothing_to_other_sites(federation):
-    before = None
-    while before != (before := federation.link_bytes()):
-        time.sleep(1)  # the job's last acknowledgements
-    for _ in range(20):
-        federation.connect("home").call("GET", url("status"))
-    assert federation.link_bytes() == before
+def test_looking_at_the_status_costs_one_call_a_site_and_no_job_pays(federation):
+    home, started_s = Client(federation.connect("home")), time.monotonic()
+    paid_bytes = home.jobs.status("monday").sent_bytes
+    for _ in range(12):
+        home.connection.call("GET", url("status"))
+    most = 1 + (time.monotonic() - started_s) // 2
+    calls = [c for c in home.audit.crossings() if c.kind == "call:status.ping"]
+    assert 1 <= len(calls) <= most and {call.job for call in calls} == {None}
+    assert home.jobs.status("monday").sent_bytes == paid_bytes
+
+
+def test_an_idle_site_is_not_healthy_with_full_disks_parted_nodes_or_no_link(federation):
+    leader = federation.leader("home")
+    first, second = (node for node in federation.nodes("home") if node != leader)
+    federation.fill_disk("home", first)
+    result = run_status(federation)
+    assert f"warning: node {first} cannot write" in result.stdout and result.returncode == 0
+    federation.fill_disk("home")
+    result = run_status(federation)
+    assert "too few nodes of site home can write" in result.stdout
+    assert result.returncode == EXIT_RETRY
+    federation.fill_disk("home", full=False)
+
+    federation.wait_ready()
+    leader = federation.leader("home")
+    first, second = (node for node in federation.nodes("home") if node != leader)
+    federation.isolate("home", first)
+    federation.isolate("home", leader, isolated=False)
+    status = federation.connect("home").call(
+        "GET", url("status"), address=federation.address("home", leader)
+    )
+    assert f"nodes {first} and {second} are up, but their link is cut" in str(status["problems"])
+    federation.isolate("home", first, isolated=False)
+
+    federation.cut("away")
+    time.sleep(2)  # for which the last try of the link counts
+    result = run_status(federation)
+    assert "site away is unreachable" in result.stdout and result.returncode == EXIT_RETRY
 
 
 @pytest.mark.skipif(bool(MISSING), reason="needs Debian's chromium and libnss3-tools")
@@ -120,14 +153,24 @@ def test_the_page_follows_a_site_in_a_browser(federation, tmp_path):
             await page.screenshot(shots / "narrow.png", width=400, height=1500)
             assert await page.evaluate("document.documentElement.scrollWidth <= innerWidth")
 
+            assert await page.evaluate("models.offsetTop < nodes.offsetTop")
+
+            jobs = JobsClient(federation.connect("home"))
+            for number in range(ENDED_JOBS_SHOWN + 5):  # the last few may stay open
+                request = JobRequest(model="tastes", wait_for_seal="never")
+                jobs.cancel(jobs.submit(request, f"filler{number}").job)
             submit_while_cut_off(federation)
             await page.shows("#jobs", "waiting for away")
             await page.shows("#problems", "site away is unreachable")
             await page.click("#ask-why")
             await page.shows("#why", "site away is down or cut off")
             await page.screenshot(shots / "cut-off.png")
-            await page.click("a[href='#monday']")
+            assert await page.count("#jobs a[href='#monday']") == 0
+            await page.click("#models a[href='#monday']")
             await page.shows("#job-title", "Job monday")
+            await page.shows("#timeline", "round 1")
+            await page.evaluate("location.hash = 'sunday'")
+            await page.shows("#job-facts", "knows no job sunday")
 
             federation.kill("home", node)
             await page.shows("#verdict", "does not answer")

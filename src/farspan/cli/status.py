@@ -11,7 +11,7 @@ from farspan.client.connection import Connection, url
 from farspan.errors import EXIT_RETRY, Unavailable
 from farspan.node.status_api import SiteStatus
 
-NODE_TIMEOUT_S = 6.0
+NODE_TIMEOUT_S = 8.0
 ENDED_JOBS_SHOWN = 5
 UNKNOWN = "-"
 
@@ -59,7 +59,10 @@ def _describe(status: SiteStatus) -> str:
     sections = [
         (["node", "state", "role", "address", "free disk"], _nodes(status)),
         (["link to", "state", "round trip", "speed to here"], _links(status)),
-        (["dataset", "owner", "columns", "batches", "stored"], _datasets(status)),
+        (
+            ["dataset", "owner", "columns", "batches", "stored", "exposure budget"],
+            _datasets(status),
+        ),
         (["model", "version", "rows", "snapshot age"], _models(status)),
         (["job", "model", "state", "sent", "cap"], _jobs(status)),
     ]
@@ -93,7 +96,14 @@ def _links(status: SiteStatus) -> Rows:
 
 def _datasets(status: SiteStatus) -> Rows:
     return [
-        [d.name, d.owner, d.columns, d.batches, describe_bytes(d.stored_bytes)]
+        [
+            d.name,
+            d.owner,
+            d.columns,
+            d.batches,
+            describe_bytes(d.stored_bytes),
+            d.exposure or UNKNOWN,
+        ]
         for d in status.datasets
     ]
 

@@ -6,8 +6,10 @@ from farspan.jobs.participant import Participant
 from farspan.jobs.protocol import Stage
 from farspan.jobs.site import Site
 from farspan.jobs.state import Job
+from farspan.jobs.transitions import KEPT_JOBS
 
 OVERDUE_S = 1.0  # shorter waits for another site are the job's ordinary rhythm
+DELETED = "its model was deleted, with every version; submit a new job"
 
 
 def status_of(
@@ -24,7 +26,7 @@ def status_of(
         version=definition.version,
         parent=definition.parent,
         state=state,
-        reason=job.outcome.reason if job.outcome else None,
+        reason=DELETED if state == "deleted" else job.outcome.reason if job.outcome else None,
         submitted_us=job.submitted_us,
         deadline_us=job.deadline_us,
         cap_bytes=definition.cap_bytes,
@@ -49,13 +51,16 @@ def _state(
     site: Site, job: Job, participant: Participant | None, decider: Decider | None
 ) -> JobState:
     definition = job.definition
+    if site.state.deleted(job):
+        return "deleted"
     if job.outcome is None:
         if job.plan is None:
             return "queued" if decider and not decider.laggards() else "waiting"
         if participant and site.unreachable():
             return "waiting"
         return "committing" if job.promised else "running"
-    if job.outcome.committed and definition.job in site.state.open:
+    on_its_way = definition.job in site.state.open or site.state.lacks_version(job)
+    if job.outcome.committed and on_its_way:
         readable = site.versions.published(definition.model.spec.name, definition.version)
         return "committed" if readable else "committing"
     return job.outcome.ending
@@ -70,4 +75,25 @@ def _waiting_for(
         awaited = decider.laggards() if decider else [] if job.account else [job.definition.home]
         waits = dict.fromkeys(awaited, participant.idle_s())
     away = site.unreachable()
+    if away and job.outcome is None:  # whoever else is late waits for those too
+        return {peer: max(waits.values(), default=0.0) for peer in sorted(away)}
     return {peer: s for peer, s in sorted(waits.items()) if s >= OVERDUE_S or peer in away}
+
+
+def setbacks(site: Site) -> dict[str, JobStatus | None]:
+    """By model, its last job, if that was refused or failed. None: it is too old to be known."""
+    state = site.state
+    last: dict[str, Job] = {}
+    remembered = set()
+    for job in sorted((state.closed | state.open).values(), key=lambda j: j.definition.version):
+        if (model := job.definition.model.spec.name) in state.models and not state.deleted(job):
+            remembered.add(model)
+            if job.outcome and job.outcome.ending != "cancelled":
+                last[model] = job
+    found: dict[str, JobStatus | None] = {
+        name: None
+        for name, model in state.models.items()
+        if name not in remembered and len(state.closed) >= KEPT_JOBS
+        if state.numbers.get(name, 0) > max(site.versions.highest(name), model.first_version - 1)
+    }
+    return found | {name: status_of(site, job) for name, job in last.items() if not job.committed}

@@ -6,43 +6,31 @@ import statistics
 import time
 from collections.abc import Iterator
 
-from msgspec import Struct
 from msgspec.structs import replace
 
-from farspan.disk import write_atomically
-from farspan.errors import FarspanError, Unavailable
+from farspan.errors import FarspanError
 from farspan.jobs.api import Finding, JobStatus, Why
+from farspan.jobs.checkup import Checkup, parted
+from farspan.jobs.examiner import Examiner, check_nodes
 from farspan.jobs.participant import Participant
 from farspan.jobs.protocol import INSPECT, Inspection, Link
+from farspan.jobs.reach import Reach
 from farspan.jobs.runner import JobRunner
 from farspan.jobs.site import Site
 from farspan.jobs.state import MAX_RUNNING, Job
 from farspan.jobs.status import OVERDUE_S, status_of
 from farspan.runtime.order import Progress
-from farspan.transport.api import Method
 
 INSPECT_TIMEOUT_S = 2.5
-NODE_TIMEOUT_S = 1.0
-WATCH_S = 0.25
-TICK_S = 0.005
 STARVED_SHARE = 0.45
-IDLE_SHARE = 0.05
-PROBE_BYTES = 2**16
 SLOW_TASK_S = 2.0
 SLOW_SITE_TIMES = 2.0
 NOTICEABLE_S = 0.2
 SLOW_LINK_TIMES = 2.5
 LONG_TRIP_S = 1.0
+DOUBT_S = 2.0
+STALLED_S = 5.0
 
-
-class Checkup(Struct, frozen=True):
-    """What a node finds when it watches itself for a moment."""
-
-    trouble: str | None = None
-    idle: bool = False  # its threads did next to nothing, so its open tasks wait for others
-
-
-CHECKUP: Method[None, Checkup] = Method("jobs.checkup", None, Checkup)
 
 _GRAVEST_FIRST = ("ending", "site", "link", "error", "node", "seal", "cutoff", "bytes", "queue")
 _GOES_ON = "The job goes on by itself once that is mended, and is refused at its deadline."
@@ -55,13 +43,17 @@ class Inspector:
         self._site = site
         self._runner = runner
         site.serve(INSPECT, self._inspect_for)
-        site.host.rpc.serve(CHECKUP, self._check_self)
+        self._reach = Reach(site)
+        Examiner(site.host)
 
     async def status(self, name: str) -> JobStatus:
-        runner = self._runner
+        site, runner = self._site, self._runner
         runner.start_new_jobs()
-        job = self._site.state.job(name)
-        return status_of(self._site, job, runner.participants.get(name), runner.deciders.get(name))
+        job = site.state.job(name)
+        status = status_of(site, job, runner.participants.get(name), runner.deciders.get(name))
+        if not status.ended and max(status.waiting_for.values(), default=0) >= DOUBT_S:
+            site.host.spawn(self._reach.links(STALLED_S))  # those may wait for one that is away
+        return status
 
     async def why(self, name: str) -> Why:
         site = self._site
@@ -95,7 +87,7 @@ class Inspector:
     async def _inspect_for(self, _peer: str, name: str) -> Inspection:
         site, started_s = self._site, time.monotonic()
         self._runner.start_new_jobs()
-        checkups = await self._check_nodes() if name in site.state.open else {}
+        checkups = await check_nodes(site.host) if name in site.state.open else {}
         participant = self._runner.participants.get(name)
         idle = "done" if site.state.find(name) else "has not heard of the job"
         progress = (participant and participant.progress) or Progress()
@@ -120,40 +112,17 @@ class Inspector:
             took_s=time.monotonic() - started_s,
         )
 
-    async def _check_self(self, _request: None) -> Checkup:
-        """The border sends nothing that it cannot record, so a full disk looks like a cut link."""
-        host = self._site.host
-        try:
-            await host.io(write_atomically, host.config.data_dir / "probe", bytes(PROBE_BYTES))
-        except Unavailable as error:
-            return Checkup(f"node {host.config.node} {error}")
-        before_s = _threads_cpu_s()
-        if (share := await _running_share()) < STARVED_SHARE:
-            cause = f"node {host.config.node} is slow: it gets to run only {share:.0%} of the time"
-            return Checkup(cause)
-        return Checkup(host.log.trouble(), _threads_cpu_s() - before_s < IDLE_SHARE * WATCH_S)
-
-    async def _check_nodes(self) -> dict[str, Checkup]:
-        host = self._site.host
-
-        async def check(node: str) -> Checkup:
-            try:
-                return await host.rpc.call(node, CHECKUP, None, NODE_TIMEOUT_S)
-            except Unavailable:
-                return Checkup()
-
-        nodes = list(host.log.members())
-        return dict(zip(nodes, await asyncio.gather(*map(check, nodes)), strict=True))
-
     def _troubled_nodes(self, checkups: dict[str, Checkup]) -> Iterator[Finding]:
-        site, live = self._site.name, self._site.host.log.live()
-        for node, checkup in checkups.items():
-            if checkup.trouble or node not in live:
-                cause = f"at site {site}, {checkup.trouble or f'node {node} is down or cut off'}"
+        site, log = self._site.name, self._site.host.log
+        for node in log.members():
+            if trouble := _trouble_of(node, checkups.get(node), node in log.live()):
                 advice = (
                     "Other nodes take its work while most of them are well. Mend or replace it."
                 )
-                yield Finding("node", f"{site}/{node}", cause, advice)
+                yield Finding("node", f"{site}/{node}", f"at site {site}, {trouble}", advice)
+        for a, b in parted(checkups):
+            cause = f"at site {site}, nodes {a} and {b} are up, but their link is cut"
+            yield Finding("node", f"{site}/{a}", cause, "Check the network between them.")
 
     def _findings(
         self, job: Job, participant: Participant, tasks: dict[str, float]
@@ -175,18 +144,17 @@ class Inspector:
             yield Finding("bytes", site, cause, "The job is refused if the cap has no more room.")
 
 
-def _threads_cpu_s() -> float:
-    """The CPU time of all threads but the caller's."""
-    return time.process_time() - time.thread_time()
-
-
-async def _running_share() -> float:
-    """The share of its timers that this process gets to in time."""
-    started_s, ticks = time.monotonic(), 0
-    while (watched_s := time.monotonic() - started_s) < WATCH_S:
-        await asyncio.sleep(TICK_S)
-        ticks += 1
-    return ticks * TICK_S / watched_s
+def _trouble_of(node: str, checkup: Checkup | None, live: bool) -> str | None:
+    """The border sends nothing that it cannot record, so a full disk looks like a cut link."""
+    if checkup and checkup.disk_trouble:
+        return f"node {node} {checkup.disk_trouble}"
+    if checkup and (share := checkup.running_share) < STARVED_SHARE:
+        return f"node {node} is slow: it gets to run only {share:.0%} of the time"
+    if checkup and checkup.log:
+        return checkup.log
+    if not live:
+        return f"node {node} is down or cut off"
+    return None if checkup else f"node {node} is slow: it does not answer its leader in time"
 
 
 def _doing(participant: Participant) -> str:
@@ -215,6 +183,8 @@ def explain(
     findings.sort(key=lambda finding: _GRAVEST_FIRST.index(finding.kind))
     if not silent:
         findings += _slowest_site(seen)
+    if not findings and not status.ended:
+        findings += _awaited_sites(seen)
     stages = {site: each.doing for site, each in seen.items()} | dict.fromkeys(silent, "no answer")
     return Why(
         status=status,
@@ -297,6 +267,18 @@ def _slowest_site(seen: dict[str, Inspection]) -> Iterator[Finding]:
             continue
         advice = "It sets the pace. Check its nodes' load, or give it more nodes or threads."
         yield Finding("site", site, cause, advice)
+
+
+def _awaited_sites(seen: dict[str, Inspection]) -> Iterator[Finding]:
+    """For a long wait with no known cause: the sites at the end of the chain of waits."""
+    waited_s = {s: max(each.waiting_for.get(s, 0.0) for each in seen.values()) for s in seen}
+    awaited = {site: seen[site] for site in sorted(seen) if waited_s[site] >= STALLED_S}
+    last = [site for site, own in awaited.items() if not awaited.keys() & own.waiting_for.keys()]
+    for site in last or awaited:
+        cause = (
+            f"other sites have waited {waited_s[site]:.0f} s for site {site} ({seen[site].doing})"
+        )
+        yield Finding("site", site, cause, "Run `farspan status` there, and see its leader's log.")
 
 
 def _seconds_left(status: JobStatus) -> float | None:

@@ -22,6 +22,7 @@ from farspan.transport.http import Route
 
 BUCKETS_S = (0.001, 0.005, 0.02, 0.05, 0.2, 1.0, 5.0, 30.0)
 LAG_PERIOD_S = 1.0
+LINKS_WITHIN_S = 60.0
 
 # Fields of the status that are metrics as they stand: name, field, meaning.
 LINK_FIELDS = [
@@ -35,6 +36,11 @@ DATASET_FIELDS = [
     ("dataset_stored_bytes", "stored_bytes", "Of one copy"),
     ("dataset_files_short_of_copies", "short_of_copies", "With under two copies on live nodes"),
     ("dataset_files_unreadable", "unreadable", "With no copy on a live node"),
+]
+EXPOSURE_FIELDS = [
+    ("exposure_spent", "spent", "Of the dataset's privacy budget at this site"),
+    ("exposure_limit", "limit", "The site's setting"),
+    ("exposure_nights_left", "nights_left", "Absent while the window renews the budget"),
 ]
 MODEL_FIELDS = [
     ("model_latest_version", "version", "What readers get at this site"),
@@ -64,7 +70,9 @@ class Metrics:
         self._requests.labels(route.verb, route.path, status).observe(seconds)
 
     async def _scrape(self, request: web.Request) -> web.Response:
-        health, site = await asyncio.gather(self._process.health(), self._status.gather())
+        health, site = await asyncio.gather(
+            self._process.health(), self._status.gather(LINKS_WITHIN_S)
+        )
         body = generate_latest(self._registry) + generate_latest(_Reading(self._host, health, site))
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
@@ -110,6 +118,8 @@ class _Reading:
         yield _family("jobs", "Recent jobs", "state", Counter(job.state for job in site.jobs))
         yield from _fields(LINK_FIELDS, "peer", site.links)
         yield from _fields(DATASET_FIELDS, "dataset", {each.name: each for each in site.datasets})
+        budgets = {each.name: each.exposure for each in site.datasets if each.exposure}
+        yield from _fields(EXPOSURE_FIELDS, "dataset", budgets)
 
     def _of_models(self) -> Iterator[Metric]:
         latest = {model: version for model, version in self.site.models.items() if version}

@@ -3,29 +3,35 @@
 import asyncio
 import contextlib
 from importlib import resources
+from typing import Annotated
 
 from aiohttp import web
+from msgspec import Meta
+from msgspec.structs import replace
 
 from farspan.border.api import LinkState
 from farspan.border.service import Border
 from farspan.errors import FarspanError, NotFound
+from farspan.jobs.examiner import check_nodes
+from farspan.jobs.reach import LINKS, REACH_TIMEOUT_S
 from farspan.jobs.service import JobService
+from farspan.jobs.status import setbacks
 from farspan.node.api import Health
 from farspan.node.process import Process
-from farspan.node.status_api import DatasetStatus, NodeState, NodeStatus, SiteStatus
+from farspan.node.status_api import DatasetStatus, NodeState, NodeStatus, Problem, SiteStatus
 from farspan.node.status_problems import find_problems
 from farspan.rows.service import RowService
 from farspan.sitelog.api import Member
 from farspan.sitelog.host import Host
+from farspan.specs import Spec
 from farspan.transport.api import Method
-from farspan.transport.http import json_response
+from farspan.transport.http import json_response, query
 from farspan.versions.service import VersionService
 
 ASK_TIMEOUT_S = 1.5
-JOBS_SHOWN = 20
+ENDED_JOBS_SHOWN = 20
 
 HEALTH: Method[None, Health] = Method("status.health", None, Health)
-LINKS: Method[None, dict[str, LinkState]] = Method("status.links", None, dict[str, LinkState])
 
 FILES = {
     "status.html": "text/html",
@@ -40,8 +46,12 @@ PAGE_HEADERS = {
 }
 
 
+class _Freshness(Spec, frozen=True, kw_only=True):
+    links_within_s: Annotated[float, Meta(ge=2, le=86_400)] = 2.0
+
+
 class Status:
-    """Looking at the status sends nothing to other sites, so it costs no job any bytes."""
+    """Each look tries the nodes' disks, and the links inside the site and out of it."""
 
     def __init__(
         self,
@@ -58,25 +68,26 @@ class Status:
         self._border = border
         self._jobs = jobs
         host.rpc.serve(HEALTH, lambda _: process.health())
-        host.rpc.serve(LINKS, self._own_links)
         host.api.route("GET", "/v1/status", "submitter", self._get)
         host.api.route("GET", "/", "submitter", self._file)
         host.api.route("GET", "/static/{name}", "submitter", self._file)
 
-    async def gather(self) -> SiteStatus:
-        host = self._host
-        nodes, links, jobs = await asyncio.gather(
+    async def gather(self, links_within_s: float) -> SiteStatus:
+        """The links are tried again unless they were within that time."""
+        host, site = self._host, self._jobs.site
+        nodes, checkups, links = await asyncio.gather(
             asyncio.gather(*(self._node(*member) for member in host.log.members().items())),
-            self._links(),
-            self._jobs.statuses(limit=JOBS_SHOWN),
+            check_nodes(host),
+            self._links(links_within_s),
         )
+        jobs = await self._jobs.statuses(limit=len(site.state.open) + ENDED_JOBS_SHOWN)
         sites = self._jobs.sites.overview()
         status = SiteStatus(
             site=host.config.site,
             node=host.config.node,
             now_us=host.now_us(),
             leader=host.log.leader,
-            nodes=list(nodes),
+            nodes=[replace(node, checkup=checkups.get(node.node)) for node in nodes],
             links={peer: link for peer, link in links.items() if peer in sites.members},
             datasets=[self._dataset(dataset.name) for dataset in self._rows.datasets()],
             models={
@@ -84,10 +95,16 @@ class Status:
                 for model in self._jobs.models()
             },
             jobs=jobs,
+            setbacks=setbacks(site),
             losses=self._jobs.sites.losses(),
             sites=sites,
         )
         status.problems.extend(find_problems(status))
+        status.problems.extend(
+            Problem("warning", f"model {model}", *warning)
+            for model in status.models
+            for warning in self._versions.reads.warnings(model)
+        )
         return status
 
     async def _node(self, node: str, member: Member) -> NodeStatus:
@@ -110,13 +127,10 @@ class Status:
             health=health,
         )
 
-    async def _links(self) -> dict[str, LinkState]:
+    async def _links(self, within_s: float) -> dict[str, LinkState]:
         if leader := self._host.log.leader:
             with contextlib.suppress(FarspanError):
-                return await self._host.rpc.call(leader, LINKS, None, ASK_TIMEOUT_S)
-        return self._border.links()
-
-    async def _own_links(self, _: None) -> dict[str, LinkState]:
+                return await self._host.rpc.call(leader, LINKS, within_s, REACH_TIMEOUT_S + 0.5)
         return self._border.links()
 
     def _dataset(self, name: str) -> DatasetStatus:
@@ -129,10 +143,11 @@ class Status:
             stored_bytes=held.stored_bytes,
             short_of_copies=held.short_of_copies,
             unreadable=held.unreadable,
+            exposure=self._jobs.site.engine.budget.standing(name),
         )
 
     async def _get(self, request: web.Request) -> web.Response:
-        return json_response(await self.gather())
+        return json_response(await self.gather(query(request, _Freshness).links_within_s))
 
     async def _file(self, request: web.Request) -> web.Response:
         name = request.match_info.get("name", "status.html")

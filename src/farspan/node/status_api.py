@@ -5,7 +5,9 @@ from typing import Literal
 from msgspec import Struct
 
 from farspan.border.api import LinkState
+from farspan.exposure.api import Standing
 from farspan.jobs.api import JobStatus, Sites
+from farspan.jobs.checkup import Checkup
 from farspan.node.api import Health
 from farspan.versions.api import Loss, VersionSummary
 
@@ -19,6 +21,7 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     role: Literal["leader", "keeper", "follower"]
     threads: int | None  # None: it has never joined
     health: Health | None  # None: it does not answer the node that was asked
+    checkup: Checkup | None = None
 
 
 class DatasetStatus(Struct, frozen=True, kw_only=True):
@@ -29,6 +32,7 @@ class DatasetStatus(Struct, frozen=True, kw_only=True):
     stored_bytes: int  # of one copy
     short_of_copies: int  # files
     unreadable: int
+    exposure: Standing | None = None  # None: the site's policy is open
 
 
 class Problem(Struct, frozen=True):
@@ -41,7 +45,7 @@ class Problem(Struct, frozen=True):
 
 
 class SiteStatus(Struct, frozen=True, kw_only=True):
-    """What one node knows. It needs neither a leader nor another site."""
+    """What one node finds. It needs neither a leader nor another site."""
 
     site: str
     node: str  # the one that answered
@@ -52,6 +56,7 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     datasets: list[DatasetStatus]
     models: dict[str, VersionSummary | None]  # the latest version here; None: not ready
     jobs: list[JobStatus]  # unfinished ones first
+    setbacks: dict[str, JobStatus | None] = {}  # by model: its last job, which published nothing
     losses: list[Loss] = []  # of every site
     sites: Sites | None = None
     problems: list[Problem] = []  # gravest first

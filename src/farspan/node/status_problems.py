@@ -2,19 +2,25 @@
 
 from collections.abc import Iterator
 
+from farspan.config import COPIES
 from farspan.jobs.api import loss_finding
+from farspan.jobs.checkup import parted
 from farspan.node.status_api import NodeStatus, Problem, SiteStatus
 
 LOW_DISK_BYTES = 2**30
 CERTIFICATE_NOTICE_DAYS = 30
 CLOCK_NOTICE_S = 5.0
 JOB_WAIT_NOTICE_S = 10.0
+NIGHTS_NOTICE = 30
+HUNG_WRITE_S = 5.0
+STALLED_RESUMES = 3
 DAY_S = 86_400
 
 
 def find_problems(status: SiteStatus) -> list[Problem]:
     problems = [*_of_site(status), *_of_links(status), *_of_data(status), *_of_jobs(status)]
-    problems += _of_federation(status)
+    problems += [*_of_federation(status), *_of_disks(status), *_of_local_links(status)]
+    problems += _of_budgets(status)
     for node in status.nodes:
         problems += _of_node(status, node)
     return sorted(problems, key=lambda problem: problem.severity != "critical")
@@ -79,14 +85,62 @@ def _of_node(status: SiteStatus, node: NodeStatus) -> Iterator[Problem]:
         yield warning(f"has a clock {offset_s:+.0f} s from node {status.node}'s", "Check NTP.")
 
 
+def _of_disks(status: SiteStatus) -> Iterator[Problem]:
+    answering = [node for node in status.nodes if node.checkup]
+    failing = set()
+    for node in answering:
+        if node.checkup and (trouble := node.checkup.disk_trouble):
+            hangs = node.checkup.write_wait_s >= HUNG_WRITE_S
+            if hangs or node.checkup.write_error:
+                failing.add(node.node)
+            yield Problem(
+                "critical" if hangs and _needed(status, node.node) else "warning",
+                f"{status.site}/{node.node}",
+                f"node {node.node} {trouble}",
+                "Free some space, or mend its disk. Stopping it hands its work to the others.",
+            )
+    writing = [node for node in answering if node.node not in failing]
+    keepers, kept = (sum(n.role != "follower" for n in each) for each in (status.nodes, writing))
+    if failing and (len(writing) < COPIES or 2 * kept <= keepers):
+        cause = (
+            f"too few nodes of site {status.site} can write, so it saves no rows and runs no jobs"
+        )
+        advice = f"Mend the disks of {', '.join(sorted(failing))}."
+        yield Problem("critical", status.site, cause, advice)
+
+
+def _of_local_links(status: SiteStatus) -> Iterator[Problem]:
+    for a, b in parted({node.node: node.checkup for node in status.nodes if node.checkup}):
+        yield Problem(
+            "critical" if _needed(status, a, b) else "warning",
+            f"{status.site}/{a}",
+            f"nodes {a} and {b} are up, but their link is cut",
+            "Check the network between them, or stop one of them.",
+        )
+
+
+def _needed(status: SiteStatus, *nodes: str) -> bool:
+    """Whether a running job has work on all of these nodes."""
+    working = (job.progress for job in status.jobs if job.progress and not job.ended)
+    return any(set(nodes).isdisjoint(progress.left_out) for progress in working)
+
+
 def _of_links(status: SiteStatus) -> Iterator[Problem]:
     working = any(not job.ended for job in status.jobs)
-    for peer, link in status.links.items():
+    links = status.links
+    if len(links) > 1 and all(link.reachable is False for link in links.values()):
+        cause = f"site {status.site} reaches none of {', '.join(links)}, so it is cut off"
+        advice = "Every job waits for it, and its versions grow old. Check its uplink and firewall."
+        yield Problem("critical", status.site, cause, advice)
+        return
+    for peer, link in links.items():
         subject = f"{status.site}->{peer}"
         if link.reachable is False:
             cause = f"site {peer} is unreachable ({link.problem or 'no answer'})"
             advice = "Jobs wait for it. Run `farspan status` there, and check the route."
-            yield Problem("critical" if working else "warning", subject, cause, advice)
+            yield Problem(
+                "critical" if working or len(links) == 1 else "warning", subject, cause, advice
+            )
         elif link.via:
             cause = f"the link to site {peer} is cut or thin, so {', '.join(link.via)} relay it"
             yield Problem("warning", subject, cause, "Jobs send more bytes. Check the route.")
@@ -113,15 +167,33 @@ def _of_data(status: SiteStatus) -> Iterator[Problem]:
             yield Problem("warning", subject, cause, advice)
 
 
+def _of_budgets(status: SiteStatus) -> Iterator[Problem]:
+    for budget in filter(None, (dataset.exposure for dataset in status.datasets)):
+        if budget.nights_left is not None and budget.nights_left <= NIGHTS_NOTICE:
+            yield Problem(
+                "warning" if budget.nights_left else "critical",
+                f"dataset {budget.dataset}",
+                f"the exposure budget of dataset {budget.dataset} has {budget}",
+                "Jobs are refused once it is used up. An admin can accept more exposure with "
+                f"`farspan exposure renew {budget.dataset}`.",
+            )
+
+
 def _of_jobs(status: SiteStatus) -> Iterator[Problem]:
-    newest = {}
-    for job in sorted(status.jobs, key=lambda job: job.submitted_us):
-        newest[job.request.model] = job
-        waits = {site: s for site, s in job.waiting_for.items() if s >= JOB_WAIT_NOTICE_S}
-        if waits and not job.ended:
-            cause = f"job {job.job} has waited {max(waits.values()):.0f} s for {', '.join(waits)}"
-            yield Problem("warning", f"job {job.job}", cause, f"Run `farspan job why {job.job}`.")
-    for model, job in newest.items():
-        if job.state in ("refused", "failed"):
-            cause = f"the last job of model {model} published nothing: {job.reason}"
-            yield Problem("warning", f"job {job.job}", cause, "Mend that, and submit a new job.")
+    for job in (job for job in reversed(status.jobs) if not job.ended):
+        subject, advice = f"job {job.job}", f"Run `farspan job why {job.job}`."
+        if job.progress and (times := job.progress.resumed) >= STALLED_RESUMES:
+            cause = (
+                f"{subject} has resumed {times} times and got no further: {job.progress.trouble}"
+            )
+            yield Problem("critical", subject, cause, advice)
+        if waits := {site: s for site, s in job.waiting_for.items() if s >= JOB_WAIT_NOTICE_S}:
+            cause = f"{subject} has waited {max(waits.values()):.0f} s for {', '.join(waits)}"
+            yield Problem("warning", subject, cause, advice)
+    for model, last in status.setbacks.items():
+        cause = f"the last job of model {model} published nothing"
+        if last:
+            advice = "Mend that, and submit a new job."
+            yield Problem("warning", f"job {last.job}", f"{cause}: {last.reason}", advice)
+        else:
+            yield Problem("warning", f"model {model}", cause, "Submit a new job.")

@@ -3,12 +3,17 @@
 const SVG_TAGS = new Set(["svg", "g", "rect", "line", "circle", "polyline", "text", "title"]);
 const WIDTH = 620;
 const MAX_PHASES = 40;
-const ACTIVITIES = {
-  compute_s: "compute",
-  links_s: "waiting on other sites",
-  local_network_s: "local network",
-  disk_s: "disk",
-};
+const WAITS = [
+  "computing",
+  "disk",
+  "site network",
+  "link bytes",
+  "round trips",
+  "other site",
+  "event loop",
+  "replay",
+  "unexplained",
+];
 
 export function el(tag, attributes = {}, ...children) {
   const element = SVG_TAGS.has(tag)
@@ -54,30 +59,47 @@ export function percent(share) {
 const chart = (height, label, ...marks) =>
   el("svg", { viewBox: `0 0 ${WIDTH} ${height}`, role: "img", "aria-label": label }, ...marks);
 
-// One bar a phase. The activities overlap in time, so they lie side by side and do not stack.
+const waitClass = (group) => `wait-${WAITS.indexOf(group)}`;
+
+// A phase's time by group, each with its details. Its keys are "GROUP" or "GROUP: detail".
+function waitsOf(phase) {
+  const parts = Object.entries(phase.critical_path_s ?? {}).sort(([, a], [, b]) => b - a);
+  return WAITS.map((group) => [group, parts.filter(([key]) => key.split(": ")[0] === group)]).filter(
+    ([, own]) => own.length,
+  );
+}
+
+// One bar a phase, split by what the job's critical path waited for.
 export function timeline(allPhases) {
   if (!allPhases.length) return [note("No round has been timed.")];
   const phases = allPhases.slice(-MAX_PHASES);
-  const [left, right, step] = [90, 125, 26];
-  const longest = Math.max(1e-3, ...phases.map((phase) => phase.wall_s));
-  const bar = (phase, field, label, y, height) => {
-    const width = (Math.min(phase[field], phase.wall_s) / longest) * (WIDTH - left - right);
-    const tip = el("title", {}, `${label}: ${duration(phase[field])}`);
-    return el("rect", { class: field, x: left, y, width: Math.max(0, width), height }, tip);
+  const [left, right, step] = [90, 125, 22];
+  const scale = (WIDTH - left - right) / Math.max(1e-3, ...phases.map((phase) => phase.wall_s));
+  const bar = (kind, fromS, seconds, tip) =>
+    el("rect", { class: kind, x: left + fromS * scale, y: 2, width: seconds * scale, height: 17 }, el("title", {}, tip));
+  const stack = (phase) => {
+    let endS = 0;
+    return waitsOf(phase).map(([group, parts]) => {
+      const seconds = parts.reduce((sum, [, s]) => sum + s, 0);
+      endS += seconds;
+      const tip = parts.map(([key, s]) => `${key}, ${duration(s)}`).join("\n");
+      return bar(waitClass(group), endS - seconds, seconds, tip);
+    });
   };
   const rows = phases.map((phase, row) =>
     el(
       "g",
       { transform: `translate(0 ${row * step})` },
       el("text", { y: 11 }, phase.name),
-      bar(phase, "wall_s", "wall time", 0, 22),
-      Object.entries(ACTIVITIES).map(([field, label], i) => bar(phase, field, label, 1 + 5 * i, 5)),
+      bar("wall", 0, phase.wall_s, `wall time, ${duration(phase.wall_s)}`),
+      stack(phase),
       el("text", { x: WIDTH - 65, y: 11, "text-anchor": "end" }, duration(phase.wall_s)),
       el("text", { x: WIDTH, y: 11, "text-anchor": "end" }, bytes(phase.sent_bytes)),
     ),
   );
-  const keys = Object.entries({ wall_s: "wall time", ...ACTIVITIES }).flatMap(([field, label]) => [
-    el("span", { class: `key ${field}` }, label),
+  const seen = new Set(phases.flatMap(waitsOf).map(([group]) => group));
+  const keys = WAITS.filter((group) => seen.has(group)).flatMap((group) => [
+    el("span", { class: `key ${waitClass(group)}` }, group),
     " ",
   ]);
   return [el("div", {}, keys), chart(phases.length * step, "Time of each round", rows)];

@@ -4,6 +4,8 @@ import { badge, bytes, convergence, duration, el, note, percent, table, timeline
 
 const POLL_MS = 2000;
 const TIMEOUT_MS = 10000;
+const LINKS_WITHIN_S = 10;
+const NOT_MEASURED = "not measured";
 const TONES = {
   up: "good",
   committed: "good",
@@ -24,7 +26,8 @@ let opened = { job: null, manifest: null };
 const byId = (id) => document.getElementById(id);
 const toned = (state, text = state) => badge(TONES[state] ?? "idle", text);
 const ago = (timeUs) => `${duration(Math.max(0, status.now_us - timeUs) / 1e6)} ago`;
-const ended = (job) => ["committed", "refused", "cancelled", "failed"].includes(job.state);
+const jobLink = (name, text = name) => el("a", { href: `#${name}` }, text);
+const ended = (job) => ["committed", "refused", "cancelled", "failed", "deleted"].includes(job.state);
 
 // Leaves an unchanged part alone, so that selected text and focus survive a poll.
 function fill(id, ...children) {
@@ -34,8 +37,8 @@ function fill(id, ...children) {
   if (!fresh.isEqualNode(target)) target.replaceChildren(...fresh.childNodes);
 }
 
-async function get(...segments) {
-  const path = `/v1/${segments.map(encodeURIComponent).join("/")}`;
+async function get(segments, query = {}) {
+  const path = `/v1/${segments.map(encodeURIComponent).join("/")}?${new URLSearchParams(query)}`;
   const reply = await fetch(path, { signal: AbortSignal.timeout(TIMEOUT_MS) });
   const body = await reply.json();
   if (!reply.ok) throw new Error(body.message);
@@ -89,6 +92,7 @@ function drawLinks() {
 
 function jobState(job) {
   const awaited = Object.keys(job.waiting_for).join(", ");
+  if (job.progress?.resumed > 2 && !ended(job)) return `stalled in ${job.progress.phase}`;
   if (job.state === "waiting" && awaited) return `waiting for ${awaited}`;
   if (job.state !== "running" || !job.progress) return job.state;
   const { phase, round, rounds_estimate: estimate } = job.progress;
@@ -99,7 +103,7 @@ function drawJobs(selected) {
   const rows = status.jobs.map((job) => {
     const spent = job.wan_bytes ?? job.sent_bytes;
     const whose = job.wan_bytes == null ? "from here" : "in all";
-    const current = job === selected ? "true" : null;
+    const current = job.job === selected?.job ? "true" : null;
     return [
       el("a", { href: `#${job.job}`, "aria-current": current }, job.job),
       job.request.model,
@@ -115,16 +119,27 @@ function drawJobs(selected) {
   fill("jobs", table(header, rows, "No job yet. Start one with farspan job submit."));
 }
 
+const setback = (job) =>
+  job ? toned(job.state, jobLink(job.job, `last job ${job.state}`)) : toned("failed", "last job lost");
+
+function budget(exposure) {
+  if (!exposure) return ["none: policy open", null];
+  const { spent, limit, nights_left: nights } = exposure;
+  const figure = `${spent.toLocaleString("en", { maximumSignificantDigits: 3 })} of ${limit}`;
+  return [[el("meter", { value: spent, max: limit }), figure], nights ?? "renews"];
+}
+
 function drawStores() {
   const models = Object.entries(status.models).map(([name, latest]) => [
     name,
-    latest ? latest.version : toned("not ready"),
+    latest ? jobLink(latest.job, latest.version) : toned("not ready"),
     latest && ago(latest.cutoff_us),
     latest?.rows.toLocaleString("en"),
-    percent(latest?.missed_estimate),
+    latest && (percent(latest.missed_estimate) ?? NOT_MEASURED),
     latest?.copies,
+    name in status.setbacks ? setback(status.setbacks[name]) : "",
   ]);
-  const modelHeader = ["model", "version", "snapshot", "rows", "misses about", "copies"];
+  const modelHeader = ["model", "version", "snapshot", "rows", "misses about", "copies", ""];
   fill("models", table(modelHeader, models, "No model yet."));
   const datasets = status.datasets.map((dataset) => [
     dataset.name,
@@ -132,8 +147,9 @@ function drawStores() {
     dataset.columns.toLocaleString("en"),
     dataset.batches.toLocaleString("en"),
     bytes(dataset.stored_bytes),
+    ...budget(dataset.exposure),
   ]);
-  const datasetHeader = ["dataset", "owner", "columns", "batches", "stored"];
+  const datasetHeader = ["dataset", "owner", "columns", "batches", "stored", "exposure spent", "nights left"];
   fill("datasets", table(datasetHeader, datasets, "No dataset yet."));
 }
 
@@ -141,36 +157,61 @@ function drawStores() {
 async function manifestOf(job) {
   if (job.state !== "committed") return null;
   if (opened.job !== job.job || opened.manifest?.seconds === null) {
-    const reply = await get("models", job.request.model, "versions", job.version).catch(() => null);
+    const reply = await get(["models", job.request.model, "versions", job.version]).catch(() => null);
     if (!reply) return null;
     opened = { job: job.job, manifest: reply.manifest };
   }
   return opened.manifest;
 }
 
+// The job that the address names, which may be too old for the list, or else the newest.
+async function chosenJob() {
+  const name = location.hash.slice(1);
+  if (!name) return status.jobs[0];
+  const listed = status.jobs.find((job) => job.job === name);
+  return listed ?? get(["jobs", name]).catch((error) => ({ job: name, unknown: error.message }));
+}
+
+// A figure of a version that is null was not measured, which is not the same as zero.
+function accuracyFacts(quality) {
+  const isPrivate = quality.exposure != null || quality.privacy_cost > 0;
+  const resolved = quality.resolved_items;
+  return {
+    "variance missed, estimated": percent(quality.missed_estimate) ?? NOT_MEASURED,
+    "lost to privacy, of exact PCA's variance": isPrivate ? percent(quality.privacy_cost) : null,
+    "items above the noise":
+      resolved == null ? null : `${percent(resolved)}, with ${percent(quality.resolved_entries)} of the entries`,
+    exposure: quality.exposure?.toPrecision(3),
+  };
+}
+
 async function drawDetail(job) {
-  if (job?.job !== shownJob || ended(job)) fill("why");
+  if (job?.job !== shownJob || !job || ended(job)) fill("why");
   shownJob = job?.job ?? null;
   const manifest = job && (await manifestOf(job));
   if ((job?.job ?? null) !== shownJob) return;
   byId("detail").hidden = !job;
   if (!job) return;
+  fill("job-title", `Job ${job.job}`);
+  byId("charts").hidden = Boolean(job.unknown);
+  byId("ask-why").hidden = Boolean(job.unknown) || ended(job);
+  if (job.unknown) return fill("job-facts", note(job.unknown));
   const quality = manifest?.solution.quality ?? job.progress;
-  const waits = { ...job.progress?.waiting_on_nodes, ...job.waiting_for };
+  const waits = Object.keys(job.waiting_for).length ? job.waiting_for : (job.progress?.waiting_on_nodes ?? {});
   const facts = {
     state: toned(job.state, jobState(job)),
+    model: `${job.request.model}, version ${job.version}`,
+    submitted: ago(job.submitted_us),
     home: job.home,
     coordinator: job.plan?.coordinator,
     rounds: manifest?.solution.rounds,
-    "variance missed, estimated": percent(quality?.missed_estimate),
+    ...(manifest ? accuracyFacts(quality) : { "variance missed so far": percent(quality?.missed_estimate) }),
     "waiting on": Object.entries(waits).map(([who, s]) => `${who} (${duration(s)})`).join(", "),
     "deadline in": ended(job) ? null : duration((job.deadline_us - status.now_us) / 1e6),
     reason: job.reason,
   };
   const known = Object.entries(facts).filter(([, value]) => value != null && value !== "");
-  fill("job-title", `Job ${job.job}`);
   fill("job-facts", known.map(([name, value]) => el("div", {}, el("dt", {}, name), el("dd", {}, value))));
-  byId("ask-why").hidden = ended(job);
   fill("timeline", timeline(manifest?.timeline[status.site] ?? job.progress?.timeline ?? []));
   fill("convergence", convergence(quality?.history ?? []));
 }
@@ -181,7 +222,7 @@ async function askWhy() {
   fill("why", note("Asking…"));
   let parts;
   try {
-    const why = await get("jobs", job, "why");
+    const why = await get(["jobs", job, "why"]);
     const left = why.seconds_left == null ? "" : ` About ${duration(why.seconds_left)} left.`;
     parts = [
       ...(why.findings.length ? why.findings.map(problemCard) : [note("Nothing holds it up.")]),
@@ -196,7 +237,9 @@ async function askWhy() {
 
 async function draw() {
   if (!status) return;
-  const selected = status.jobs.find((job) => `#${job.job}` === location.hash) ?? status.jobs[0];
+  const hash = location.hash;
+  const selected = await chosenJob();
+  if (hash !== location.hash) return;
   drawHeader();
   drawNodes();
   drawLinks();
@@ -207,7 +250,7 @@ async function draw() {
 
 async function poll() {
   try {
-    status = await get("status");
+    status = await get(["status"], { links_within_s: LINKS_WITHIN_S });
     document.body.classList.remove("stale");
     await draw();
   } catch (error) {
@@ -221,5 +264,6 @@ async function poll() {
 }
 
 byId("ask-why").addEventListener("click", askWhy);
-addEventListener("hashchange", draw);
-poll();
+const reveal = () => location.hash && byId("detail").scrollIntoView({ block: "nearest" });
+addEventListener("hashchange", () => draw().then(reveal));
+poll().then(reveal);

@@ -1,0 +1,100 @@
+"""Each node tries its disk and its links to the site's other nodes, and watches itself."""
+
+import asyncio
+import time
+
+from farspan.disk import write_atomically
+from farspan.errors import FarspanError, Unavailable
+from farspan.jobs.checkup import Checkup
+from farspan.sitelog.host import Host
+from farspan.transport.api import Method
+
+TRY_S = 1.2  # for a write, and for another node's answer
+NODE_TIMEOUT_S = 1.8
+WATCH_S = 0.25
+TICK_S = 0.005
+IDLE_SHARE = 0.05
+PROBE_BYTES = 2**16
+
+
+CHECKUP: Method[None, Checkup] = Method("node.checkup", None, Checkup)
+PING: Method[None, None] = Method("node.ping", None, None)
+
+
+class Examiner:
+    """Answers `check_nodes` on one node."""
+
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._write: asyncio.Task[str | None] | None = None
+        self._write_began_s = 0.0
+        host.rpc.serve(CHECKUP, self._check)
+        host.rpc.serve(PING, lambda _: asyncio.sleep(0))
+
+    async def _check(self, _request: None) -> Checkup:
+        host, before_s = self._host, _threads_cpu_s()
+        others = [node for node in host.log.live() if node != host.config.node]
+        tries = asyncio.gather(self._try_disk(), asyncio.gather(*map(self._reaches, others)))
+        share = await _running_share()
+        idle = _threads_cpu_s() - before_s < IDLE_SHARE * WATCH_S
+        (write_error, write_wait_s), reached = await tries
+        return Checkup(
+            write_error=write_error,
+            write_wait_s=write_wait_s,
+            unreached=[node for node, answers in zip(others, reached, strict=True) if not answers],
+            log=host.log.trouble(),
+            running_share=share,
+            idle=idle,
+        )
+
+    async def _try_disk(self) -> tuple[str | None, float]:
+        """One write at a time, so that a disk that hangs takes only one thread."""
+        if self._write is None or self._write.done():
+            self._write, self._write_began_s = self._host.spawn(self._try_write()), time.monotonic()
+        write = self._write
+        await asyncio.wait([write], timeout=max(0, self._write_began_s + TRY_S - time.monotonic()))
+        if write.done():
+            return write.result(), 0.0
+        return None, time.monotonic() - self._write_began_s
+
+    async def _try_write(self) -> str | None:
+        path = self._host.config.data_dir / "probe"
+        try:
+            await self._host.io(write_atomically, path, bytes(PROBE_BYTES))
+        except Unavailable as error:
+            return str(error)
+        return None
+
+    async def _reaches(self, node: str) -> bool:
+        try:
+            await self._host.rpc.call(node, PING, None, TRY_S)
+        except Unavailable:
+            return False
+        return True
+
+
+async def check_nodes(host: Host) -> dict[str, Checkup]:
+    """Of the members that answer this node."""
+
+    async def check(node: str) -> Checkup | None:
+        try:
+            return await host.rpc.call(node, CHECKUP, None, NODE_TIMEOUT_S)
+        except FarspanError:
+            return None
+
+    nodes = list(host.log.members())
+    found = zip(nodes, await asyncio.gather(*map(check, nodes)), strict=True)
+    return {node: checkup for node, checkup in found if checkup}
+
+
+def _threads_cpu_s() -> float:
+    """The CPU time of all threads but the caller's."""
+    return time.process_time() - time.thread_time()
+
+
+async def _running_share() -> float:
+    started_s, ticks = time.monotonic(), 0
+    while (watched_s := time.monotonic() - started_s) < WATCH_S:
+        await asyncio.sleep(TICK_S)
+        ticks += 1
+    return ticks * TICK_S / watched_s
