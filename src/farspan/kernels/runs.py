@@ -62,8 +62,9 @@ def transposed(shard: Crowded, strips: Array, columns: int) -> Crowded:
     count = -(-all_columns // block)
     blocks.ravel()[:count] = chosen.repeat(width // block)[:count]
     sizes = np.diff(shard.starts.T.ravel(), append=len(shard.gaps)).reshape(-1, len(blocks)).T
-    order = _room(rows, columns, block, int(sizes[blocks.any(axis=1)].sum()), shard.values)
-    scratch = np.empty((3, SLAB + 1), np.int32)
+    sizes = sizes[blocks.any(axis=1)]
+    order = _room(rows, columns, block, int(sizes.sum()), shard.values)
+    scratch = np.empty(SLAB + 1, np.uint16), *(np.empty(n, "i8") for n in (SLAB + 1, sizes.max()))
     end = _by_column(*map(frozen, shard[2:]), blocks, *scratch, *order)
     shape = np.array([rows, columns, width, min(rows, SLAB), largest], np.int64)
     return Crowded(shape, shard.unit, *_cut(order, end))
@@ -172,8 +173,8 @@ def _by_column(
     values: Array,
     blocks: Array,
     slots: Array,
-    last: Array,
-    places: Array,
+    runs: Array,
+    found: Array,
     own_starts: Array,
     own_lengths: Array,
     own_gaps: Array,
@@ -197,42 +198,37 @@ def _by_column(
             if not count:
                 continue
 
-            last[:] = places[:] = 0
-            entry = starts[wide, high]
+            runs[:] = 0  # each column's last row, above the length of its run so far
+            entry = first = starts[wide, high]
             for row in range(rows):
                 stop, column = entry + lengths[wide, top + row], 0
                 while entry < stop:
                     gap = element(gaps, entry)
                     column += gap
-                    own = np.uint64(element(slots, column if _is_entry(gaps, gap) else SLAB))
-                    places[own] += _hops(gaps, row - last[own]) + 1
-                    last[own], entry = row, entry + 1
+                    own = element(slots, column if _is_entry(gaps, gap) else SLAB)
+                    run = element(runs, own)
+                    down = row - (run >> 32)
+                    hops = _hops(gaps, down)
+                    place = (run & 0xFFFFFFFF) + hops
+                    runs[np.uint64(own)] = row << 32 | place + 1
+                    found[np.uint64(entry - first)] = place << 32 | own << 16 | down - HOP * hops
+                    entry += 1
 
             start = end
             for slot in range(count):
                 if slot & block - 1 == 0:
                     own_starts[high, (target + slot) // block] = end
-                own_lengths[high, target + slot] = length = _padded(gaps, places[slot])
-                places[slot], last[slot] = end - start, 0
+                own_lengths[high, target + slot] = length = _padded(gaps, runs[slot] & 0xFFFFFFFF)
+                runs[slot] = end
                 end += length
             _clear(own_gaps, own_values, start, end)
-            target += count
-
-            entry = starts[wide, high]
-            for row in range(rows):
-                stop, column = entry + lengths[wide, top + row], 0
-                while entry < stop:
-                    gap = element(gaps, entry)
-                    column += gap
-                    own = np.uint64(element(slots, column if _is_entry(gaps, gap) else SLAB))
-                    down = row - last[own]
-                    hops = _hops(gaps, down)
-                    place = places[own] + hops
-                    to = np.uint64(start + place if own < SLAB else end)
-                    own_gaps[to] = down - HOP * hops
-                    if weighted:
-                        own_values[to] = element(values, entry)
-                    places[own], last[own], entry = place + 1, row, entry + 1
+            target, runs[SLAB] = target + count, end
+            for at in range(entry - first):
+                own = found[at] >> 16 & 0xFFFF
+                to = np.uint64(min(element(runs, own) + (found[at] >> 32), end))
+                own_gaps[to] = found[at] & 0xFFFF
+                if weighted:
+                    own_values[to] = element(values, first + at)
     return end
 
 
