@@ -15,7 +15,7 @@ def test_a_burst_that_starts_slowly_or_meets_a_loss_does_not_make_a_link_thin():
             rate.add(14_000 * 2**trip, 0.25, burst_s=0.25 * trip)
         rate.add(65_000, 0.5, burst_s=0.01)
     assert rate.sustained_bytes_per_s is None
-    for trip in range(14):
+    for trip in range(20):
         rate.add(25_000, 0.25, burst_s=0.25 * trip)
     assert rate.sustained_bytes_per_s == 100_000
 

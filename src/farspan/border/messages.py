@@ -28,11 +28,6 @@ CROSSING_KINDS = (  # a kind's position is its code on the wire, so only append
     "total",
     "price",
 )
-LOCAL_KINDS = (  # these never leave their site
-    *("policy", "leader", "size", "whitening", "signs"),
-    *("survey", "cap", "sizes", "pass"),
-)
-KINDS = (*CROSSING_KINDS, *LOCAL_KINDS)
 MAX_MESSAGE_BYTES = 256 * 2**20
 MAX_NUMBER = 2**31 - 1
 
@@ -40,7 +35,7 @@ Number = Annotated[int, Meta(ge=0, le=MAX_NUMBER)]
 
 
 class MessageName(Struct, frozen=True, order=True, array_like=True):
-    """Names one message of a job. `site` is its author."""
+    """Names one message of a job. `site` is its author, and only `CROSSING_KINDS` leave it."""
 
     kind: str
     round: Number
@@ -48,8 +43,6 @@ class MessageName(Struct, frozen=True, order=True, array_like=True):
     site: Name
 
     def __post_init__(self) -> None:
-        if self.kind not in KINDS:
-            raise BadInput(f"message kind {self.kind!r} is not one of {', '.join(KINDS)}")
         if not (0 <= self.round <= MAX_NUMBER and 0 <= self.part <= MAX_NUMBER):
             raise BadInput(f"the round and part of {self} must be from 0 to {MAX_NUMBER}")
 

@@ -8,7 +8,7 @@ FIRST_FRAMES = 48  # which may all come within TCP's slow start
 RISING = 1.4  # from their first half to their second
 LONG_TRIP_S = 0.04  # on a shorter link, slow start is over at once
 RAMP_TRIPS = 8  # at the start of a burst, TCP may be slow on any link
-WINDOW_S, WINDOW_TRIPS = 0.4, 2  # a lost packet holds the stream up for a round trip
+WINDOW_S, WINDOW_TRIPS = 0.4, 4  # lost packets hold a stream up for some round trips
 WINDOWS = 3  # one stall of either process spoils only one
 
 
