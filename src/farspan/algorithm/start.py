@@ -50,7 +50,7 @@ async def _with_spares(rows: Rows, source: Source) -> Layout:
     async def count() -> bytes:
         return pack(np.array((await source.inherited(slice(0, 1))).spares.shape[1], np.int64))
 
-    (spares,) = (await note(rows.site, "spares", 0, count)).arrays(("i8",))
+    (spares,) = (await note(rows.site, "size", 1, count)).arrays(("i8",))
     held = rows.layout.k + int(spares)
     layout = replace(rows.layout, flat=held > rows.layout.m + rows.layout.k // 8)
     return replace(layout, inherited=min(held, layout.m))
