@@ -1,14 +1,15 @@
 """A site that lacks a version copies it from another."""
 
 import asyncio
+import contextlib
 
 import pytest
 
-from farspan.errors import FarspanError, Refused
+from farspan.errors import FarspanError, Refused, Unavailable
 from farspan.jobs import repair
 from farspan.jobs.api import JobRequest, Resume
 from farspan.specs import ModelSpec
-from tests.jobs.stage import on_stage
+from tests.jobs.stage import SITES, on_stage
 from tests.support.site import eventually
 
 
@@ -19,10 +20,7 @@ async def test_a_site_that_lost_a_version_gets_it_from_another(stage, monkeypatc
     await stage.wait(at="c")
     wanted = await stage.services("a").versions.export_block("m", 1, 0)
     await stage.stop("c")
-    for node in stage.cluster["c"].nodes:
-        for file in (stage.cluster["c"].data_dir(node) / "versions").rglob("*"):
-            if file.is_file():
-                file.unlink()
+    destroy_blocks(stage, "c")
     await stage.start("c")
     while True:
         try:
@@ -30,6 +28,39 @@ async def test_a_site_that_lost_a_version_gets_it_from_another(stage, monkeypatc
             break
         except FarspanError:
             await asyncio.sleep(0.1)
+
+
+def destroy_blocks(stage, site):
+    for node in stage.cluster[site].nodes:
+        for file in (stage.cluster[site].data_dir(node) / "versions").glob("*.block"):
+            file.unlink()
+
+
+@on_stage()
+async def test_lost_blocks_come_back_though_no_leader_lasts(stage):
+    """Also while the first site that is asked is away, and behind a version that nobody has."""
+    for job in ("first", "second"):
+        await stage.commit(job)
+    await eventually(lambda: not any(stage.table(site).open for site in SITES))
+    for other in "ab":
+        await stage.services(other).versions.give_up("m", 1)
+    await asyncio.gather(stage.stop("a"), stage.stop("c"))
+    destroy_blocks(stage, "c")
+    await stage.start("c")
+    site = stage.cluster["c"]
+    for _ in range(4):
+        with contextlib.suppress(Unavailable):
+            if await stage.services("c").versions.export_block("m", 2, 0):
+                break
+        await asyncio.sleep(repair.SILENT_AFTER_S + 2)
+        await site.restart(await site.leader())
+    else:
+        pytest.fail("the block was not fetched")
+
+    assert stage.manifest("c", 1)  # the site that is away may have it
+    await stage.start("a")
+    await eventually(lambda: not stage.manifest("c", 1))
+    assert not stage.services("c").versions.lost()
 
 
 @on_stage()

@@ -5,9 +5,11 @@ A job that starts from the version pays for the copy. Otherwise it is background
 
 import asyncio
 import logging
+import math
+from time import monotonic
 
 from farspan.border.api import Purpose
-from farspan.concurrency import Backoff
+from farspan.concurrency import Backoff, first_of
 from farspan.errors import FarspanError, NotFound, Refused, Unavailable
 from farspan.jobs import budget
 from farspan.jobs.commands import KeepBlocks
@@ -20,6 +22,8 @@ from farspan.versions.api import Manifest, StagedBlock
 from farspan.versions.block import record_words
 
 LOST_AFTER_S = 10.0  # nodes that are only restarting come back sooner
+SILENT_AFTER_S = 5.0  # of a site, before the next is asked
+TICK_S = 0.5
 BLOCK_TIMEOUT_S = 120.0
 MANIFEST_TIMEOUT_S = 20.0
 
@@ -28,6 +32,10 @@ BLOCK: Method[tuple[str, int, int], bytes] = Method("jobs.block", tuple[Name, in
 
 
 logger = logging.getLogger(__name__)
+
+
+class _Nowhere(Unavailable):
+    """Every other site has answered that it lacks the version."""
 
 
 def serve(site: Site) -> None:
@@ -48,7 +56,7 @@ def serve(site: Site) -> None:
 
     site.serve(MANIFEST, manifest)
     site.serve(BLOCK, block)
-    site.host.log.while_leader("jobs.repair_versions", lambda: _keep_repaired(site))
+    _Mender(site)
 
 
 async def obtain(site: Site, definition: Definition, number: int) -> None:
@@ -109,21 +117,51 @@ async def _publish_copied_parent(site: Site, job: Job) -> None:
         await site.versions.publish(model, number)
 
 
-async def _keep_repaired(site: Site) -> None:
-    while True:
-        await asyncio.sleep(LOST_AFTER_S)
-        for job in [*site.state.open.values(), *site.state.closed.values()]:
-            if job.outcome and job.copied_job:
-                await _publish_copied_parent(site, job)
-        if not site.versions.lost():
-            continue
-        await asyncio.sleep(LOST_AFTER_S)
-        for manifest, indices in site.versions.lost():
-            try:
-                for index in indices:
-                    await _copy(site, manifest, index)
-            except FarspanError as error:
-                logger.warning("cannot repair the version of job %s: %s", manifest.job, error)
+class _Mender:
+    """Every node watches for lost blocks, so that a new leader does not start to wait afresh."""
+
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._lost_at: dict[str, float] = {}  # by the version's job
+        site.host.keep_running("jobs.watch_versions", self._keep_watching)
+        site.host.log.while_leader("jobs.repair_versions", self._keep_repaired)
+
+    async def _keep_watching(self) -> None:
+        while True:
+            jobs = (manifest.job for manifest, _ in self._site.versions.lost())
+            self._lost_at = {job: self._lost_at.get(job, monotonic()) for job in jobs}
+            await asyncio.sleep(TICK_S)
+
+    def _is_due(self, manifest: Manifest) -> bool:
+        """Only a node that is down can still come back with the blocks."""
+        log, lost_at = self._site.host.log, self._lost_at.get(manifest.job, math.inf)
+        return log.members().keys() <= set(log.live()) or monotonic() > lost_at + LOST_AFTER_S
+
+    async def _keep_repaired(self) -> None:
+        """Each version has its own task, so that one which cannot be had holds up no other."""
+        site = self._site
+        repairs: dict[str, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                repairs = {job: task for job, task in repairs.items() if not task.done()}
+                for manifest, indices in site.versions.lost():
+                    if manifest.job not in repairs and self._is_due(manifest):
+                        repairs[manifest.job] = tasks.create_task(self._repair(manifest, indices))
+                for job in [*site.state.open.values(), *site.state.closed.values()]:
+                    if job.outcome and job.copied_job:
+                        await _publish_copied_parent(site, job)
+                await asyncio.sleep(TICK_S)
+
+    async def _repair(self, manifest: Manifest, indices: list[int]) -> None:
+        site, key = self._site, _key(manifest)
+        try:
+            for index in indices:
+                await _copy(site, manifest, index)
+        except FarspanError as error:
+            logger.warning("cannot repair the version of job %s: %s", manifest.job, error)
+            hopeless = isinstance(error, _Nowhere) and site.versions.published(*key)
+            if hopeless and site.host.log.members().keys() <= set(site.host.log.live()):
+                await site.versions.give_up(*key)
 
 
 async def _fetch_manifest(site: Site, model: str, number: int) -> Manifest:
@@ -158,17 +196,31 @@ async def _from_any(
         return peer in away, links[peer].round_trip_s or 1.0
 
     timeout_s = BLOCK_TIMEOUT_S if purpose is Purpose.MESSAGES else MANIFEST_TIMEOUT_S
-    cause = "there is no other site"
+    errors: list[FarspanError] = []
     for peer in sorted(site.peers, key=distance):
+        call = site.border.call(
+            peer,
+            method,
+            request,
+            job=_payer(site, version),
+            timeout_s=timeout_s,
+            purpose=purpose,
+            backoff=copying.backoff,
+        )
         try:
-            job = _payer(site, version)
-            answer = await site.border.call(
-                peer, method, request, job=job, timeout_s=timeout_s, purpose=purpose
-            )
+            answer = await first_of(call, _fail_when_silent(site, peer))
         except FarspanError as error:
-            cause = str(error)
+            errors.append(error)
         else:
             copying.backoff = Backoff(RETRY_S)
             return answer
-    copying.backoff.note_try()
-    raise Unavailable(f"site {site.name} has lost a version, and cannot copy {request}: {cause}")
+    kind = _Nowhere if all(isinstance(error, NotFound) for error in errors) else Unavailable
+    cause = "; ".join(map(str, errors)) or "there is no other site"
+    raise kind(f"site {site.name} has lost a version, and cannot copy {request}: {cause}")
+
+
+async def _fail_when_silent(site: Site, peer: str) -> None:
+    await asyncio.sleep(SILENT_AFTER_S)
+    while site.border.links()[peer].silent_s < SILENT_AFTER_S:
+        await asyncio.sleep(TICK_S)
+    raise Unavailable(f"site {peer} does not answer")
