@@ -22,6 +22,7 @@ from farspan.cli.options import (
 )
 from farspan.cli.units import describe_bytes, parse_seconds
 from farspan.client.jobs import JobsClient
+from farspan.client.versions import VersionsClient
 from farspan.errors import BadInput
 from farspan.jobs.api import LIMITS, JobRequest, JobStatus, ModelStatus, Prediction, Why, iso_time
 from farspan.specs import MAX_PRIVACY_COST, ModelSpec, Weighting
@@ -176,7 +177,7 @@ def submit(
     status = client.submit(request, job, renew)
     if wait:
         note(f"job {status.job} is submitted")
-        status = client.wait(status.job, timeout_s, _narrator())
+        status = _wait(profile, status.job, timeout_s)
     show(status, as_json, _headline(status))
 
 
@@ -185,7 +186,7 @@ def wait_for(
     job: str, timeout: Timeout = None, profile: ProfileOption = None, as_json: JsonOption = False
 ) -> None:
     """Wait for a job. Exit code 0: committed; 3: refused or cancelled; 75: not yet."""
-    status = _client(profile).wait(job, parse_seconds(timeout) if timeout else None, _narrator())
+    status = _wait(profile, job, parse_seconds(timeout) if timeout else None)
     show(status, as_json, _headline(status))
 
 
@@ -305,6 +306,17 @@ def _headline(status: JobStatus) -> str:
         else:
             text += f" in {status.seconds:.1f} s, sending {describe_bytes(status.wan_bytes)}"
     return printable(text)
+
+
+def _wait(profile: Path | None, job: str, timeout_s: float | None) -> JobStatus:
+    """Also note if readers do not get the version by default."""
+    connection = connect(profile)
+    status = JobsClient(connection).wait(job, timeout_s, _narrator())
+    for each in VersionsClient(connection).history(status.request.model):
+        if each.version == status.version and each.held_back:
+            advice = "is held back until an admin runs `farspan version promote`"
+            note(printable(f"version {each.version} {advice}: {'; '.join(each.held_back)}"))
+    return status
 
 
 def _narrator() -> Callable[[JobStatus], None]:

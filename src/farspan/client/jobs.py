@@ -66,9 +66,13 @@ class JobsClient:
         if the last one published nothing, had another request, or lacks a change of the rows.
         """
         if job and renew:
-            job = self._connection.call("POST", url("jobs", job, "renewal"), str, json=request)
+            job = self.renewal(request, job)
         job = job or f"{request.model[:40]}-{secrets.token_hex(6)}"
         return self._connection.call("PUT", url("jobs", job), JobStatus, json=request)
+
+    def renewal(self, request: JobRequest, job: str) -> str:
+        """The id that `submit` with `renew` would use now."""
+        return self._connection.call("POST", url("jobs", job, "renewal"), str, json=request)
 
     def status(self, job: str, wait_s: float = 0.0) -> JobStatus:
         """The status now, or as soon as it is final within `wait_s` (up to 30)."""

@@ -1,6 +1,7 @@
 """The leader's handling of submissions, cancellations and dry runs."""
 
 import asyncio
+import math
 
 from msgspec.structs import replace
 
@@ -129,6 +130,7 @@ class Admission:
         if (
             dataset.owner != site.name
             or dataset.window_days
+            or request.allowance
             or request.wait_for_seal
             or request.cutoff_us is not None
             or worth_measuring(estimate_bytes, len(site.sites))
@@ -153,6 +155,8 @@ class Admission:
         for name in (request.coordinator, *request.keep_previous_cut):
             if name is not None and name not in sites:
                 raise BadInput(f"there is no site {name}; the sites are {', '.join(sites)}")
+        if (asked := request.allowance) and not 0 < asked.usual <= asked.most < math.inf:
+            raise BadInput(f"an allowance needs 0 < usual <= most, unlike {asked}")
         typical_bytes = estimate(columns, model.spec.k, len(sites), request.settings).bytes
         precedent = self._precedent(request)
         estimate_bytes = precedent.bytes_at(columns) if precedent else typical_bytes

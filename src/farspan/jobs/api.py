@@ -65,6 +65,7 @@ class JobRequest(Spec, frozen=True, kw_only=True):
     warm: bool = True  # start from the parent, if there is one
     coordinator: Name | None = None  # default: placed by measurement
     cap_bytes: Annotated[int, Meta(ge=1, lt=2**62)] | None = None  # default: from the estimate
+    allowance: Allowance | None = None  # of the exposure budget, if less than the sites offer
     deadline_s: Annotated[float, Meta(gt=0, le=30 * DAY_S)] = DAY_S
 
     def starts_from(self, parent: int | None) -> bool:

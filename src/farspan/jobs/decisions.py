@@ -132,7 +132,8 @@ def _fix(job: Job, reports: dict[str, Report]) -> FixPlan:
     estimate_bytes = definition.estimate_bytes * columns // max(1, definition.columns)
     budget.admit(definition.cap_bytes, estimate_bytes, len(reports))
     plan = make_plan(definition.request, k, columns, _capacities(reports))
-    allowance = least(report.allowance for report in reports.values() if report.allowance)
+    offers = [definition.request.allowance, *(report.allowance for report in reports.values())]
+    allowance = least(filter(None, offers))
     return FixPlan(definition.job, replace(plan, allowance=allowance))
 
 

@@ -13,14 +13,12 @@ from farspan.errors import BadInput, Unavailable
 from farspan.jobs.api import JobRequest
 from farspan.jobs.site import CALL_TIMEOUT_S, Site
 from farspan.jobs.state import Job, Jobs
-from farspan.specs import Cut, Name
+from farspan.specs import Name
 from farspan.transport.api import Method
 
 RENEW: Method[tuple[str, JobRequest], str] = Method("jobs.renew", tuple[Name, JobRequest], str)
-CHANGED: Method[tuple[str, Cut | None], bool] = Method(
-    "jobs.changed", tuple[Name, Cut | None], bool
-)
-"""Whether a site's rows have changed since its cut for a job. An open job's site knows the cut."""
+CHANGED: Method[str, bool] = Method("jobs.changed", Name, bool)
+"""Whether a site's rows have changed since its cut for a job."""
 
 
 def _series(first: str) -> Iterator[str]:
@@ -73,24 +71,24 @@ class Renewal:
         return not any(await together(self._changed_at(each, job) for each in fresh))
 
     async def _changed_at(self, where: str, job: Job) -> bool:
-        name, cut = job.definition.job, job.outcome.cuts[where] if job.outcome else None
+        name = job.definition.job
         try:
-            return await self._site.border.call(
-                where, CHANGED, (name, cut), timeout_s=CALL_TIMEOUT_S
-            )
+            return await self._site.border.call(where, CHANGED, name, timeout_s=CALL_TIMEOUT_S)
         except Unavailable as error:
-            if cut is None:
+            if job.outcome is None:
                 return False  # the job is waiting for that site anyway
             raise Unavailable(
                 f"site {where} cannot say whether its rows have changed since job {name}: {error}"
             ) from error
 
-    async def _changed_here(self, _peer: str, asked: tuple[str, Cut | None]) -> bool:
-        site, (name, cut) = self._site, asked
+    async def _changed_here(self, _peer: str, name: str) -> bool:
+        site = self._site
         await site.host.log.sync()
-        if cut is None and (job := site.state.find(name)) and job.outcome:
+        job = site.state.find(name)
+        if job and job.outcome:
+            known = {loss.found_us for loss in job.outcome.losses}
+            lost = any(loss.found_us not in known for loss in site.state.history.losses)
             cut = job.outcome.cuts.get(site.name)
-        if (cut := cut or site.rows.store.state.pins.get(name)) is None:
-            return False
-        lost = any(loss.found_us > cut.cutoff_us for loss in site.state.history.losses)
-        return lost or site.rows.changed_since(cut)
+            return lost or cut is None or site.rows.changed_since(cut)
+        cut = site.rows.store.state.pins.get(name)
+        return cut is not None and site.rows.changed_since(cut)

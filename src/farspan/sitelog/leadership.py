@@ -54,7 +54,10 @@ class Leadership:
         self, now_us: int, table: str = "", command: bytes = b"", roster: Roster | None = None
     ) -> int:
         journal = self._journal
-        time_us = max(now_us, journal[journal.last].time_us + 1)
+        last_us = journal[journal.last].time_us
+        # After a leap the log is ahead. Even then, a restored one must not repeat the lost times.
+        step_us = 1 + now_us % 1000 if last_us - now_us > 1_000_000 else 1
+        time_us = max(now_us, last_us + step_us)
         journal.append(Record(journal.term, time_us, table, command, roster))
         return journal.last
 
