@@ -290,8 +290,12 @@ def _weighting(weighting: Weighting) -> str:
 def describe_state(status: JobStatus) -> str:
     if status.state == "waiting" and status.waiting_for:
         return f"waiting for {', '.join(status.waiting_for)}"
-    if status.state == "running" and status.progress and status.progress.round:
-        return f"running round {status.progress.round} of about {status.progress.rounds_estimate}"
+    if status.state == "running" and (progress := status.progress):
+        if progress.phase != "round":
+            return f"running: {progress.phase}"
+        missed = progress.missed_estimate
+        short = "" if missed is None else f", {missed:.3%} short of the best"
+        return f"running round {progress.round} of about {progress.rounds_estimate}{short}"
     return status.state
 
 

@@ -173,6 +173,7 @@ class Admission:
         deleted = request.parent < self._site.state.model(request.model).first_version
         if deleted or not versions.published(request.model, request.parent):
             raise NotFound(f"model {request.model} has no version {request.parent} to start from")
+        versions.check_parent(request.model, request.parent)
         return request.parent
 
     def _latest(self, model: str) -> int | None:

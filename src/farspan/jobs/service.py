@@ -15,6 +15,7 @@ from farspan.jobs import repair
 from farspan.jobs.admission import Admission
 from farspan.jobs.api import MAX_WAIT_S, Finding, JobRequest, JobStatus, Prediction, Why
 from farspan.jobs.catch_up import CatchingUp
+from farspan.jobs.choices import Choices
 from farspan.jobs.declarations import Declarations
 from farspan.jobs.deletion import delete_dataset, delete_model
 from farspan.jobs.extension import Extensions
@@ -66,6 +67,7 @@ class JobService:
         Extensions(site, self._ask_leader)
         CatchingUp(site)
         Renewal(site)
+        Choices(site)
         repair.serve(site)
         versions.track_jobs(self._parents)
         host.keep_running("jobs.sweep", self._keep_swept)
