@@ -16,5 +16,5 @@ nodes to be upgraded together. Hashing syntax trees would avoid that, but they d
 **Pickles** hold the whole version. A reference to the site would be small, but every worker would need keys, and a model that was
 logged a week ago would name a retired version. The cost is 4 x D x (k + 1) bytes for each copy.
 
-**Saving** reuses the export folder, so `farspan fit`'s result opens too. Encoding its arrays into blocks again gives the manifest's
-digests, so damage is found with no new checksum but one for the item names.
+**Saving** reuses the export folder, so `farspan fit`'s result opens too. Encoding its arrays into blocks again gives
+digests that its manifest lists, so damage is found. The item names have one of their own.

@@ -104,3 +104,9 @@ virtual machine. The hash, our first suspect, was about a fifth of the rest.
 six copies at 2.5 GB/s. The price is that a first read comes from disk, at 0.9 s a GB and not 0.3. So each node
 reads its blocks back after the version is published, which moves that work off the job's time.
 A job's first 128 MiB on a node stay cached, since a small version gains nothing and its first readers would wait.
+
+## Blocks of mostly zeros
+
+At 8M x 200 under the default policy, about seven items in eight are unresolved. With a fixed record for each, a job would stage, hash and copy
+6.4 GB of which 5.6 are zeros. So a block with reliabilities has a table of 16 or 20 bytes an item, which points to the resolved items' loadings.
+The check word still covers the whole record, so a wrong pointer is caught like any other damage, and lookups send what they always did.

@@ -1,0 +1,31 @@
+# Which version is the latest
+
+## Problem
+
+4,000 load-test users became component 1 at every site, and a night lacked one site's export. Status said healthy both times. A rollback moved
+"latest" at one site only, and unless that was the home, the next night built on the bad version.
+
+## Measuring drift
+
+The largest principal angle is no use: with no gap at k, the last component is often swapped for another. Two measures of the change in covariance
+were tried instead, on 30 ordinary nights of exact PCA. Median and worst:
+
+| rows | largest ratio of variances, less 1 | **largest difference, over the first variance** |
+| --- | --- | --- |
+| generated, a fifth replaced each night | 0.20, 0.54 | 0.07, 0.15 |
+| the same, with a new trend every 8 nights | 0.51, 1.67 | 0.15, 0.34 |
+| Gowalla, 3% replaced, with late items | 0.48, 2.41 | 0.11, 0.43 |
+| CiteULike-a, the same | 0.77, 1.66 | 0.12, 0.22 |
+
+The ratio is large on ordinary nights. The difference stays under 0.5, while a new first component gives at least 1 less the ratio of the last
+variance to the first. It is blind to a newcomer that only just tops a flat spectrum, which two versions cannot tell from a swap.
+
+Each site measures it from the two manifests, under the limits that the job pinned. So the verdict needs no message, and no step in the commit.
+
+## Spreading a rollback
+
+Asking the model's home would order all choices, but an admin at a site that is cut off could then do nothing for its readers. So any site makes a
+**choice**: a version, and the highest one that it knew of. Sites trade choices and keep the weightiest. The latest is the newest version above the choice that is
+neither past a limit nor built on a rejected one, or else the chosen one. That does not depend on the order of arrival, and uses no clock.
+
+A site that returns with a commit still to hear may show that version for a moment before it hears of the rollback.
