@@ -46,6 +46,17 @@ class Drop(Change):
         ledger.full_loads = retention.unfinished(ledger)
 
 
+class Revive(Change):
+    """On the admin's word, let cuts read the days after `expired` again."""
+
+    dataset: str
+    expired: date
+
+    def apply(self, state: State, entry: Entry) -> None:
+        ledger = state.ledger(self.dataset)
+        ledger.expired = ledger.expired and min(ledger.expired, self.expired)
+
+
 class Swap(Change):
     """One step of compaction: `outputs` take over the slots of `inputs` that are below `stop`."""
 
