@@ -14,6 +14,7 @@ import scipy.io
 import scipy.sparse as sp
 from sklearn.datasets import dump_svmlight_file
 
+from farspan import Model
 from farspan.inputs.generate import Recipe, matrix
 from farspan.report.accuracy import check
 from farspan.sim.control import command
@@ -67,7 +68,7 @@ def files(tmp_path_factory, matrices):
 @pytest.fixture(scope="module")
 def reference(tmp_path_factory, files):
     out = tmp_path_factory.mktemp("reference")
-    fit(out, *files)
+    fit(out, "--wan", "default", *files)
     return out
 
 
@@ -80,6 +81,27 @@ def test_the_result_meets_the_contract_and_accounts_for_its_cost(reference, matr
     assert list(manifest["timeline"]) == ["amsterdam", "boston", "chennai"]
     assert manifest["seconds"] > manifest["rounds"] * 0.08
     assert manifest["wan_bytes"] >= manifest["wan_bytes_counted_by_links"] > 0
+
+
+def test_one_process_gives_the_same_files_and_fields(reference, files, tmp_path):
+    script = (
+        "import os, subprocess; from farspan.cli import main; del os.fork, subprocess._fork_exec"
+    )
+    line = [sys.executable, "-c", f"{script}; main()", "fit", "-k", "5", "--out", tmp_path, *files]
+    subprocess.run(line, check=True, timeout=TIMEOUT_S)
+    here, there = ({p.name: p.read_bytes() for p in out.iterdir()} for out in (tmp_path, reference))
+    ours, theirs = (json.loads(each.pop("manifest.json")) for each in (here, there))
+    assert here == there and list(ours) == list(theirs)
+    account = {"job", "cutoff_us", "coordinator", "cuts", "seconds", "link_bytes", "timeline"}
+    differing = {field for field in ours if ours[field] != theirs[field]}
+    assert differing <= account | {"wan_bytes", "wan_bytes_counted_by_links"}
+    assert 0.5 * theirs["wan_bytes"] < ours["wan_bytes"] < theirs["wan_bytes"]
+    assert Model.load(tmp_path).n_samples_ == 3000
+
+
+def test_one_process_keeps_to_a_byte_cap(files, tmp_path):
+    done = farspan("fit", "-k", 5, "--cap", "10kB", "--out", tmp_path, *files)
+    assert done.returncode == 3 and "byte cap" in done.stderr and not list(tmp_path.iterdir())
 
 
 def test_other_formats_and_machines_give_the_same_bits(reference, matrices, tmp_path):
@@ -106,7 +128,7 @@ def test_tables_are_matched_by_name(reference, matrices, tmp_path):
     paths = [tmp_path / f"{site}.parquet" for site in range(3)]
     for path, rows in zip(paths, matrices, strict=True):
         pyarrow.parquet.write_table(lines(rows, "i"), path)
-    assert same_bits(fit(tmp_path, "--wan", "none", *paths), result(reference))
+    assert same_bits(fit(tmp_path, *paths), result(reference))
     assert json.loads((tmp_path / "items.json").read_text()) == [f"i{n:03}" for n in range(600)]
 
 
@@ -120,18 +142,19 @@ def test_a_lost_node_changes_nothing(reference, files, tmp_path):
     assert same_bits(result(tmp_path), result(reference))
 
 
-def test_a_refusal_names_the_file_and_row_and_writes_nothing(files, matrices, tmp_path):
+@pytest.mark.parametrize("where", [[], ["--wan", "none"]])
+def test_a_refusal_names_the_file_and_row_and_writes_nothing(files, matrices, tmp_path, where):
     negative = matrices[1].tolil()
     negative[17, 3] = -2
     sp.save_npz(bad := tmp_path / "bad.npz", negative.tocsr())
     out = tmp_path / "out"
-    done = farspan("fit", "-k", 5, "--out", out, "--wan", "none", "--values=log1p", files[0], bad)
+    done = farspan("fit", "-k", 5, "--out", out, *where, "--values=log1p", files[0], bad)
     assert done.returncode == 3 and not out.exists()
     assert "has the key '17'" in done.stderr and f"boston holds {bad}" in done.stderr
 
 
 def test_a_dear_job_is_refused_and_the_way_on_repeats_its_bits(files, matrices, tmp_path):
-    out, private = tmp_path / "out", ["--policy", "private", "--wan", "none", *files]
+    out, private = tmp_path / "out", ["--policy", "private", *files]
     done = farspan("fit", "-k", 5, "--out", out, *private)
     assert done.returncode == 3 and not out.exists() and "--policy open" in done.stderr
     figure, enough = re.search(r"about (\S+)% .* --max-privacy-cost (\S+)", done.stderr).groups()
@@ -139,12 +162,13 @@ def test_a_dear_job_is_refused_and_the_way_on_repeats_its_bits(files, matrices, 
     accepted = fit(out, "--max-privacy-cost", enough, *private)
     cost = json.loads((out / "manifest.json").read_text())["quality"]["privacy_cost"]
     assert f"{100 * cost:.2f}" == figure and check(matrices, *accepted, privacy_cost=cost).passes
-    assert same_bits(fit(tmp_path, "--max-privacy-cost", 1, "--nodes", 4, *private), accepted)
+    assert same_bits(fit(tmp_path, "--max-privacy-cost", 1, "--wan", "none", *private), accepted)
 
 
+@pytest.mark.parametrize("where", [[], ["--wan", "default"]])
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
-def test_an_ended_fit_leaves_no_result_and_no_rows(files, tmp_path, number):
-    endless = "--rounds", "1000", "--policy", "open"
+def test_an_ended_fit_leaves_no_result_and_no_rows(files, tmp_path, number, where):
+    endless = "--rounds", "1000", "--policy", "open", *where
     line = [*FARSPAN, "fit", "-k", "5", *endless, "--out", tmp_path / "out", *files[:2]]
     line = ["env", "--default-signal=HUP", f"TMPDIR={tmp_path}", *line]
     with subprocess.Popen(line, stderr=subprocess.PIPE, text=True) as run:

@@ -42,7 +42,7 @@ def demo(
     from farspan.inputs.arrays import open_matrix
     from farspan.inputs.generate import Recipe, matrix
     from farspan.report.accuracy import check, exact_pca
-    from farspan.sim.fit import read_inputs
+    from farspan.sim.fitting import read_inputs
 
     if picture and picture.suffix != ".png":
         raise BadInput(f"--picture is {picture}; its name must end in .png")

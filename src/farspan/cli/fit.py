@@ -1,8 +1,10 @@
 """`farspan fit`: principal components of some files, each at a simulated site of its own."""
 
+import gc
 import os
 import tempfile
 from collections.abc import Sequence
+from contextlib import ExitStack
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -20,15 +22,18 @@ from farspan.cli.options import (
     parse_bytes,
 )
 from farspan.cli.progress import Steps
+from farspan.cli.signals import ended_by_signals
 from farspan.cli.sim import ShapeOptions, running
 from farspan.cli.units import describe_bytes
+from farspan.config import MIN_NODES, usable_cores
 from farspan.errors import BadInput, Refused
+from farspan.heap import keep_freed_memory
 from farspan.jobs.api import JobRequest
 from farspan.sim.wan import SITE_NAMES
 from farspan.specs import MAX_COLUMNS, ModelSpec
 
 if TYPE_CHECKING:
-    from farspan.sim.fit import Inputs
+    from farspan.sim.fitting import Fitted, Inputs
 
 NAME = "fit"  # of the dataset and the model
 
@@ -60,10 +65,15 @@ def fit_files(
     reading: ReadingOptions,
     as_json: JsonOption = False,
 ) -> None:
-    """Start one site for each file, load it, run one job, write the result, and stop."""
+    """Compute the principal components of all files' rows, with one site for each file.
+
+    It runs in this process. With --wan, --mbit, --uplink, --nodes, --memory or --folder, it starts
+    a federation of real nodes instead, which gives the same bits.
+    """
+    keep_freed_memory()
     from farspan.inputs.files import shown
     from farspan.inputs.sources import open_sources, readings
-    from farspan.sim.fit import read_inputs
+    from farspan.sim.fitting import read_inputs
 
     if len(files) > len(SITE_NAMES):
         raise BadInput(
@@ -89,7 +99,10 @@ def fit_files(
         inputs = read_inputs(sources, k, columns, reading.index_base)
         steps.show("reading", 1.0, inputs.columns.describe())
         try:
-            manifest = fit_and_export(inputs, model, request, shape, folder, out, steps)
+            if folder is None and shape.keys() <= {"policy", "threads"}:
+                manifest = _fit_here(inputs, model, request, shape, out, steps)
+            else:
+                manifest = fit_and_export(inputs, model, request, shape, folder, out, steps)
         except Refused as error:
             raise Refused(_for_one_owner(str(error), sites, [*map(shown, files)])) from None
     show(manifest, as_json, f"{summary(manifest)}\nThe result is in {out}.")
@@ -105,18 +118,44 @@ def fit_and_export(
     steps: Steps,
 ) -> dict[str, Any]:
     """Run the job on a federation of its own, write the result, and return its manifest."""
-    from farspan.client.export import export
     from farspan.sim.fit import fit
 
-    sites = len(inputs.sites)
-    words = f"{sites} sites of {shape['nodes']} nodes (the first start compiles kernels)"
+    sites, nodes = len(inputs.sites), shape.get("nodes", MIN_NODES)
+    words = f"{sites} sites of {nodes} nodes (the first start compiles kernels)"
     steps.show("starting", 0.0, words)
     shape = {"policy": "private", "rehearsal_seed": request.settings.seed} | shape
     with running(folder, sites, shape) as federation:
         steps.show("starting", 1.0, words)
         fitted = fit(federation, inputs, model, request, steps.show)
-        with fitted.model:
-            export(fitted.model, out, "npy", fitted.account | {"policy": shape["policy"]})
+        return _export(fitted, str(shape["policy"]), out)
+
+
+def _fit_here(
+    inputs: "Inputs",
+    model: ModelSpec,
+    request: JobRequest,
+    shape: dict[str, Any],
+    out: Path,
+    steps: Steps,
+) -> dict[str, Any]:
+    from farspan.sim.one_process import fit
+
+    gc.freeze()
+    policy, threads = shape["policy"], shape.get("threads", usable_cores())
+    with ended_by_signals() as defer_signals, ExitStack() as stack:
+        try:
+            scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="farspan-")))
+            fitted = fit(inputs, model, request, policy, threads, scratch / "scratch", steps.show)
+            return _export(fitted, policy, out)
+        finally:
+            defer_signals()
+
+
+def _export(fitted: "Fitted", policy: str, out: Path) -> dict[str, Any]:
+    from farspan.client.export import export
+
+    with fitted.model:
+        export(fitted.model, out, "npy", fitted.account | {"policy": policy})
     return msgspec.json.decode((out / "manifest.json").read_bytes(), type=dict[str, Any])
 
 

@@ -42,7 +42,7 @@ OneWay = Annotated[bool, Option("--one-way", help="Stop only what the first one 
 
 
 def _shape(
-    nodes: Annotated[int, Option(help="Nodes at each site.")] = 3,
+    nodes: Annotated[int | None, Option(help="Nodes at each site. Default: 3.")] = None,
     threads: Annotated[
         int | None, Option(min=1, help="Of each node. Default: a share of the cores.")
     ] = None,
@@ -50,9 +50,12 @@ def _shape(
         str | None, Option(metavar="SIZE", help="Each node's budget, such as 2GiB.")
     ] = None,
     wan: Annotated[
-        Literal["default", "none"], Option(help="default: round trips of 80 to 250 ms, and a cap.")
-    ] = "default",
-    mbit: Annotated[float, Option(min=0.01, help="The cap on each directed pair of sites.")] = 50.0,
+        Literal["default", "none"] | None,
+        Option(help="default: round trips of 80 to 250 ms, and a cap."),
+    ] = None,
+    mbit: Annotated[
+        float | None, Option(min=0.01, help="The cap on each directed pair of sites. Default: 50.")
+    ] = None,
     uplink: Annotated[bool, Option("--uplink", help="Cap all that a site sends instead.")] = False,
     policy: Annotated[
         str | None,
@@ -62,12 +65,17 @@ def _shape(
         ),
     ] = None,
 ) -> dict[str, Any]:
-    return {
+    """Those arguments of `Federation` that the user has chosen."""
+    shape: dict[str, Any] = {
         "nodes": nodes,
         "threads": threads,
         "memory_bytes": parse_bytes(memory) if memory else None,
-        "wan": Wan(mbit_s=mbit, uplink=uplink) if wan == "default" else None,
-    } | ({} if policy is None else {"policy": _policy(policy)})
+        "policy": None if policy is None else _policy(policy),
+    }
+    shape = {name: value for name, value in shape.items() if value is not None}
+    if wan or mbit or uplink:
+        shape["wan"] = None if wan == "none" else Wan(mbit_s=mbit or Wan().mbit_s, uplink=uplink)
+    return shape
 
 
 def _policy(choice: str) -> str:

@@ -1,4 +1,4 @@
-"""Sites of one node each, in one process and with no sockets, for tests and tuning."""
+"""Sites of one node each, in one process and with no sockets."""
 
 import asyncio
 from collections import defaultdict
@@ -35,8 +35,16 @@ class Mail:
 class LocalSite(Site):
     """Without `threads`, array work runs on the event loop."""
 
-    def __init__(self, name: str, sites: list[str], mail: Mail, threads: Executor | None) -> None:
-        super().__init__(name, sites, "node", ["node"], "node", tasks=4, work_bytes=2**32)
+    def __init__(
+        self,
+        name: str,
+        sites: list[str],
+        mail: Mail,
+        threads: Executor | None,
+        tasks: int = 4,
+        work_bytes: int = 2**32,
+    ) -> None:
+        super().__init__(name, sites, "node", ["node"], "node", tasks, work_bytes)
         self._mail = mail
         self._threads = threads
         self._cache: dict[tuple[str, int], Arrays] = {}
