@@ -2,10 +2,9 @@
 
 from collections import defaultdict
 
-from farspan.inputs.columns import agree_on_columns
+from farspan.inputs.agreement import stage_sites
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.sources import open_sources
-from farspan.inputs.staging import Staged
 
 
 def rows_of(staged, items=None):
@@ -26,8 +25,8 @@ def rows_of(staged, items=None):
 
 def read(data, columns=None, **options):
     sources = open_sources(data, ReadOptions(**options))
-    agreed = agree_on_columns(sources, columns, options.get("index_base"))
-    return rows_of(Staged(sources, agreed), agreed.items)
+    agreed, (staged,) = stage_sites([sources], columns, options.get("index_base"))
+    return rows_of(staged, agreed.items)
 
 
 def write(folder, name, content):

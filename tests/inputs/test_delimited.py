@@ -76,7 +76,7 @@ def test_without_values_lines_are_counted(tmp_path, text):
         ("u1;a;1,5\nu2;b;2,5\nu4;c;d;3,5\n", "line 3: expected 3 fields"),
         ("user,item\nu1,a\nitem,user\nb,u2\n", "line 3: the header changes here"),
         ("u1,a\nuser,item\nu2,b\n", "line 1: 'u1,a' may be data"),
-        ("user,item,date\nu,a,1\n,,2\n", "line 3: the item is missing"),
+        ("user,item,date\nu,a,1\n,,2\n", "line 3: the user is missing"),
         ("u1\ta\t5\n\\N\ta\t1\n", "line 2: the user is missing (\\N)"),
         ("user,item\n1,a\nNA,a\n", "line 3: the user is missing (NA)"),
         ("user,item\nu,99999\nu,1e+05\n", "line 3: the item '1e+05' is a number as"),

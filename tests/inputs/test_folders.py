@@ -12,7 +12,7 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 
 from farspan.errors import BadInput
-from farspan.inputs.columns import agree_on_columns
+from farspan.inputs.agreement import stage_sites
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.partitions import check_day
 from farspan.inputs.sources import open_sources
@@ -136,7 +136,7 @@ def test_parts_must_agree(tmp_path):
         read(tmp_path)
     sites = [open_sources(path, ReadOptions())[0] for path in tmp_path.iterdir()]
     with pytest.raises(BadInput, match="--user-column"):
-        agree_on_columns(sites, None, None)
+        stage_sites([[source] for source in sites], None, None)
     assert read(tmp_path, user_column="who") == {"u1": {"a": 5}, "u2": {"b": 3}}
     put(tmp_path / "1.parquet", pa.table({"who": ["u2"], "what": ["b"]}))
     with pytest.raises(BadInput, match=r"1\.parquet has none"):

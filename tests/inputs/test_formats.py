@@ -17,7 +17,8 @@ from sklearn.datasets import dump_svmlight_file
 
 from farspan.errors import BadInput
 from farspan.inputs import arrays, tables
-from farspan.inputs.columns import Columns, agree_on_columns
+from farspan.inputs.agreement import stage_sites
+from farspan.inputs.columns import Columns
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.sources import open_sources, readings
 from farspan.inputs.staging import Staged
@@ -176,7 +177,7 @@ def test_an_npz_is_not_trusted(tmp_path, change, message):
 def test_base_and_width_are_decided_once_for_all_files(tmp_path):
     files = [write(tmp_path, "a.svm", "0 1:1\n"), write(tmp_path, "b.svm", "0 0:2 4:3\n")]
     assert read(files) == {"0": {1: 1}, "1": {0: 2, 4: 3}}
-    assert agree_on_columns(open_sources(files, ReadOptions()), None, None).count == 5
+    assert stage_sites([open_sources(files, ReadOptions())], None, None)[0].count == 5
     assert read(files[0]) == {"0": {0: 1}}
 
 

@@ -8,8 +8,9 @@ import pytest
 import scipy.sparse as sp
 
 from farspan.errors import BadInput, TooLarge
-from farspan.inputs import arrays, columns, staging, tables
-from farspan.inputs.columns import Columns, agree_on_columns
+from farspan.inputs import arrays, names, staging, tables
+from farspan.inputs.agreement import stage_sites
+from farspan.inputs.columns import Columns
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.sources import open_sources
 from farspan.inputs.staging import Staged
@@ -24,6 +25,8 @@ def sources(**fields):
 def test_scattered_lines_end_up_in_one_batch(monkeypatch):
     monkeypatch.setattr(tables, "CHUNK_ENTRIES", 500)
     monkeypatch.setattr(staging, "BATCH_BYTES", 20_000)
+    monkeypatch.setattr(staging, "HELD_BYTES", 30_000)
+    monkeypatch.setattr(staging, "CHUNK_ENTRIES", 500)
     random = np.random.default_rng(0)
     users = [f"a-long-shared-prefix-{n}" for n in random.integers(300, size=10_000)]
     items = random.integers(40, size=10_000).tolist()
@@ -57,6 +60,7 @@ def test_the_content_is_the_lines_in_any_order_and_with_any_catalogue(monkeypatc
 
 def test_a_batch_from_another_order_of_lines_is_made_to_fit(monkeypatch):
     monkeypatch.setattr(tables, "CHUNK_ENTRIES", 10)
+    monkeypatch.setattr(staging, "CHUNK_ENTRIES", 10)
     monkeypatch.setattr(staging, "BATCH_BYTES", 1000)
     for module in (batch, staging):
         monkeypatch.setattr(module, "MAX_BATCH_ROWS", 20)
@@ -78,7 +82,7 @@ def test_an_erasure_has_keys_only():
 
 
 def test_items_are_matched_by_name_even_when_hashes_collide(monkeypatch):
-    monkeypatch.setattr(columns, "hash_texts", lambda texts: np.zeros(len(texts), np.uint64))
+    monkeypatch.setattr(names, "hash_texts", lambda texts: np.zeros(len(texts), np.uint64))
     catalogue = Columns(3, ["b", "007", "7"])
     staged = Staged(sources(user=[1, 1], item=["7", "007"], value=[2, 3]), catalogue)
     assert rows_of(staged) == {"1": {2: 2, 1: 3}}
@@ -91,8 +95,8 @@ def test_items_are_matched_by_name_even_when_hashes_collide(monkeypatch):
 )
 def test_a_catalogue_does_not_depend_on_the_order_of_files(items, expected):
     files = sources(user=[1, 1], item=items) + sources(user=[1], item=[2])
-    assert agree_on_columns(files, None, None).items == expected
-    assert agree_on_columns(files[::-1], None, None).items == expected
+    assert stage_sites([files], None, None)[0].items == expected
+    assert stage_sites([files[1:], files[:1]], None, None)[0].items == expected
 
 
 def test_long_rows_come_back_whole_from_the_few_runs_that_hold_them(monkeypatch):
@@ -119,7 +123,7 @@ def test_the_digest_is_the_same_in_every_release():
     staged = Staged(table + matrix, Columns(3), "add")
     assert (staged.digest[:16], staged.content, staged.bounds) == (
         "972759a7f23e0927",
-        "69fa7fcb75832ec76",
+        "67ce765ca5e0f63d6",
         [63343, 2**18],
     )
     assert Staged(table, Columns(2, None, None, "skip"), "add").digest.startswith(

@@ -108,8 +108,8 @@ def ingest(
     staged = Staged(sources, columns, op, key_prefix, partial(on_progress, "reading"))
     added = _add_unknown(client, dataset, staged) if unknown_items == "add" else 0
     loaded = save(client, dataset, staged, load_id, on_progress, day, full, correct)
-    names = {number: name for name, number in columns.new.items()}
-    skipped = [] if added else staged.unknown.most_common()
+    names = dict(enumerate(columns.new.texts.to_pylist(), columns.count))
+    skipped = staged.unknown.most_common()
     entries = max(0, loaded.entries - staged.count_unknown()) if skipped else loaded.entries
     left_out = {names.get(number, str(number)): lines for number, lines in skipped}
     return replace(loaded, entries=entries, readings=chosen, left_out=left_out, columns_added=added)
@@ -125,14 +125,13 @@ def _day(day: date | str | None) -> date | None:
 
 def _add_unknown(client: RowsClient, dataset: str, staged: Staged) -> int:
     """Columns can never be removed, so the whole load is checked first."""
-    if not staged.unknown:
+    if (added := staged.width - staged.columns.count) <= 0:
         return 0
-    if names := staged.columns.new:
-        client.add_items(dataset, sorted(names))
-        return len(names)
-    width = max(staged.unknown) + 1
-    client.widen(dataset, width)
-    return width - staged.columns.count
+    if staged.columns.items is None:
+        client.widen(dataset, staged.width)
+    else:
+        client.add_items(dataset, sorted(staged.columns.new.texts.to_pylist()))
+    return added
 
 
 def save(
@@ -148,8 +147,10 @@ def save(
     """Send the batches that have no receipt yet. The last one goes last, and so marks the end."""
     if full and not len(staged):
         raise BadInput("a full load without a single row would remove every row")
-    if staged.columns.new:  # before the load begins, so that every run finds the same numbers
-        client.await_items(dataset, list(staged.columns.new))
+    if (
+        new := staged.columns.new.texts.to_pylist()
+    ):  # before the load begins, so that every run finds the same numbers
+        client.await_items(dataset, new)
     request = LoadRequest(
         op=staged.op,
         content=staged.content,
@@ -215,8 +216,10 @@ def _as_stored(
     if columns.items is None:
         stored = np.where(numbers < load.columns, numbers, WAITING + numbers).tolist()
     else:
-        known, new = columns.items, list(columns.new)
-        names = [known[n] if n < len(known) else new[n - len(known)] for n in numbers.tolist()]
+        known, new = columns.items, columns.new.texts
+        names = [
+            known[n] if n < len(known) else new[n - len(known)].as_py() for n in numbers.tolist()
+        ]
         found = client.columns_of(dataset, names), client.await_items(dataset, names)
         stored = [
             column

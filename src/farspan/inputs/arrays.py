@@ -25,6 +25,7 @@ from farspan.inputs.entries import (
 )
 from farspan.inputs.files import File
 from farspan.inputs.options import ReadOptions
+from farspan.inputs.threads import read_ahead
 from farspan.rows.texts import check_offsets, offsets_of
 
 Array: TypeAlias = NDArray[Any]
@@ -89,7 +90,14 @@ def open_npz(file: File, options: ReadOptions) -> Source:
             f"{file} is a {layout} matrix with the arrays {sorted(members)}; "
             "save it as CSR, CSC or COO: save_npz(path, matrix.tocsr())"
         )
-    read = partial(_read_sparse, file.name, layout, shape, entries, partial(_npz_pieces, file))
+    read = partial(
+        _read_sparse,
+        file.name,
+        layout,
+        shape,
+        entries,
+        lambda member: read_ahead(_npz_pieces(file, member)),
+    )
     return matrix_source(file.name, shape[1], read)
 
 

@@ -17,6 +17,7 @@ from farspan.inputs.decimals import Numbers
 from farspan.inputs.dialect import Dialect, sniff
 from farspan.inputs.entries import Entries, Source, Where, reject
 from farspan.inputs.files import File
+from farspan.inputs.ids import as_texts
 from farspan.inputs.lines import Block, read_blocks
 from farspan.inputs.options import NO_COLUMN, ReadOptions
 from farspan.inputs.roles import ROLES, asked_columns
@@ -44,8 +45,12 @@ def open_delimited(file: File, options: ReadOptions) -> Source:
         numbers = Numbers(dialect.syntax.delimiter, options.decimal)
         blocks = read_blocks(file, options.encoding, skip_lines=dialect.skipped_lines)
         bodies = (block for block in blocks if not block.text.isspace())
-        for columns, where, done in map_ahead(partial(_parse, dialect, choice, spellings), bodies):
-            columns[2:] = [numbers.parse(texts, where) for texts in columns[2:]]
+        parse = partial(_parse, dialect, choice, spellings)
+        for columns, where, done in map_ahead(
+            parse, bodies, alone=len(head.text) < HEAD_CHARACTERS
+        ):
+            if len(columns) > 2 and columns[2].type != pa.int64():
+                columns[2] = numbers.parse(columns[2], where)
             yield table_entries(columns, where, done)
 
     reading = f"{choice.describe()}; {dialect.describe()}"
@@ -113,7 +118,17 @@ def _parse(
     columns = choice.columns(columns, len(kept))
     for spelling, ids in zip(spellings, columns, strict=False):
         spelling.check(ids, where)
-    return columns, where, block.done
+    return list(map(_as_integers, columns)), where, block.done
+
+
+def _as_integers(ids: pa.Array) -> pa.Array:
+    """Integers, which are quicker to work on, if each field is one's own text."""
+    if not len(ids) or ids.null_count or pc.ascii_is_decimal(ids).false_count:
+        return ids
+    texts = as_texts(ids)
+    lengths = np.diff(texts.offsets)
+    padded = lengths.max() > 18 or (lengths[texts.data[texts.offsets[:-1]] == ord("0")] > 1).any()
+    return ids if padded else ids.cast(pa.int64())
 
 
 def _split(block: Block, dialect: Dialect, positions: Sequence[int]) -> list[pa.Array]:

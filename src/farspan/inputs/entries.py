@@ -43,6 +43,23 @@ class Source:
     reading: str = ""  # how it is read, in words for the user
     roles: tuple[str, ...] = ()  # a table's columns for the user, the item and perhaps the value
     partitions: Sequence[Mapping[str, str | None]] = ()  # the values of each that it spans
+    small: bool = False  # it has a few chunks at most, and is worth a thread of its own
+
+
+def joined(chunks: Sequence[Entries]) -> Entries:
+    """Chunks of tables, with the same types, as one."""
+    if len(chunks) == 1:
+        return chunks[0]
+    starts = np.cumsum([0, *(len(chunk.values) for chunk in chunks)])
+    wheres = [chunk.where for chunk in chunks]
+
+    def where(entry: int) -> str:
+        at = int(starts.searchsorted(entry, "right")) - 1
+        return wheres[at](entry - int(starts[at]))
+
+    keys, items = ([getattr(chunk, name) for chunk in chunks] for name in ("keys", "items"))
+    values = np.concatenate([chunk.values for chunk in chunks])
+    return Entries(pa.concat_arrays(keys), pa.concat_arrays(items), values, where, chunks[-1].done)
 
 
 def matrix_source(name: str, columns: int, read: Callable[[], Iterator[Entries]]) -> Source:

@@ -69,10 +69,14 @@ class File:
         """The bytes as they are stored."""
         return self.system.open_input_file(str(self.path))
 
-    def is_empty(self) -> bool:
-        """Whether it has no bytes, once decompressed."""
+    def size_bytes(self) -> int:
+        """As it is stored, but 0 if it has no bytes once decompressed."""
         with self.open() as raw:
-            return not (raw.size() and pa.input_stream(raw, self.compression).read(1))
+            size = int(raw.size())
+            is_hollow = (
+                size and self.compression and not pa.input_stream(raw, self.compression).read(1)
+            )
+            return 0 if is_hollow else size
 
 
 def shown(place: str | os.PathLike[str]) -> str:

@@ -1,7 +1,7 @@
 """Tells loads apart by their lines, whatever their order, and however they are split into files.
 
-It is the sum, modulo 2**64, of a hash of each line's key times a hash of its item and value. Sites
-keep it to recognise a rerun, so it can never change.
+It is the sum, modulo 2**64, over all lines, of the product of hashes of the key, item and value.
+Sites keep it to recognise a rerun, so it can never change.
 """
 
 from typing import Any, NamedTuple
@@ -11,9 +11,8 @@ from numpy.typing import NDArray
 
 from farspan.inputs.ids import scramble
 
-BLOCK = 2**16  # entries, whose hashes stay in the cache
-
-_MULTIPLIER = np.uint64(0xD1342543DE82EF95)
+_ODD = np.uint64(1)  # an even factor would lose bits
+_ONE = scramble(np.ones(1).view(np.uint64))[0]
 
 
 class Fingerprint(NamedTuple):
@@ -30,22 +29,23 @@ class Fingerprint(NamedTuple):
 def fingerprint(
     keys: NDArray[np.uint64],
     indptr: NDArray[Any],
-    items: NDArray[Any] | None = None,
+    items: NDArray[np.uint64] | None = None,
     values: NDArray[Any] | None = None,
     order: NDArray[Any] | None = None,
 ) -> Fingerprint:
-    """Of some rows, given their keys' hashes. `indptr` is that of the entries in `order`."""
+    """Of some rows, given the hashes of their keys, and of their entries' items, which it spoils.
+
+    `values` may be empty if all are 1. `indptr` is that of the entries in `order`.
+    """
     lengths = np.diff(indptr).astype(np.uint64)
-    sums = np.maximum(lengths, 1)
+    sums, filled = np.maximum(lengths, 1), lengths > 0
     if items is not None and values is not None and len(items):
-        hashes = np.empty(len(items), np.uint64)
-        for start in range(0, len(items), BLOCK):
-            block, part = hashes[start : start + BLOCK], slice(start, start + BLOCK)
-            np.multiply(items[part], _MULTIPLIER, out=block, dtype=np.uint64, casting="unsafe")
-            block ^= values[part].astype(np.float64, copy=False).view(np.uint64)
-            scramble(block)
-        filled = lengths > 0
+        if len(values):
+            factors = scramble(values.astype(np.float64, copy=False).view(np.uint64))
+            factors ^= _ONE
+            factors |= _ODD
+            items *= factors
         sums[filled] = np.add.reduceat(
-            hashes if order is None else hashes[order], indptr[:-1][filled]
+            items if order is None else items[order], indptr[:-1][filled]
         )
-    return Fingerprint(int((scramble(keys.copy()) | np.uint64(1)) @ sums), int(lengths.sum()))
+    return Fingerprint(int((scramble(keys) | _ODD) @ sums), int(lengths.sum()))

@@ -10,13 +10,29 @@ from farspan.inputs.entries import Where, reject
 from farspan.rows.texts import MAX_TEXT_BYTES, Texts
 
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+_BLOCK = 2**17  # numbers, which stay in the cache
 _BYTE_MASKS = np.array([2 ** (8 * size) - 1 for size in range(9)], np.uint64)
 
 
 def distinct(ids: pa.Array) -> tuple[pa.Array, NDArray[Any]]:
-    """The distinct ids, and the position of each id among them."""
+    """The distinct ids in order of appearance, and the position of each id among them."""
     encoded = ids.dictionary_encode()
     return encoded.dictionary, encoded.indices.to_numpy()
+
+
+def distinct_in_any_order(ids: pa.Array) -> tuple[pa.Array, NDArray[Any]]:
+    """Like `distinct`. Integers that lie close together need no hashing."""
+    if not pa.types.is_integer(ids.type) or not len(ids):
+        return distinct(ids)
+    numbers = ids.to_numpy()
+    least, greatest = int(numbers.min()), int(numbers.max())
+    if greatest - least > 8 * len(ids) or greatest >= 2**63:
+        return distinct(ids)
+    places, seen = np.subtract(numbers, least, dtype=np.intp), np.zeros(greatest - least + 1, bool)
+    seen[places] = True
+    found, positions = np.flatnonzero(seen), np.empty(len(seen), np.int32)
+    positions[found] = np.arange(len(found))
+    return pa.array(found + least), positions.take(places)
 
 
 def as_texts(ids: pa.Array) -> Texts:
@@ -42,13 +58,17 @@ def check_ids(ids: Texts, positions: NDArray[Any], role: str, where: Where) -> N
         )
 
 
-def scramble(numbers: NDArray[np.uint64]) -> NDArray[np.uint64]:
-    """SplitMix64's finaliser, in place."""
-    for shift, multiplier in (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB):
-        numbers ^= numbers >> np.uint64(shift)
-        numbers *= np.uint64(multiplier)
-    numbers ^= numbers >> np.uint64(31)
-    return numbers
+def scramble(numbers: NDArray[Any]) -> NDArray[np.uint64]:
+    """One step of SplitMix64 from each."""
+    mixed = np.empty(len(numbers), np.uint64)
+    for start in range(0, len(numbers), _BLOCK):
+        block, part = mixed[start : start + _BLOCK], numbers[start : start + _BLOCK]
+        np.add(part, _MULTIPLIER, out=block, dtype=np.uint64, casting="unsafe")
+        for shift, multiplier in (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB):
+            block ^= block >> np.uint64(shift)
+            block *= np.uint64(multiplier)
+        block ^= block >> np.uint64(31)
+    return mixed
 
 
 def hash_texts(texts: Texts) -> NDArray[np.uint64]:
@@ -56,12 +76,22 @@ def hash_texts(texts: Texts) -> NDArray[np.uint64]:
     padded = np.concatenate([texts.data, np.zeros(8, np.uint8)])
     words = np.ndarray(len(padded) - 7, "<u8", padded, strides=(1,))
     starts, left = texts.offsets[:-1], np.diff(texts.offsets)
-    hashes = left.astype(np.uint64) * _MULTIPLIER
-    unfinished = np.arange(len(texts))
+    hashes = _absorb(left.astype(np.uint64) * _MULTIPLIER, words[starts], left)
+    unfinished = np.flatnonzero(left > 8)
+    starts, left = starts[unfinished] + 8, left[unfinished] - 8
     while len(unfinished):
-        mixed = hashes[unfinished] ^ (words[starts] & _BYTE_MASKS[np.minimum(left, 8)])
-        mixed *= _MULTIPLIER
-        hashes[unfinished] = (mixed ^ (mixed >> np.uint64(32))) * _MULTIPLIER
+        hashes[unfinished] = _absorb(hashes[unfinished], words[starts], left)
         longer = left > 8
         unfinished, starts, left = unfinished[longer], starts[longer] + 8, left[longer] - 8
+    return hashes
+
+
+def _absorb(
+    hashes: NDArray[np.uint64], words: NDArray[np.uint64], left: NDArray[Any]
+) -> NDArray[np.uint64]:
+    """Mix in the next words, of which `left` bytes are the texts' own."""
+    hashes ^= words & _BYTE_MASKS.take(left, mode="clip")
+    hashes *= _MULTIPLIER
+    hashes ^= hashes >> np.uint64(32)
+    hashes *= _MULTIPLIER
     return hashes

@@ -4,8 +4,7 @@ import re
 from collections.abc import Mapping
 from datetime import date
 from typing import NamedTuple
-
-import pyarrow as pa
+from urllib.parse import unquote
 
 from farspan.errors import BadInput
 from farspan.inputs.roles import is_time
@@ -25,11 +24,8 @@ def parse(folder: str) -> tuple[str, str | None] | None:
     """The column and the value in a folder's name, if it has them."""
     if not is_partition(folder):
         return None
-    import pyarrow.dataset as ds
-
-    name = folder.partition("=")[0]
-    partitioning = ds.HivePartitioning(pa.schema({name: pa.string()}))
-    return name, ds.get_partition_keys(partitioning.parse(f"{folder}/")).get(name)
+    name, _, value = (unquote(part, errors="strict") for part in folder.partition("="))
+    return name, None if value == "__HIVE_DEFAULT_PARTITION__" else value
 
 
 def is_partition(folder: str) -> bool:

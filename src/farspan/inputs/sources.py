@@ -21,11 +21,12 @@ from farspan.inputs.delimited import open_delimited
 from farspan.inputs.delta import open_delta
 from farspan.inputs.entries import Entries, Source
 from farspan.inputs.files import URL, File, locate, shown
-from farspan.inputs.folders import Walker
+from farspan.inputs.folders import Found, Walker
 from farspan.inputs.matrix_market import open_matrix_market
 from farspan.inputs.options import Format, ReadOptions
 from farspan.inputs.svmlight import open_svmlight
 from farspan.inputs.tables import open_arrow, open_frame, open_parquet
+from farspan.inputs.threads import map_ahead
 
 FORMATS: dict[Format, tuple[Callable[[File, ReadOptions], Source], tuple[str, ...]]] = {
     "parquet": (open_parquet, (".parquet", ".pq")),
@@ -36,6 +37,7 @@ FORMATS: dict[Format, tuple[Callable[[File, ReadOptions], Source], tuple[str, ..
     "npz": (open_npz, (".npz",)),
     "npy": (open_npy, (".npy",)),
 }
+TINY_BYTES, SMALL_BYTES = 2**18, 2**23  # files between these are best read side by side
 DAMAGE = (
     OSError,
     EOFError,
@@ -92,25 +94,29 @@ def _open(data: Any, options: ReadOptions, walker: Walker) -> Iterator[Source]:
     else:
         with _naming_damage(shown(data), "a file or folder"):
             found = walker.walk(locate(data))
-        for file, delta in found:
-            if delta is None:
-                source = _open_file(file, options)
-            else:
-                opener = partial(open_delta, file, options, delta)
-                source = _opened(file.name, "a Delta table", opener)
-            above = {name: partition.value for name, partition in file.partitions.items()}
-            yield replace(source, partitions=[above, *source.partitions])
+        yield from map_ahead(partial(_open_found, options), found, found[0].place.is_local)
+
+
+def _open_found(options: ReadOptions, found: Found) -> Source:
+    file, delta = found
+    if delta is None:
+        source = _open_file(file, options)
+    else:
+        source = _opened(file.name, "a Delta table", partial(open_delta, file, options, delta))
+    above = {name: partition.value for name, partition in file.partitions.items()}
+    return replace(source, partitions=[above, *source.partitions])
 
 
 def _open_file(file: File, options: ReadOptions) -> Source:
     with _naming_damage(file.name, file.compression or "a file"):
-        is_empty = file.is_empty()
-    if is_empty and file.finished:  # Spark writes one for a task that had no rows
+        size_bytes = file.size_bytes()
+    if not size_bytes and file.finished:  # Spark writes one for a task that had no rows
         return Source(file.name, "table", lambda: iter(()))
-    if is_empty:
+    if not size_bytes:
         raise BadInput(f"{file} is empty, as a failed export leaves; with no rows, keep its header")
     kind = options.format or _format_of(file)
-    return _opened(file.name, kind, partial(FORMATS[kind][0], file, options))
+    source = _opened(file.name, kind, partial(FORMATS[kind][0], file, options))
+    return replace(source, small=(TINY_BYTES if file.is_local else 0) < size_bytes <= SMALL_BYTES)
 
 
 def _opened(name: str, kind: str, open_source: Callable[[], Source]) -> Source:

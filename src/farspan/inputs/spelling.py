@@ -3,11 +3,13 @@
 import logging
 import unicodedata
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from farspan.errors import BadInput
 from farspan.inputs.entries import Where
+from farspan.inputs.ids import as_texts
 
 MISSING = "is missing"
 REWRITTEN = "is a number as a spreadsheet or float prints it, and would not match the plain one"
@@ -25,6 +27,7 @@ AMONG_NUMBERS = {  # among words, these are words too
     r"^[+-]?(\d+[.,]0*|\d{1,3}([, ']\d{3})+)$": REWRITTEN,
 }
 SUSPECT = "|".join([*ANYWHERE, *AMONG_NUMBERS, r"[^\x00-\x{2ff}]"])  # Latin letters are composed
+_OPENS_A_PATTERN = np.isin(np.arange(128), list(b"0123456789+-\\#<(nN"))
 TWIN_SAMPLE = 10_000  # ids of each block
 
 logger = logging.getLogger(__name__)
@@ -41,7 +44,7 @@ class Spelling:
         """Raise BadInput for the first id that stands for a gap, or for another id."""
         if not pc.ascii_is_decimal(ids).false_count:
             return
-        suspect = pc.match_substring_regex(ids, SUSPECT).true_count
+        suspect = _may_be_suspect(ids) and pc.match_substring_regex(ids, SUSPECT).true_count
         if suspect and (damaged := _damaged(ids.unique())):
             first = pc.index(pc.is_in(ids, pa.array(list(damaged), ids.type)), True).as_py()
             text = ids[first].as_py()
@@ -60,6 +63,15 @@ class Spelling:
                 *twins,
                 self._role,
             )
+
+
+def _may_be_suspect(ids: pa.Array) -> bool:
+    """Far quicker than a pattern. In ASCII, few characters begin one."""
+    texts = as_texts(ids)
+    if not len(texts.data) or not 0 < texts.data.min() <= texts.data.max() < 128:
+        return True
+    firsts = texts.data.take(texts.offsets[:-1], mode="clip")
+    return bool(_OPENS_A_PATTERN.take(firsts).any())
 
 
 def _damaged(distinct: pa.Array) -> dict[str, str]:

@@ -1,8 +1,8 @@
 """Turns sources of any size and order into batches of whole rows, in bounded memory.
 
 A user's lines may be anywhere in a file, and `replace` needs them in one batch. So each chunk is
-checked, sorted by a hash of the row key, and written to a temporary file as a run. A batch is then
-one range of hashes from every run. Nothing is sent until everything has been checked.
+checked, sorted by a hash of the row key, and kept as a run: in memory at first, and then in a
+temporary file. A batch is one range of hashes from every run. All is checked before any is sent.
 """
 
 import hashlib
@@ -11,6 +11,7 @@ import tempfile
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
+from itertools import chain, islice
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -18,16 +19,18 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from farspan.errors import TooLarge, Unavailable
+from farspan.config import machine_memory_bytes
+from farspan.errors import BadInput, TooLarge, Unavailable
 from farspan.inputs.columns import Columns
-from farspan.inputs.entries import Entries, Source, reject
+from farspan.inputs.entries import CHUNK_ENTRIES, Entries, Source, joined, reject
 from farspan.inputs.fingerprint import Fingerprint, fingerprint
 from farspan.inputs.ids import as_texts, check_ids, distinct, hash_texts, scramble
 from farspan.inputs.threads import map_ahead
 from farspan.rows.api import BUCKETS
 from farspan.rows.batch import MAX_BATCH_BYTES, MAX_BATCH_ROWS, MAX_VALUE, Batch, Op
-from farspan.rows.texts import Texts, offsets_of, take_runs
+from farspan.rows.texts import Texts, offsets_of
 
+HELD_BYTES = min(2**30, machine_memory_bytes() // 32)  # of runs, before the rest go to a file
 BATCH_BYTES = 24 * 2**20
 ENTRY_BYTES = 12
 ROW_BYTES = 32  # more than a row takes, which also keeps a batch within its limit of rows
@@ -44,6 +47,7 @@ class _Run(NamedTuple):
 
 class _Sorted(NamedTuple):
     run: _Run
+    width: int
     row_bytes: NDArray[Any]
     content: Fingerprint
     digests: bytes
@@ -54,7 +58,7 @@ class Staged:
     """A checked load. The same lines have the same `content`, whatever their order and files.
 
     Rows that have no keys are numbered from 0, on through all sources. Every key gets `key_prefix`.
-    `unknown` counts the entries of each column that `columns` has made for an unknown item.
+    If `columns` skips unknown items, `unknown` counts the lines of each, by its number.
 
     An addition also has a `digest` of its lines in their order, by which a site that has no record
     of the load may still find its batches.
@@ -70,19 +74,27 @@ class Staged:
     ) -> None:
         self.op = op
         self.entries = 0
+        self.width = 0  # that its items need, if `columns` lets unknown ones in
         self.unknown: Counter[int] = Counter()
         self.columns = columns
         self._key_prefix = key_prefix
+        self._numbers: NDArray[np.int32] | None = None
         content, digest = Fingerprint(), hashlib.sha256(op.encode())
         sizes = np.zeros(BUCKETS, np.int64)
-        layouts = []
+        layouts, room_bytes = [], HELD_BYTES
+        self._runs: list[_Run] = []
         try:
             with tempfile.TemporaryFile() as file:  # it has no name, so a crash leaves no rows
-                for chunk in map_ahead(self._sort, _numbered_on(sources, on_progress)):
-                    layouts.append([_append(file, array) for array in chunk.run])
+                chunks = _numbered_on(sources, on_progress)
+                for chunk in map_ahead(self._sort, chunks if op == "add" else _filled(chunks)):
+                    if (room_bytes := room_bytes - sum(array.nbytes for array in chunk.run)) > 0:
+                        self._runs.append(chunk.run)
+                    else:
+                        layouts.append([_append(file, array) for array in chunk.run])
                     content = content.plus(chunk.content)
                     digest.update(chunk.digests)
                     self.entries += len(chunk.run.indices)
+                    self.width = max(self.width, chunk.width)
                     self.unknown.update(chunk.unknown)
                     np.add.at(sizes, chunk.run.buckets, chunk.row_bytes)
                 file.flush()
@@ -92,7 +104,7 @@ class Staged:
                 f"cannot sort the load in {tempfile.gettempdir()}: {error.strerror}; "
                 f"set TMPDIR to a folder with up to {ENTRY_BYTES} free bytes for each entry"
             ) from error
-        self._runs = [_Run(*(np.frombuffer(view, *at) for at in layout)) for layout in layouts]
+        self._runs += [_Run(*(np.frombuffer(view, *at) for at in layout)) for layout in layouts]
         self.content = str(content)
         self.digest = digest.hexdigest() if op == "add" else None
         used = np.flatnonzero(sizes)
@@ -114,6 +126,10 @@ class Staged:
         for number in np.flatnonzero(self._large):
             self._check_fits(int(number))
 
+    def renumber(self, columns: Columns, numbers: NDArray[np.int32]) -> None:
+        """Move to other columns, given the new number of each present one."""
+        self.columns, self._numbers = columns, numbers
+
     def __len__(self) -> int:
         return len(self.bounds) - 1
 
@@ -132,7 +148,9 @@ class Staged:
         indptr = offsets_of(np.concatenate(lengths))
         is_binary = all(part.strides == (0,) or not len(part) for part in values)
         joined = _ones(indptr[-1]) if is_binary else np.concatenate(values)
-        batch = Batch(Texts.join(keys), indptr, np.concatenate(indices), joined, self.op)
+        columns = np.concatenate(indices)
+        columns = columns if self._numbers is None else self._numbers.take(columns)
+        batch = Batch(Texts.join(keys), indptr, columns, joined, self.op)
         return _with_whole_rows(batch) if self._large[number] else batch
 
     def count_unknown(self) -> int:
@@ -174,24 +192,25 @@ class Staged:
             content = fingerprint(hashes, indptr)
             indptr, order = np.zeros_like(indptr), None
             indices, values = np.zeros(0, np.int32), np.zeros(0, np.float32)
+            compact = values
         else:
-            indices, values = self.columns.of(source, entries), _checked_values(entries)
-            items = self.columns.identities(source, entries, indices)
-            content = fingerprint(hashes, indptr, items, values, order)
-        if self.columns.unknown_items != "refuse":
+            indices, items = self.columns.of(source, entries)
+            values, compact = _checked_values(entries)
+            content = fingerprint(hashes, indptr, items, compact, order)
+        width = int(indices.max(initial=-1)) + 1 if self.columns.unknown_items != "refuse" else 0
+        if self.columns.unknown_items == "skip" and width > self.columns.count:
             numbers, counts = np.unique(indices[indices >= self.columns.count], return_counts=True)
             unknown.update(dict(zip(numbers.tolist(), counts.tolist(), strict=True)))
         buckets = (hashes // np.uint64(2**64 // BUCKETS)).astype(np.int32)
         row_order = _stable_order(buckets)
-        texts, compact = as_texts(keys.take(row_order)), _compact(values)
-        arrays = [indices, compact] if len(compact) else [indices]
+        texts = as_texts(keys.take(row_order))
+        taken = offsets_of(np.diff(indptr)[row_order])
         if order is None:
-            taken, *arrays = take_runs(indptr, row_order, *arrays)
+            indices, stored = (_take_rows(a, indptr, row_order) for a in (indices, compact))
         else:
-            taken, places = take_runs(indptr, row_order, order)
-            arrays = [array[places] for array in arrays]
-        stored = arrays[1] if len(compact) else compact
-        run = _Run(buckets[row_order], texts.offsets, texts.data, taken, arrays[0], stored)
+            places = _take_rows(order, indptr, row_order)
+            indices, stored = (a.take(places) if len(a) else a for a in (indices, compact))
+        run = _Run(buckets[row_order], texts.offsets, texts.data, taken, indices, stored)
         digests = b""
         if self.op == "add" and self.columns.unknown_items == "skip":
             digests = _digest_as_given(entries, keys, indptr, order)
@@ -199,7 +218,16 @@ class Staged:
             plain = (stored if len(stored) else _ones(len(values))).astype(values.dtype, copy=False)
             digests = _digest(run._replace(values=plain))
         row_bytes = np.diff(taken * ENTRY_BYTES + texts.offsets) + ROW_BYTES
-        return _Sorted(run, row_bytes, content, digests, unknown)
+        return _Sorted(run, width, row_bytes, content, digests, unknown)
+
+
+def _take_rows(array: NDArray[Any], indptr: NDArray[Any], rows: NDArray[Any]) -> NDArray[Any]:
+    """Arrow copies each row as a string of bytes. numpy would take the GIL again for every row."""
+    if not len(array):
+        return array.copy()
+    buffers = np.asarray(indptr, np.int64) * array.itemsize, np.ascontiguousarray(array)
+    whole = pa.Array.from_buffers(pa.large_binary(), len(rows), [None, *map(pa.py_buffer, buffers)])
+    return np.frombuffer(whole.take(rows).buffers()[2], array.dtype, len(array))
 
 
 def _with_whole_rows(batch: Batch) -> Batch:
@@ -228,14 +256,6 @@ def _digest_as_given(
     return _digest(arrays if order is None else [*arrays, order])
 
 
-def _compact(values: NDArray[Any]) -> NDArray[Any]:
-    """No values if all are 1, and float32 if that loses nothing."""
-    if (values == 1).all():
-        return values[:0]
-    narrow = values.astype(np.float32, copy=False)
-    return narrow if narrow is values or np.array_equal(narrow, values) else values
-
-
 def _ones(count: int) -> NDArray[np.float32]:
     return np.broadcast_to(np.float32(1), count)
 
@@ -245,9 +265,11 @@ def _numbered_on(
 ) -> Iterator[tuple[Source, Entries]]:
     """All chunks, with each source's row numbers starting where those of the last one ended."""
     rows = 0
-    for position, source in enumerate(sources):
+    for position, (source, chunks) in enumerate(
+        map_ahead(_begun, sources, not any(each.small for each in sources))
+    ):
         first_row = rows
-        for entries in source.read():
+        for entries in chunks:
             on_progress((position + entries.done) / len(sources))
             if not len(entries.keys):
                 continue
@@ -257,18 +279,56 @@ def _numbered_on(
             yield source, entries
 
 
-def _checked_values(entries: Entries) -> NDArray[Any]:
+def _filled(chunks: Iterable[tuple[Source, Entries]]) -> Iterator[tuple[Source, Entries]]:
+    """Join the chunks of small tables, each of which would cost as much as many lines."""
+    held: list[tuple[Source, Entries]] = []
+    lines, before = 0, None
+
+    def release() -> Iterator[tuple[Source, Entries]]:
+        if held:
+            yield held[0][0], joined([entries for _, entries in held])
+            held.clear()
+
+    try:
+        for source, entries in chunks:
+            kind = source.kind, entries.keys.type, entries.items.type
+            if (
+                kind != before
+                or source.kind != "table"
+                or lines + len(entries.keys) > CHUNK_ENTRIES // 2
+            ):
+                yield from release()
+                lines = 0
+            held.append((source, entries))
+            lines, before = lines + len(entries.keys), kind
+    except BadInput:
+        yield from release()  # a fault in those lines comes first
+        raise
+    yield from release()
+
+
+def _begun(source: Source) -> tuple[Source, Iterator[Entries]]:
+    """So that small files are read side by side. A large one waits for its turn."""
+    chunks = source.read()
+    return source, chain(list(islice(chunks, 2 * source.small)), chunks)
+
+
+def _checked_values(entries: Entries) -> tuple[NDArray[Any], NDArray[Any]]:
+    """Also as they are stored: none if all are 1, and float32 if that loses nothing."""
     values = entries.values
     if values.dtype != np.float32:
         values = values.astype(np.float64, copy=False)
-    if not len(values) or -MAX_VALUE <= float(values.min()) <= float(values.max()) <= MAX_VALUE:
-        return values
-    reject(
-        ~(np.abs(values) <= MAX_VALUE),
-        entries.where,
-        lambda i: f"the value is {values[i]}; it must be a number within {MAX_VALUE:g} of zero",
-    )
-    return values
+    least, greatest = (float(values.min()), float(values.max())) if len(values) else (1, 1)
+    if least == greatest == 1:
+        return values, values[:0]
+    if not -MAX_VALUE <= least <= greatest <= MAX_VALUE:
+        reject(
+            ~(np.abs(values) <= MAX_VALUE),
+            entries.where,
+            lambda i: f"the value is {values[i]}; it must be a number within {MAX_VALUE:g} of zero",
+        )
+    narrow = values.astype(np.float32, copy=False)
+    return values, narrow if narrow is values or np.array_equal(narrow, values) else values
 
 
 def _stable_order(numbers: NDArray[Any]) -> NDArray[np.intp]:

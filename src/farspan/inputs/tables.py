@@ -16,6 +16,7 @@ from farspan.inputs.folders import not_plain
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.partitions import Partition
 from farspan.inputs.roles import ROLES
+from farspan.inputs.threads import map_ahead
 
 READ_BYTES = 2**20
 # Keys in the footer of a table's own files, which may lie far from its log.
@@ -35,7 +36,9 @@ def open_parquet(file: File, options: ReadOptions) -> Source:
                 raw, page_checksum_verification=True, pre_buffer=False, buffer_size=READ_BYTES
             )
             seen = 0
-            for batch in parquet.iter_batches(CHUNK_ENTRIES, columns=columns):
+            for batch in parquet.iter_batches(
+                CHUNK_ENTRIES, columns=columns, use_threads=not small
+            ):
                 seen += len(batch)
                 yield batch, seen / max(1, parquet.metadata.num_rows)
 
@@ -45,7 +48,8 @@ def open_parquet(file: File, options: ReadOptions) -> Source:
     for key in FOOTER_KEYS.keys() & (parquet.metadata.metadata or {}):
         if b"ARROW:schema" not in parquet.metadata.metadata:  # else it is an export's copy
             raise not_plain(f"{file} is part of {FOOTER_KEYS[key]}")
-    return open_batches(file.name, schema, batches, options, file.partitions)
+    small = parquet.metadata.num_rows <= CHUNK_ENTRIES
+    return open_batches(file.name, schema, batches, options, file.partitions, small=small)
 
 
 def open_arrow(file: File, options: ReadOptions) -> Source:
@@ -95,8 +99,12 @@ def open_batches(
     options: ReadOptions,
     partitions: Mapping[str, Partition],
     idle: Sequence[str] = (),
+    small: bool = False,
 ) -> Source:
-    """Any typed table. The columns named in `idle` get no role unless an option gives them one."""
+    """Any typed table. The columns named in `idle` get no role unless an option gives them one.
+
+    A `small` one is one chunk.
+    """
     index, ranges = _pandas_index(schema)
     names = [*schema.names, *ranges]
     times = [field.name for field in schema if _is_moment(field.type)]
@@ -115,30 +123,26 @@ def open_batches(
     for column in stored:
         _check_type(name, schema.field(column))
 
-    def checked() -> Iterator[tuple[pa.RecordBatch, float]]:
-        """Arrow's readers trust a file's offsets, and that its text is UTF-8."""
-        for batch, done in batches(stored):
-            for column in stored:
-                batch[column].validate(full=True)
-            plain = [_plain(batch[column], f"{name}, column {column!r}") for column in stored]
-            yield pa.record_batch(plain, stored), done
+    def chunk(numbered: tuple[int, tuple[pa.Table, float]]) -> Entries:
+        start, (table, done) = numbered[0] * CHUNK_ENTRIES, numbered[1]
 
-    def chunk(table: pa.Table, start: int, done: float) -> Entries:
         def column(label: str) -> pa.Array:
-            if label not in ranges:
-                return table[label].combine_chunks()
-            return pa.array(
-                ranges[label].start + ranges[label].step * (start + np.arange(len(table)))
-            )
+            if label in ranges:
+                numbers = start + np.arange(len(table))
+                return pa.array(ranges[label].start + ranges[label].step * numbers)
+            table[label].validate(full=True)  # Arrow's readers trust a file's offsets and UTF-8
+            parts = [_plain(part, f"{name}, column {label!r}") for part in table[label].chunks]
+            return parts[0] if len(parts) == 1 else pa.concat_arrays(parts)
 
         arrays = choice.columns(list(map(column, chosen)), len(table))
         return table_entries(arrays, lambda i: f"{name}, row {start + 1 + i}", done)
 
     def read() -> Iterator[Entries]:
         rows = 0
-        for table, done in _regroup(checked()):
-            yield chunk(table, rows, done)
-            rows += len(table)
+        parts = ((batch.select(stored), done) for batch, done in batches(stored))
+        for entries in map_ahead(chunk, enumerate(_regroup(parts)), alone=small):
+            yield entries
+            rows += len(entries.keys)
         for label in ranges.keys() & chosen:
             if len(ranges[label]) != rows:
                 raise BadInput(f"{name} has {rows} rows, but pandas' index {label!r} does not")

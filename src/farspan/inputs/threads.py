@@ -1,4 +1,4 @@
-"""Work on a stream's chunks with several threads. Arrow and numpy release the GIL."""
+"""Work on a stream's chunks with several threads. Arrow, numpy and zlib release the GIL."""
 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
@@ -7,16 +7,22 @@ from typing import TypeVar
 
 from farspan.config import usable_cores
 
-THREADS = min(6, usable_cores())
+THREADS = min(8, usable_cores())  # for one stream, whose reader could not feed more
 
 A = TypeVar("A")
 B = TypeVar("B")
 
 
-def map_ahead(function: Callable[[A], B], chunks: Iterable[A]) -> Iterator[B]:
-    """Like `map`, a few chunks ahead. Results and errors come in the order of the chunks."""
+def map_ahead(function: Callable[[A], B], chunks: Iterable[A], alone: bool = False) -> Iterator[B]:
+    """Like `map`, a few chunks ahead. Results and errors come in the order of the chunks.
+
+    For little work, `alone` is quicker: threads would only hand the GIL to and fro.
+    """
     pending: deque[Future[B]] = deque()
     unread = iter(chunks)
+    if alone:
+        yield from map(function, unread)
+        return
     with ThreadPoolExecutor(THREADS) as pool:
         while True:
             try:
@@ -27,7 +33,16 @@ def map_ahead(function: Callable[[A], B], chunks: Iterable[A]) -> Iterator[B]:
                 for earlier in pending:
                     earlier.result()
                 raise
-            if len(pending) > THREADS:
+            while pending and (len(pending) > THREADS or pending[0].done()):
                 yield pending.popleft().result()
         while pending:
             yield pending.popleft().result()
+
+
+def read_ahead(chunks: Iterator[A]) -> Iterator[A]:
+    """Read each chunk on another thread, while the one before it is in use."""
+    with ThreadPoolExecutor(1) as pool:
+        coming = pool.submit(next, chunks, None)
+        while (chunk := coming.result()) is not None:
+            coming = pool.submit(next, chunks, None)
+            yield chunk

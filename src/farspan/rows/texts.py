@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 from farspan.errors import BadInput
 
 MAX_TEXT_BYTES = 1024
-LONG_RUN = 256  # from this length on, copying run by run beats indexing
 
 
 @dataclass(frozen=True, eq=False)
@@ -105,9 +104,6 @@ def take_runs(
     starts = offsets[runs]
     lengths = offsets[runs + 1] - starts
     taken = offsets_of(lengths)
-    if 0 < len(runs) * LONG_RUN <= taken[-1]:
-        spans = list(map(slice, starts.tolist(), (starts + lengths).tolist()))
-        return [taken, *(np.concatenate([array[span] for span in spans]) for array in arrays)]
     places = np.repeat(starts - taken[:-1], lengths)
     places += np.arange(taken[-1])
     return [taken, *(array[places] for array in arrays)]
