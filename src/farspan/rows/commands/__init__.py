@@ -6,7 +6,7 @@ from farspan.rows.commands.batches import Record, Resent, SetSeal
 from farspan.rows.commands.cuts import Keep, NoteBlocking, Pin, Release, SetQuarantine, Summarise
 from farspan.rows.commands.datasets import Declare, Delete, Transfer, Yield
 from farspan.rows.commands.loads import Await, Begin
-from farspan.rows.commands.upkeep import Drop, EndEpoch, Forget, Mark, Recopied, Swap, Swept
+from farspan.rows.commands.upkeep import Drop, EndEpoch, Forget, Mark, Recopied, Revive, Swap, Swept
 from farspan.rows.state import State
 from farspan.sitelog.table import Entry
 
@@ -28,6 +28,7 @@ Command = (
     | SetQuarantine
     | Forget
     | Drop
+    | Revive
     | Swap
     | Mark
     | Recopied
