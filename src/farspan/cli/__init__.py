@@ -9,6 +9,7 @@ import typer
 
 from farspan.cli.common import note, print_json
 from farspan.cli.signals import Signalled
+from farspan.cli.startup import tune_for_files
 from farspan.errors import FarspanError
 from farspan.transport.api import Failure
 
@@ -61,11 +62,12 @@ def build_app(modules: list[str] = MODULES) -> typer.Typer:
 
 def main(arguments: list[str] | None = None) -> None:
     """Run a command. Exit code 75 asks a scheduler to retry; after any other, that is no use."""
+    own_process, modules = arguments is None, MODULES
     arguments = sys.argv[1:] if arguments is None else arguments
-    modules = MODULES
-    if arguments[:1] == ["fit"]:  # it computes as a node does, and must start quickly
-        importlib.import_module("farspan.node.pinning")
-        modules = ["fit"]
+    if arguments[:1] in (["fit"], ["ingest"]):  # they work on large files, and must start quickly
+        modules = arguments[:1]
+        if own_process:
+            tune_for_files()
     try:
         build_app(modules)(arguments, prog_name="farspan")
     except Signalled as signalled:
