@@ -14,8 +14,6 @@ KEY_BYTES = 32
 
 Label = str | float | bytes | Array
 
-_DRAWS = 8  # uniform ones, whose sum is nearly normal; they fill one block of the cipher
-
 
 @dataclass(frozen=True)
 class Key:
@@ -44,14 +42,3 @@ class Key:
         stream = Cipher(algorithms.AES(self.secret), modes.CTR(block.to_bytes(16))).encryptor()
         data = stream.update(bytes(math.prod(shape) * np.dtype(dtype).itemsize))
         return np.frombuffer(data, dtype).reshape(shape)
-
-    def signs(self, *shape: int) -> Array:
-        """float32 ones and minus ones."""
-        return np.where(self.integers(shape, np.int8) < 0, np.float32(-1), np.float32(1))
-
-    def normal(self, *shape: int, first: int = 0) -> Array:
-        """Nearly normal float64 values with variance 1: the stream's, from the `first` on."""
-        draws = self.integers((*shape, _DRAWS), np.int16, first).astype(np.float32)
-        total = (draws @ np.ones(_DRAWS, np.float32)).astype(np.float64)  # whole, and so exact
-        values: Array = (total + _DRAWS / 2) * (math.sqrt(12 / _DRAWS) / 2**16)
-        return values

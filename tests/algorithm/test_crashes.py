@@ -8,8 +8,8 @@ import scipy.sparse as sp
 
 from farspan.algorithm.job import Job
 from farspan.keystream import Key
-from farspan.sim.inprocess import _Source, fit
-from farspan.specs import ModelSpec, SolverSettings, Weighting
+from farspan.sim.inprocess import NIGHTLY_ALLOWANCE, _Source, fit
+from farspan.specs import COLD_ALLOWANCE, ModelSpec, SolverSettings, Weighting
 from tests.algorithm.crashes import LostMessages, Storm
 from tests.privacy.test_price import generated, with_bots
 
@@ -22,10 +22,10 @@ CASES = {  # rows, policy, settings, and a kind of message that shows the intend
     "full column": (FULL, "open", {"method": "float32"}, "residual"),
     "textbook": (WIDE, "open", {"method": "textbook", "rounds": 3}, "residual"),
     "narrow": (generated(3000, 24, 5, sites=3), "open", {}, "scatter"),
-    "coded": (generated(40_000, 400, 20, sites=3), "private", {"rounds": 2}, "residual"),
+    "coded": (generated(40_000, 400, 20, sites=2), "private", {"rounds": 2}, "residual"),
     "masked": (MIDDLING, "private", {"rounds": 2}, "masked"),
-    "averaged": (WIDE, "private", {}, "total"),
-    "mixed, with a bot": (with_bots(WIDE, 1, 40, 1e4), ["private", "open", "masked"], {}, "total"),
+    "averaged": (generated(600, 2000, 20, sites=3), "private", {}, "total"),
+    "mixed, with a bot": (with_bots(WIDE, 1, 40, 1e4), ["private", "open", "masked"], {}, "masked"),
 }
 
 
@@ -51,6 +51,7 @@ def calm(case, warm, idf):
             has_parent=warm,
             warm=warm,
             parent_version=int(warm),
+            allowance=NIGHTLY_ALLOWANCE if warm else COLD_ALLOWANCE,
         )
         for place, site in enumerate(sites)
     }

@@ -1,74 +1,94 @@
-"""The noise has the stated size, lasts where it should, and the masks hide each part."""
+"""The noise is Gaussian, fresh and paid for, and the masks hide each part."""
 
 import numpy as np
 import pytest
-from scipy.linalg import hadamard as signs_matrix
+import scipy.sparse as sp
+from scipy import stats
 
+from farspan.algorithm import moments
 from farspan.algorithm.privacy import noise, sizes
-from farspan.algorithm.privacy.noise import Noise
+from farspan.codec.exact import pack
+from farspan.dataflow.local import LocalSite
+from farspan.dataflow.messages import Message
+from farspan.dataflow.site import Address
 from farspan.errors import Refused
-from farspan.kernels.hadamard import hadamard
-from farspan.kernels.lengths import measure
-from farspan.kernels.tally import Tally
+from farspan.kernels.gaussian import add_gaussian
 from farspan.keystream import Key
-from farspan.sim.inprocess import fit
-from farspan.specs import SolverSettings
-from farspan.sums.masked import Masks, public_key
-from tests.privacy.test_price import SMALL
+from farspan.sim.inprocess import LocalSource, fit
+from farspan.specs import Allowance, SolverSettings, Weighting
+from farspan.sums.masked import Masks, packed, public_key, unpacked
+from tests.privacy.test_price import ANY_COST, MIDDLING, SMALL
 
-ITEMS, WIDTH = 20_000, 6
-SITE = Noise(Key.for_rehearsal(0, "a"), 0, np.zeros(4))
-FOLD = np.linalg.qr(np.random.default_rng(0).normal(size=(noise.BUCKETS, WIDTH)))[0]
+ITEMS, KEY = 20_000, Key.for_rehearsal(0, "a")
 
 
-def drawn(site, covered, mix=None, start=0):
-    lines, table = np.zeros((ITEMS - start, WIDTH), np.float32), noise.table_of([FOLD], mix)
-    site.on_lines(lines, slice(start, ITEMS), site.fresh(covered), table, np.ones(WIDTH))
-    return lines
-
-
-def test_the_transform_is_hadamards():
-    a = FOLD[:64].astype(np.float32)
-    hadamard(a)
-    np.testing.assert_allclose(a, signs_matrix(64) @ FOLD[:64], atol=1e-4)
-
-
-def test_noise_is_white_and_nearly_normal():
-    lines = drawn(SITE, "one") / noise.LEVEL
-    np.testing.assert_allclose(lines.T @ lines / ITEMS, np.eye(WIDTH), atol=0.04)
-    assert abs(np.mean(lines**4) - 3) < 0.15 and abs(lines.mean()) < 0.01
-
-
-@pytest.mark.parametrize(
-    ("other", "layers"),
-    [
-        (SITE, [0, 1, 2]),
-        (Noise(SITE.secret, 1, SITE.digest), [0, 2]),
-        (Noise(SITE.secret, 0, np.ones(4)), [0, 1]),
-        (Noise(Key.for_rehearsal(0, "b"), 0, SITE.digest), []),
-    ],
-)
-def test_two_products_share_just_the_layers_that_last(other, layers):
-    """Also when the directions have turned, and the strips have other bounds."""
-    turn = np.linalg.qr(FOLD[:WIDTH])[0]
-    shared = np.mean(drawn(SITE, "one")[512:] @ turn * drawn(other, "two", turn, start=512))
-    assert shared == pytest.approx(np.square(noise.LAYERS)[layers].sum(), abs=0.02)
+def test_noise_is_white_and_normal():
+    lines, deviations = np.ones((ITEMS, 6), np.float32), np.arange(1.0, 7)
+    add_gaussian(lines, KEY.integers(lines.shape, np.uint16), deviations)
+    lines = (lines - 1) / deviations
+    np.testing.assert_allclose(lines.T @ lines / ITEMS, np.eye(6), atol=0.04)
+    assert stats.kstest(lines.ravel(), "norm").pvalue > 0.01 and abs(lines).max() > 4
 
 
 def test_a_lone_row_does_not_show_in_the_moments():
     own = np.arange(ITEMS) % 10 == 0
-    sent = SITE.on_tally(Tally(1 * own, 5.0 * own, np.zeros(ITEMS)), slice(0, ITEMS), 1, 5.0)
-    assert np.std(sent.total - 5 * own) == pytest.approx(5 * noise.COUNT_NOISE, rel=0.03)
-    assert sent.spread.min() > 0
-    for field in sent.total, sent.spread, sent.entries:
-        assert own[np.argsort(-field, kind="stable")[: ITEMS // 10]].mean() < 0.2
+    rows = [sp.csr_array(5.0 * own[None]), sp.csr_array(np.ones((1, ITEMS)))]
+    mail = fit(rows, 1, ANY_COST, policy="private").mail
+    address = Address("moments", 0, 0, "site00")
+    sent = moments.unpack_tally(Message(address, mail.payloads[address]), 2**14)[1]
+    own = own[: 2**14]
+    assert np.std(sent.total - 5 * own) >= 5 * 2 * noise.LEAST_SIGMA
+    for field in sent:
+        assert own[np.argsort(-field, kind="stable")[: own.sum()]].mean() < 0.2
 
 
-def test_any_change_to_a_row_changes_its_checksum():
-    indices = np.array([[1, 5], [2, 4], [1, 5], [1, 5], [1, 5]]).ravel()
-    values = np.array([[1, 2], [1, 2], [2, 1], [1, 2.0000001], [1, 2]]).ravel()
-    squares, checksums = measure(np.arange(0, 11, 2), indices, values)
-    assert len(set(checksums[:4])) == 4 and checksums[4] == checksums[0] and squares[0] == 5
+def test_any_change_to_a_shard_changes_its_digest():
+    shards = [
+        ([0, 2, 4], [1, 5, 2, 4], [1, 2, 1, 2]),
+        ([0, 2, 4], [1, 5, 2, 4], [2, 1, 1, 2]),
+        ([0, 2, 4], [1, 5, 2, 4], [1, 2.0000001, 1, 2]),
+        ([0, 2, 4], [1, 4, 2, 5], [1, 2, 1, 2]),
+        ([0, 1, 4], [1, 5, 2, 4], [1, 2, 1, 2]),
+    ]
+    found = [sizes.RowSizes.of(*map(np.array, s[:2]), np.array(s[2], float), None) for s in shards]
+    assert len({own.digest.tobytes() for own in found}) == len(shards)
+    np.testing.assert_allclose(np.square(found[0].lengths), 5)
+
+
+@pytest.mark.parametrize("matrices", [SMALL, MIDDLING], ids=["small", "middling"])
+@pytest.mark.parametrize("idf", [False, True])
+def test_each_large_message_is_paid_for_first_and_within_the_allowance(matrices, idf, monkeypatch):
+    events, store, pay = [], LocalSite.store, LocalSource.pay
+
+    async def storing(site, address, payload):
+        if address.kind in ("fill", "moments", "masked", "residual"):
+            events.append((site.name, address[:2]))
+            assert len({event for event in events if event[0] == site.name}) <= len(paid[site.name])
+        await store(site, address, payload)
+
+    async def paying(source, digest, exposure):
+        own = next(name for name, rows in names.items() if rows == source.size_bound[0])
+        paid[own].append(exposure)
+        await pay(source, digest, exposure)
+
+    names = {f"site{place:02}": rows.shape[0] for place, rows in enumerate(matrices)}
+    monkeypatch.setattr(LocalSite, "store", storing)
+    monkeypatch.setattr(LocalSource, "pay", paying)
+    result = None
+    for allowance in Allowance(3, 4), Allowance(0.04, 0.2):
+        events, paid = [], {name: [] for name in names}
+        options = {"weighting": Weighting(idf=idf), "allowance": allowance, "warm": bool(result)}
+        result = fit(matrices, 8, ANY_COST, policy="private", parent=result, **options)
+        for own in paid.values():
+            assert sum(own) == pytest.approx(result.solution.quality.exposure)
+            assert sum(own) <= allowance.most and max(own) <= noise.LEAST_SIGMA**-2
+
+
+def test_a_change_at_one_site_gives_the_others_fresh_noise():
+    first, second = (
+        fit(x, 8, ANY_COST, policy="private") for x in (SMALL, [SMALL[0][1:], *SMALL[1:]])
+    )
+    assert len(first.paid[1].keys() & second.paid[1].keys()) == 1  # its moments are a repeat
 
 
 def test_a_quantile_covers_its_share_and_little_more():
@@ -81,23 +101,31 @@ def test_masks_cancel_only_all_together_and_follow_every_key():
     def masks(secrets):
         keys = [Key.for_rehearsal(secret, "site") for secret in secrets]
         public = list(map(public_key, keys))
-        each = (Masks(key, public, place, b"") for place, key in enumerate(keys))
-        return np.array([own.cover(7, np.zeros(ITEMS, np.int16)) for own in each])
+        each = (Masks(key, public, place) for place, key in enumerate(keys))
+        return np.array([own.cover(7, np.zeros(ITEMS, np.uint16)) for own in each])
 
     first, second = masks([0, 1, 2, 3]), masks([0, 1, 2, 4])
-    assert not first.sum(axis=0, dtype=np.int16).any()
+    assert not first.sum(axis=0, dtype=np.uint16).any()
     for seen in first[1], first[1] + first[2], first[1] - second[1]:
         assert np.std(seen) == pytest.approx(2**16 / 12**0.5, rel=0.02)
     with pytest.raises(Refused, match="malformed"):
-        Masks(SITE.secret, [public_key(SITE.secret), bytes(32)], 0, b"")
+        Masks(KEY, [public_key(KEY), bytes(32)], 0)
+
+
+def test_masked_values_keep_just_their_bits():
+    rng = np.random.default_rng(0)
+    bits, values = rng.integers(1, 17, 300), rng.integers(0, 2**16, (300, 7)).astype(np.uint16)
+    planes = packed(values, bits)
+    found = unpacked(Message(Address("masked", 0, 0, "a"), pack(planes)), bits, 7)
+    assert np.array_equal(found, values % 2 ** bits[:, None])
+    assert len(planes) <= bits.sum() * 7 / 8 + 16
 
 
 def test_jobs_with_other_settings_share_no_mask():
-    """They have the same keys while they have the same scores, but may choose other caps."""
+    """They have the same scores at first, but may choose other caps."""
     first, second = (
         fit(SMALL, 8, SolverSettings(loss=loss, max_privacy_cost=1), policy="masked").mail.payloads
         for loss in (1e-3, 0.1)
     )
-    for kind, same in ("caps", True), ("masked", False), ("total", True):
-        names = [name for name in first if (name.kind, name.round) == (kind, 0)]
-        assert {first[name] == second[name] for name in names} == {same}
+    names = [name for name in first if (name.kind, name.round) == ("caps", 1)]
+    assert names and all(first[name][-32:] != second[name][-32:] for name in names)

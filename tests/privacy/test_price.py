@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 import scipy.sparse as sp
 
-from farspan.algorithm.layout import Layout
 from farspan.errors import Refused
 from farspan.inputs.generate import Recipe, matrix
 from farspan.report.accuracy import check
@@ -58,9 +57,9 @@ CROWDED, MIDDLING, SMALL = (
 @pytest.mark.parametrize(
     ("matrices", "policy", "expected"),
     [
-        (CROWDED, "private", "coded"),
+        (CROWDED, "private", "masked"),
         (CROWDED, ["open", "private", "open", "open"], "coded"),
-        (CROWDED, ["open", "masked", "private", "private"], "averaged"),
+        (CROWDED, ["open", "masked", "private", "private"], "masked"),
         (MIDDLING, "private", "masked"),
         (MIDDLING, ["open", "private", "private", "private"], "masked"),
     ],
@@ -148,14 +147,20 @@ def test_a_warm_night_of_small_data_makes_one_pass_unless_the_rows_have_changed_
     cold = night = fit(SMALL, 32, ANY_COST, policy="private")
     for _ in range(3):
         night = fit(SMALL, 32, ANY_COST, policy="private", parent=night, warm=True)
-        assert {a.round for a in night.mail.payloads if a.kind == "masked"} == {0}
+        assert {a.round for a in night.mail.payloads if a.kind == "masked"} == {1}
     assert assert_honest(SMALL, night).missed < assert_honest(SMALL, cold).missed + 0.03
     other = generated(1500, 2000, 20, seed=1, shuffled=False)
     moved = fit(other, 32, ANY_COST, policy="private", parent=night, warm=True)
     assert assert_honest(other, moved).missed < assert_honest(SMALL, cold).missed + 0.05
 
 
-def test_a_large_job_is_refused_before_its_last_pass(monkeypatch):
-    monkeypatch.setattr(Layout, "small", False)
-    with pytest.raises(Refused, match=r"at least \d.*--max-privacy-cost 1, .*open"):
+def test_a_refusal_names_a_figure_that_works_and_whose_job_is_free():
+    with pytest.raises(Refused, match=r"about \d.*--max-privacy-cost (\S+) .*open") as refusal:
         fit(SMALL, 32, policy="private")
+    figure = float(str(refusal.value).split("--max-privacy-cost ")[1].split()[0])
+    accepted, any_cost = (
+        fit(SMALL, 32, SolverSettings(max_privacy_cost=limit), policy="private")
+        for limit in (figure, 1)
+    )
+    assert figure - 0.001 <= accepted.solution.quality.privacy_cost <= figure
+    assert accepted.paid == any_cost.paid and accepted.mail.payloads == any_cost.mail.payloads

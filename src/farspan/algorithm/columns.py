@@ -28,10 +28,10 @@ def decode_band(message: Message, layout: Layout) -> list[Array]:
     span = layout.band(message.address.part)
     sizes, spread, level, full, count, mean = unpack_mean(message, span.stop - span.start)
     mean /= max(int(sizes[0]), 1)
-    count_bits = np.frexp(count.astype(np.float64))[1].astype(np.int8)
+    count_bits = np.frexp(np.maximum(count, spread[1] / 2))[1].astype(np.int8)
     levels, counts = np.unique(level[level != UNUSED], return_counts=True)
     full = full.astype(np.int64) + span.start
-    return [sizes, spread, mean, level, full, count_bits, levels, counts]
+    return [sizes, spread, mean, level, full, count_bits, count.astype(np.float32), levels, counts]
 
 
 class Columns:
@@ -43,12 +43,14 @@ class Columns:
 
     def __init__(self, bands: Sequence[Sequence[Array]], layout: Layout) -> None:
         sizes, *fields, levels, level_counts = zip(*bands, strict=True)
-        spreads, self.mean, self.level, full, self.count_bits = map(np.concatenate, fields)
+        spreads, self.mean, self.level, full, *counted = map(np.concatenate, fields)
+        self.count_bits, self.counts = counted  # under noise, a count may be negative
         self._layout = layout
         self.rows, self.entries, self.smallest_site_rows = map(int, sizes[0][:3])
         self.private_sites, self.masking_sites = map(int, sizes[0][3:5])
         self.site_rows: list[int] = sizes[0][5:].tolist()
-        self.total_spread = float(spreads.sum())
+        self.total_spread = float(spreads[::3].sum())
+        self.count_noise, self.sum_noise = spreads[1:3].tolist()  # deviations, for one item
         self.used: Array = self.level != UNUSED
         self.full: Array = full[self.used[full]]
         places = np.concatenate(levels).astype(np.intp) - UNUSED
@@ -79,10 +81,12 @@ class Columns:
         levels, counts = np.unique(level[level != UNUSED], return_counts=True)
         left_out = np.square(self._by_level(self._lengths, np.delete(self.level, items)))
         kept = np.square(self._by_level(self._lengths, level)).sum()
-        spread = np.array([self.total_spread * kept / (kept + left_out.sum() or 1)])
+        share = kept / (kept + left_out.sum() or 1)
+        spread = np.array([self.total_spread * share, self.count_noise, self.sum_noise])
         sizes = self.rows, self.entries, self.smallest_site_rows
         full = np.flatnonzero(np.isin(items, self.full))
-        fields = self.mean[items], level, full, self.count_bits[items], levels, counts
+        counted = self.count_bits[items], self.counts[items]
+        fields = self.mean[items], level, full, *counted, levels, counts
         policies = self.private_sites, self.masking_sites
         return Columns([[np.array([*sizes, *policies, *self.site_rows]), spread, *fields]], layout)
 
@@ -132,6 +136,29 @@ class Columns:
         levels, counts = self._levels[counts > 0], counts[counts > 0]
         spread = _power_of_two(8 * (levels - levels[-1]))
         return float(np.square((counts * spread).sum()) / (counts * spread * spread).sum())
+
+    def implicit_mean(self) -> Array:
+        """Every strip's `centre`."""
+        return np.concatenate([self.centre(strip) for strip in range(self._layout.strips)])
+
+    def widest(self, count: int) -> Array:
+        """The columns with the largest spreads, from the largest down."""
+        return np.argsort(~self.level, kind="stable")[:count]
+
+    def spreads(self) -> tuple[Array, Array]:
+        """The scaled spreads that used columns have, or a little more, and how many have each."""
+        return np.square(self._by_level(self._lengths, self._levels)), self._counts
+
+    def kth_spread(self, k: int | None = None) -> float:
+        """The kth largest of those, or the least if there are fewer."""
+        spreads, counts = self.spreads()
+        place = int(np.searchsorted(np.cumsum(counts[::-1]), k or self._layout.k))
+        return float(spreads[::-1][min(place, len(counts) - 1)]) if len(counts) else 0.0
+
+    @property
+    def spread_noise(self) -> float:
+        """The deviation of the noise on a scaled spread."""
+        return float(2 * np.square(self.sum_noise * self.scale) / (self.count_noise or 1))
 
     def _top_levels(self) -> Array:
         k = self._layout.k

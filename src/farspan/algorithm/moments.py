@@ -137,36 +137,67 @@ def _shorten(x: Array) -> Array:
     return shortened
 
 
-def pack_tally(own: Tally, size: Array, counts_only: bool, value: float = 1) -> bytes:
+def squares_of(own: Tally) -> Array:
+    """Each column's sum of squares."""
+    squares: Array = own.spread + own.total * (own.total / np.maximum(own.entries, 1))
+    return squares
+
+
+def pack_tally(
+    own: Tally, size: Array, counts_only: bool, value: float = 1, noise: float = 0
+) -> bytes:
     """One site's moments of one band, with its (rows, entries, is private, wants masks).
 
-    Spreads take less room if they are multiples of the square of `value`.
+    A private site's have sums of squares for spreads, and any field may be negative. `noise` is
+    the counts' deviation, and `value` the unit of the others'.
     """
     zeros = np.zeros(len(own.entries))
     total, spread = (zeros, zeros) if counts_only else (own.total, own.spread)
     spreads = multiples.of_unit(spread, value * value) or multiples.of(_shorten(spread))
-    return pack(size, narrowest(own.entries), *multiples.of(total, own.entries), *spreads)
+    head = np.r_[size, noise, noise * value].astype(np.float64)
+    return pack(head, narrowest(own.entries), *multiples.of(total, own.entries), *spreads)
 
 
 def unpack_tally(message: Message, items: int) -> tuple[Array, Tally]:
-    """The inverse of `pack_tally`."""
-    forms = ("i8", 4), (INTEGERS, items), *2 * multiples.forms(items)
+    """The inverse of `pack_tally`. The size ends with the counts' and the sums' deviations."""
+    forms = ("f8", 6), (INTEGERS, items), *2 * multiples.forms(items)
     size, count, total_unit, total, *spread = message.arrays(*forms)
     total = multiples.value(total_unit, total, count)
     return size, Tally(count.astype(np.int64), total, multiples.value(*spread))
 
 
 def pool(messages: Sequence[Message], items: int) -> tuple[Array, Tally]:
-    """Every site's size, and their joint tally of one band."""
-    sizes, tallies = zip(*(unpack_tally(message, items) for message in messages), strict=True)
-    return np.array(sizes), _merge(tallies)
+    """Every site's size, and their joint tally of one band.
+
+    Under noise, every item seems to be in use, and has at least half the noise as its spread.
+    """
+    each, tallies = zip(*(unpack_tally(message, items) for message in messages), strict=True)
+    sizes = np.array(each)
+    rows, (in_count, in_total) = sizes[:, 0].sum(), _deviations(sizes)
+    if not sizes[:, 2].any():
+        return sizes, _merge(tallies)
+    fields = (
+        own if private else (*own[:2], squares_of(own))
+        for own, private in zip(tallies, sizes[:, 2], strict=True)
+    )
+    count, total, squares = (sum(field[1:], field[0]) for field in zip(*fields, strict=True))
+    if messages[0].address.kind == "fill":
+        count = count.clip(max(int(in_count), 1)).clip(None, int(rows))
+    least = total * (total / max(rows, 1)) + in_total * (in_total / (in_count or 1))
+    return sizes, Tally(count, total, np.maximum(squares, least) - total * (total / count.clip(1)))
+
+
+def _deviations(sizes: Array) -> Array:
+    deviations: Array = np.sqrt(np.square(sizes[:, 4:]).sum(axis=0))
+    return deviations
 
 
 def pack_mean(sizes: Array, joint: Tally, centre: bool) -> bytes:
     """What every site needs to know about one band. A spread is at most 2 ** (its level / 2)."""
+    deviations, sizes = _deviations(sizes), sizes[:, :4].astype(np.int64)
     (rows, entries, *policies), (count, total, spread) = sizes.sum(axis=0), joint
     square = total * (total / np.maximum(count, 1))
-    spread = spread + square * (1 - count / max(rows, 1) if centre else 1)
+    spread = spread + square * (1 - count.clip(1) / max(rows, 1) if centre else 1)
     if not centre:
         total = np.zeros_like(total)
     spread[spread <= 1e-26 * square] = 0  # a constant column, but for the rounding of its mean
@@ -176,7 +207,7 @@ def pack_mean(sizes: Array, joint: Tally, centre: bool) -> bytes:
     smallest = sizes[sizes[:, 1] > 0, 0].min(initial=rows)
     return pack(
         np.array([rows, entries, smallest, *policies, *sizes[:, 0]]),
-        np.array([spread.sum()]),
+        np.r_[spread.sum(), deviations],
         level,
         np.flatnonzero(full).astype(np.uint16),
         narrowest(count),
@@ -185,8 +216,8 @@ def pack_mean(sizes: Array, joint: Tally, centre: bool) -> bytes:
 
 
 def unpack_mean(message: Message, items: int) -> list[Array]:
-    """The sizes, the sum of spreads, the levels, the full columns, the counts and the totals."""
-    head = ("i8", range(6, 6 + MAX_SITES)), ("f8", 1)
+    """The sizes, the spreads' sum with the noise, levels, full columns, counts and totals."""
+    head = ("i8", range(6, 6 + MAX_SITES)), ("f8", 3)
     forms = *head, ("i2", items), ("u2", range(items + 1)), (INTEGERS, items)
     *fields, factors, total = message.arrays(*forms, *multiples.forms(items))
     return [*fields, multiples.value(factors, total, fields[-1])]

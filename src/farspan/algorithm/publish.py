@@ -28,9 +28,9 @@ class Components(NamedTuple):
     quality: Quality
     scores: Block | None = None  # this site's, if the method has them
     trace: float | None = None  # if the columns' is not to be trusted
-    given_up: bool = False  # for another loop, as the noise is dear
     spares: Block | None = None  # for the next job to start from
     reliability: Block | None = None  # of width 1
+    mean: Block | None = None  # of width 1, if the columns' is not the best
 
     @staticmethod
     def of(basis: Sequence[Directions], last: Decision, captured: list[float]) -> "Components":
@@ -45,7 +45,6 @@ class Components(NamedTuple):
             missed_estimate=last.missed,
             residuals=numbers.residuals.tolist(),
             history=captured,
-            privacy_cost=last.noise_cost,
         )
         mix, rest = np.hsplit(matrix(last.mix), [len(numbers.values)])
         strips, scores = (mixed(blocks, mix) for blocks in zip(*basis, strict=True))
@@ -56,7 +55,6 @@ class Components(NamedTuple):
             numbers.values,
             quality,
             scores,
-            given_up=last.remedy == "averaging",
             spares=spares,
         )
 
@@ -115,7 +113,8 @@ async def publish(
     async def stage(strip: int) -> Arrays:
         span, make = layout.span(strip), await w.part(strip)
         components = await site.compute(lambda: np.multiply(make(), signs, dtype=np.float32))
-        mean = columns.mean[span].astype(np.float32)
+        own_mean = await read(found.mean, strip, np.float32)
+        mean = columns.mean[span].astype(np.float32) if own_mean is None else own_mean[:, 0]
         reliability = await read(found.reliability, strip, np.float32)
         spares = await read(found.spares, strip, np.float16)
         fields = [None if idf is None else idf[span]]

@@ -9,14 +9,13 @@ from farspan.algorithm import moments
 from farspan.algorithm.columns import Columns, decode_band
 from farspan.algorithm.job import Job, Shard, Source
 from farspan.algorithm.layout import shard_count
-from farspan.algorithm.privacy import sizes
-from farspan.algorithm.privacy.guard import Guard
-from farspan.algorithm.privacy.noise import VERSIONS_PER_EPOCH, Noise
-from farspan.algorithm.privacy.sizes import RowSizes, Survey
+from farspan.algorithm.privacy import noise, sizes
+from farspan.algorithm.privacy.sizes import Guard, RowSizes, Survey
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array
 from farspan.codec.exact import pack
 from farspan.concurrency import both
+from farspan.dataflow.homes import at_home
 from farspan.dataflow.messages import Channel, Message, exchange, note
 from farspan.dataflow.parts import Parts, on_every_node
 from farspan.dataflow.site import Arrays, Site
@@ -72,6 +71,8 @@ class Snapshot:
             self._most_amplitude = survey.amplitude_bound
             tallies, tiles = self._read(count, weighted=True)
 
+        if survey:
+            await noise.pay_for_tally(self._job, self._source, survey, "moments")
         combine = partial(moments.pack_mean, centre=layout.settings.centre)
         own, means = self._pool(("moments", "mean"), tallies, size, combine, survey)
         bands = await self._all_bands(means, partial(decode_band, layout=layout))
@@ -106,12 +107,7 @@ class Snapshot:
             return await site.compute(lambda: RowSizes.of(*centred(entries, columns), own.factors))
 
         scaled = Parts(site, "scaled sizes", rows.shard_holders, make, 2 * self._task_bytes(count))
-        survey = await sizes.survey(site, 2, scaled)
-        return Guard(self._private, scaled, survey, self._noise(survey))
-
-    def _noise(self, survey: Survey) -> Noise:
-        epoch = self._job.parent_version // VERSIONS_PER_EPOCH if self._job.warm else 0
-        return Noise(self._job.secret, epoch, survey.digest)
+        return Guard(scaled, await sizes.survey(site, 2, scaled))
 
     async def weighted(self, shard: int, count: int) -> Shard:
         """A shard's matrix entries."""
@@ -172,7 +168,7 @@ class Snapshot:
         async def make_tiles(shard: int) -> Arrays:
             return await site.compute(self._lay_out, *(await read(shard))[0][1:])
 
-        holders = site.place(range(count))
+        holders = at_home(site.place(range(count)), site.members)
         self._sizes = own_sizes = Parts(
             site, f"sizes {name}", holders, make_sizes, self._task_bytes(count)
         )
@@ -217,10 +213,10 @@ class Snapshot:
         size = np.r_[size, self._private, self._job.policy == "masked"]
 
         def encode(band: int, parts: list[Arrays]) -> bytes:
-            own, value = moments.site_tally(parts), survey.usual_amplitude if survey else 1
+            own = moments.site_tally(parts)
             if survey:
-                own = self._noise(survey).on_tally(own, layout.band(band), size[0], value)
-            return moments.pack_tally(own, size, kinds[0] == "fill", value)
+                return noise.pack_tally(self._job, survey, kinds[0], own, layout.band(band), size)
+            return moments.pack_tally(own, size, kinds[0] == "fill")
 
         async def on_this_node(band: int) -> Arrays:
             parts = zip(tallies.units, await tallies.local(), strict=True)
@@ -249,6 +245,8 @@ class Snapshot:
             return message.arrays(("f4", self._band_items(message.address.part)))
 
         survey = await sizes.survey(self._site, 0, self._sizes) if self._private else None
+        if survey:
+            await noise.pay_for_tally(self._job, self._source, survey, "fill")
         _, answers = self._pool(("fill", "idf"), tallies, size, combine, survey)
         self.idf = np.concatenate([idf for (idf,) in await self._all_bands(answers, decode)])
 

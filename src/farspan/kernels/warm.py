@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from farspan.kernels import dense, hadamard, lengths, matmul, products, rows, short_matmul, tally
+from farspan.kernels import dense, gaussian, lengths, matmul, products, rows, short_matmul, tally
 
 _SIDE = 64
 _WIDTHS = (16, 32, 64, 96, 128, 256)
@@ -40,11 +40,8 @@ def compile_passes() -> None:
     rows.rewrite((np.arange(2), row, ones), row[:0], row[:0], ones[:0], 1.0, np.float32)
     matmul.add_product(np.zeros((_SIDE, 1), np.float32), ones[:, None], ones[:1, None])
     for values in ones, ones.astype(np.float64):
-        lengths.measure(np.arange(2), row, values)
-    table = hadamard.fold(ones[:, None], row, hadamard.RUN)
-    hadamard.hadamard(table)
-    draws = np.zeros((hadamard.RUN, 1), np.int8)
-    hadamard.add_mixed(table.copy(), draws, table, row[None], ones[:2], ones, ones[:1])
+        lengths.squared_lengths(np.arange(2), values)
+    gaussian.add_gaussian(np.zeros((1, 1), np.float32), np.zeros((1, 1), np.uint16), ones[:1])
     dense.add_digits(np.zeros((1, _SIDE), np.int64), ones, 1.0, 1.0)
     short_matmul.add_short_product(np.zeros((_SIDE, 1), np.float32), ones[:, None], ones[:1, None])
     dense.column_squares(ones[:, None], ones)

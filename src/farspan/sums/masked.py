@@ -6,22 +6,19 @@ cancel exactly. Every site takes part in every job, so none can drop out.
 """
 
 from collections.abc import Awaitable, Callable, Sequence
-from functools import partial
-from typing import NamedTuple
 
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 from farspan.arrays import Array
 from farspan.codec.exact import pack
-from farspan.dataflow.blocks import Block, Deferred, mixed
+from farspan.dataflow.blocks import Block, Deferred
 from farspan.dataflow.messages import Channel, Message, Split, exchange
 from farspan.dataflow.site import Site
 from farspan.errors import Refused
 from farspan.keystream import Key
-from farspan.sums.api import Finish, Forecast, Request
 
-MOST_STEPS = 2**15 - 2**7  # in a total, less room for the sites' rounding
+MOST_BITS = 16
 
 
 def public_key(private: Key) -> bytes:
@@ -33,15 +30,14 @@ class Masks:
     """A site's masks for one sum, given all sites' public keys in their order.
 
     A mask must never cover two different values. So each site must have another private key for
-    each other value of its part, and every mask depends on all of the keys. `context` has whatever
-    else the values depend on, and is the same at all sites.
+    each other value of its part, and every mask depends on all of the keys.
     """
 
-    def __init__(self, private: Key, public: Sequence[bytes], place: int, context: bytes) -> None:
-        own, labels = X25519PrivateKey.from_private_bytes(private.secret), [*public, context]
+    def __init__(self, private: Key, public: Sequence[bytes], place: int) -> None:
+        own = X25519PrivateKey.from_private_bytes(private.secret)
         try:
             self._pairs = [
-                (Key(own.exchange(X25519PublicKey.from_public_bytes(key))).derive(*labels), other)
+                (Key(own.exchange(X25519PublicKey.from_public_bytes(key))).derive(*public), other)
                 for other, key in enumerate(public)
                 if other != place
             ]
@@ -50,22 +46,41 @@ class Masks:
         self._place = place
 
     def cover(self, strip: int, integers: Array) -> Array:
-        """Add the masks to int16 values, in place."""
+        """Add the masks to uint16 values, in place."""
         for key, other in self._pairs:
-            mask = key.derive(strip).integers(integers.shape, np.int16)
+            mask = key.derive(strip).integers(integers.shape, np.uint16)
             (np.add if self._place < other else np.subtract)(integers, mask, out=integers)
         return integers
 
 
-class Terms(NamedTuple):
-    """Of one sum. Entry (i, j) of a strip is rounded to steps(strip)[i] * units[j].
+def _planes(bits: Array) -> tuple[Array, list[int]]:
+    """The lines from the widest down, and how many of them have each bit."""
+    return np.argsort(-bits, kind="stable"), [int((bits > bit).sum()) for bit in range(bits.max())]
 
-    No value of the total may pass `MOST_STEPS` of its steps.
-    """
 
-    masks: Masks
-    steps: Callable[[int], Array]
-    units: Array
+def packed(integers: Array, bits: Array) -> Array:
+    """The low `bits[i]` bits of each uint16 in line i, one plane after another."""
+    order, counts = _planes(bits)
+    lines = integers[order]
+    halves = lines.astype(np.uint8), (lines[: sum(counts[8:9])] >> 8).astype(np.uint8)
+    planes = (halves[bit // 8][:count] & 1 << bit % 8 for bit, count in enumerate(counts))
+    return np.concatenate([np.packbits(plane) for plane in planes])
+
+
+def unpacked(message: Message, bits: Array, width: int) -> Array:
+    """The inverse of `packed`."""
+    order, counts = _planes(bits)
+    ends = np.cumsum([-(-count * width // 8) for count in counts])
+    planes = np.split(message.arrays(("u1", int(ends[-1])))[0], ends[:-1])
+    halves, integers = (
+        np.zeros((2, len(bits) * width), np.uint8),
+        np.empty((len(bits), width), "u2"),
+    )
+    for bit, (count, plane) in enumerate(zip(counts, planes, strict=True)):
+        own = np.unpackbits(plane, count=count * width)
+        halves[bit // 8, : len(own)] |= own * np.uint8(1 << bit % 8)
+    integers[order] = (halves[0] + halves[1] * np.uint16(256)).reshape(-1, width)
+    return integers
 
 
 def masked_exchange(
@@ -74,97 +89,33 @@ def masked_exchange(
     round: int,
     split: Split,
     own: Block,
-    terms: Callable[[], Awaitable[Terms]],
+    masks: Masks,
+    grid: Callable[[int], tuple[Array, Array]],
     answer: Callable[[int, Array], Awaitable[bytes]],
 ) -> tuple[Channel, Channel]:
-    """Like `exchange`, where each strip's owner answers to the total, as int16 steps."""
+    """Like `exchange`, where each strip's owner answers to the float32 total.
 
-    def encode(strip: int, make: Deferred, agreed: Terms) -> bytes:
-        steps = make() / agreed.units.astype(np.float32) / agreed.steps(strip)[:, None]
-        integers = np.rint(steps).astype(np.int64).astype(np.int16)
-        return pack(agreed.masks.cover(strip, integers), compress=False)
-
-    def add_up(items: int, messages: list[Message]) -> Array:
-        total = np.zeros((items, own.width), np.int16)
-        for message in messages:
-            total += message.arrays(("i2", items, own.width))[0]
-        return total
-
-    async def send(strip: int) -> bytes:
-        return await site.compute(encode, strip, await own.part(strip), await terms())
-
-    async def combine(strip: int, messages: list[Message]) -> bytes:
-        items = len((await terms()).steps(strip))
-        return await answer(strip, await site.compute(add_up, items, messages))
-
-    return exchange(site, kinds, round, split, send, combine)
-
-
-def masked_total(site: Site, split: Split, round: int, own: Block, terms: Terms) -> Block:
-    """The float32 sum of the sites' blocks over the units, at every site."""
-
-    async def agreed() -> Terms:
-        return terms
-
-    def encode(total: Array) -> bytes:
-        return pack(total << 1 ^ total >> 15)  # the sign goes last, which compresses better
-
-    def decode(message: Message) -> Array:
-        steps = terms.steps(message.address.part).astype(np.float32)
-        (folded,) = message.arrays(("i2", len(steps), own.width))
-        total: Array = (folded.view(np.uint16) >> 1).view(np.int16) ^ -(folded & 1)
-        return np.asarray(total * steps[:, None])
-
-    async def part(strip: int) -> Deferred:
-        return partial(decode, await totals.read(strip))
-
-    def drop() -> None:
-        parts.drop()
-        totals.drop()
-
-    parts, totals = masked_exchange(
-        site, ("masked", "total"), round, split, own, agreed, lambda _, t: site.compute(encode, t)
-    )
-    return Block(own.width, part, drop)
-
-
-class MaskedSum:
-    """The form of `Sum` that needs no forecast.
-
-    `terms()` are those of the latest product. `refine` may improve a total, given in units.
+    `grid(strip)` is each line's step and bits. A total that needs more bits wraps around.
     """
 
-    def __init__(
-        self,
-        site: Site,
-        split: Split,
-        terms: Callable[[], Callable[[], Awaitable[Terms]]],
-        refine: Callable[[Array], Array],
-    ) -> None:
-        self._site = site
-        self._split = split
-        self._terms = terms
-        self._refine = refine
-        self._last: Channel | None = None
+    def encode(strip: int, make: Deferred) -> bytes:
+        steps, bits = grid(strip)
+        integers = np.rint(make() / steps.astype(np.float32)[:, None]).astype(np.int64)
+        return pack(packed(masks.cover(strip, integers.astype(np.uint16)), bits), compress=False)
 
-    def residual(self, request: Request, finish: Finish) -> Channel:
-        terms, expected = self._terms(), mixed(request.basis, request.expected)
+    def add_up(strip: int, messages: list[Message]) -> Array:
+        steps, bits = grid(strip)
+        total = np.zeros((len(bits), own.width), np.uint16)
+        for message in messages:
+            total += unpacked(message, bits, own.width)
+        spare = (MOST_BITS - bits).astype(np.int16)[:, None]
+        signed = total.view(np.int16) << spare >> spare
+        return np.asarray(signed * steps.astype(np.float32)[:, None])
 
-        def work(strip: int, total: Array, agreed: Terms, take_off: Deferred) -> bytes:
-            lines = self._refine(total * agreed.steps(strip).astype(np.float32)[:, None])
-            lines *= agreed.units
-            lines -= take_off()
-            return finish(strip, lines)
+    async def send(strip: int) -> bytes:
+        return await site.compute(encode, strip, await own.part(strip))
 
-        async def answer(strip: int, total: Array) -> bytes:
-            parts = await terms(), await expected.part(strip)
-            return await self._site.compute(work, strip, total, *parts)
+    async def combine(strip: int, messages: list[Message]) -> bytes:
+        return await answer(strip, await site.compute(add_up, strip, messages))
 
-        if self._last:
-            self._last.drop()
-        where = self._site, ("masked", "step"), request.round, self._split
-        self._last, answers = masked_exchange(*where, request.products, terms, answer)
-        return answers
-
-    def restart(self, round: int, basis: Sequence[Block], forecast: Forecast) -> list[Block]:
-        return []
+    return exchange(site, kinds, round, split, send, combine)

@@ -1,114 +1,102 @@
-"""The noise on what a site sends.
+"""A site's noise, and its payments for what that covers.
 
-Each draw is keyed by the site's secret and by the values that it covers. So a repeated job has the
-same bits and tells nothing new, and two different values never share their fresh noise.
-
-Fresh noise averages away over many jobs. So there are three more layers, each a secret linear map
-of the directions that a product is for. One is fixed for good. One is renewed every few versions,
-against the difference of two runs of nights. One is renewed whenever the site's rows change.
+Noise is keyed by the site's secret and by a digest of all that decides the values under it. So a
+repeat has the same bits and tells nothing new, and two different values never share a draw.
 """
 
-from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass
+import math
+from dataclasses import dataclass, replace
 
 import numpy as np
+from msgspec import msgpack, structs
 
-from farspan.algorithm.layout import Layout
-from farspan.arrays import Array, reciprocal
-from farspan.dataflow.blocks import Block, Deferred
-from farspan.dataflow.parts import total
-from farspan.dataflow.site import Site
-from farspan.kernels.hadamard import RUN, add_mixed, fold, hadamard
+from farspan.algorithm import moments
+from farspan.algorithm.job import Job, Source
+from farspan.algorithm.privacy.sizes import Survey
+from farspan.arrays import Array
+from farspan.kernels.gaussian import add_gaussian
 from farspan.kernels.tally import Tally
 from farspan.keystream import Key, Label
 
-# Each layer's deviation on one value of a product, over the longest line that one row may add.
-# From one job, the leak search rebuilds rows at a fifth of this: see journal/privacy-noise.md.
-FRESH, LAYERS = 0.75, (0.5, 0.3, 0.25)
-LASTING = float(np.sqrt(np.square(LAYERS).sum()))
-LEVEL = float(np.sqrt(FRESH * FRESH + LASTING * LASTING))
-VERSIONS_PER_EPOCH = 8
+LEAST_SIGMA = 1.5  # the deviation on each value of a product, over the most that one row may add
+_MOMENTS_SHARE = 1 / 12  # of a job's usual exposure, and as much again for IDF
+_TALLY_WEIGHT = 2.25  # an entry shows in a count, a sum and, under twice the noise, a square
 
-COUNT_NOISE = 3.0  # in rows; sums and squares get as much, times a usual value or its square
-BUCKETS = 4096  # the rank of the maps
-_BYTE_RMS = float(np.sqrt((256**2 - 1) / 12))
-_FOLD_UNIT = 2.0**-24
+
+def _normal(key: Key, shape: tuple[int, ...], first: int = 0) -> Array:
+    """The key's standard normal values, from the `first` on, which is a multiple of 8."""
+    values = np.zeros((math.prod(shape), 1), np.float32)
+    add_gaussian(values, key.integers(values.shape, np.uint16, first // 8), np.ones(1))
+    return values.reshape(shape).astype(np.float64)
+
+
+def count_noise(job: Job) -> float:
+    """In rows. Sums get as much times a usual value, and squares twice that times its square."""
+    variance = _TALLY_WEIGHT / (job.allowance.usual * _MOMENTS_SHARE)
+    return max(math.sqrt(variance), 2 * LEAST_SIGMA)
+
+
+def tally_exposure(job: Job, kind: str) -> float:
+    """Of the "moments", or of the counts for IDF, which are of the kind "fill"."""
+    return (1 if kind == "fill" else _TALLY_WEIGHT) / count_noise(job) ** 2
+
+
+def _tally_key(job: Job, survey: Survey, kind: str) -> Key:
+    return job.secret.derive(kind, survey.digest, count_noise(job))
+
+
+async def pay_for_tally(job: Job, source: Source, survey: Survey, kind: str) -> None:
+    """Before `pack_tally`."""
+    await source.pay(_tally_key(job, survey, kind).derive("paid").secret, tally_exposure(job, kind))
+
+
+def pack_tally(job: Job, survey: Survey, kind: str, own: Tally, span: slice, size: Array) -> bytes:
+    """A private site's moments of one band."""
+    key, value = _tally_key(job, survey, kind), survey.usual_amplitude or 1.0
+    deviation = count_noise(job) * bool(size[0])
+
+    def noised(field: str, values: Array, times: int = 1) -> Array:
+        """Rounding hides the last bits, in which the noise's own grid would show."""
+        draws = _normal(key.derive(field), values.shape, span.start)
+        return np.rint(values + times * deviation * draws)
+
+    unit = float(np.ldexp(1.0, np.frexp(value)[1]))
+    unit /= 1 + (unit == 2 * value)
+    count = noised("count", own.entries).astype(np.int64)
+    total = noised("sum", own.total / unit) * unit
+    squares = noised("squares", moments.squares_of(own) / unit**2, 2) * unit**2
+    return moments.pack_tally(Tally(count, total, squares), size, kind == "fill", unit, deviation)
 
 
 @dataclass(frozen=True)
-class Noise:
-    """One site's, for one snapshot."""
+class Trail:
+    """All that has decided a site's values so far, as a key, and what the job has spent."""
 
-    secret: Key
-    epoch: int
-    digest: Array  # of the rows
+    key: Key
+    private: bool
+    spent: float
 
-    @property
-    def _layers(self) -> list[Key]:
-        labels = ("fixed", 0), ("slow", self.epoch), ("snapshot", self.digest)
-        return [self.secret.derive(*label) for label in labels]
+    @staticmethod
+    def of(job: Job, survey: Survey, *public: Label) -> "Trail":
+        """At the start of the passes. They ignore the seed, so another seed shows nothing new."""
+        settings = msgpack.encode(structs.replace(job.settings, seed=0, max_privacy_cost=None))
+        key = job.secret.derive("passes", survey.digest, settings, job.model.k, *public)
+        spent = tally_exposure(job, "moments")
+        spent += tally_exposure(job, "fill") * job.model.weighting.idf
+        return Trail(key, job.policy != "open", spent)
 
-    def fresh(self, *covered: Label) -> Key:
-        """The key for a value that the site's rows and `covered` determine."""
-        return self.secret.derive("fresh", self.digest, *covered)
+    def after(self, *labels: Label) -> "Trail":
+        """With more that the values depend on."""
+        return replace(self, key=self.key.derive(*labels))
 
-    def on_tally(self, tally: Tally, span: slice, rows: int, value: float) -> Tally:
-        """Every item then seems to be in use. `value` is the size of the rows' entries."""
-        if not rows:
-            return tally
-        items, value = len(tally.entries), value or 1.0
+    async def paid(self, source: Source, sigma: float) -> "Trail":
+        """With a pass at that noise. Open sites book it too, as witnesses."""
+        key, exposure = self.key.derive("sigma", sigma), 1 / (sigma * sigma)
+        await source.pay(key.derive("paid").secret, exposure)
+        return Trail(key, self.private, self.spent + exposure)
 
-        def draw(field: str) -> Array:
-            keys = (layer.derive(field) for layer in self._layers)
-            layers = sum(key.normal(items, first=span.start) for key in keys)
-            return np.asarray(layers * (COUNT_NOISE / np.sqrt(len(LAYERS))))
-
-        count = np.rint(tally.entries + draw("count")).clip(1, rows)
-        # Rounding hides the last bits, in which the noise's own grid would show.
-        step = float(np.ldexp(1.0, np.frexp(value)[1] - 2))
-        total = np.rint((tally.total + value * draw("sum")) / step) * step
-        squares = tally.spread + tally.total * (tally.total / np.maximum(tally.entries, 1))
-        spread = (squares - total * (total / count)) / (value * value) + 2 * draw("squares")
-        spread = np.rint(spread).clip(COUNT_NOISE) * (value * value)
-        return Tally(count.astype(np.int64), total, spread)
-
-    def folded(
-        self, site: Site, name: str, layout: Layout, strips: list[int], w: Block
-    ) -> Callable[[], Awaitable[Array]]:
-        """The first half of the maps, which mixes all of W's items. `strips` are this node's."""
-
-        def work(strip: int, make: Deferred) -> Array:
-            span, picks = layout.span(strip), []
-            for run in range(span.start // BUCKETS, -(-span.stop // BUCKETS)):
-                draws = self.secret.derive("fold", run).integers((BUCKETS,), np.uint64)
-                picks.append(2 * np.argsort(draws) + (draws & np.uint64(1)).astype(np.int64))
-            own = np.concatenate(picks)[span.start % BUCKETS :]
-            return fold(make(), own, BUCKETS) / np.float32(_FOLD_UNIT)
-
-        async def term(strip: int) -> Deferred:
-            make = await w.part(strip)
-            return lambda: work(strip, make)
-
-        return total(site, f"fold of {name}", strips, term, limbs=1)
-
-    def on_lines(self, lines: Array, span: slice, fresh: Key, table: Array, caps: Array) -> None:
-        """Add noise to a strip of a float32 product. `caps` has each column's unit."""
-        rows, first = len(lines) + -len(lines) % RUN, span.start // 8
-
-        def by_item(key: Key) -> Array:
-            return key.integers((rows,), np.int16, first)
-
-        draws = fresh.derive(span.start).integers((rows, len(caps)), np.int8)
-        picks = np.array([by_item(layer.derive("picks")) for layer in self._layers])
-        signs = np.where(by_item(self.secret.derive("signs"))[: len(lines)] < 0, -1, 1)
-        levels = np.array([FRESH / _BYTE_RMS, *LAYERS]) / np.sqrt(RUN)
-        add_mixed(lines, draws, table, picks, levels, signs, caps)
-
-
-def table_of(folds: Sequence[Array], mix: Array | None = None) -> Array:
-    """What `on_lines` draws from, for the directions [folded ones] @ mix: unit noise in each."""
-    table = np.hstack(folds).astype(np.float32)
-    table = table if mix is None else table @ mix.astype(np.float32)
-    hadamard(table)
-    table *= reciprocal(np.sqrt(np.square(table, dtype=np.float64).mean(axis=0))).astype(np.float32)
-    return table
+    def noised(self, name: str, values: Array, deviations: Array | float) -> Array:
+        """A small array with noise, if the site is private."""
+        draws = _normal(self.key.derive(name, values, np.asarray(deviations)), values.shape)
+        noised: Array = values + draws * deviations * self.private
+        return noised

@@ -1,282 +1,248 @@
-"""What bounding and noise have cost, measured on the rows as they really are.
+"""The check of a result: what exact PCA would gain over it, measured on the rows as they are.
 
-The sites sum the components' true variances, and then two things that exact PCA would gain:
+The sites sum the components' true variances, and two things that exact PCA would add:
 - the residuals, of which random probes show the length without a pass;
-- heavy rows, groups of near-copies and crowds of heavy rows that the components do not touch, so
-  that no residual shows them.
+- long rows, and crowds of them, that the components do not touch, so that no residual shows them.
 
 A row with large values would make up nearly all of such a sum, and k numbers can name its items.
 So what one row adds beyond the others leaves only as a length, or under noise of its own size.
 """
 
+import math
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
+from farspan.algorithm.columns import Columns
 from farspan.algorithm.privacy import sizes
-from farspan.algorithm.privacy.floor import headroom
-from farspan.algorithm.privacy.guard import Guard
-from farspan.algorithm.privacy.noise import COUNT_NOISE
-from farspan.algorithm.privacy.sizes import RowSizes, over_shards
-from farspan.algorithm.probes import plain_probes, random_bytes, random_directions
-from farspan.algorithm.ritz import PLAIN_PROBES
+from farspan.algorithm.privacy.noise import Trail
+from farspan.algorithm.privacy.sizes import Guard, RowSizes, over_shards
+from farspan.algorithm.probes import random_bytes
 from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array, reciprocal
+from farspan.codec import matrices
 from farspan.codec.exact import pack
-from farspan.dataflow.blocks import Deferred, cached, inner
+from farspan.dataflow.blocks import Block, Deferred, combine, inner, parts_of
 from farspan.dataflow.messages import Message, exchange, whole
-from farspan.dataflow.parts import Parts, total
-from farspan.dataflow.site import Arrays
+from farspan.dataflow.parts import total
+from farspan.kernels.dense import column_squares, weighted_sum
+from farspan.kernels.products import Narrow
 
+_PROBES = 124, 252  # in a large job and a small one; a length comes out within 6% and 4%
+_FEW_PROBES, _ROWS_PER_PROBE = 12, 8  # that may leave a site of few rows, where they could name one
 _USUAL = 0.9  # the quantile of the rows whose parts these sums' noise covers
-_DOUBT = 6  # usual squared scores, for each site: three deviations of its noise on the values' sum
 _LOUD = 2  # times the usual amplitude
 _COMPANY = 8  # a loud row's scores count in full only if that many rows' are as long
-_FOLDS = 128  # numbers that the probed residuals are folded into; their length is good to 6%
-# A residual is taken to lie this share of the way from eigenvalue k down to chance: after the main
-# loop, and after subspace iteration, which leaves more of the nearest directions.
-_GAPS = 0.35, 0.2
-_HEAVIEST = 128  # rows that a site looks at
-_CROWDS = 1.5 * 2.0 ** np.arange(5)  # each is the rows over that many usual lengths
-_PROBED_LOW = 1.25  # the probes show a single eigenvalue to within a quarter
-_SAME_ROW = 0.75  # a cosine of two rows' probes that chance gives once in a million
-
-Weights = Callable[[RowSizes], Array]
+_TIERS = 0.9, 0.99, 0.999  # quantiles of length, above which the rows are searched
+_SPIKES, _MARK_BITS, _ALIKE = 32, 32, 0.6  # for each tier; signs in a mark; the share that agree
+_GROUP = 1.5  # times the longest row's square
+_GAP, _LEAST_HEADROOM = 0.5, 0.15
 
 
 class Price(NamedTuple):
     """In the scaled matrix's units."""
 
     values: Array  # each component's sum of squares
+    residuals: Array  # relative to those; none if a site has too few rows to show them
     trace: float
-    gain: float  # what exact PCA would add to the values
-    doubt: float  # by how much noise may have raised their sum
-
-    @property
-    def cost(self) -> float:
-        """The share of exact PCA's variance that is missed. With a few rows, that may be all."""
-        captured = float(self.values.sum()) - self.doubt
-        return self.gain / (captured + self.gain) if captured > 0 else float(self.doubt > 0)
+    cost: float  # the share of exact PCA's variance that is missed
 
 
-class Appraisal:
-    """`weights` are the factors on the rows in `found`'s scores, or None if those are plain.
+class _Report(NamedTuple):
+    """What one site tells."""
 
-    With weights, the residuals are only those of what the weights took away.
-    """
+    squares: Array
+    sums: Array
+    probed: Array  # (probes, k)
+    variances: Array  # of the noise on each column of that
+    loud: Array  # the squared residuals of the loud rows' own parts
+    scalars: Array  # the rows' squares, and the variance of the noise on the sum of `squares`
+    spikes: Array  # (tiers, _SPIKES): the long rows' eigenvalues outside the components
+    grouped: Array  # whether each is more than any one row could make
+    marks: Array  # a few signs of each one's vector, by which like ones of other sites are known
 
-    def __init__(
-        self, rows: Rows, guard: Guard, found: Directions, weights: Weights | None
-    ) -> None:
-        self._rows = rows
-        self._guard = guard
-        self._w = found.strips
-        self._z = cached(rows.site, "final scores", rows.shard_holders, found.scores)
-        self._probes = (
-            plain_probes(rows)
-            if weights
-            else random_directions(rows, "probes", PLAIN_PROBES, key=2)
+
+def probes_for(rows: Rows) -> Directions:
+    """Random signs. They are the same in every job, so that jobs cannot add up to more of them."""
+    width = _PROBES[rows.layout.small]
+    dtype = np.dtype(np.float64 if rows.layout.textbook else np.int8)
+
+    def make(strip: int) -> Narrow:
+        used = rows.columns.used[rows.layout.span(strip)]
+        signs = random_bytes((len(used), width), 2, strip) >> 7 | 1
+        return Narrow(signs.astype(dtype, copy=False), used.astype(np.float32))
+
+    async def part(strip: int) -> partial[Narrow]:
+        return partial(make, strip)
+
+    return rows.rounded_directions("probes", width, dtype, part)
+
+
+async def price(
+    rows: Rows, guard: Guard, trail: Trail, found: Directions, centre: Array, probes: Directions
+) -> Price:
+    """The same at every site. `centre` is about the mean score."""
+    site, columns, k, p = rows.site, rows.columns, found.strips.width, probes.strips.width
+    shown = p if columns.smallest_site_rows >= _ROWS_PER_PROBE * p else _FEW_PROBES
+
+    async def along_term(strip: int) -> Deferred:
+        w, signs = await found.strips.part(strip), await probes.strips.part(strip)
+        return lambda: inner(signs(), w())
+
+    async def send(_: int) -> bytes:
+        return pack(*await report())
+
+    def appraise(messages: list[Message], along: Array) -> bytes:
+        each, tiers = ("f8", k), (len(_TIERS), _SPIKES)
+        forms = each, each, ("f4", shown, k), each, each, ("f8", 2), ("f8", *tiers), ("b1", *tiers)
+        reports = [_Report(*m.arrays(*forms, ("b1", *tiers, _MARK_BITS))) for m in messages]
+        values, residuals, *scalars = _appraised(
+            reports, columns, rows.layout.settings.centre, along
         )
-        self._weights = weights
+        return pack(values, residuals, np.array(scalars))
 
-    async def price(self) -> Price:
-        """The same at every site."""
-        k = self._w.width
-        values, (trace, doubt) = np.split(await self._sum(0, k + 2, *self._variances()), [k])
-        (gain,) = await self._sum(1, 1, *self._gains(values, float(trace)))
-        self._z.drop()
-        return Price(values, float(trace), float(gain), float(doubt))
+    async def answer(_: int, messages: list[Message]) -> bytes:
+        return await site.compute(appraise, messages, (await along())[:shown])
 
-    def _factors(self, own: RowSizes) -> Array:
-        factors: Array = own.factors * (self._weights(own) if self._weights else 1)
-        return factors
+    along = total(site, "probes along", rows.own_strips, along_term)
+    report = _reporter(rows, guard, trail, (found.scores, probes.scores), centre, along, shown)
+    _, answers = exchange(
+        site, ("variance", "price"), 0, whole(site, rows.coordinator), send, answer
+    )
+    values, residuals, scalars = (await answers.read(0)).arrays(("f8", k), ("f8", k), ("f8", 2))
+    return Price(values, residuals[: k * (shown == p)], *scalars.tolist())
 
-    def _noised(self, name: str, values: Array, units: Array | float) -> Array:
-        draws = self._guard.noise.fresh(name, values).normal(len(values))
-        noised: Array = values + draws * units * self._guard.private
-        return noised
 
-    async def _sum(
-        self,
-        round: int,
-        size: int,
-        own: Callable[[], Awaitable[Array]],
-        combine: Callable[[Array], Array],
-    ) -> Array:
-        """Have the coordinator combine the sites' vectors."""
-        site = self._rows.site
+def _reporter(
+    rows: Rows,
+    guard: Guard,
+    trail: Trail,
+    blocks: tuple[Block, Block],
+    centre: Array,
+    along: Callable[[], Awaitable[Array]],
+    shown: int,
+) -> Callable[[], Awaitable[_Report]]:
+    """`blocks` are the scores of the components and of the probes."""
+    site, survey, (k, p) = rows.site, guard.survey, (block.width for block in blocks)
+    loud = _LOUD * sizes.quantile(survey.amplitudes, _USUAL) if trail.private else np.inf
+    bounds = [sizes.quantile(survey.lengths, share) / 1.05 for share in _TIERS]
+    shapes = (k,), (k,), (p, k), (k,), (2,), (p + 1,), (len(_TIERS), p + 1, p + 1), (2, sizes.RUNGS)
 
-        async def send(_: int) -> bytes:
-            return pack(await own())
+    def lengths(own: RowSizes, z: Array) -> Array:
+        return sizes.histogram(sizes.row_lengths(z - centre.astype(z.dtype)) / own.factors)
 
-        async def answer(_: int, messages: list[Message]) -> bytes:
-            length = 2 * self._w.width + 3 if round == 0 else _FOLDS + 2 + 3 * len(_CROWDS)
-            return pack(combine(np.array([m.arrays(("f8", length))[0] for m in messages])))
+    def term(most: float, along: Array, own: RowSizes, make: Deferred, probe: Deferred) -> Array:
+        z, probed, factors = make(), probe(), own.factors
+        outside = probed - combine([lambda: z], along.T)
+        z = z - centre.astype(z.dtype)
+        length, out = sizes.row_lengths(z) / factors, sizes.row_lengths(outside) / np.sqrt(p)
+        kept = np.where(own.amplitudes / factors <= loud, 1, sizes.weights(length, most))
+        squares = column_squares(z, (kept / factors).astype(z.dtype))
+        sums = weighted_sum(z, np.minimum(kept / factors, 1).astype(z.dtype))
+        lost = column_squares(z, (out * (1 / np.square(factors) - 1)).astype(z.dtype))
+        excess = (np.square(length) * (1 - np.square(kept))).sum()
+        scalars = np.square(own.lengths / factors).sum(), excess
+        tiers = (own.lengths / factors > bound for bound in bounds)
+        long = (np.c_[outside[each] / factors[each, None], np.ones(each.sum())] for each in tiers)
+        grams = [inner(a, a, precise=True) for a in long]
+        means = np.r_[outside.sum(axis=0, dtype=np.float64), len(z)]
+        parts = sizes.histogram(out * length * factors), sizes.histogram(out / factors)
+        fields = squares, sums, inner(probed, z), lost, scalars, means, grams, parts
+        return np.concatenate([np.ravel(field) for field in fields])
 
-        split = whole(site, self._rows.coordinator)
-        _, answers = exchange(site, ("variance", "price"), round, split, send, answer)
-        return (await answers.read(0)).arrays(("f8", size))[0]
+    async def of_shard(shard: int) -> Deferred:
+        counts, own = await counted(), RowSizes(*await guard.sizes(shard))
+        most = sizes.quantile(counts, max(_USUAL, 1 - (_COMPANY - 0.5) / max(counts.sum(), 1)))
+        return partial(term, most, await along(), own, *await parts_of(blocks, shard))
 
-    def _variances(self) -> tuple[Callable[[], Awaitable[Array]], Callable[[Array], Array]]:
-        """The scores' sums and squares, the rows' squares, and the noise's levels."""
-        rows, guard, k = self._rows, self._guard, self._w.width
-
-        loud = _LOUD * sizes.quantile(guard.survey.amplitudes, _USUAL) if guard.private else np.inf
-
-        def lengths(own: RowSizes, z: Array) -> Array:
-            return sizes.histogram(sizes.row_lengths(z) / self._factors(own))
-
-        def term(most: float, own: RowSizes, z: Array) -> Array:
-            z = z / self._factors(own)[:, None]
-            whole = sizes.row_lengths(z)
-            quiet = own.amplitudes / own.factors <= loud
-            kept = np.where(quiet, 1, sizes.weights(whole, most))
-            signed = (z * np.minimum(kept, own.factors)[:, None]).sum(axis=0)
-            squares = np.square(own.lengths / own.factors).sum()
-            excess = (np.square(whole) - np.square(whole * kept)).sum()
-            return np.hstack([signed, np.square(z * kept[:, None]).sum(axis=0), squares, excess])
-
-        async def of_shard(shard: int) -> Deferred:
-            counts, own = await counted(), RowSizes(*await guard.sizes(shard))
-            most = sizes.quantile(counts, max(_USUAL, 1 - (_COMPANY - 0.5) / max(counts.sum(), 1)))
-            make = await self._z.part(shard)
-            return lambda: term(most, own, make())
-
-        async def own() -> Array:
-            sums, (excess,) = np.split(await summed(), [2 * k + 1])
-            score = sizes.quantile(await counted(), _USUAL)
-            length = sizes.quantile(guard.survey.lengths, _USUAL)
-            # A weak component's noise is only its share of a row's scores, lest it drown.
-            shares = np.sqrt(sums[k:-1] * reciprocal(np.array(sums[k:-1].sum())))
-            usual = score * sizes.height(sizes.rung(shares.clip(1 / max(rows.count, 1))))
-            units = np.r_[usual * np.sqrt(k), 2 * np.square(usual), length * length]
-            in_mean = COUNT_NOISE * guard.survey.usual_amplitude * guard.private
-            sums = self._noised("variances", sums, units)
-            shares = abs(sums[k:-1]) * reciprocal(np.array(abs(sums[k:-1]).sum()))
-            sums[k:-1] += excess * shares
-            levels = [in_mean * in_mean, _DOUBT * score * score * guard.private]
-            return np.append(sums, levels)
-
-        def combine(parts: Array) -> Array:
-            sums, columns = parts[:, :-1].sum(axis=0), rows.columns
-            shift = sums[:k] ** 2 / columns.rows * rows.layout.settings.centre
-            values = (sums[k : 2 * k] - shift).clip(0)
-            strips = range(rows.layout.strips)
-            mean = sum(np.square(columns.centre(strip)).sum() for strip in strips) * columns.rows
-            mean -= sums[-1] * rows.layout.columns / columns.rows * rows.layout.settings.centre
-            return np.append(
-                values, [max(sums[-2] - max(mean, 0), values.sum()), parts[:, -1].sum()]
-            )
-
-        counted = over_shards(rows.site, "final lengths", guard.sizes, self._z.part)(lengths)
-        summed = total(rows.site, "variances", guard.sizes.units, of_shard)
-        return own, combine
-
-    def _gains(
-        self, values: Array, trace: float
-    ) -> tuple[Callable[[], Awaitable[Array]], Callable[..., Array]]:
-        """The folded residuals, what heavy rows would gain, the heaviest group, and the crowds."""
-        rows, guard, site, k = self._rows, self._guard, self._rows.site, len(values)
-        least = max(values.min(), 1e-6 * values.max())
-        gaps = np.maximum(values - least, 0) + _GAPS[self._weights is None] * least * headroom(
-            values, trace, rows.columns
+    def summarise(flat: Array, counts: Array) -> _Report:
+        ends = np.cumsum([math.prod(shape) for shape in shapes[:-1]])
+        fields = (a.reshape(shape) for a, shape in zip(np.split(flat, ends), shapes, strict=True))
+        squares, sums, probed, lost, (trace, excess), means, grams, (parts, outside) = fields
+        # A weak component's noise is only its share of a row's scores, lest it drown.
+        shares = np.sqrt(squares * reciprocal(np.array(squares.sum())))
+        shares = sizes.rounded_up(shares.clip(1 / max(rows.count, 1)))
+        usual = sizes.quantile(counts, _USUAL) * shares
+        squares = trail.noised("squares", squares, 2 * np.square(usual))
+        spread = abs(squares) * reciprocal(np.array(abs(squares).sum()))
+        # Under this noise no row's part of the probed residuals stands out.
+        units = sizes.quantile(parts, 1) * shares * np.sqrt(shown * k) / np.sqrt([shown, k]).sum()
+        length = sizes.quantile(survey.lengths, _USUAL)
+        trace = trail.noised("trace", np.array([trace]), length * length)
+        spikes, marks = map(np.array, zip(*(_spikes(gram, means) for gram in grams), strict=True))
+        return _Report(
+            squares + excess * spread,
+            trail.noised("sums", sums, usual * np.sqrt(k)),
+            (trail.noised("probed", probed[:shown], units) / rows.columns.rows).astype("f4"),
+            np.square(units) * trail.private,
+            sizes.rounded_up(np.array(lost.sum())) * spread,
+            np.r_[trace, 4 * np.square(np.square(usual)).sum() * trail.private],
+            sizes.rounded_up(spikes) / 1.04,
+            spikes > _GROUP * np.square(sizes.quantile(outside, 1)),
+            marks,
         )
-        scales = np.sqrt(reciprocal(gaps))
-        bounds = _CROWDS * sizes.quantile(guard.survey.lengths, _USUAL)
 
-        async def along_term(strip: int) -> Deferred:
-            w, probes = await self._w.part(strip), await self._probes.strips.part(strip)
-            return lambda: inner(w(), probes())
+    async def report() -> _Report:
+        return await site.compute(summarise, await summed(), await counted())
 
-        def measure(own: RowSizes, scores: Deferred, probed: Deferred, along: Array) -> Arrays:
-            factors, z = self._factors(own)[:, None], scores()
-            outside = (probed() - z @ along.astype(z.dtype)) / factors
-            z = z / factors
-            left = z * scales * (1 - np.square(factors) if self._weights else 1)
-            parts = sizes.row_lengths(outside) * sizes.row_lengths(z * scales)
-            squares = np.square(own.lengths / own.factors) - np.square(z).sum(axis=1)
-            squares = squares.clip(0, 2.5 * np.square(outside).mean(axis=1))
-            heavy = np.argsort(-squares, kind="stable")[:_HEAVIEST]
-            largest = (sizes.row_lengths(outside) * sizes.row_lengths(left)).max(initial=0)
-            counts = sizes.histogram(parts), sizes.histogram(np.array([largest]))
-            crowds = np.array([_crowd(outside[own.lengths > b * own.factors]) for b in bounds])
-            return inner(outside, left), np.array(counts), squares[heavy], outside[heavy], crowds
-
-        async def of_shard(shard: int) -> Arrays:
-            own, z = RowSizes(*await guard.sizes(shard)), await self._z.part(shard)
-            probed = await self._probes.scores.part(shard)
-            return await site.compute(measure, own, z, probed, await along())
-
-        def summarise(parts: list[Arrays]) -> Array:
-            residuals, counts, squares, probed, crowds = zip(*parts, strict=True)
-            signs = random_bytes((_FOLDS, PLAIN_PROBES * k), k) >> 7 | 1
-            folded = signs @ np.sum(residuals, axis=0).ravel()
-            usual, largest = np.sum(counts, axis=0)
-            unit = max(sizes.quantile(usual, _USUAL), sizes.quantile(largest, 1))
-            hidden, group = _hidden(np.concatenate(squares), np.concatenate(probed))
-            coarse = np.r_[_gain(values, hidden), group, *map(_norms, np.sum(crowds, axis=0))]
-            coarse = sizes.height(sizes.rung(coarse)) * (coarse > 0)
-            return np.append(self._noised("residuals", folded, unit), coarse)
-
-        async def own() -> Array:
-            parts = await site.each(range(len(rows.shard_holders)), measures)
-            return await site.compute(summarise, parts)
-
-        def combine(parts: Array) -> Array:
-            folded, (hidden, group) = np.split(parts.sum(axis=0)[: _FOLDS + 2], [_FOLDS])
-            residuals = np.square(folded).mean() / PLAIN_PROBES
-            # A residual that is long for its gap gains at most twice its length.
-            residuals *= 2 / (1 + np.sqrt(1 + residuals / (gaps.sum() or 1)))
-            # At worst, the sites' heaviest groups are copies of each other.
-            groups = _gain(values, np.array([group])) - _gain(values, parts[:, _FOLDS + 1])
-            each = parts[:, _FOLDS + 2 :].reshape(len(parts), -1, 3).swapaxes(0, 1)
-            crowded = max(_crowd_gain(values, norms) for norms in each)
-            return np.array([residuals + max(hidden + max(groups, 0), crowded)])
-
-        along = total(site, "probes along", rows.own_strips, along_term)
-        measures = Parts(site, "appraisal", rows.shard_holders, of_shard)
-        return own, combine
+    counted = over_shards(site, "final lengths", guard.sizes, blocks[0].part)(lengths)
+    summed = total(site, "appraisal", guard.sizes.units, of_shard)
+    return report
 
 
-def _hidden(squares: Array, probed: Array) -> tuple[Array, float]:
-    """The heaviest rows' eigenvalues outside the components, and the largest of several rows."""
-    heavy = np.argsort(-squares, kind="stable")[:_HEAVIEST]
-    unit = probed[heavy] * reciprocal(sizes.row_lengths(probed[heavy]))[:, None]
-    cosines, lengths = unit @ unit.T, np.sqrt(squares[heavy])
-    alike = abs(cosines) > _SAME_ROW
-    gram, grouped = cosines * alike * lengths * lengths[:, None], alike.sum(axis=1) > 1
-    group = np.linalg.eigvalsh(gram[np.ix_(grouped, grouped)]).max(initial=0)
-    return np.linalg.eigvalsh(gram), float(group)
+def _spikes(gram: Array, means: Array) -> tuple[Array, Array]:
+    """The eigenvalues that stand out of some rows' probes, and their marks.
 
-
-def _crowd(probed: Array) -> Array:
-    """The Gram matrices of some rows' probes, and of their squares."""
-    probed = probed.astype(np.float64)
-    return np.array([inner(each, each, precise=True) for each in (probed, np.square(probed))])
-
-
-def _norms(crowd: Array) -> Array:
-    """Of a crowd's Gram matrix: its trace, and its Frobenius norm off and on the diagonal."""
-    apart = ~np.eye(PLAIN_PROBES, dtype=bool)
-    whole, own = np.square(crowd[0][apart]).mean(), crowd[1][apart].mean()
-    return np.array([crowd[0].diagonal().mean(), np.sqrt(max(whole - own, 0)), np.sqrt(own)])
-
-
-def _crowd_gain(values: Array, norms: Array) -> float:
-    """What all sites' crowds would gain if they are alike, from each one's `_norms`.
-
-    Their eigenvalues may spread as in a random matrix, or be half as many with the same norm.
+    `gram` is that of the probes beside a column of ones, and `means` has all rows' sums of those.
     """
-    traces, between, own = norms.T
-    trace = traces.sum()
-    shared, alone = np.array([between.sum() ** 2, np.square(own).sum()]) / (trace or 1)
-    count = trace / (shared + alone or 1)
-    places = (np.arange(min(len(values), round(count))) + 0.5) / max(count, 1)
-    spread = shared + alone + 2 * np.sqrt(shared * alone) * (1 - 2 * places)
-    fewer = max(round(count / 2), 1)
-    high = np.full(min(len(values), fewer), alone + _PROBED_LOW * np.sqrt(trace * shared / fewer))
-    return max(_gain(values, spread), _gain(values, high))
+    centring = np.vstack([np.eye(len(gram) - 1), -means[:-1] / max(means[-1], 1)])
+    values, vectors = np.linalg.eigh(centring.T @ matrices.mirrored(gram) @ centring)
+    middle, spikes = np.median(values), values[::-1][:_SPIKES]
+    standing = spikes > middle + 2 * (middle - values[0])
+    marks = (vectors[:_MARK_BITS, ::-1][:, :_SPIKES] > 0).T & standing[:, None]
+    return (spikes - middle) * standing / len(values), marks
+
+
+def _appraised(
+    reports: list[_Report], columns: Columns, centre: bool, along: Array
+) -> tuple[Array, Array, float, float]:
+    """The fields of `Price`."""
+    pooled, n = (
+        _Report(*(np.sum(field, axis=0) for field in zip(*reports, strict=True))),
+        columns.rows,
+    )
+    values = (pooled.squares - centre * np.square(pooled.sums) / n).clip(0)
+    mean = np.square(columns.implicit_mean()).sum() * n
+    mean -= centre * np.square(columns.sum_noise * columns.scale) * columns.used_count / n
+    trace = max(pooled.scalars[0] - max(mean, 0), values.sum())
+
+    probed = pooled.probed * float(n) - along * values
+    squares = (np.square(probed).mean(axis=0) - pooled.variances).clip(0) + pooled.loud
+    least = max(values.min(), 1e-6 * values.max())
+    chance = (trace - values.sum()) * (1 / max(columns.effective_count(len(values)), 1) + 1 / n)
+    headroom = max(least - chance, _LEAST_HEADROOM * least)
+    gaps = np.maximum(values - least, 0) + _GAP * headroom
+    gain = (2 * squares * reciprocal(gaps + np.sqrt(gaps * gaps + 4 * squares))).sum()
+    hidden = max(_hidden(values, reports, tier) for tier in range(len(_TIERS)))
+    doubt = 2 * np.sqrt(pooled.scalars[1])
+    captured, gain = values.sum() - doubt, min(gain + hidden, trace - values.sum() + doubt)
+    cost = gain / (captured + gain) if captured > 0 else float(trace > 0 or doubt > 0)
+    return values, np.sqrt(squares) * reciprocal(values), trace, cost
+
+
+def _hidden(values: Array, reports: list[_Report], tier: int) -> float:
+    """What a tier's spikes would add to the values, where like ones of several sites add up."""
+    spikes = np.concatenate([report.spikes[tier] for report in reports])
+    signs = 2.0 * np.concatenate([report.marks[tier] for report in reports]) - 1
+    agreement, site = signs @ signs.T / _MARK_BITS, np.arange(len(spikes)) // _SPIKES
+    cosines = np.sign(agreement) * (abs(agreement) > _ALIKE) * (site != site[:, None])
+    lengths = np.sqrt(spikes.clip(0))
+    others = np.linalg.eigvalsh((cosines + np.eye(len(site))) * lengths * lengths[:, None])
+    # Groups of like strength mix in each site's vectors, so take the worst: that all are alike.
+    groups = np.sum([report.spikes[tier] * report.grouped[tier] for report in reports], axis=0)
+    return max(_gain(values, others), _gain(values, groups))
 
 
 def _gain(values: Array, others: Array) -> float:

@@ -1,45 +1,73 @@
-"""Takes noise back out of a product. It sees only noised values, so it leaks nothing."""
-
-from typing import NamedTuple
+"""Takes noise back out of a sum, as a Kalman filter does. It sees only noised values."""
 
 import numpy as np
 
-from farspan.arrays import Array, reciprocal
+from farspan.arrays import Array
+
+_SURE = 2.5  # standard errors
+_OUTSTANDING = 9  # a value's square over its variance, from which it is evidence for itself
+_OWN_EVIDENCE = 0.4
+_LEAST = 1e-6
 
 
-class Strength(NamedTuple):
-    """Of `gains`."""
+def line_errors(power: Array, expected: Array, width: int) -> Array:
+    """Each line's error, from the mean of `width` squares of it under noise of variance 1.
 
-    taken: float  # of an item's share of noise
-    outstanding: float  # a value's square, from which it is evidence for itself
+    `expected` is what was believed before. Lines of which the same was believed vouch for each
+    other, and one that stands out speaks for itself.
+    """
+    doubt, errors = np.sqrt(2 / width), np.maximum(expected, _LEAST)
+    groups = np.unique(np.frexp(errors)[1] // 2, return_inverse=True)[1]
+    sizes = np.bincount(groups)
+    for _ in range(2):
+        usual = np.minimum(power, (1 + errors) * (1 + _SURE * doubt) * 2)
+        seen, held = (np.bincount(groups, each) / sizes for each in (usual - 1, errors))
+        margin = _SURE * doubt * (1 + seen) / np.sqrt(sizes)
+        errors = errors * (held.clip(seen - margin, seen + margin).clip(held / 4) / held)[groups]
+    beyond = np.maximum(power - (1 + errors) * (1 + _SURE * doubt), 0)
+    credit = 1 / (1 + np.square(doubt * (1 + errors) / errors))
+    updated: Array = errors + credit * (power - beyond - 1 - errors) + beyond
+    return np.maximum(updated, errors / 4)
 
 
-# Taking more keeps more variance, but blurs the rare items that recommendations need.
-MILD = Strength(0.6, 2)
-# For a W that will be multiplied again. Its noise gives the rows of rare items new scores in every
-# pass, and each new score shows more of its row.
-STRICT = Strength(1.1, 5)
-_LEAST_GAIN = 0.02
-_OWN_EVIDENCE = 0.4  # what an outstanding value counts, beside its line's mean
-
-
-def gains(lines: Array, strength: Strength = MILD) -> Array:
-    """A factor for each value of float32 lines whose noise has variance 1.
+def gains(squares: Array, errors: Array) -> Array:
+    """The share of each value to keep, given its square and its expected error's variance.
 
     An item that belongs to one component has one large value, which its line's mean would drown.
     """
-    squares = np.square(lines)
+    errors = errors + _OWN_EVIDENCE * np.maximum(squares - _OUTSTANDING * (1 + errors), 0)
+    kept: Array = errors / (1 + errors)
+    return kept
+
+
+def symmetric(gram: Array, variances: Array, m: int) -> Array:
+    """A Gram matrix whose first m rows have lost what noise explains, off the diagonal."""
+    squares, kept = np.square(gram) / variances, np.ones(gram.shape)
+    np.fill_diagonal(squares, 1)
+    for block in slice(0, m), slice(m, None):
+        own = squares[:m, block]
+        power = np.minimum(own, _OUTSTANDING).sum(axis=1, keepdims=True) / max(own.shape[1], 1)
+        errors = np.maximum(power - 1 - _SURE * np.sqrt(2 / max(own.shape[1], 1)), 0)
+        errors = errors + np.maximum(own - _OUTSTANDING, 0)
+        kept[:m, block] = errors / (1 + errors)
+    kept = np.minimum(kept, kept.T)
+    np.fill_diagonal(kept, 1)
+    shrunk: Array = gram * kept
+    return shrunk
+
+
+def mild_gains(squares: Array, taken: float) -> Array:
+    """As `gains`, for whole lines. Taking all of the noise's share would blur the rare items."""
     power = squares.mean(axis=1, keepdims=True) + np.float32(1e-9)
-    squares -= strength.outstanding
-    own = 1 - max(strength.taken, 1) / (power + _OWN_EVIDENCE * squares.clip(0))
-    factors: Array = np.maximum(own, np.maximum(1 - strength.taken / power, _LEAST_GAIN))
-    return factors
+    own = 1 - 1 / (power + _OWN_EVIDENCE * (squares - 2).clip(0))
+    kept: Array = np.maximum(own, (1 - taken / power).clip(0.02))
+    return kept
 
 
-def line_gains(lines: Array, deviations: Array) -> Array:
-    """A factor for each line. It is 0 for nearly all that are only noise, to save their bits."""
-    weights = reciprocal(len(deviations) * np.square(deviations))
-    power = np.square(lines) @ weights.astype(np.float32)
-    chance = np.float32(1 + 2 * np.sqrt(2 / len(deviations)))
-    factors: Array = np.where(power > chance, 1 - 1 / np.maximum(power, chance), np.float32(0))
-    return factors
+def standing_out(squares: Array) -> Array:
+    """The share of each value that noise cannot explain, among very many that it can."""
+    chance = 1 + 2 * _SURE * np.sqrt(2 / squares.shape[1]) + 10 / squares.shape[1]
+    errors = (squares.mean(axis=1, keepdims=True) - np.float32(chance)).clip(0)
+    errors = errors + _OWN_EVIDENCE * (squares - 3 * _OUTSTANDING).clip(0)
+    kept: Array = errors / (1 + errors)
+    return kept

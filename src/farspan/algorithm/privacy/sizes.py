@@ -1,5 +1,6 @@
 """How large a site's rows are. Bounds are quantiles on a ladder, which one row seldom moves."""
 
+import hashlib
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NamedTuple
@@ -13,7 +14,7 @@ from farspan.dataflow.blocks import Deferred
 from farspan.dataflow.messages import note
 from farspan.dataflow.parts import Parts, total
 from farspan.dataflow.site import Site
-from farspan.kernels.lengths import measure
+from farspan.kernels.lengths import squared_lengths
 
 _STEPS, _OCTAVES = 8, 512  # of the ladder: in each octave, and in all
 RUNGS = _STEPS * _OCTAVES
@@ -21,6 +22,10 @@ _ROOTS = np.cumprod(np.r_[0.5, np.full(_STEPS - 1, np.sqrt(np.sqrt(np.sqrt(2.0))
 
 _USUAL_VALUES = 0.99  # the quantile of the rows' amplitudes that the moments' noise covers
 _MOST_AMPLITUDE = 2  # times that; a row above it is scaled down
+DIGEST_WORDS = 16
+_TAIL_OCTAVES = 24  # of squared scores, from 1 up
+_TAIL_SHARE, _TAIL_ROWS = 0.3, 8  # of a direction's variance, and the fewest rows that may hold it
+_SAMPLED_VALUES = 2**21
 
 
 def rung(size: Array | float) -> Array:
@@ -37,6 +42,11 @@ def height(rungs: Array | int) -> Array:
     return sizes
 
 
+def rounded_up(sizes: Array) -> Array:
+    """To the ladder, but zero stays zero."""
+    return np.where(sizes > 0, height(rung(sizes)), 0)
+
+
 def histogram(sizes: Array) -> Array:
     """How many of the positive sizes each rung has."""
     return np.bincount(rung(sizes[sizes > 0]), minlength=RUNGS)
@@ -46,6 +56,36 @@ def quantile(counts: Array, share: float) -> float:
     """The lowest rung's height that covers a share of a histogram, or 0 if that is empty."""
     below = np.cumsum(counts)
     return float(height(int(np.searchsorted(below, share * below[-1])))) if below[-1] else 0.0
+
+
+def octaves(squares: Array) -> Array:
+    """For each column of a shard's squared scores, how many lie in each octave."""
+    stride, width = squares.size // _SAMPLED_VALUES + 1, squares.shape[1]
+    flat = squares[::stride].ravel()
+    large = np.flatnonzero(flat >= 2)
+    places = large % width * _TAIL_OCTAVES + np.frexp(flat[large])[1].clip(0, _TAIL_OCTAVES - 1)
+    counts = np.bincount(places, minlength=width * _TAIL_OCTAVES).reshape(width, -1)
+    counts[:, 0] = len(flat) // width - counts.sum(axis=1)
+    return counts
+
+
+def tails(counts: Array) -> Array:
+    """From `octaves`: the score that is needed to cover most of each direction's variance."""
+    tops = np.ldexp(1.0, np.arange(_TAIL_OCTAVES))
+    above, held = (np.cumsum(a[:, ::-1], axis=1)[:, ::-1] for a in (counts, counts * tops))
+    enough = (above >= _TAIL_ROWS) & (held >= _TAIL_SHARE * held[:, :1])
+    scores: Array = np.sqrt(np.ldexp(1.0, enough.sum(axis=1)))
+    return scores
+
+
+def digest(*arrays: Array) -> Array:
+    """SHA-256, as words that can be added up over shards or strips."""
+    hashed = hashlib.sha256()
+    for array in arrays:
+        own = array[:1] if array.strides == (0,) else array
+        hashed.update(f"{array.dtype} {array.shape} {own.shape}".encode())
+        hashed.update(np.ascontiguousarray(own).data)
+    return np.frombuffer(hashed.digest(), np.uint16).astype(np.int64)
 
 
 def weights(sizes: Array, most: float) -> Array:
@@ -66,7 +106,7 @@ class RowSizes(NamedTuple):
     lengths: Array
     entries: Array
     factors: Array  # by which its values were scaled down
-    checksums: Array
+    digest: Array  # of the whole shard
 
     @property
     def amplitudes(self) -> Array:
@@ -77,24 +117,19 @@ class RowSizes(NamedTuple):
     @staticmethod
     def of(indptr: Array, indices: Array, values: Array, factors: Array | None) -> "RowSizes":
         """Those of CSR rows."""
-        squares, checksums = measure(indptr, indices, values)
-        factors = np.ones(len(squares)) if factors is None else factors
-        return RowSizes(np.sqrt(squares), np.diff(indptr), factors, checksums)
-
-
-def checksum(own: RowSizes, scores: Array) -> Array:
-    """One number that follows a shard's scores, also if they only change their signs or order."""
-    by_row = (scores * np.arange(1, 1 + scores.shape[1], dtype="f4")).sum(axis=1, dtype=np.float64)
-    summed: Array = (by_row * (1 + own.checksums / 2.0**64)).sum(keepdims=True)
-    return summed
+        lengths = np.sqrt(squared_lengths(indptr, values))
+        factors = np.ones(len(lengths)) if factors is None else factors
+        return RowSizes(lengths, np.diff(indptr), factors, digest(indptr, indices, values, factors))
 
 
 def bounded(rows: Shard, most_amplitude: float | None) -> tuple[Shard, Array | None]:
     """The rows with none above that amplitude, and their factors."""
     if most_amplitude is None:
         return rows, None
-    factors = weights(RowSizes.of(*rows[1:], None).amplitudes, most_amplitude)
-    return rows._replace(values=rows.values * np.repeat(factors, np.diff(rows.indptr))), factors
+    entries = np.diff(rows.indptr)
+    amplitudes = np.sqrt(squared_lengths(rows.indptr, rows.values) / entries.clip(1))
+    factors = weights(amplitudes, most_amplitude)
+    return rows._replace(values=rows.values * np.repeat(factors, entries)), factors
 
 
 class Survey(NamedTuple):
@@ -117,6 +152,13 @@ class Survey(NamedTuple):
         return most if quantile(self.amplitudes, 1) > most else None
 
 
+class Guard(NamedTuple):
+    """What a site knows about its own rows, as the products see them, in a private job."""
+
+    sizes: Parts  # each shard's `RowSizes`
+    survey: Survey
+
+
 def over_shards(
     site: Site, name: str, sizes: Parts, *blocks: Callable[[int], Awaitable[Deferred]]
 ) -> Callable[[Callable[..., Array]], Callable[[], Awaitable[Array]]]:
@@ -133,17 +175,16 @@ def over_shards(
 
 
 async def survey(site: Site, number: int, sizes: Parts) -> Survey:
-    """The job's survey of that number. It does not depend on how the rows are sharded."""
+    """The job's survey of that number."""
     sums = over_shards(site, f"survey {number}", sizes)(_surveyed)
     message = await note(site, "survey", number, partial(_packed, sums))
-    (numbers,) = message.arrays(("f8", 3 * RUNGS + 4))
+    (numbers,) = message.arrays(("f8", 3 * RUNGS + DIGEST_WORDS))
     return Survey(*np.split(numbers, [RUNGS, 2 * RUNGS, 3 * RUNGS]))
 
 
 def _surveyed(sizes: RowSizes) -> Array:
-    digest = sizes.checksums.view(np.uint16).reshape(-1, 4).sum(axis=0, dtype=np.int64)
     counts = map(histogram, (sizes.amplitudes, sizes.lengths, sizes.entries))
-    return np.concatenate([*counts, digest])
+    return np.concatenate([*counts, sizes.digest])
 
 
 async def _packed(sums: Callable[[], Awaitable[Array]]) -> bytes:

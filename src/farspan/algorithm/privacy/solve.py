@@ -1,76 +1,172 @@
-"""A job that any site wants private: which loop it takes, and what it may cost."""
+"""A job that any site wants private: which items cross, and whether its result may be published."""
 
 import math
 
 import numpy as np
-from msgspec.structs import replace
 
-from farspan.algorithm import loop, narrow
-from farspan.algorithm.job import Job, Source
-from farspan.algorithm.privacy import floor, iteration, noise
-from farspan.algorithm.privacy.agreement import total_deviation
-from farspan.algorithm.privacy.guard import Guard
-from farspan.algorithm.privacy.price import Appraisal
-from farspan.algorithm.privacy.rows import PrivateRows
+from farspan.algorithm.job import Job, Parent, Source
+from farspan.algorithm.privacy import averaging, davidson, dose, lines, sizes
+from farspan.algorithm.privacy.noise import Trail
+from farspan.algorithm.privacy.pace import Pace
+from farspan.algorithm.privacy.price import price, probes_for
+from farspan.algorithm.privacy.sizes import Guard
 from farspan.algorithm.publish import Components
 from farspan.algorithm.rows import Directions, Rows
-from farspan.dataflow.blocks import cached, mixed
+from farspan.algorithm.selection import Selection, select
+from farspan.arrays import Array
+from farspan.codec.exact import pack
+from farspan.dataflow.blocks import Block, Deferred, cached
+from farspan.dataflow.messages import note
+from farspan.dataflow.parts import Parts, total
+from farspan.dataflow.site import Arrays
 from farspan.errors import Refused
-from farspan.sums.coded import CodedSum
+from farspan.specs import MIN_RELIABILITY, Quality
+
+_WORTH_SELECTING = 0.8  # the most of the items that may be left
 
 
-async def solve(rows: Rows, guard: Guard, job: Job, source: Source) -> Components:
-    """Refuses the job if its price is over the limit."""
-    limit, weights, found = job.max_privacy_cost, None, None
+async def solve(whole: Rows, guard: Guard, job: Job, source: Source) -> Components:
+    """Refuses the job if its measured cost is over the limit."""
+    site, k, probes = whole.site, job.model.k, probes_for(whole)
 
-    def check(noise_share: float) -> None:
-        """The whole price is twice that or more. A small job goes on, as it soon knows it."""
-        if noise_share > limit and not rows.layout.small:
-            raise _refusal(f"at least {noise_share:.2%}", limit, 1)
+    async def inherited(span: slice) -> Parent:
+        if chosen:
+            return Parent(*await chosen.gathered(source.inherited, span))
+        return await source.inherited(span)
 
-    if not _needs_averaging(rows):
-        own = PrivateRows(rows, guard)
-        coded = CodedSum(own.site, own.split, own.code, own.shares)
-        found = await loop.refine(own, coded, source, own.mask)
-        if found.given_up and found.scores:
-            found.scores.drop()
-        else:
-            rows, weights = own, own.weights
-    if found is None or found.given_up:
-        found = await iteration.iterate(rows, guard, source, check)
+    async def parent(span: slice) -> Parent:
+        return Parent(*await parents(span.start // rows.layout.strip_width))
+
+    chosen = await _choose(whole, job, source, probes)
+    rows, own_job = (chosen.rows, chosen.job) if chosen else (whole, job)
+    parents = Parts(site, "parent", rows.split.holders, lambda s: inherited(rows.layout.span(s)))
+    items = [chosen.items] if chosen else []
+    known = await site.compute(sizes.digest, whole.columns.level, whole.columns.counts, *items)
+    trail = Trail.of(job, guard.survey, source.arithmetic, known, *site.sites)
+    warm = job.layout.inherited > 0
+    state = await _refine(rows, guard, own_job, source, trail, parent if warm else None)
+    parents.drop()
 
     source.begin("price")
-    assert found.scores is not None
-    w = cached(rows.site, "unsorted components", rows.split.holders, found.strips)
-    price = await Appraisal(rows, guard, Directions(w, found.scores), weights).price()
-    captured, quality = price.values.sum(), found.quality
-    cost = min(1.0, quality.privacy_cost + price.cost)
-    if cost > limit:
-        raise _refusal(f"about {cost:.2%}", limit, min(1, math.ceil(cost * 1000) / 1000))
-    order = np.argsort(-price.values, kind="stable")
-    history = np.array(quality.history) / (quality.history[-1] or 1) * captured / (price.trace or 1)
-    residuals = np.array(quality.residuals)[order].tolist()
-    quality = replace(quality, privacy_cost=cost, residuals=residuals, history=history.tolist())
-    strips = mixed([w], np.eye(len(order))[:, order])
-    return Components(strips, price.values[order], quality, found.scores, price.trace)
+    (basis, ritz, *_), reliability = await lines.resolve(rows, guard, state)
+    w = cached(site, "unsorted components", rows.split.holders, basis.strips(ritz.mix))
+    scores = cached(site, "final scores", rows.shard_holders, basis.scores(ritz.mix[:, :k]))
+    if chosen:
+        w, reliability = chosen.scattered("all w", w), chosen.scattered("all known", reliability)
+    found = Directions(_columns(w, np.arange(k)), scores)
+    measured = await price(whole, guard, state.trail, found, ritz.centre[:k], probes)
+    for block in scores, probes.scores, *(block.scores for block in basis.blocks):
+        block.drop()
+    _check(job, measured.cost)
+
+    order, history = np.argsort(-measured.values, kind="stable"), np.array(state.history)
+    resolved, entries = await _resolved(whole, reliability)
+    quality = Quality(
+        missed_estimate=state.missed,
+        residuals=measured.residuals[order].tolist() if len(measured.residuals) else [],
+        history=(history / history[-1] * measured.values.sum() / (measured.trace or 1)).tolist(),
+        privacy_cost=measured.cost,
+        exposure=state.trail.spent,
+        resolved_items=resolved,
+        resolved_entries=entries,
+    )
+    return Components(
+        _columns(w, order),
+        measured.values[order],
+        quality,
+        trace=measured.trace,
+        spares=_columns(w, np.arange(k, w.width)) if w.width > k else None,
+        reliability=reliability,
+        mean=_blended_mean(whole, source) if warm else None,
+    )
 
 
-def _needs_averaging(rows: Rows) -> bool:
-    """Whether that is known before any pass. Otherwise the first Ritz values tell.
+async def _refine(
+    rows: Rows, guard: Guard, job: Job, source: Source, trail: Trail, parent: lines.Inherited | None
+) -> lines.State:
+    """The first Ritz values tell which loop the noise calls for."""
+    source.begin("local SVD")
+    pace, first = Pace(job, rows.columns), lines.first_block(rows, dose.width(job), parent)
+    basis, ritz, trail = await lines.measured(rows, guard, trail, 0, first, pace.sigma)
+    errors, values = lines.inherited_errors(rows, basis, ritz, parent), ritz.values[: job.model.k]
+    state = lines.State(basis, ritz, errors, trail, [float(values.sum())], None, pace.sigma, 0)
+    refine = averaging.refine if dose.is_loud(rows.columns, values) else davidson.refine
+    return await refine(rows, guard, job, source, state, pace)
 
-    The noise's cost is its variance over the mean eigenvalue, which is at most the trace over k.
-    """
-    layout, columns = rows.layout, rows.columns
-    if columns.masking_sites or layout.textbook or narrow.is_narrow(columns, layout):
-        return True
-    variance = np.square(total_deviation(rows) * noise.LEVEL) * layout.m / columns.rows
-    return bool(variance * layout.columns * layout.k > floor.DEAR * columns.entries)
+
+async def _choose(rows: Rows, job: Job, source: Source, probes: Directions) -> Selection | None:
+    """The items that can rise above the noise, unless those are nearly all."""
+    site, columns, least = rows.site, rows.columns, dose.least_spread(rows.columns, job)
+
+    async def of_strip(strip: int) -> Arrays:
+        """What earlier nights have learned is not lost to one night's noise on the moments."""
+        spreads = np.square(columns.length(strip))
+        crossing = spreads >= least
+        if job.layout.inherited:
+            known = (await source.inherited(rows.layout.span(strip))).reliability
+            near = spreads >= least - 2 * columns.spread_noise
+            crossing |= near & (known >= np.float32(MIN_RELIABILITY))
+        return [crossing]
+
+    async def gather() -> bytes:
+        return pack(
+            np.hstack([own for (own,) in await site.each(range(rows.layout.strips), strips)])
+        )
+
+    spreads, counts = columns.spreads()
+    if counts @ (spreads >= least) > _WORTH_SELECTING * job.columns or not least:
+        return None
+    strips = Parts(site, "crossing", rows.split.holders, of_strip)
+    (crossing,) = (await note(site, "cap", 0, gather)).arrays(("b1", job.columns))
+    await site.each(rows.tiles.units, probes.scores.part)  # while all items' entries are at hand
+    return await select(rows, job, np.flatnonzero(crossing))
 
 
-def _refusal(figure: str, limit: float, enough: float) -> Refused:
-    any_cost = " (1 accepts any)" if enough < 1 else ""
-    return Refused(
-        f"privacy would cost {figure} of the variance that exact PCA captures, and "
+def _columns(block: Block, places: Array) -> Block:
+    async def part(strip: int) -> Deferred:
+        make = await block.part(strip)
+        return lambda: make().take(places, axis=1)
+
+    return Block(len(places), part)
+
+
+def _blended_mean(rows: Rows, source: Source) -> Block:
+    async def part(strip: int) -> Deferred:
+        old = (await source.inherited(rows.layout.span(strip))).mean
+        return lambda: (old + lines.mean_move(rows, strip, old)[0])[:, None]
+
+    return Block(1, part)
+
+
+async def _resolved(rows: Rows, reliability: Block) -> tuple[float, float]:
+    """The shares of the items, and of the entries, that are published."""
+
+    def shares(strip: int, make: Deferred) -> Array:
+        counts = rows.columns.counts[rows.layout.span(strip)]
+        resolved = make()[:, 0] >= np.float32(MIN_RELIABILITY)
+        return np.array([resolved.sum(), counts[~resolved].sum(dtype=np.float64)])
+
+    async def term(strip: int) -> Deferred:
+        make = await reliability.part(strip)
+        return lambda: shares(strip, make)
+
+    async def make() -> bytes:
+        return pack(await summed())
+
+    summed = total(rows.site, "resolved", rows.own_strips, term)
+    ((items, lost),) = (await note(rows.site, "cap", 1, make)).arrays(("f8", 2))
+    entries = 1 - lost / max(rows.columns.entries, 1)
+    return float(items / rows.layout.columns), float(np.clip(entries, 0, 1))
+
+
+def _check(job: Job, cost: float) -> None:
+    """No pass depends on the limit, so the same job with the figure repeats its bits for free."""
+    if cost <= (limit := job.max_privacy_cost):
+        return
+    enough = min(1, math.ceil(cost * 1000) / 1000)
+    raise Refused(
+        f"privacy would cost about {cost:.2%} of the variance that exact PCA captures, and "
         f"max_privacy_cost is {limit:g}. Either accept the cost with --max-privacy-cost "
-        f"{enough:g}{any_cost}, or have every site choose the open policy (--policy open)"
+        f"{enough:g}{' (1 accepts any)' * (enough < 1)}, on this job or with `farspan model set "
+        f"{job.model.name}`, or have every site choose the open policy (--policy open)"
     )

@@ -1,0 +1,103 @@
+"""The private loop: block Davidson, whose steps come from capped and noised products.
+
+A step is already as long as its noise allows, so where the Gram matrices are too noisy to say
+better, it is simply added. Then passes, and nights, average each other's noise.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from itertools import count
+
+import numpy as np
+
+from farspan.algorithm.job import Job, Source
+from farspan.algorithm.privacy import dose, passes, shrink
+from farspan.algorithm.privacy.basis import best, extended
+from farspan.algorithm.privacy.lines import State, power_of, sum_of
+from farspan.algorithm.privacy.pace import Pace
+from farspan.algorithm.privacy.sizes import Guard
+from farspan.algorithm.rows import Directions, Rows
+from farspan.arrays import Array
+from farspan.dataflow.blocks import Block, cached
+
+_DRIFT = 0.01  # of a line's square, in a night
+_MOST_BOOST = 4  # of a heavy item's step
+_DEPTH = 3  # blocks that the basis may reach
+
+
+async def refine(
+    rows: Rows, guard: Guard, job: Job, source: Source, first: State, pace: Pace
+) -> State:
+    """Make passes until they no longer pay, or the job's allowance is spent."""
+    site, k, (basis, ritz, errors, trail, history, *_) = rows.site, job.model.k, first
+    m, spent = len(ritz.values), list[Directions]()
+    moved = np.full(m, _DRIFT)
+    for number in count(1):
+        turn = pace.next(ritz, moved, trail.spent)
+        if turn is None:
+            break
+        source.begin("round", number)
+        trail = await trail.after(ritz.mix, turn.wanted).paid(source, turn.sigma)
+        mix, values = ritz.mix[:, turn.wanted], ritz.values[turn.wanted]
+        w = cached(site, f"asked {number}", rows.split.holders, basis.strips(mix))
+        masked = dose.wants_masks(rows.columns, job, values, turn.sigma)
+        centre = ritz.centre[turn.wanted]
+        plan = passes.Plan(number, w, basis.scores(mix), values, centre, True, turn.sigma, masked)
+        aging = moved[:k].mean() if len(values) == m else None
+        steps, errors, _ = await passes.summed(
+            rows, guard, trail, plan, partial(_stepper, rows, plan, errors, aging)
+        )
+        lines = rows.directions(f"step {number}", steps.width, steps.part)
+        blur = sum_of(rows, f"errors {number}", errors)
+        basis, digest, blurred = await extended(
+            rows, guard, number, basis, lines, ritz.values, blur
+        )
+        for drop in [w.drop, steps.drop, *(block.drop for block in spent)]:
+            drop()
+
+        before = np.pad(ritz.mix, ((0, len(values)), (0, 0)))
+        guess, trail, old = before.copy(), trail.after(digest), ritz
+        guess[len(ritz.mix) :, turn.wanted] = np.diag(1 / np.sqrt(rows.columns.rows * values))
+        ritz = await best(rows, guard, trail, number, basis, guess, before, turn.sigma)
+        overlap = np.square(before.T @ basis.overlap @ ritz.mix)
+        moved = 1 - overlap.sum(axis=0)
+        history.append(float(ritz.values[:k].sum()))
+        pace.note(old, ritz, float(blurred[0]) * k / rows.columns.rows / history[-1])
+        source.converging(pace.missed, [each / rows.columns.trace for each in history])
+        spent = []
+        if len(basis.overlap) + m > _DEPTH * m + 2 * pace.SEARCHED:
+            spent, kept = list(basis.blocks), np.hstack([ritz.mix, before])
+            basis, kept = await site.compute(basis.restarted, rows, f"restart {number}", kept)
+            ritz = ritz._replace(mix=kept[:, :m])
+    return State(
+        basis, ritz, errors, trail, history[pace.opening :], pace.missed, pace.sigma, number
+    )
+
+
+async def _stepper(
+    rows: Rows, plan: passes.Plan, errors: Block, aging: float | None, strip: int
+) -> Callable[[Array, Array], tuple[Array, Array, Array]]:
+    """As an owner: as much of a residual as stands above its noise, and the errors that are left.
+
+    `aging` is the share of the components that has changed since `errors` were found, or None in a
+    pass over other directions. A heavy item's loadings feed back on themselves, so its step is
+    longer, as in Davidson's method.
+    """
+    old, w = await errors.part(strip), await plan.w.part(strip)
+    judged = plan.w.width if aging is None else rows.layout.k
+
+    def finish(lines: Array, noise: Array) -> tuple[Array, Array, Array]:
+        before = old()[:, 0]
+        if aging is not None:
+            before = before * (1 + aging) + aging * power_of(rows, w(), plan.values[:judged])[:, 0]
+        squares, variance = np.square(lines / noise), np.square(noise[:judged], dtype="f8").mean()
+        power = squares[:, :judged].mean(axis=1, dtype=np.float64)
+        seen = shrink.line_errors(power, before / variance, judged)
+        lines *= shrink.gains(squares, seen.astype(np.float32)[:, None])
+        spread = rows.columns.excess_spread(strip)
+        heavy = np.flatnonzero(spread > 0.03 * plan.values.min())
+        lines[heavy] /= abs(1 - spread[heavy, None] / plan.values).clip(1 / _MOST_BOOST, 1)
+        left = variance * seen / (1 + seen)
+        return lines, np.sqrt(left * seen), before if aging is None else left
+
+    return finish

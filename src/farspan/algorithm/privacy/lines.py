@@ -1,0 +1,196 @@
+"""The items' lines in both loops: where they start, and how far they can be trusted."""
+
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.algorithm.job import Parent
+from farspan.algorithm.privacy.basis import Basis, Ritz, best, extended
+from farspan.algorithm.privacy.noise import Trail
+from farspan.algorithm.privacy.sizes import Guard
+from farspan.algorithm.probes import random_bytes
+from farspan.algorithm.rows import Directions, Rows
+from farspan.arrays import Array, reciprocal
+from farspan.dataflow.blocks import Block, Deferred, cached
+from farspan.dataflow.parts import Parts, total
+from farspan.dataflow.site import Arrays
+from farspan.kernels.products import Narrow, narrow
+from farspan.specs import MIN_RELIABILITY
+
+SCOUTS = 3  # directions that each night starts anew
+_CHURN = 0.04  # of an item's spread: the variance of its sum's move in a night
+_OUTSTANDING = 30  # a move's square over its noise, which one item in 20 million has by chance
+
+Inherited = Callable[[slice], Awaitable[Parent]]
+
+
+class State(NamedTuple):
+    """After a pass."""
+
+    basis: Basis
+    ritz: Ritz
+    errors: Block  # each line's expected variance about the truth
+    trail: Trail
+    history: list[float]  # the components' sum of squares after each round
+    missed: float | None  # what more passes would gain
+    sigma: float
+    round: int  # of the last Gram matrix
+
+
+async def measured(
+    rows: Rows, guard: Guard, trail: Trail, round: int, w: Block, sigma: float
+) -> tuple[Basis, Ritz, Trail]:
+    """Rayleigh-Ritz within some directions that only their holders have."""
+    block, mix = _spread_out(rows, f"directions {round}", w), np.eye(w.width)
+    basis, digest, _ = await extended(rows, guard, round, Basis(), block, np.ones(1), nothing)
+    trail = trail.after(digest)
+    return basis, await best(rows, guard, trail, round, basis, mix, mix, sigma), trail
+
+
+async def resolve(rows: Rows, guard: Guard, state: State) -> tuple[State, Block]:
+    """Without the lines that are mostly noise. Also each item's reliability."""
+    site, (basis, ritz, errors, trail, *_), k = rows.site, state, rows.layout.k
+    w = cached(site, "last directions", rows.split.holders, basis.strips(ritz.mix))
+
+    def cosines(make: Deferred, error: Deferred) -> Array:
+        power = power_of(rows, make(), ritz.values[:k])
+        share = power * reciprocal(power + error())
+        cosines = (share * np.sqrt(share)).astype(np.float32)
+        return np.where(cosines >= np.float32(MIN_RELIABILITY), cosines, np.float32(0))
+
+    async def reliability_part(strip: int) -> Deferred:
+        return partial(cosines, await w.part(strip), await errors.part(strip))
+
+    async def resolved(strip: int) -> Deferred:
+        make, known = await w.part(strip), await reliability.part(strip)
+        return lambda: make() * (known() > 0)
+
+    async def unresolved(strip: int) -> Deferred:
+        known = await reliability.part(strip)
+        return lambda: (known() == 0).astype(np.float64)
+
+    reliability = cached(site, "reliability", rows.split.holders, Block(1, reliability_part))
+    if not (await sum_of(rows, "unresolved", Block(1, unresolved))()).any():
+        return state, reliability
+    for block in basis.blocks:
+        block.scores.drop()
+    last = Block(w.width, resolved)
+    basis, ritz, _ = await measured(rows, guard, trail, state.round + 1, last, state.sigma)
+    return state._replace(basis=basis, ritz=ritz), reliability
+
+
+def mean_move(rows: Rows, strip: int, old: Array) -> tuple[Array, Array]:
+    """From the parent's mean: the move as far as noise allows, and the part that stands out."""
+    columns, span = rows.columns, rows.layout.span(strip)
+    move, noise = columns.mean[span] - old, columns.sum_noise * columns.scale
+    churn = _CHURN * np.square(columns.length(strip) / noise)
+    squares = np.square(move * (columns.rows * columns.scale / noise))
+    errors = np.sqrt(churn) + churn + np.maximum(squares - _OUTSTANDING, 0)
+    standing = np.maximum(1 - 4 * (1 + churn) * reciprocal(squares), 0) * (squares > 0)
+    return move * errors / (1 + errors), move * standing * columns.scale
+
+
+def _spread_out(rows: Rows, name: str, w: Block) -> Directions:
+    """Let every node multiply by strips that only their holders have."""
+    dtype = np.float64 if rows.layout.textbook else np.int8
+
+    async def at_holder(strip: int) -> Arrays:
+        make, used = await w.part(strip), rows.columns.used[rows.layout.span(strip)]
+        values, scale = await rows.site.compute(lambda: narrow(make(), dtype))
+        return values, scale * used
+
+    async def part(strip: int) -> partial[Narrow]:
+        return partial(Narrow, *await rounded(strip))
+
+    rounded = Parts(rows.site, f"rounded {name}", rows.split.holders, at_holder)
+    strips, scores = rows.rounded_directions(name, w.width, dtype, part)
+    return Directions(strips._replace(drop=rounded.drop), scores)
+
+
+def first_block(rows: Rows, m: int, parent: Inherited | None) -> Block:
+    """Random directions that favour the widest items, or else the parent's and some scouts.
+
+    One scout follows the mean's move, which shows a trend that is too thin for any one site.
+    """
+    site, layout, columns = rows.site, rows.layout, rows.columns
+    most, (spreads, counts) = np.sqrt(columns.kth_spread(m)), columns.spreads()
+    size = 0.5 / np.sqrt(np.minimum(spreads, most * most) @ counts or 1)
+
+    def random(strip: int, widest: Array) -> Array:
+        signs = random_bytes((layout.items(strip), m), strip, layout.inherited) >> 7 | 1
+        w: Array = signs * (size * np.minimum(columns.length(strip), most)).astype("f4")[:, None]
+        own = np.flatnonzero(widest // layout.strip_width == strip)
+        w[widest[own] % layout.strip_width, own] += 1
+        return w
+
+    def continued(strip: int, w: Array, old: Parent, length: Array) -> Array:
+        known = np.hstack([old.components, old.spares[:, : max(m - layout.k - SCOUTS, 0)]])
+        w[:, : known.shape[1]] = known + (w[:, : known.shape[1]] if m == layout.columns else 0)
+        if m > known.shape[1]:
+            w[:, -1] = w[:, -1] / 8 + mean_move(rows, strip, old.mean)[1] * reciprocal(length)
+        return w
+
+    async def term(strip: int) -> Deferred:
+        assert parent is not None
+        old = await parent(layout.span(strip))
+        return lambda: np.square(mean_move(rows, strip, old.mean)[1]).sum(keepdims=True)
+
+    async def part(strip: int) -> Deferred:
+        if parent is None:
+            widest = await site.shared.run("widest", lambda: site.compute(columns.widest, m))
+            return partial(random, strip, widest)
+        old, length = await parent(layout.span(strip)), np.sqrt(await square())
+        return lambda: continued(strip, random(strip, np.zeros(0, int)), old, length)
+
+    square = total(site, "mean's move", rows.own_strips, term)
+    return Block(m, part)
+
+
+def power_of(rows: Rows, w: Array, values: Array) -> Array:
+    """The mean square of each line of the components: (items, 1)."""
+    squares = np.square(w[:, : len(values)]) * (values / values[0]).astype(np.float32)
+    return np.asarray(
+        squares.mean(axis=1, keepdims=True, dtype="f8") * values[0] * rows.columns.rows
+    )
+
+
+def inherited_errors(rows: Rows, basis: Basis, ritz: Ritz, parent: Inherited | None) -> Block:
+    """What the parent's reliability implies. An unknown line is as chance would have it."""
+    w, values = basis.strips(ritz.mix[:, : rows.layout.k]), ritz.values[: rows.layout.k]
+
+    def implied(strip: int, make: Deferred, cosines: Array) -> Array:
+        power, squares = power_of(rows, make(), values), _share(cosines)[:, None]
+        chance = np.square(rows.columns.length(strip))[:, None]
+        return np.where(power * squares > 0, power * (reciprocal(squares) - 1), chance)
+
+    async def part(strip: int) -> Deferred:
+        if parent is None:
+            return lambda: np.square(rows.columns.length(strip))[:, None]
+        old = await parent(rows.layout.span(strip))
+        known = old.reliability * old.components.any(axis=1)
+        return partial(implied, strip, await w.part(strip), known)
+
+    return Block(1, part)
+
+
+def sum_of(rows: Rows, name: str, block: Block) -> Callable[[], Awaitable[Array]]:
+    async def term(strip: int) -> Deferred:
+        make = await block.part(strip)
+        return lambda: make().sum(axis=0)
+
+    return total(rows.site, name, rows.own_strips, term)
+
+
+async def nothing() -> Array:
+    return np.zeros(1)
+
+
+def _share(cosines: Array) -> Array:
+    """Their power of 2 / 3, by Newton's method, which has the same bits on every CPU."""
+    squares = np.square(cosines, dtype=np.float64)
+    root = np.sqrt(np.sqrt(squares))
+    for _ in range(5):
+        root = (2 * root + squares * reciprocal(root * root)) / 3
+    return root

@@ -1,0 +1,108 @@
+"""Which directions the next pass refines, at what noise, and when the passes end."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.algorithm.columns import Columns
+from farspan.algorithm.job import Job
+from farspan.algorithm.privacy import dose
+from farspan.algorithm.privacy.basis import Ritz
+from farspan.algorithm.privacy.noise import tally_exposure
+from farspan.arrays import Array
+
+_COLD_PASSES, _OPENING = 8, 2  # that a first job plans for, and of those, before round 0
+_SEARCHES, _SEARCH_SHARE = 2, 0.1  # a night's narrow passes, and each one's part of its exposure
+_TOO_LOUD = 3  # noise before shrinking, at which a search would find nothing
+_FURTHER_SHARE = 0.15  # of what is left, for a pass beyond the usual exposure
+_RATES = 0.3, 0.8  # the least and most that a pass gains of what the last one did
+_WORTH = 0.03, 0.25  # of the noise's cost: a gain within the usual exposure, and beyond it
+_REACH = 3  # a spare may rise by this many times its last rise
+_MOST_PASSES = 40
+
+
+class Turn(NamedTuple):
+    """One pass."""
+
+    wanted: Array  # the directions' places
+    sigma: float
+
+
+class Pace:
+    """It sees only what all sites know, so all decide alike. The job's limit has no say."""
+
+    SEARCHED = 28  # directions, which a product's narrowest form holds
+
+    def __init__(self, job: Job, columns: Columns) -> None:
+        self._job, self._columns, self._warm = job, columns, job.layout.inherited > 0
+        self._least = dose.least_sigma(columns, job)
+        self.opening = 1 if self._warm else _OPENING
+        fixed, idf = job.settings.rounds, job.model.weighting.idf
+        left = (
+            job.allowance.usual - tally_exposure(job, "moments") - idf * tally_exposure(job, "fill")
+        )
+        planned = (1 if self._warm else _COLD_PASSES) if fixed is None else self.opening + fixed
+        self.passes = planned
+        self._exposure = 0.999 * left / planned
+        self.sigma = max(1 / math.sqrt(self._exposure), self._least)
+        self.missed: float | None = None
+        self._gains: list[float] = []  # of the passes over all directions
+        self._passes = self._searches = 0
+        self._whole, self._rising = True, False
+        self._gain = self._blur = 0.0
+
+    def note(self, old: Ritz, new: Ritz, blur: float) -> None:
+        """After a pass. `blur` is the share of the variance that its noise is expected to cost."""
+        k, loss = self._job.model.k, self._job.settings.loss
+        self._passes, self._blur, self._gain = self._passes + 1, blur, max(new.gain - new.doubt, 0)
+        self._searches += not self._whole
+        if self._whole:
+            self._gains.append(max(new.gain, new.doubt, 1e-12))
+            rate = np.clip(self._gains[-1] / self._gains[-2:][0] * (len(self._gains) > 1), *_RATES)
+            self.missed = float(self._gain * rate / (1 - rate))
+        harmless = new.values[k - 1] + loss / 2 * new.values[:k].sum()
+        rises = (new.values - old.values - 2 * new.noise)[k:]
+        self._rising = bool((new.values[k:] + _REACH * rises > harmless).any())
+
+    def next(self, ritz: Ritz, moved: Array, spent: float) -> Turn | None:
+        """`moved` is the share of each direction that the last pass changed."""
+        job, k, m, fixed = self._job, self._job.model.k, len(moved), self._job.settings.rounds
+        everything, spares = np.arange(m), np.arange(m)[max(k - 2, 0) :]
+        spares = np.union1d(spares[: self.SEARCHED - 4], spares[-4:])
+        searching = self._warm and fixed is None and m > k and self._audible(ritz.values[spares])
+        planned = self._exposure * (1 - _SEARCHES * _SEARCH_SHARE * searching)
+        if fixed is not None or not self._passes:
+            done = fixed is not None and self._passes == self.opening + fixed
+            return None if done else self._turn(ritz, everything, planned)
+
+        within = spent + planned <= job.allowance.usual
+        further = (job.allowance.most - spent) * _FURTHER_SHARE
+        exposure = planned if within else min(further, max(planned, further * self._surprised()))
+        worth = max(job.settings.loss / 2, _WORTH[not within] * self._blur)
+        opening = self._passes <= self.opening and not self._warm
+        if self._passes >= _MOST_PASSES or exposure < planned / 4:
+            return None
+        if opening or (self.missed or 0) > worth:
+            return self._turn(ritz, everything, exposure)
+        if not self._whole and self._gain > worth:
+            return self._turn(ritz, np.union1d(spares, np.flatnonzero(moved > 0.02)), exposure)
+        due = searching and self._searches < _SEARCHES
+        if due or (self._rising and self._audible(ritz.values[spares])):
+            share = self._exposure * _SEARCH_SHARE
+            return self._turn(ritz, spares, share if due else min(exposure, 3 * share), False)
+        return None
+
+    def _surprised(self) -> bool:
+        """Whether the rows have changed by much more than the noise hides."""
+        return self._gain > max(3 * self._job.settings.loss, self._blur)
+
+    def _audible(self, values: Array) -> bool:
+        sigma = 1 / math.sqrt(self._exposure * _SEARCH_SHARE)
+        return dose.noise_share(self._columns, values, sigma, True) < _TOO_LOUD
+
+    def _turn(self, ritz: Ritz, wanted: Array, exposure: float, whole: bool = True) -> Turn:
+        self._whole = whole and len(wanted) == len(ritz.values)
+        sigma = dose.sigma_for(self._columns, self._job, ritz.values[wanted], exposure, self._least)
+        self.sigma = sigma if self._whole else self.sigma
+        return Turn(wanted, sigma)

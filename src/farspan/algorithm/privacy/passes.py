@@ -1,0 +1,298 @@
+"""One pass: the only way in which a private job's products leave a site.
+
+The sites agree on a cap for each direction, and scale down any row that would add more than that
+to an item's line. Each sends its residual with noise, and the strip's owner answers with as much of
+the total as stands above the noise. Lines are in units in which chance gives one the variance of
+its item's spread: a direction's loadings times sqrt(rows * value).
+"""
+
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.algorithm.privacy import dose, sizes
+from farspan.algorithm.privacy.noise import Trail
+from farspan.algorithm.privacy.sizes import Guard, RowSizes, over_shards
+from farspan.algorithm.rounding import COARSE, EXACT, Precision
+from farspan.algorithm.rows import Rows
+from farspan.arrays import Array, reciprocal
+from farspan.codec import lossy
+from farspan.codec.exact import pack
+from farspan.dataflow.blocks import Block, Deferred, cached, inner, mixed
+from farspan.dataflow.messages import Channel, Message, exchange, note, whole
+from farspan.kernels.dense import column_squares
+from farspan.kernels.gaussian import add_gaussian
+from farspan.keystream import KEY_BYTES
+from farspan.sums.masked import MOST_BITS, Masks, masked_exchange, public_key
+
+# A low cap makes the most of each row against the noise, and a high one biases less.
+_UNCAPPED = 0.25, 0.8, 0.999  # the least share of rows to leave whole, in a residual, and the most
+_AFFORDABLE = 0.01, 0.1  # noise before shrinking: in all directions, and in one with heavy tails
+_LONG = 0.99  # the quantile of a row's entries, above which more entries count as more exposure
+_FINE = Precision("int8", 12)  # capped scores may be far shorter than their bound
+_COARSE_COST = 0.06  # ten times its share of what chance gives a product
+_GRID, _CODING = 0.8, 0.4  # of a site's noise: a masked part's step, and a coded part's error
+_ANSWER_ERROR = 0.3
+_NOISE_RANGE = 4.5  # deviations, in a masked total
+_FINEST = 2.0**-40
+
+
+class Plan(NamedTuple):
+    """Of one pass, for some orthonormal directions."""
+
+    number: int
+    w: Block
+    scores: Block
+    values: Array
+    centre: Array
+    residual: bool  # whether to sum only what lies outside the directions, as if no row were capped
+    sigma: float
+    masked: bool
+
+    @property
+    def kind(self) -> str:
+        """Of the owners' answers."""
+        return "step" if self.residual else "total"
+
+
+class Caps(NamedTuple):
+    """What the sites have agreed on."""
+
+    caps: Array  # on a row's scores, in their deviations, times its amplitude
+    kept: Array  # the share of the variance that is left under them
+    reach: float  # the most of its cap that an item's rows are likely to add to one value
+    keys: Array
+
+
+class Total(NamedTuple):
+    """The owners' answers."""
+
+    lines: Block
+    errors: Block  # of width 1
+    noise: Array  # the deviation in each column, before the owners refined it
+
+
+Refine = Callable[[int], Awaitable[Callable[[Array, Array], tuple[Array, Array, Array]]]]
+"""For a strip: from its total and `Total.noise`, the lines, their usual sizes, and `errors`."""
+
+
+async def summed(rows: Rows, guard: Guard, trail: Trail, plan: Plan, refine: Refine) -> Total:
+    """The sum of the sites' products with the directions. The pass must have been paid for."""
+    site, columns, name, width = rows.site, rows.columns, f"pass {plan.number}", plan.w.width
+    deviations = np.sqrt(plan.values / columns.rows).astype(np.float32)
+    long = sizes.quantile(guard.survey.entries, _LONG) or 1
+
+    def standardise(make: Deferred) -> Array:
+        white: Array = (make() - plan.centre.astype(np.float32)) / deviations
+        return white
+
+    async def white_part(shard: int) -> Deferred:
+        return partial(standardise, await plan.scores.part(shard))
+
+    def exposures(own: RowSizes, scores: Array) -> Array:
+        """The length of the line that each row would add to an item. Long rows count more."""
+        entries = (own.entries / long).clip(1)
+        return np.asarray(sizes.row_lengths(scores) * own.amplitudes * np.sqrt(entries))
+
+    white = cached(site, f"scores of {name}", rows.shard_holders, Block(width, white_part))
+    agreed, longest = await _agree(rows, guard, trail, plan, white, exposures)
+    longest /= agreed.caps.min()
+    noise_key = trail.key.derive("lines", *map(np.asarray, agreed))
+
+    def cap(own: RowSizes, scores: Array) -> Array:
+        scores = scores / agreed.caps.astype(np.float32)
+        scores *= (sizes.weights(exposures(own, scores), 1) / longest).astype(np.float32)[:, None]
+        return scores
+
+    async def capped(shard: int) -> Deferred:
+        own, make = RowSizes(*await guard.sizes(shard)), await white.part(shard)
+        return lambda: cap(own, make())
+
+    def noised(strip: int, product: Deferred, inside: Deferred | None) -> Array:
+        lines = np.ascontiguousarray(product(), np.float32)
+        if inside:
+            lines -= inside()
+        if trail.private:
+            draws = noise_key.derive(strip).integers(lines.shape, np.uint16)
+            add_gaussian(lines, draws, np.full(width, own_noise))
+        return lines
+
+    async def own_part(strip: int) -> Deferred:
+        inside = None
+        if plan.residual:
+            mix = await along() * (deviations * longest)[:, None]
+            inside = await mixed([plan.w], mix).part(strip)
+        return partial(noised, strip, await product.strips.part(strip), inside)
+
+    def drop() -> None:
+        for each in white, product.scores, sent:
+            each.drop()
+
+    chance = columns.trace / columns.rows / plan.values.min()
+    coarse = _COARSE_COST * chance < rows.layout.settings.loss and not rows.layout.small
+    precision = EXACT if rows.layout.textbook else COARSE if coarse else _FINE
+    factors, own_noise = (
+        np.full(width, longest),
+        plan.sigma * np.sqrt(dose.own_share(columns, plan.masked)),
+    )
+    product = rows.loadings(name, Block(width, capped), max(rows.count, 1), precision, factors)
+    along = over_shards(site, f"inside {name}", guard.sizes, white.part, product.scores.part)(
+        lambda _, scores, kept: inner(scores, kept)
+    )
+    rounding = (_GRID**2 / 12 if plan.masked else _CODING**2) * len(site.sites)
+    deviation = own_noise * np.sqrt(columns.private_sites + rounding)
+    units = (agreed.caps / (agreed.kept if plan.residual else 1)).astype(np.float32)
+
+    async def answer(strip: int, total: Array) -> bytes:
+        finish = await refine(strip)
+        return await site.compute(lambda: _encode(*finish(total * units, deviation * units)))
+
+    def fields(message: Message) -> list[Array]:
+        items = rows.layout.items(message.address.part)
+        return message.arrays(("i2", items), ("i1", items), ("u1", range(2**31)))
+
+    def decode(message: Message) -> Array:
+        _, octaves, coded = fields(message)
+        with message.decoding():
+            return lossy.decode(coded.tobytes(), np.ldexp(np.float32(1), octaves), width)
+
+    async def lines(strip: int) -> Deferred:
+        return partial(decode, await answers.read(strip))
+
+    async def errors(strip: int) -> Deferred:
+        message = await answers.read(strip)
+        return lambda: sizes.height(fields(message)[0])[:, None]
+
+    send = _masked if plan.masked else _coded
+    sent, answers = send(rows, trail, plan, agreed, own_noise, Block(width, own_part), answer)
+    return Total(Block(width, lines, drop), Block(1, errors), deviation * units)
+
+
+def _encode(lines: Array, usual: Array, errors: Array) -> bytes:
+    """Each line is rounded in proportion to its usual size, so that rare items are not lost."""
+    octaves = np.frexp(usual.clip(_FINEST, 1 / _FINEST))[1].astype(np.int8)
+    scale = np.ldexp(np.float32(1), octaves)
+    lengths = np.sqrt(column_squares(lines, 1 / scale))
+    coded = np.frombuffer(lossy.encode(lines, scale, _ANSWER_ERROR * lengths), np.uint8)
+    return pack(sizes.rung(errors).astype(np.int16) & -2, octaves, coded)
+
+
+async def _agree(
+    rows: Rows,
+    guard: Guard,
+    trail: Trail,
+    plan: Plan,
+    white: Block,
+    exposures: Callable[[RowSizes, Array], Array],
+) -> tuple[Caps, float]:
+    """The caps, which all sites need alike as each relies on the others' noise.
+
+    Also a length that no column of this site's scores has more than.
+    """
+    site, columns, width = rows.site, rows.columns, white.width
+    sites = columns.private_sites * dose.own_share(columns, plan.masked)
+    ample = columns.rows * plan.values / (columns.used_count * sites * plan.sigma**2)
+
+    def cap_for(counts: Array) -> float:
+        bounds = (
+            sizes.quantile(counts, share) for share in (_UNCAPPED[plan.residual], _UNCAPPED[-1])
+        )
+        return float(np.sqrt(_AFFORDABLE[0] * ample.mean()).clip(*bounds))
+
+    def term(own: RowSizes, scores: Array) -> Array:
+        squares = np.square(scores)
+        lengths = exposures(own, scores)
+        counts, whole = sizes.histogram(lengths), squares.sum(axis=0, dtype=np.float64)
+        kept = column_squares(scores, np.sqrt(sizes.weights(lengths, cap_for(counts))))
+        return np.concatenate([counts, whole, kept, sizes.octaves(squares).ravel()])
+
+    def propose(sums: Array) -> bytes:
+        counts, squares, left, octaves = np.split(sums, sizes.RUNGS + width * np.arange(3))
+        cap = cap_for(counts)
+        tails = sizes.tails(octaves.reshape(width, -1)) * guard.survey.usual_amplitude
+        caps = np.minimum(tails, np.sqrt(_AFFORDABLE[1] * ample)).clip(cap)
+        kept = (left * reciprocal(squares) * caps / (cap or 1)).clip(1e-3, 1)
+        numbers = np.r_[caps, kept, min(1, (tails * reciprocal(caps)).max())]
+        return pack(sizes.rung(numbers), np.array([rows.count * counts.any(), squares.max()]))
+
+    async def make() -> bytes:
+        return await site.compute(propose, await measured())
+
+    async def send(_: int) -> bytes:
+        key = np.frombuffer(public_key(trail.key.derive("masks")), np.uint8)
+        return pack(rungs, np.array(count), key)
+
+    async def answer(_: int, messages: list[Message]) -> bytes:
+        forms = ("i8", 2 * width + 1), ("f8",), ("u1", KEY_BYTES)
+        each, counts, keys = map(np.array, zip(*(m.arrays(*forms) for m in messages), strict=True))
+        if not counts.sum() > 0:
+            return pack(np.ones(2 * width + 1), keys)
+        median = np.quantile(each, 0.5, axis=0, weights=counts.clip(0), method="inverted_cdf")
+        return pack(sizes.height(median.clip(0, sizes.RUNGS - 1)), keys)
+
+    measured = over_shards(site, f"exposures {plan.number}", guard.sizes, white.part)(term)
+    proposal = await note(site, "sizes", plan.number, make)
+    rungs, (count, square) = proposal.arrays(("i8", 2 * width + 1), ("f8", 2))
+    split = whole(site, rows.coordinator)
+    _, answers = exchange(site, ("caps", "bound"), plan.number, split, send, answer)
+    forms = ("f8", 2 * width + 1), ("u1", len(site.sites), KEY_BYTES)
+    numbers, keys = (await answers.read(0)).arrays(*forms)
+    return Caps(numbers[:width], numbers[width:-1], numbers[-1], keys), float(
+        np.sqrt(square)
+    ) or 1.0
+
+
+Answer = Callable[[int, Array], Awaitable[bytes]]
+
+
+def _coded(
+    rows: Rows, trail: Trail, plan: Plan, agreed: Caps, noise: float, own: Block, answer: Answer
+) -> tuple[Channel, Channel]:
+    """Each site's part crosses by itself, rounded a little below its noise."""
+    site = rows.site
+
+    def encode(make: Deferred) -> bytes:
+        lines = make()
+        errors = np.full(own.width, _CODING * noise * np.sqrt(len(lines)))
+        return lossy.encode(lines, np.ones(len(lines)), errors)
+
+    def add_up(strip: int, messages: list[Message]) -> Array:
+        total = np.zeros((rows.layout.items(strip), own.width), np.float32)
+        for message in messages:
+            with message.decoding() as payload:
+                lossy.decode(payload, np.ones(len(total)), own.width, total, add=True)
+        return total
+
+    async def send(strip: int) -> bytes:
+        return await site.compute(encode, await own.part(strip))
+
+    async def combine(strip: int, messages: list[Message]) -> bytes:
+        return await answer(strip, await site.compute(add_up, strip, messages))
+
+    return exchange(site, ("residual", plan.kind), plan.number, rows.split, send, combine)
+
+
+def _masked(
+    rows: Rows, trail: Trail, plan: Plan, agreed: Caps, noise: float, own: Block, answer: Answer
+) -> tuple[Channel, Channel]:
+    """Only the total can be seen. An item gets the bits that its total is likely to need."""
+    site, columns = rows.site, rows.columns
+
+    def grid(strip: int) -> tuple[Array, Array]:
+        counts = np.ldexp(1.0, columns.count_bits[rows.layout.span(strip)])
+        most = np.minimum(
+            (counts + 2 * columns.count_noise)
+            * agreed.reach
+            / (2 if plan.residual and own.width > rows.layout.k else 1),
+            2 * columns.length(strip) * np.sqrt(columns.rows) / agreed.caps.min(),
+        )
+        most += _NOISE_RANGE * noise * np.sqrt(len(site.sites))
+        steps = np.maximum(_GRID * noise, np.ldexp(most, 1 - MOST_BITS))
+        return steps, np.minimum(np.frexp(most / steps)[1] + 1, MOST_BITS)
+
+    keys, place = [key.tobytes() for key in agreed.keys], site.sites.index(site.name)
+    masks = Masks(trail.key.derive("masks"), keys, place)
+    kinds = "masked", plan.kind
+    return masked_exchange(site, kinds, plan.number, rows.split, own, masks, grid, answer)
