@@ -2,32 +2,19 @@
 
 import time
 from bisect import bisect_left
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
-from typing import TypeVar
 
 from farspan import Client
 from farspan.client.operator import OperatorClient
-from farspan.errors import NotFound, NotReady, Unavailable
+from farspan.errors import Unavailable
 from farspan.jobs.api import Resume, SiteChange
 from farspan.rows.api import Receipt
 from tests.campaign.facts import Facts
+from tests.campaign.patience import PAUSE_S, insist
 from tests.campaign.record import Change, Disaster, Open, Put, Record
-from tests.campaign.workload import HEAL_S, PAUSE_S, Workload, unmended
-
-T = TypeVar("T")
-
-
-def insist(what: str, attempt: Callable[[], T | None]) -> T:
-    """Other faults go on meanwhile, so this allows more than `HEAL_S`."""
-    until_s = time.monotonic() + 2 * HEAL_S
-    while time.monotonic() < until_s:
-        with suppress(Unavailable, NotReady, NotFound):
-            if result := attempt():
-                return result
-        time.sleep(PAUSE_S / 2)
-    raise TimeoutError(f"it never came to {what}")
+from tests.campaign.workload import Workload, unmended
 
 
 def agree(clients: Iterable[Client], change: SiteChange) -> None:
@@ -81,6 +68,7 @@ class Admin:
             if change.action == "add":
                 self._put(0)
                 insist("its models", lambda: not self._operator.sites().catching_up_with)
+                workload.nights.load(site)
                 workload.members = [*others, site]
 
     def recover(self) -> None:
@@ -139,6 +127,7 @@ class Admin:
                 self._put(int(batch[1:]))
             return not unmended(self._client, setup)
 
+        self._workload.nights.load(self._site)
         insist("two copies of everything", mended)
         for name in (model.name for model in setup.models):
             opens = (o for o in self._record.of(Open) if (o.site, o.model) == (self._site, name))

@@ -24,6 +24,7 @@ class Mistake(NamedTuple):
     file: str
     right: str
     wrong: str
+    policy: str = "open"
 
 
 MISTAKES = {
@@ -91,6 +92,28 @@ MISTAKES = {
         'host.log.while_leader("rows.repair", Repairer(store, timing).run)',
         "pass",
     ),
+    "the-home-dates-a-job": Mistake(
+        "windows_are_whole",
+        "jobs/calendar.py",
+        "return most_us if behind else min(logged_us, most_us)",
+        "return logged_us",
+    ),
+    "a-correction-goes-unseen": Mistake(
+        "reruns_are_right",
+        "jobs/renewal.py",
+        "return lost or cut is None or site.rows.changed_since(cut)",
+        "return lost or cut is None",
+    ),
+    "a-rollback-stays-at-its-site": Mistake(
+        "rollbacks_reach_every_site", "jobs/service.py", "        Choices(site)\n", ""
+    ),
+    "a-lost-site-forgets-its-exposure": Mistake(
+        "exposure_is_kept",
+        "jobs/catch_up.py",
+        "if site.state.history.open_loss():",
+        "if False:",
+        "private",
+    ),
 }
 
 
@@ -108,6 +131,7 @@ def caught(name: str, faults: int, seed: int) -> bool:
     with tempfile.TemporaryDirectory(prefix="farspan-broken-") as folder:
         build(mistake, Path(folder))
         options = ["--faults", str(faults), "--seed", str(seed), "--folder", f"{folder}/record"]
+        options += ["--policy", mistake.policy]
         done = subprocess.run(
             [sys.executable, "-m", "tests.campaign", *options],
             env=os.environ | {"PYTHONPATH": folder},

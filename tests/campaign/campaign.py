@@ -5,28 +5,33 @@ import shutil
 import time
 from collections import Counter
 from collections.abc import Sequence
+from contextlib import nullcontext
 from pathlib import Path
 
+from farspan.jobs.api import DAY_S
 from farspan.sim.federation import Federation
 from farspan.specs import Policy
 from tests.campaign.data import key_prefix
 from tests.campaign.facts import Facts
 from tests.campaign.faults import Saboteur, fail_points
+from tests.campaign.patience import HEAL_S
 from tests.campaign.record import (
     Change,
     Disk,
     Fault,
     LoopError,
+    Night,
     Open,
     Put,
     Read,
     Record,
+    Rollback,
     Twin,
     Wave,
 )
 from tests.campaign.twin import configure, run_twins
 from tests.campaign.validators import VALIDATORS
-from tests.campaign.workload import HEAL_S, Workload
+from tests.campaign.workload import Workload
 
 LEASE_S = 30.0  # short, so that versions are retired during the campaign
 SPILLING_MEMORY_BYTES = 8 * 2**20
@@ -71,9 +76,26 @@ def simulate(
         if sites > 2:
             workload.while_a_link_is_cut(saboteur.link_cut(names[0], names[-1]))
         workload.while_one_site_cannot_hold(saboteur.unable_to_hold(names[-1]))
+        workload.run_nights([("next", nullcontext())])
         with workload.running():
             saboteur.run(faults, disasters)
+        _run_bad_nights(federation, workload, saboteur)
         _inspect_disks(federation, record)
+
+
+def _run_bad_nights(federation: Federation, workload: Workload, saboteur: Saboteur) -> None:
+    """Every kind of night, whatever was drawn. They come last, since a leap leaves logs ahead."""
+    first, last = workload.members[0], workload.members[-1]
+    workload.run_nights(
+        [
+            ("next", saboteur.leap(first, federation.leader(first), 5 * DAY_S)),
+            ("again", nullcontext()),
+            ("corrected", saboteur.leap(first, None, 30 * DAY_S)),
+            ("rolled back", saboteur.cut_off(last)),
+            ("next", saboteur.leap(last, None, -5 * DAY_S)),
+            ("made anew", nullcontext()),
+        ]
+    )
 
 
 def attend(folder: Path, profiles: Sequence[Path], seconds: float, seed: int, steady: bool) -> None:
@@ -113,6 +135,8 @@ def describe(folder: Path) -> str:
         f"batches: {len(answered)} acknowledged, {len(unanswered)} not, of which {landed} saved",
         f"jobs: {_tally(status.state for status in endings.values())}",
         f"versions: {len(facts.versions)}, of which {warm} warm",
+        f"nights: {_tally(night.kind for night in record.of(Night))}",
+        f"rollbacks: {len(record.of(Rollback))}",
         f"tight caps: {len(capped)} jobs, which used at most {max(capped, default=0):.1%}",
         f"messages: {len(facts.messages)}, of which {resent} left again",
         f"reads: {_tally(e.error or 'answered' for e in [*record.of(Open), *record.of(Read)])}",

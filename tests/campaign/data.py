@@ -17,6 +17,7 @@ COLUMNS = 4096
 KEYS = 4400  # at each site
 FIRST_ROWS = 4000
 BATCH_ROWS = 40
+DAY_ROWS = 200
 ROW_LENGTH = 50
 TASTES = 48
 TASTE_WIDTH = 120
@@ -44,6 +45,16 @@ def make_rows(seed: int, site: int, number: int, forged: bool = False) -> Rows:
     keys = random.choice(KEYS, count, replace=False)
     if op == "erase":
         return Rows("erase", keys, sparse.csr_array((count, COLUMNS)))
+    return Rows(str(op), keys, _draw(random, site, count))
+
+
+def make_day(seed: int, site: int, number: int) -> Rows:
+    """A batch of the window, whose users are in no other."""
+    random = np.random.default_rng([seed, site, number, DAY_ROWS])
+    return Rows("replace", number * DAY_ROWS + np.arange(DAY_ROWS), _draw(random, site, DAY_ROWS))
+
+
+def _draw(random: np.random.Generator, site: int, count: int) -> sparse.csr_array:
     tastes = (TASTES * random.random((count, 1)) ** 1.5).astype(int) + site
     liked = tastes * 67 + random.integers(TASTE_WIDTH, size=(count, ROW_LENGTH))
     other = random.integers(COLUMNS, size=liked.shape)
@@ -52,7 +63,7 @@ def make_rows(seed: int, site: int, number: int, forged: bool = False) -> Rows:
     values = random.integers(1, 4, size=liked.shape)
     columns[:, 0], values[:, 0] = site, 1
     entries = (values.ravel().astype(float), (np.arange(count).repeat(ROW_LENGTH), columns.ravel()))
-    return Rows(str(op), keys, sparse.csr_array(entries, shape=(count, COLUMNS)))
+    return sparse.csr_array(entries, shape=(count, COLUMNS))
 
 
 class History:

@@ -8,7 +8,7 @@ from itertools import takewhile
 from scipy import sparse
 
 from farspan.border.api import Crossing
-from farspan.jobs.api import JobStatus
+from farspan.jobs.api import JobStatus, Plan
 from farspan.rows.api import Receipt
 from farspan.versions.api import Manifest
 from tests.campaign.data import History, Rows, make_rows
@@ -65,7 +65,7 @@ class Facts:
         return any(first_s < end_s and start_s < last_s for first_s, last_s in spans)
 
     def job_disturbed(self, job: str, site: str | None = None) -> bool:
-        return self.disturbed(*self._job_spans[job], site)
+        return self.disturbed(*self.job_spans[job], site)
 
     def life_in(self, manifest: Manifest, site: str) -> Life:
         """The life that a manifest says that it has the rows of.
@@ -76,7 +76,7 @@ class Facts:
         return site, len([*takewhile(lambda d: named >= set(d.found_us), self.disasters(site))])
 
     @cached_property
-    def _job_spans(self) -> dict[str, tuple[float, float]]:
+    def job_spans(self) -> dict[str, tuple[float, float]]:
         times_s = defaultdict(list)
         for event in (event for kind in (Submit, Poll, Cancel) for event in self.record.of(kind)):
             times_s[event.job] += [event.start_s, event.end_s]
@@ -109,6 +109,11 @@ class Facts:
         return {event.job: event.status for event in events}
 
     @cached_property
+    def plans(self) -> dict[str, Plan]:
+        """By job."""
+        return {event.job: event.status.plan for event in self.statuses if event.status.plan}
+
+    @cached_property
     def submissions(self) -> dict[str, tuple[float, float]]:
         """When each job was first sent, and when its submission first succeeded.
 
@@ -125,11 +130,18 @@ class Facts:
 
     @cached_property
     def versions(self) -> dict[tuple[str, int], Content]:
-        """Each version as it was first read, by model and number, oldest first."""
+        """Each version of the first dataset as first read, by model and number, oldest first."""
         found: dict[tuple[str, int], Content] = {}
         for content in self.record.of(Content):
-            found.setdefault((content.manifest.model.name, content.manifest.version), content)
+            if (model := content.manifest.model).dataset == self.setup.dataset:
+                found.setdefault((model.name, content.manifest.version), content)
         return dict(sorted(found.items()))
+
+    @cached_property
+    def night_manifests(self) -> dict[str, Manifest]:
+        """Of the window's versions, by job."""
+        manifests = (content.manifest for content in self.record.of(Content))
+        return {each.job: each for each in manifests if each.model.name == self.setup.windowed}
 
     @cached_property
     def sent(self) -> list[tuple[str, Crossing]]:
@@ -152,7 +164,7 @@ class Facts:
         steps_s = defaultdict(lambda: {0.0})
         for fault in self.record.of(Fault):
             during = fault.start_s < wave.end_s and wave.start_s < fault.end_s
-            if fault.kind == "skew clock" and during:
+            if fault.kind in ("skew clock", "leap", "leap of the site") and during:
                 steps_s[fault.site].add(float(fault.detail))
 
         def in_wave(site: str, line: Crossing) -> bool:

@@ -11,6 +11,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import farspan
@@ -20,17 +21,19 @@ from farspan.failpoints import Trap
 from farspan.jobs.api import SiteChange
 from farspan.node.status_api import SiteStatus
 from farspan.sim.federation import Federation
-from tests.campaign.admin import Admin, insist
+from tests.campaign.admin import Admin
+from tests.campaign.patience import HEAL_S, insist
 from tests.campaign.record import Fault, LoopError, Record
-from tests.campaign.workload import LARGEST_STEP_S, Workload, unmended
+from tests.campaign.workload import LARGEST_STEP_S, LONGEST_LEAP_S, Workload, unmended
 
 LANES = 2  # that draw from `WEIGHTS`; one more at each site sets traps
 WEIGHTS = {
     "kill": 4, "stop": 1, "pause": 3, "wipe": 2, "roll back": 2, "restart site": 1,
     "restart all": 0.3, "isolate": 2, "isolate one way": 1, "cut": 2, "cut one way": 1, "slow": 1,
-    "skew clock": 1.5, "fill disk": 2, "relay": 2,
+    "skew clock": 1.5, "fill disk": 2, "relay": 2, "leap": 1.5, "leap of the site": 1,
 }  # fmt: skip
 DISASTERS = ("restore of the site", "wipe of the site", "loss of two disks")
+LEAPS_S = (8 * 3600.0, 2 * 86_400.0, 5 * 86_400.0, LONGEST_LEAP_S)
 LONGEST_HOLD_S = 8.0
 LONGEST_LAG_S = 3 * LONGEST_HOLD_S
 MEAN_GAP_S = 3.0
@@ -93,6 +96,12 @@ class Saboteur:
         cut, heal = lambda: federation.cut(site, other), federation.heal
         return self._fault("cut", site, "", cut, heal, other)
 
+    def leap(self, site: str, node: str | None, offset_s: float) -> AbstractContextManager[None]:
+        """Of one node's wall clock, or of all at a site."""
+        skew = partial(self._federation.skew_clock, site, node)
+        kind = "leap" if node else "leap of the site"
+        return self._fault(kind, site, node or "", lambda: skew(offset_s), skew, str(offset_s))
+
     def follower_isolated(self, site: str) -> AbstractContextManager[None]:
         leader = self._federation.leader(site)
         node = next(node for node in self._federation.nodes(site) if node != leader)
@@ -152,6 +161,11 @@ class Saboteur:
             self._lose_disk(kind, site, node)
         elif kind in ("restart site", "restart all"):
             self._restart(kind, [site] if kind == "restart site" else federation.sites, hold_s)
+        elif kind.startswith("leap"):
+            offset_s, alone = chance.choice([-1, 1]) * chance.choice(LEAPS_S), kind == "leap"
+            held = self._holding(site, node) if alone else self._holding_all(site)
+            with self._locks["clocks",], held, self.leap(site, node if alone else None, offset_s):
+                time.sleep(1 + hold_s)
         elif kind == "relay":
             self._strike_a_relay(chance, hold_s)
         elif kind in ("cut", "cut one way", "slow"):
@@ -247,17 +261,26 @@ class Saboteur:
         left, disasters = self._goal - len(self._record.of(Fault)), self._disasters
         if not disasters or left > self._faults_a_disaster * len(disasters):
             return
+        between_steps = self._workload.nights.between_steps
+        held = between_steps.acquire(timeout=2 * HEAL_S)  # or else that night is a finding
+        try:
+            self._bring_about(disasters[0], chance)
+        finally:
+            if held:
+                between_steps.release()
+        del disasters[0]
+
+    def _bring_about(self, kind: str, chance: random.Random) -> None:
         site = chance.choice(self._workload.members)
-        if disasters[0] == "addition":
+        if kind == "addition":
             site = self._workload.setup.candidates[0]
             Admin(self._workload, self._record, site).change(
                 SiteChange(action="add", sites=(site,))
             )
-        elif disasters[0] == "retirement":
+        elif kind == "retirement":
             self._retire(site, chance)
         else:
-            self._lose_site(disasters[0], site, chance)
-        del disasters[0]
+            self._lose_site(kind, site, chance)
 
     def _retire(self, site: str, chance: random.Random) -> None:
         """The site is down until the others have agreed, and then comes back as a stranger."""

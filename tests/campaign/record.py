@@ -6,6 +6,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import date
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -14,6 +15,7 @@ import numpy as np
 from msgspec import Struct, field
 
 from farspan.border.api import Crossing
+from farspan.exposure.api import Standing
 from farspan.jobs.api import JobRequest, JobStatus, SiteChange
 from farspan.rows.api import Receipt
 from farspan.specs import ModelSpec, Policy
@@ -33,11 +35,12 @@ class Event(Struct, kw_only=True, tag=True, omit_defaults=True):
 
 
 class Setup(Event, kw_only=True):
-    format: Literal[1] = 1
+    format: Literal[2] = 2
     seed: int
     sites: list[str]
     dataset: str
     models: list[ModelSpec]
+    windowed: str  # the name of another dataset, which has a window, and of its model
     candidates: list[str] = []  # those of the sites that are not members at first
     steady_clocks: bool  # no clock moves but by a `Fault` in this record
     policy: Policy = "open"
@@ -126,6 +129,37 @@ class Twin(Event, kw_only=True):
     digest: str | None = None
 
 
+class DayPut(Event, kw_only=True):
+    """A batch of the window, sent until it had a receipt."""
+
+    number: int
+    day: date
+
+
+class Night(Event, kw_only=True):
+    """A night of the window, run under its id with `renew`."""
+
+    kind: str  # what came before it
+    job: str = ""
+    k: int = 0  # of the model, as last declared
+    latest: dict[str, int | None] = {}  # afterwards, by site
+
+
+class Rollback(Event, kw_only=True):
+    to: int
+    latest: dict[str, int | None] = {}  # when last asked, by site
+
+
+class Exposure(Event, kw_only=True):
+    """The budgets of the first dataset, while no job runs."""
+
+    standings: dict[str, Standing] = {}
+
+
+class Renew(Event, kw_only=True):
+    """The site's admin renews its budgets."""
+
+
 class Fault(Event, kw_only=True):
     """It was in force from `start_s` to `end_s`."""
 
@@ -180,6 +214,7 @@ E = TypeVar("E", bound=Event)
 AnyEvent = (
     Setup | Put | Recall | Submit | Poll | Cancel | Wave | Open | Witness | Read | Content | Twin
     | Fault | LoopError | Disaster | Change | Goal | Ledger | Disk
+    | DayPut | Night | Rollback | Exposure | Renew
 )  # fmt: skip
 
 

@@ -2,30 +2,37 @@
 
 import shutil
 from collections.abc import Callable
+from datetime import timedelta
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from farspan.exposure.api import Standing
 from tests.campaign import broken, validators
 from tests.campaign.campaign import describe, judge, simulate
 from tests.campaign.facts import Facts
 from tests.campaign.faults import DISASTERS
+from tests.campaign.nights import STEPS
 from tests.campaign.record import (
     Content,
+    DayPut,
     Disaster,
     Disk,
     Event,
+    Exposure,
     Fault,
     Goal,
     Ledger,
     LoopError,
+    Night,
     Open,
     Poll,
     Put,
     Read,
     Recall,
     Record,
+    Rollback,
     Twin,
     Wave,
     Witness,
@@ -58,6 +65,11 @@ def test_the_campaign_reaches_what_it_checks(folder):
     assert [facts.endings[wave.jobs[0]].state for wave in waves] == ["committed"]
     ended = {error.loop for error in record.of(LoopError)}
     assert {"loop.sitelog.write", "loop.border.gateway", "loop.jobs.run"} <= ended
+    nights = [night for night in record.of(Night) if night.job in facts.night_manifests]
+    assert {"rolled back", *(night.kind for night in nights)} == set(STEPS)
+    assert record.of(Rollback)
+    assert {"leap", "leap of the site"} <= {fault.kind for fault in record.of(Fault)}
+    assert any(content.manifest.warm for content in facts.versions.values())
     reasons = [status.reason or "" for status in facts.endings.values()]
     assert any("byte cap" in reason for reason in reasons)
     assert any("deadline" in reason and facts.setup.sites[-1] in reason for reason in reasons)
@@ -73,6 +85,12 @@ def _without_a_site(record: Record) -> Content:
     return replace(content, manifest=replace(content.manifest, version=0, cuts=cuts))
 
 
+def _torn(record: Record) -> Read:
+    versions = Facts(record).versions
+    read = next(r for r in reversed(record.of(Read)) if (r.model, r.version) in versions)
+    return replace(read, digest="torn")
+
+
 def _with_another_ending(record: Record) -> Poll:
     poll = _last(record, Poll, "status")
     return replace(poll, end_s=0, status=replace(poll.status, state="cancelled"))
@@ -84,7 +102,7 @@ def _with_another_receipt(record: Record) -> Put:
 
 
 def _without_its_losses(record: Record) -> Content:
-    content = record.of(Content)[-1]
+    content = max(Facts(record).versions.values(), key=lambda content: content.end_s)
     return replace(content, manifest=replace(content.manifest, version=0, losses=[]))
 
 
@@ -99,11 +117,31 @@ def _over_its_cap_in_a_disaster(record: Record) -> Wave:
     return replace(record.of(Wave)[0], link_bytes=10**12, **span)
 
 
+def _with_another_window(record: Record) -> Content:
+    job = record.of(Night)[-1].job
+    content = next(c for c in reversed(record.of(Content)) if c.manifest.job == job)
+    cuts = {
+        site: replace(cut, first_day=cut.first_day - timedelta(5))
+        for site, cut in content.manifest.cuts.items()
+    }
+    return replace(content, manifest=replace(content.manifest, cuts=cuts))
+
+
+def _having_spent(spent: float) -> Exposure:
+    standing = Standing(dataset="d", limit=18, spent=spent, nightly=0.1, nights_left=0)
+    return Exposure(standings={"site0": standing}, start_s=1, end_s=1)
+
+
+def _with_a_refund(record: Record) -> Exposure:
+    record.add(_having_spent(5))
+    return _having_spent(4)
+
+
 LIES: list[tuple[Callable, Callable[[Record], Event]]] = [
     (validators.saved, lambda r: replace(_last(r, Recall, "receipt"), receipt=None)),
     (validators.losses_are_declared, _without_its_losses),
     (validators.losses_are_declared, lambda r: replace(r.of(Disaster)[0], kept=[], found_us=[])),
-    (validators.whole, lambda r: replace(_last(r, Read, "digest"), digest="torn")),
+    (validators.whole, _torn),
     (validators.whole, lambda r: replace(r.of(Witness)[0], states={"other": "running"})),
     (validators.resumed, lambda r: replace(r.of(Twin)[0], digest="other")),
     (validators.resumed, lambda r: _sent_again(r, sha256="other")),
@@ -123,6 +161,17 @@ LIES: list[tuple[Callable, Callable[[Record], Event]]] = [
     (validators.jobs_end_once, _with_another_ending),
     (validators.errors_are_explicit, lambda r: replace(r.of(Put)[0], error="FarspanError")),
     (validators.heals, lambda r: Goal(what="a receipt", error="TimeoutError")),
+    (validators.windows_are_whole, lambda r: replace(r.of(DayPut)[0], number=-1)),
+    (validators.windows_are_whole, _with_another_window),
+    (validators.reruns_are_right, lambda r: replace(r.of(Night)[-1], kind="corrected")),
+    (validators.reruns_are_right, lambda r: replace(r.of(Night)[-1], kind="again", k=99)),
+    (validators.rollbacks_reach_every_site, lambda r: replace(r.of(Rollback)[-1], latest={"": 0})),
+    (
+        validators.rollbacks_reach_every_site,
+        lambda r: replace(r.of(Rollback)[-1], to=99, latest={"": 99}),
+    ),
+    (validators.exposure_is_kept, lambda r: _having_spent(19)),
+    (validators.exposure_is_kept, _with_a_refund),
 ]
 
 

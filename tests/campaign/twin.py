@@ -1,7 +1,6 @@
 """Computes each version of a record again, on a new federation that has no faults."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -10,23 +9,25 @@ from msgspec.structs import replace
 from scipy import sparse
 
 from farspan import Client
-from farspan.algorithm.privacy.noise import VERSIONS_PER_EPOCH
 from farspan.client.operator import OperatorClient
-from farspan.errors import Conflict
 from farspan.jobs.api import JobRequest
 from farspan.sim.federation import Federation
 from farspan.specs import ModelSpec
-from tests.campaign.admin import agree, insist
+from tests.campaign.admin import agree
 from tests.campaign.data import COLUMNS, KEYS, Rows
 from tests.campaign.facts import Facts
+from tests.campaign.patience import HEAL_S, insist
 from tests.campaign.record import Change, Twin, digest_of
-from tests.campaign.workload import HEAL_S, table_of
+from tests.campaign.workload import table_of
+
+AMPLE_EXPOSURE = 1e9  # so that each job gets the allowance that its original had
 
 
 def run_twins(facts: Facts, folder: Path) -> None:
     """The twin loads each snapshot in one batch, and places its coordinator by itself."""
     keep = max((version for _, version in facts.versions), default=0) + 1
     settings = {"policy": facts.setup.policy, "rehearsal_seed": facts.setup.seed}
+    settings["exposure_limit"] = AMPLE_EXPOSURE
     founders, *later = facts.possible_members(0, float("inf"))
     with Federation(
         folder, sorted(founders), wan=None, threads=1, keep_versions=keep, **settings
@@ -52,15 +53,6 @@ def configure(federation: Federation, site: str) -> None:
     for other in federation.sites[:-1]:
         federation.restart(other)
     federation.wait_ready()
-
-
-def _skip_to_epoch(home: Client, request: JobRequest, last: int, version: int) -> None:
-    """Use up numbers, since a warm job's noise follows the epoch of its parent's number."""
-    while (last + 1) // VERSIONS_PER_EPOCH < version // VERSIONS_PER_EPOCH:
-        status = home.jobs.submit(request)
-        with suppress(Conflict):
-            home.jobs.cancel(status.job)
-        last = status.version
 
 
 def _repeat(
@@ -93,7 +85,7 @@ def _repeat(
                 model=name, settings=manifest.settings, parent=parent, warm=manifest.warm
             )
             if facts.setup.policy != "open":
-                _skip_to_epoch(home, request, max(numbers.values(), default=0), version)
+                request = replace(request, allowance=facts.plans[manifest.job].allowance)
             numbers[version] = home.jobs.wait(home.jobs.submit(request).job, HEAL_S).version
             with home.model(name, numbers[version]) as result:
                 twin.digest = digest_of(table_of(result))

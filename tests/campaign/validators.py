@@ -1,7 +1,7 @@
 """One validator for each promise, named for it. Each yields what it finds wrong in a record."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from itertools import pairwise
 
 import numpy as np
@@ -11,6 +11,13 @@ from farspan.jobs.api import DAY_S
 from farspan.jobs.protocol import DELAY_US
 from farspan.versions.api import Manifest
 from tests.campaign.facts import Facts, Life
+from tests.campaign.night_validators import (
+    Findings,
+    exposure_is_kept,
+    reruns_are_right,
+    rollbacks_reach_every_site,
+    windows_are_whole,
+)
 from tests.campaign.record import (
     Cancel,
     Change,
@@ -29,12 +36,13 @@ from tests.campaign.record import (
     Witness,
     digest_of,
 )
+from tests.campaign.workload import NO_ROOM
 
 VARIANCE_TOLERANCE = 1e-3  # float32 products against exact ones, along the same directions
 # Under noise these two miss a few rows. The twin, which has the same noise, does not.
 NOISY_VARIANCE_TOLERANCE = 0.01
+AFTER_A_LEAP_S = 0.5  # until its clocks are set back
 SUM_NOISE = 150  # at most, on a column's sum over all sites
-Findings = Iterator[str]
 
 
 def saved(facts: Facts) -> Findings:
@@ -184,6 +192,8 @@ def resumed(facts: Facts) -> Findings:
             or (status.state == "refused" and request.deadline_s < DAY_S and "deadline" in reason)
             or (status.state == "refused" and request.cap_bytes and "cap" in reason)
             or (status.state == "refused" and facts.job_disturbed(job) and _is_loss(reason))
+            or (status.state == "refused" and NO_ROOM in reason)
+            or ("erasure that is due" in reason and _met_a_leap_of_a_site(facts, job))
         )
         if status.ended and status.state != "committed" and not asked_for:
             yield f"{job} ended as {status.state}: {reason}"
@@ -197,6 +207,13 @@ def resumed(facts: Facts) -> Findings:
             yield f"{content.manifest.job} has no twin: {twin and twin.message}"
         elif twin.digest != digest_of(content.array()):
             yield f"{content.manifest.job} differs from its twin"
+
+
+def _met_a_leap_of_a_site(facts: Facts, job: str) -> bool:
+    """An erasure falls due by its site's time, unless most sites are there to contradict it."""
+    begun_s, ended_s = facts.job_spans[job]
+    leaps = (fault for fault in facts.record.of(Fault) if fault.kind == "leap of the site")
+    return any(leap.start_s < ended_s and begun_s < leap.end_s + AFTER_A_LEAP_S for leap in leaps)
 
 
 def _is_loss(reason: str) -> bool:
@@ -383,4 +400,8 @@ VALIDATORS: list[Callable[[Facts], Findings]] = [
     jobs_end_once,
     errors_are_explicit,
     heals,
+    windows_are_whole,
+    reruns_are_right,
+    rollbacks_reach_every_site,
+    exposure_is_kept,
 ]

@@ -24,11 +24,14 @@ from farspan.errors import FarspanError, NotFound, Unavailable
 from farspan.jobs.api import JobRequest, JobStatus
 from farspan.specs import ModelSpec, Policy, SolverSettings
 from tests.campaign.data import COLUMNS, TASTES, make_rows
+from tests.campaign.nights import Nights
+from tests.campaign.patience import HEAL_S, PAUSE_S
 from tests.campaign.record import (
     Cancel,
     Change,
     Content,
     Disaster,
+    Exposure,
     Goal,
     Ledger,
     Open,
@@ -37,6 +40,7 @@ from tests.campaign.record import (
     Read,
     Recall,
     Record,
+    Renew,
     Setup,
     Submit,
     Wave,
@@ -44,15 +48,15 @@ from tests.campaign.record import (
     digest_of,
 )
 
-HEAL_S = 120.0  # from the end of the faults until everything must be done and mended
 PATIENCE_S = 3.0  # short, so that many requests end without an answer
-PAUSE_S = 0.4
 RECALLS_AT_ONCE = 31  # a distant site takes a round trip for each
 LOADERS = 2  # at each site
 RESERVE_BYTES = 160 * 2**10  # of a cap, for each site
 GREEDY = SolverSettings(loss=1e-6)  # with k past the data's tastes, it needs twice its estimate
 CUT_OFF_DEADLINE_S = 3.0
 LARGEST_STEP_S = 600.0  # of a clock
+LONGEST_LEAP_S = 30 * 86_400.0
+NO_ROOM = "exposure budget has no room"
 TOO_LATE = float("inf")  # a cancellation that waits until the job has ended
 
 T = TypeVar("T")
@@ -69,12 +73,13 @@ def unmended(client: Client, setup: Setup) -> str | None:
         for address in client.connection.addresses:
             if not (health := operator.health(address)).ready:
                 return f"node {health.node} is not ready: {health.trouble}"
-        if short := client.rows.holdings(setup.dataset).short_of_copies:
-            return f"{short} files of rows are short of a copy"
-        for model in setup.models:
+        for dataset in (setup.dataset, setup.windowed):
+            if short := client.rows.holdings(dataset).short_of_copies:
+                return f"{short} files of {dataset} are short of a copy"
+        for model in [*(model.name for model in setup.models), setup.windowed]:
             with suppress(NotFound):
-                if any(version.copies < 2 for version in client.versions.history(model.name)):
-                    return f"a version of {model.name} is short of a copy"
+                if any(version.copies < 2 for version in client.versions.history(model)):
+                    return f"a version of {model} is short of a copy"
     except Unavailable as error:
         return str(error)
     return None
@@ -109,13 +114,14 @@ class Workload:
             candidates=list(candidates),
             dataset=name,
             models=models,
+            windowed=f"{name}-window",
             steady_clocks=steady_clocks,
             policy=policy,
             wall_offset_s=time.time() - time.monotonic(),
         )
         record.add(self.setup)
         self._plain = JobRequest(model=models[0].name)
-        self._greedy = JobRequest(model=models[-1].name, settings=GREEDY)
+        self._greedy = JobRequest(model=models[-1].name, settings=GREEDY, warm=False)
         self._record = record
         self._count_link_bytes = count_link_bytes
         self._random = random.Random(f"jobs {seed}")
@@ -128,6 +134,7 @@ class Workload:
         self._give_up_s = time.monotonic() + HEAL_S
         self._ending = threading.Event()
         self._declare({c.site: Client(p) for c, p in zip(connections, profiles, strict=True)})
+        self.nights = Nights(self, record)
 
     def _declare(self, patient: Mapping[str, Client]) -> None:
         homes = [patient[self.members[index]] for index in (0, 1, -1)]
@@ -158,18 +165,24 @@ class Workload:
             future.result()
         self._settle()
 
+    def run_nights(self, steps: Sequence[tuple[str, AbstractContextManager[None]]]) -> None:
+        """Outside `running`: take these steps, each under its fault."""
+        for kind, fault in steps:
+            self._give_up_s = time.monotonic() + HEAL_S
+            self.nights.step(kind, fault)
+
     def while_a_node_lags(self, fault: AbstractContextManager[None]) -> None:
         """Commit a version behind the back of a node at the last site, and then ask each there."""
         site = self.members[-1]
         with fault:
-            self._wave([(self.sites[0], self._plain, None)])
+            self.wave([(self.sites[0], self._plain, None)])
             for address in self.clients[site].connection.addresses:
                 self._open(self._at_node(site, address), self._plain.model)
 
     def while_a_link_is_cut(self, fault: AbstractContextManager[None]) -> None:
         """A job must commit through a relay, before the link heals."""
         with fault:
-            self._wave([(self.sites[0], self._plain, None)])
+            self.wave([(self.sites[0], self._plain, None)])
 
     def while_one_site_cannot_hold(self, fault: AbstractContextManager[None]) -> None:
         """Read at the home while only it holds a version, and then cancel that job."""
@@ -248,16 +261,27 @@ class Workload:
                 return
             if wave % 3 == 0:
                 capped = self._capped(1 + 2.5 * chance.random() ** 3 if wave else 1)
-                self._wave([(chance.choice(self.members), capped, None)])
+                self.wave([(chance.choice(self.members), capped, None)])
             else:
-                self._wave([self._draw_job() for _ in range(chance.randint(2, 3))])
+                self.wave([self._draw_job() for _ in range(chance.randint(2, 3))])
+                self.nights.step()
 
     def _capped(self, times: float) -> JobRequest:
         """A job with this many times the least cap that admits it."""
-        with suppress(FarspanError):
-            self._estimate_bytes = self.clients[self.members[-1]].jobs.plan(self._greedy).wan_bytes
+        self._plan()
         least_bytes = self._estimate_bytes + RESERVE_BYTES * len(self.members)
         return replace(self._greedy, cap_bytes=int(times * least_bytes))
+
+    def _plan(self) -> None:
+        with self._record.during(Exposure()) as exposure:
+            prediction = self.clients[self.members[-1]].jobs.plan(self._greedy)
+            self._estimate_bytes, exposure.standings = prediction.wan_bytes, prediction.exposure
+
+    def _renew_budgets(self) -> None:
+        for site in self.members:
+            with self._record.during(Renew(site=site)):
+                for dataset in (self.setup.dataset, self.setup.windowed):
+                    OperatorClient(self.clients[site].connection).renew_exposure(dataset)
 
     def _draw_job(self) -> tuple[str, JobRequest, float | None]:
         """Where to submit what, and how soon to cancel it."""
@@ -265,7 +289,7 @@ class Workload:
         request = JobRequest(
             model=chance.choice(self.setup.models[:-1]).name,
             settings=SolverSettings(seed=chance.randrange(1000)),
-            warm=chance.random() < 0.3,
+            warm=chance.random() < 0.7,
             coordinator=chance.choice([None, *self.members]),
         )
         if chance.random() < 0.1:
@@ -276,16 +300,22 @@ class Workload:
     def _job_id(self) -> str:
         return f"{self.setup.dataset}-j{next(self._job_numbers)}"
 
-    def _wave(self, plans: Sequence[tuple[str, JobRequest, float | None]]) -> None:
+    def wave(
+        self, plans: Sequence[tuple[str, JobRequest, float | None]], jobs: list[str] | None = None
+    ) -> None:
+        """Run jobs together. If one finds a budget used up, the admins then renew them."""
         count = self._count_link_bytes
-        with self._record.during(Wave(jobs=[self._job_id() for _ in plans])) as wave:
+        with self._record.during(Wave(jobs=jobs or [self._job_id() for _ in plans])) as wave:
             before = count() if count else 0
             with ThreadPoolExecutor(len(plans)) as pool:
                 list(pool.map(self._run_job, wave.jobs, *zip(*plans, strict=True)))
             wave.link_bytes = count() - before if count else None
+        polls = (poll for poll in self._record.of(Poll) if poll.job in wave.jobs and poll.status)
+        if any(NO_ROOM in (poll.status.reason or "") for poll in polls):
+            self._renew_budgets()
 
     def _run_job(self, job: str, site: str, request: JobRequest, cancel_s: float | None) -> None:
-        self._begun_s[job] = time.monotonic()
+        self._begun_s.setdefault(job, time.monotonic())
         if not self._submit(site, job, request):
             if self._disturbed(job):  # an earlier try may have gone through
                 self._follow(site, job)
@@ -410,7 +440,8 @@ class Workload:
         for site in self.members:
             number = self.next_batch(site)
             self._insist(site, "a receipt", lambda s=site, n=number: self.put(s, n).receipt)
-        self._wave([(self.members[-1], JobRequest(model=m.name), None) for m in self.setup.models])
+        self.wave([(self.members[-1], JobRequest(model=m.name), None) for m in self.setup.models])
+        self._plan()
         with ThreadPoolExecutor(RECALLS_AT_ONCE) as pool:
             list(pool.map(self._settle_site, self.members))
             batches = sorted({(put.number, put.site) for put in self._record.of(Put)})
@@ -424,7 +455,7 @@ class Workload:
         known = {
             line for read in self._record.of(Ledger) if read.site == site for line in read.lines
         }
-        since_us = int((self.setup.start_s + self.setup.wall_offset_s - LARGEST_STEP_S) * 1e6)
+        since_us = int((self.setup.start_s + self.setup.wall_offset_s - LONGEST_LEAP_S) * 1e6)
         with self._record.during(Ledger(site=site)) as ledger:
             lines = AuditClient(self.clients[site].connection).crossings(since_us=since_us)
             ledger.lines = [line for line in lines if line.direction == "out" and line not in known]

@@ -1,0 +1,100 @@
+"""The validators of windows, reruns, rollbacks and the exposure budget."""
+
+from collections.abc import Iterator
+from datetime import timedelta
+from itertools import pairwise
+
+from farspan.exposure.books import SLACK
+from farspan.jobs.calendar import TOLERANCE_US
+from farspan.rows.expiry import day_of
+from tests.campaign.data import DAY_ROWS
+from tests.campaign.facts import Facts
+from tests.campaign.nights import WINDOW_DAYS
+from tests.campaign.record import DayPut, Exposure, Night, Renew, Rollback
+
+Findings = Iterator[str]
+
+
+def windows_are_whole(facts: Facts) -> Findings:
+    """Whatever the clocks did, a night has the true window, and every row loaded for it."""
+    for put in facts.record.of(DayPut):
+        if put.error:
+            yield f"{put.site} did not take the batch of {put.day}: {put.message}"
+    for night in facts.record.of(Night):
+        if (manifest := facts.night_manifests.get(night.job)) is None:
+            continue
+        begun_s, returned_s = facts.submissions[night.job]
+        true_days = {
+            day_of(int((time_s + facts.setup.wall_offset_s) * 1e6) + slack_us)
+            for time_s, slack_us in ((begun_s, -TOLERANCE_US), (returned_s, TOLERANCE_US))
+        }
+        first_day, *others = {cut.first_day for cut in manifest.cuts.values()}
+        if others or first_day + timedelta(WINDOW_DAYS) not in true_days:
+            yield f"the window of {night.job} starts on {[first_day, *others]}"
+        loaded = {
+            (put.site, put.number)
+            for put in facts.record.of(DayPut)
+            if put.end_s < night.end_s and put.day >= first_day and put.site in night.latest
+        }
+        if manifest.solution.rows != DAY_ROWS * len(loaded):
+            yield f"{night.job} has {manifest.solution.rows} rows of {DAY_ROWS * len(loaded)}"
+
+
+def reruns_are_right(facts: Facts) -> Findings:
+    """A night's id finds its job while that stands, and otherwise gives a version that is read."""
+    nights = facts.record.of(Night)
+    for before, night in pairwise([None, *nights]):
+        if night.error:
+            yield f"a night that was {night.kind} did not run: {night.message}"
+            continue
+        if night.kind == "again" and before and before.job in facts.night_manifests:
+            if night.job != before.job and not facts.disturbed(before.end_s, night.start_s):
+                yield f"{before.job} ran again as {night.job}, though nothing had changed"
+        elif before and night.job == before.job:
+            yield f"a night that was {night.kind} found the old job {night.job}"
+        if manifest := facts.night_manifests.get(night.job):
+            if manifest.solution.k != night.k:
+                yield f"{night.job} has k = {manifest.solution.k}, of a model that was deleted"
+            if set(night.latest.values()) != {manifest.version}:
+                yield f"{night.job} made version {manifest.version}, but sites have {night.latest}"
+
+
+def rollbacks_reach_every_site(facts: Facts) -> Findings:
+    """Every site follows a rollback, and each night starts from what was then the latest."""
+    latest = None
+    steps = [*facts.record.of(Night), *facts.record.of(Rollback)]
+    for step in sorted(steps, key=lambda step: step.start_s):
+        if isinstance(step, Rollback):
+            latest = step.to
+            if step.error or set(step.latest.values()) != {latest}:
+                yield f"after a rollback to {latest}, sites have {step.latest}. {step.message}"
+            continue
+        latest = None if step.kind == "made anew" else latest
+        if (manifest := facts.night_manifests.get(step.job)) and manifest.version != latest:
+            if (manifest.parent, manifest.warm) != (latest, latest is not None):
+                yield f"{step.job} has parent {manifest.parent}, and should start from {latest}"
+            latest = manifest.version
+
+
+def exposure_is_kept(facts: Facts) -> Findings:
+    """No site passes its limit, and only its admin's word gives back what it has spent.
+
+    A site that lost its books has at least what every site had seen.
+    """
+    readings = [each for each in facts.record.of(Exposure) if not each.error]
+    for reading in readings:
+        for site, standing in reading.standings.items():
+            if standing.spent > standing.limit * SLACK:
+                yield f"{site} has spent {standing.spent} of {standing.limit}"
+    settled = [each for each in readings if not facts.disturbed(each.start_s, each.end_s)]
+    for before, after in pairwise(settled):
+        if any(before.start_s < each.end_s < after.end_s for each in facts.record.of(Renew)):
+            continue
+        for site in before.standings.keys() & after.standings.keys():
+            lost = facts.disturbed(before.start_s, after.end_s, site)
+            floor = min(before.standings[s].spent for s in (before.standings if lost else [site]))
+            if (spent := after.standings[site].spent) * SLACK < floor:
+                yield f"what {site} has spent fell from {floor} to {spent}"
+    private = facts.setup.policy != "open"
+    if private and not any(s.spent for each in readings for s in each.standings.values()):
+        yield "no site has paid for any job"

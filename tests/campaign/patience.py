@@ -1,0 +1,24 @@
+"""How long the campaign's users keep trying."""
+
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from typing import TypeVar
+
+from farspan.errors import NotFound, NotReady, Unavailable
+
+HEAL_S = 120.0  # from the end of the faults until everything must be done and mended
+PAUSE_S = 0.4
+
+T = TypeVar("T")
+
+
+def insist(what: str, attempt: Callable[[], T | None]) -> T:
+    """Other faults go on meanwhile, so this allows more than `HEAL_S`."""
+    until_s = time.monotonic() + 2 * HEAL_S
+    while time.monotonic() < until_s:
+        with suppress(Unavailable, NotReady, NotFound):
+            if result := attempt():
+                return result
+        time.sleep(PAUSE_S / 2)
+    raise TimeoutError(f"it never came to {what}")
