@@ -141,3 +141,17 @@ warm job's noise follows its parent's number. Sums were off by up to 66 and vari
 A campaign commits a few dozen short jobs, so it seldom resumes one late. `tests/algorithm/crashes.py` resumes every
 loop up to eight times in a job of a few seconds, on four nodes a site. Its 21st job found what no campaign had: a coordinator that
 kept its cache but lost its messages made several decisions again at once, on one search state.
+
+## Lost blocks that were not fetched
+
+One run failed with "never came to two copies of everything" after a loss of two disks, while the site's jobs resumed
+about 160 times for want of a parent's block. The first guesses were a call that hung for its 120 s, and a job that could not pay
+for the copy. A campaign with only such losses, and a log line in the repair loop, showed neither.
+
+The loop slept 10 s, looked, slept 10 s more, and only then fetched. Each new leader, and each injected error, started it
+again. At one site it started four times in 55 s, and saw the same three lost blocks each time. Once a leader lasted
+20 s, the fetch took half a second. Warm jobs made it visible, since only they must read a parent.
+
+Now blocks are fetched at once if no node is down, and otherwise every node keeps the time. Reading the loop also showed that one
+silent site could hold it for 120 s a block, and that a pinned version which no site has any more stayed short of copies for
+good. It now asks the next site after 5 s, and drops such a version.

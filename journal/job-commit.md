@@ -87,3 +87,15 @@ changing the boot id in one process, and no real machine was rebooted.
 
 The first test with full disks found that `job why` called it a cut link: the border sends nothing
 that it cannot write to its ledger. Each node now tries a write when it is asked.
+
+## Running an id again
+
+A night's id answered "committed" after its model was deleted, and "taken" after its home was restored.
+
+Freeing the id was the obvious fix. But the border's accounts, the audit ledger and the exposure bills all go by the id, so
+a second job would have inherited the first one's bytes. Ids are therefore never reused, and a series goes on with `ID.2`.
+A restored site copies the finished jobs back with the models.
+
+For a corrected export, an id made from the files' digest fails when the correction is at another site than the
+submitter's, or was loaded by hand. So `--renew` asks every site whether its rows have changed since its cut. It is not
+the default, because where loads never stop, each retry would start another job.

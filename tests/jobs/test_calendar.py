@@ -9,8 +9,8 @@ import pytest
 
 from farspan import failpoints
 from farspan.border.accounts import DAY_US
-from farspan.errors import Refused
-from farspan.jobs.api import JobRequest
+from farspan.errors import Conflict, Refused
+from farspan.jobs.api import JobRequest, Resume
 from farspan.jobs.calendar import submitted_at
 from farspan.rows.batch import Batch
 from farspan.rows.expiry import day_of
@@ -43,10 +43,14 @@ async def load_window(stage):
     await stage.jobs["a"].create_model(ModelSpec(name="w", dataset="w", k=2))
     await stage.jobs["a"].wait_declared("w")
     days = [day_of(failpoints.now_us()) - timedelta(n) for n in range(WINDOW_DAYS, -1, -1)]
+    await load(stage, days, "first")
+    return days
+
+
+async def load(stage, days, tag):
     for site, day in itertools.product(SITES, days):
         batch = Batch([str(day)], np.array([0, 1]), np.array([1], np.int32), np.ones(1, np.float32))
-        await stage.rows[site].put("w", str(day), batch, day=day)
-    return days
+        await stage.rows[site].put("w", f"{tag}-{day}", batch, day=day)
 
 
 async def rows_of(stage, job):
@@ -104,6 +108,27 @@ async def test_wrong_clocks_at_the_home_neither_move_the_window_nor_delete_from_
     pass_days(2)
     await eventually(lambda: stored_days(stage) == [days[1:]] * len(SITES))
     assert await rows_of(stage, "later") == len(SITES) * len(days[2:])
+
+
+@on_stage()
+async def test_a_window_that_all_clocks_leapt_past_counts_again_once_it_is_reloaded(stage):
+    days = await load_window(stage)
+    pass_days(30)
+    await eventually(lambda: stored_days(stage) == [[]] * len(SITES))
+    pass_days(0)
+    with pytest.raises(Refused, match="have expired here"):
+        await rows_of(stage, "empty")
+    await load(stage, days[1:], "again")
+    with pytest.raises(Conflict, match=f"still has no rows of {days[0]};"):
+        await stage.operator["a"].resume(Resume(rows="reloaded"))
+    await load(stage, days, "again")
+    for site in SITES:
+        await stage.operator[site].resume(Resume(rows="reloaded"))
+    assert await rows_of(stage, "whole") == len(SITES) * len(days)
+    losses = stage.services("a").versions.manifest("w", 2).losses
+    assert [(loss.site, loss.settlement.rows) for loss in losses] == [
+        (s, "reloaded") for s in SITES
+    ]
 
 
 @pytest.mark.parametrize("away", ["c", "bc"])

@@ -124,6 +124,7 @@ class Settle(Struct, tag=True):
 
     settlement: Settlement
     last_changes_us: dict[str, int]  # by dataset
+    unwitnessed: Loss | None = None  # one that no other site could show: days that expired early
 
 
 class GiveConsent(Struct, tag=True):

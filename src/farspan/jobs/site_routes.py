@@ -1,13 +1,17 @@
 """The endpoints on the federation's sites: their losses, and consents to add or retire them."""
 
+from datetime import date, timedelta
+
 from aiohttp import web
 from msgspec.structs import replace
 
 from farspan.concurrency import wait_at_most
-from farspan.errors import BadInput
+from farspan.errors import BadInput, Conflict
 from farspan.jobs.api import Consent, Resume, SiteChange, Sites
 from farspan.jobs.commands import GiveConsent, Settle, WithdrawConsent
 from farspan.jobs.site import Site
+from farspan.rows import expiry
+from farspan.rows.commands.upkeep import Revive
 from farspan.transport.http import caller, json_response, read_json
 from farspan.versions.api import Loss, Settlement
 
@@ -88,8 +92,27 @@ class SiteRoutes:
         await wait_at_most(site.host.log.until(lambda: not site.state.unasked), CATCH_UP_WAIT_S)
         last_changes_us = {d.name: site.rows.last_change_us(d.name) for d in site.rows.datasets()}
         settlement = Settlement(resume.rows, who(request), resume.note)
-        await site.propose(Settle(settlement, last_changes_us))
+        first_days = await self._expired_early(resume)
+        loss = (
+            Loss(site=site.name, witness=site.name, since_us=0, found_us=0) if first_days else None
+        )
+        await site.propose(Settle(settlement, last_changes_us, loss))
+        for dataset, first_day in first_days.items():
+            await site.rows.store.table.propose(Revive(dataset, first_day - timedelta(1)))
         return json_response(site.state.history.losses)
+
+    async def _expired_early(self, resume: Resume) -> dict[str, date]:
+        """By dataset, the first day of a window that has lost days to a leap of the clocks."""
+        now_us, found = (await self._site.host.clock.read()).least_us, {}
+        for name, ledger in self._site.rows.store.state.ledgers.items():
+            if first_day := expiry.expired_early(ledger, now_us):
+                found[name] = first_day
+                if resume.rows == "reloaded" and (days := expiry.not_reloaded(ledger, first_day)):
+                    raise Conflict(
+                        f"dataset {name} still has no rows of {', '.join(map(str, days))}; load "
+                        "them under new ids, since the old ones find their old receipts"
+                    )
+        return found
 
 
 def who(request: web.Request) -> str:

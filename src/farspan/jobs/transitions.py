@@ -89,8 +89,10 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
                 state.unasked = peers
             for job in state.undecided():
                 job.outcome = None if job.promised else state.refusal()
-        case Settle(settlement, last_changes_us):
+        case Settle(settlement, last_changes_us, unwitnessed):
             state.check_caught_up()
+            if unwitnessed:
+                state.history.losses += (replace(unwitnessed, found_us=entry.time_us),)
             state.history.settle(replace(settlement, time_us=entry.time_us), last_changes_us)
         case CatchUp(peer, inventory):
             _catch_up(state, inventory)

@@ -20,3 +20,15 @@ def last_expired(state: State, ledger: Ledger, now_us: int) -> date | None:
     cuts = [cut for cut in state.pins.values() if cut.dataset == ledger.dataset.name]
     first_day = min([first_day, *(cut.first_day for cut in cuts if cut.first_day)])
     return max((day for day in ledger.days() if day and day < first_day), default=None)
+
+
+def expired_early(ledger: Ledger, now_us: int) -> date | None:
+    """The first day of the present window, if a leap of all sites' clocks has made it expire."""
+    first_day = ledger.first_day(day_of(now_us))
+    return first_day if ledger.has_expired(first_day) else None
+
+
+def not_reloaded(ledger: Ledger, first_day: date) -> list[date]:
+    """The days from `first_day` on that had rows, and have none now."""
+    loaded = {receipt.day for receipt in ledger.receipts.values()}
+    return sorted(day for day in loaded - ledger.days() if day and day >= first_day)
