@@ -27,7 +27,6 @@ from farspan.cli.sim import ShapeOptions, running
 from farspan.cli.units import describe_bytes
 from farspan.config import MIN_NODES, usable_cores
 from farspan.errors import BadInput, Refused
-from farspan.heap import keep_freed_memory
 from farspan.jobs.api import JobRequest
 from farspan.sim.wan import SITE_NAMES
 from farspan.specs import MAX_COLUMNS, ModelSpec
@@ -36,6 +35,7 @@ if TYPE_CHECKING:
     from farspan.sim.fitting import Fitted, Inputs
 
 NAME = "fit"  # of the dataset and the model
+_OBJECTS_A_COLLECTION = 100_000  # imports make many that stay
 
 app = typer.Typer()
 
@@ -70,7 +70,7 @@ def fit_files(
     It runs in this process. With --wan, --mbit, --uplink, --nodes, --memory or --folder, it starts
     a federation of real nodes instead, which gives the same bits.
     """
-    keep_freed_memory()
+    gc.set_threshold(_OBJECTS_A_COLLECTION)
     from farspan.inputs.files import shown
     from farspan.inputs.sources import open_sources, readings
     from farspan.sim.fitting import read_inputs

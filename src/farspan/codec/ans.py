@@ -10,7 +10,7 @@ import numpy as np
 from farspan.codec.contexts import CLASSES, CONTEXTS
 from farspan.codec.header import Header
 from farspan.codec.tokens import SLOTS, TOKENS
-from farspan.kernels.jit import Array, aligned, kernel
+from farspan.kernels.jit import Array, brief, kernel, small_zeros
 
 CLASS_SLOT_BITS = 11
 FIRST_BITS = 7  # plain bits that a state can take along with their token
@@ -33,9 +33,9 @@ class Tables(NamedTuple):
 
 def build(header: Header) -> Tables:
     """A table that the header leaves unused holds zeros."""
-    small, numbers = aligned(CONTEXTS * BYTES, np.uint8), aligned(CONTEXTS * NUMBERS, np.int32)
-    small[:] = numbers[:] = 0
-    classes = np.zeros(CLASSES + 1, np.int64), np.zeros(1 << CLASS_SLOT_BITS, np.uint8)
+    small = small_zeros(np.uint8, CONTEXTS * BYTES)
+    numbers = small_zeros(np.int32, CONTEXTS * NUMBERS)
+    classes = small_zeros(np.int64, CLASSES + 1), small_zeros(np.uint8, 1 << CLASS_SLOT_BITS)
     _fill(header.extras, header.weights, header.class_weights, small, numbers, *classes)
     return Tables(small, numbers, *classes)
 
@@ -62,7 +62,7 @@ def _share_slots(weights: Array, slots: int, shares: Array) -> bool:
     return True
 
 
-@kernel
+@brief
 def _fill(
     extras: Array,
     weights: Array,

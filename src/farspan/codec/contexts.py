@@ -11,7 +11,7 @@ import numpy as np
 
 from farspan.codec.steps import AHEAD
 from farspan.codec.trellis import ROOT_UNIT
-from farspan.kernels.jit import Array, element, inlined, kernel
+from farspan.kernels.jit import Array, brief, element, inlined, kernel
 from farspan.kernels.lanes import LANES, bits_of, lane_numbers, maximum, to_float, where
 from farspan.kernels.vectors import load, prefetch, store
 
@@ -38,7 +38,7 @@ def context_of(row_class: int, offset: int) -> Any:
     return min(max(row_class + offset, 0), CONTEXTS - 1)
 
 
-@kernel
+@brief
 def classify(root_sums: Array, m: int, per_octave: int, counts: Array) -> None:
     """Turn each row's sum of roots into its class, and count the classes."""
     for index, total in enumerate(root_sums):
@@ -47,7 +47,7 @@ def classify(root_sums: Array, m: int, per_octave: int, counts: Array) -> None:
         counts[root_sums[index]] += 1
 
 
-@kernel
+@brief
 def cut_runs(means: Array, per_octave: int, starts: Array, offsets: Array, scratch: Array) -> int:
     """Fill where each run starts and the last one ends, and their offsets. Returns how many.
 

@@ -21,6 +21,7 @@ FORMAT_VERSION = 1
 MAX_RANK = 8
 
 _TYPES = [np.dtype("<" + name) for name in "b1 i1 u1 i2 u2 i4 u4 i8 u8 f2 f4 f8".split()]  # noqa: SIM905
+_FEW_BYTES = 32  # cannot repay a compressed frame
 _START = struct.Struct("<BH")  # version, arrays
 _ARRAY = struct.Struct("<BB?Q")  # type, rank, compressed, stored bytes
 
@@ -35,7 +36,7 @@ def pack(*arrays: NDArray[Any], compress: bool = True) -> bytes:
         if array.dtype not in _TYPES or array.ndim > MAX_RANK:
             raise ValueError(f"cannot pack an array of type {array.dtype} and rank {array.ndim}")
         plain = np.ascontiguousarray(array).reshape(-1).view(np.uint8)
-        small = _compress(plain, array.itemsize) if compress else None
+        small = _compress(plain, array.itemsize) if compress and len(plain) > _FEW_BYTES else None
         stored = small if small is not None and len(small) < len(plain) else plain
         parts += [
             _ARRAY.pack(_TYPES.index(array.dtype), array.ndim, stored is small, len(stored)),
@@ -104,9 +105,9 @@ def _parts(payload: bytes) -> Iterator[tuple[np.dtype[Any], tuple[int, ...], boo
 def _compress(plain: NDArray[np.uint8], item_bytes: int) -> bytes:
     stream = zstandard.ZstdCompressor(level=1).compressobj(size=len(plain))
     parts = []
-    for plane in plain.reshape(-1, item_bytes).T:
+    for plane in np.ascontiguousarray(plain.reshape(-1, item_bytes).T):
         # A block for each plane, so that each gets its own Huffman table.
-        parts.append(stream.compress(np.ascontiguousarray(plane).data))
+        parts.append(stream.compress(plane.data))
         parts.append(stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK))
     return b"".join([*parts, stream.flush()])
 

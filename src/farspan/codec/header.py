@@ -8,7 +8,7 @@ from farspan.codec.bits import bit_length, bits_at, put_bits
 from farspan.codec.contexts import CLASSES, CONTEXTS
 from farspan.codec.steps import HIGHEST_CODE, LOWEST_CODE
 from farspan.codec.tokens import MOST_EXTRA, TOKENS
-from farspan.kernels.jit import Array, inlined, kernel
+from farspan.kernels.jit import Array, brief, inlined, kernel, small_zeros
 from farspan.kernels.lanes import LANES
 
 _MAX_NUMBER_BYTES = 5
@@ -28,8 +28,9 @@ class Header(NamedTuple):
     @staticmethod
     def blank(m: int) -> "Header":
         """Zeros, with room for as many runs as columns."""
-        flat = (np.zeros(size, np.int64) for size in (m, m + 1, m, CLASSES))
-        return Header(*flat, *np.zeros((2, 2 * CONTEXTS, TOKENS), np.int64))
+        flat, tables = small_zeros(np.int64, 3 * m + 1 + CLASSES), (2, 2 * CONTEXTS, TOKENS)
+        runs = flat[m : 2 * m + 1], flat[2 * m + 1 : -CLASSES]
+        return Header(flat[:m], *runs, flat[-CLASSES:], *small_zeros(np.int64, *tables))
 
     def with_runs(self, runs: int) -> "Header":
         """Without the room that is left over."""
@@ -104,7 +105,7 @@ def _get_list(buffer: Array, position: int, numbers: Array) -> Any:
     return position
 
 
-@kernel
+@brief
 def write(
     buffer: Array,
     codes: Array,
@@ -133,7 +134,7 @@ def write(
     return int(position + 7) >> 3 | 1
 
 
-@kernel
+@brief
 def read(
     buffer: Array,
     codes: Array,

@@ -5,7 +5,6 @@ CRC-32 of the shape and the rest, the header (`header`) and the rows (`stream`).
 for all zeros ends after the CRC.
 """
 
-import math
 import struct
 import zlib
 
@@ -13,7 +12,7 @@ import numpy as np
 
 from farspan.codec import ans, contexts, header, steps, stream, tokens, trellis
 from farspan.errors import BadInput
-from farspan.kernels.jit import Array, aligned, check_output, frozen
+from farspan.kernels.jit import Array, aligned, check_output, frozen, small_zeros
 from farspan.kernels.lanes import LANES
 
 FORMAT_VERSION = 2
@@ -34,7 +33,11 @@ def encode(a: Array, item_scale: Array, error: Array) -> bytes:
     if item_scale.shape != (n,) or error.shape != (m,) or not (error >= 0).all():
         raise ValueError(f"a {a.shape} matrix needs {n} item scales and {m} errors of 0 or more")
 
-    rows, weights, peaks = np.empty(n, np.int64), np.empty(n, np.float32), _zeros(np.int32, width)
+    rows, weights, peaks = (
+        np.empty(n, np.int64),
+        np.empty(n, np.float32),
+        small_zeros(np.int32, width),
+    )
     count = steps.survey(a, item_scale, rows, weights, peaks)
     if not peaks.view(np.float32).max(initial=0) < steps.LARGEST_VALUE:
         raise ValueError(f"a value over its item's scale is NaN or past {steps.LARGEST_VALUE:.1e}")
@@ -43,18 +46,20 @@ def encode(a: Array, item_scale: Array, error: Array) -> bytes:
     live, weights = rows[:count], weights[:count]
     codes = np.full((3, width), steps.UNIT_CODE, np.int32)
     words = aligned((count + 1) * width, np.int32).reshape(-1, width)
-    costs = aligned(width * trellis.STATES, np.float32).reshape(-1, trellis.STATES, LANES)
     for stride in max(1, count // steps.SAMPLE_ROWS), 1:
-        steps.choose(a, live, weights, stride, peaks, error, codes, _zeros(np.float32, 2, width))
-        costs[:, 0], costs[:, 1:], rows, errors = 0, np.inf, live.copy(), _zeros(np.float32, width)
+        steps.choose(
+            a, live, weights, stride, peaks, error, codes, small_zeros(np.float32, 2, width)
+        )
+        costs = small_zeros(np.float32, width // LANES, trellis.STATES, LANES)
+        rows, errors = live.copy(), small_zeros(np.float32, width)
         count = trellis.search(a, rows, weights, 1 / _steps(codes[0]), costs, words, errors)
         if stride == 1 or not steps.misled(errors, codes[0], peaks, error):
             break
     if count == 0:
         return seal(b"", n, m)
     words, root_sums = words[:count], np.empty(count, np.int32)
-    roots = _zeros(np.float32, width)
-    trellis.trace(costs, _zeros(np.int32, width), words, root_sums, roots)
+    roots = small_zeros(np.float32, width)
+    trellis.trace(costs, small_zeros(np.int32, width), words, root_sums, roots)
     front = _model(words, root_sums, roots[:m], np.count_nonzero(item_scale > 0) - count)
     front.codes[:] = codes[0, :m]
     buffer = np.empty(header.most_bytes(m) + 8, np.uint8)
@@ -121,9 +126,9 @@ def _model(words: Array, root_sums: Array, roots: Array, dropped_rows: int) -> h
     cut = per_octave, front.starts, front.offsets, np.empty((3, m + 1))
     front = front.with_runs(contexts.cut_runs(roots / len(words), *cut))
 
-    tops = _zeros(np.int32, contexts.CONTEXTS, LANES)
-    counts = np.zeros(tables * contexts.BINS, np.int64)
-    scratch = _zeros(np.int32, LANES + contexts.CLASSES)
+    tops = small_zeros(np.int32, contexts.CONTEXTS, LANES)
+    counts = small_zeros(np.int64, tables * contexts.BINS)
+    scratch = small_zeros(np.int32, LANES + contexts.CLASSES)
     contexts.count_levels(words, root_sums, front.starts, front.offsets, tops, counts, scratch)
     sums = np.empty((3, contexts.BINS + 1))
     tokens.choose(counts, (tops.max(axis=1) >> 2).repeat(2), front.extras, front.weights, sums)
@@ -136,13 +141,6 @@ def _checksum(body: bytes | memoryview, n: int, m: int) -> int:
 
 def _most_bytes(n: int, m: int) -> int:
     return header.most_bytes(m) + 2 * stream.most_words(n, m)
-
-
-def _zeros(dtype: type, *shape: int) -> Array:
-    """Vectors that are stored and soon loaded again must not straddle cache lines."""
-    zeros = aligned(math.prod(shape), dtype).reshape(shape)
-    zeros.fill(0)
-    return zeros
 
 
 def _padded(m: int) -> int:

@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from farspan.kernels.jit import Array, inlined, kernel
+from farspan.kernels.jit import Array, brief, inlined, kernel
 from farspan.kernels.lanes import LANES, absolute, bits_of, lane_max, maximum, minimum, repeated
 from farspan.kernels.vectors import load, load_first, prefetch, store
 
@@ -134,7 +134,7 @@ def choose(
                 high[j] = max(middle[j], low[j] + 1)
 
 
-@kernel
+@brief
 def misled(errors: Array, codes: Array, peaks: Array, error: Array) -> bool:
     """Whether the likely `errors` of all rows show that a sample gave too coarse a step."""
     found = False

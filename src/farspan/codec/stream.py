@@ -39,7 +39,7 @@ from farspan.codec.shuffles import (
 from farspan.codec.steps import AHEAD
 from farspan.codec.tokens import SLOT_BITS, SLOTS, TOKENS
 from farspan.codec.trellis import next_state, size_of
-from farspan.kernels.jit import Array, aligned, element, frozen, inlined, kernel
+from farspan.kernels.jit import Array, aligned, brief, element, frozen, inlined, kernel
 from farspan.kernels.lanes import (
     LANES,
     bits_of,
@@ -201,7 +201,7 @@ def _write(
     return end, turn
 
 
-@kernel
+@brief
 def _begin_runs(starts: Array, offsets: Array, steps: Array, runs: Array, contexts: Array) -> None:
     for run in range(len(starts) - 1):
         lanes, at = starts[run + 1] - starts[run], run * _RUN

@@ -99,10 +99,13 @@ def search(
     """Run the paths forwards, keeping in `rows` only those that are not dropped. Returns how many.
 
     A word gets a value's whole steps, its sign, and the way into each state. `costs` is
-    (vectors, STATES, LANES), and starts as 0 for state 0 and infinity for the rest. Each
-    column's `likely_error` is added to `errors`.
+    (vectors, STATES, LANES), and starts as zeros. Each column's `likely_error` is
+    added to `errors`.
     """
     count, width = 0, words.shape[1]
+    for at in range(0, costs.size, LANES):
+        if at % (STATES * LANES):  # all paths start in state 0
+            store(costs, at, from_bits(repeated(0x7F800000)))
     for index in range(len(rows)):
         row, weight, top = rows[index], weights[index], repeated(0)
         for j in range(0, width, LANES):

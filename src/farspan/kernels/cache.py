@@ -15,6 +15,7 @@ from typing import Any
 
 import llvmlite
 import numba
+from numba.core import event
 from numba.core.caching import FunctionCache, IndexDataCacheFile
 
 DIGEST_BYTES = 32
@@ -30,6 +31,10 @@ class KernelCache(FunctionCache):  # type: ignore[misc]
         own = self._impl.locator.get_source_stamp()
         stamp = (numba.__version__, llvmlite.__version__, own, sources)
         self._cache_file = _Files(self.cache_path, self._impl.filename_base, stamp)
+
+    def load_overload(self, signature: object, context: object) -> Any:
+        """numba's own first imports all that compiling needs, which takes half a second."""
+        return self._load_overload(signature, context)
 
     def save_overload(self, signature: object, compiled: object) -> None:
         with suppress(OSError):  # on a full disk, each process compiles for itself
@@ -58,6 +63,26 @@ class _Files(IndexDataCacheFile):  # type: ignore[misc]
     def _name(self, key: object) -> str:
         digest = hashlib.sha256(repr((self._source_stamp, key)).encode()).digest()
         return str(self._data_name(int.from_bytes(digest[:8])))
+
+
+class _NotCached(Exception):
+    pass
+
+
+class _RefuseToCompile(event.Listener):  # type: ignore[misc]
+    def on_start(self, _: object) -> None:
+        raise _NotCached
+
+    def on_end(self, _: object) -> None:
+        """Never reached."""
+
+
+def runs_from_cache(work: Callable[[], None]) -> bool:
+    """Run `work`, but only until it would compile something."""
+    with suppress(_NotCached), event.install_listener("numba:compile", _RefuseToCompile()):
+        work()
+        return True
+    return False
 
 
 @cache

@@ -1,5 +1,7 @@
 """How compiled functions are declared and called."""
 
+import ctypes
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, cast
@@ -19,16 +21,21 @@ LINE_BYTES = 64
 _OPTIONS = {"nogil": True, "error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}
 
 
-def kernel(function: Compiled) -> Compiled:
+def kernel(function: Compiled, nogil: bool = True) -> Compiled:
     """Compile `function` on first use, with strict IEEE arithmetic and without the GIL.
 
     The code is cached beside the source, or else in the user's cache folder. If neither can be
     written, each process compiles for itself.
     """
-    compiled: Any = numba.njit(**_OPTIONS)(function)
+    compiled: Any = numba.njit(**_OPTIONS | {"nogil": nogil})(function)
     with suppress(RuntimeError):
         compiled._cache = KernelCache(function)
     return cast(Compiled, compiled)
+
+
+def brief(function: Compiled) -> Compiled:
+    """A kernel of a few microseconds. It keeps the GIL, as a hand-off would take far longer."""
+    return kernel(function, nogil=False)
 
 
 def inlined(function: Compiled) -> Compiled:
@@ -55,7 +62,7 @@ def frozen(array: Array, dtype: DTypeLike | None = None) -> Array:
     numba compiles anew for each mix of writable and read-only arguments, so all inputs pass here.
     """
     view = np.ascontiguousarray(array, dtype).view()
-    view.flags.writeable = False
+    view.setflags(write=False)
     return view
 
 
@@ -63,8 +70,17 @@ def aligned(size: int, dtype: DTypeLike, boundary_bytes: int = LINE_BYTES) -> Ar
     """An uninitialised flat array that starts on a cache line, or on another boundary."""
     size_bytes = size * np.dtype(dtype).itemsize
     raw = np.empty(size_bytes + boundary_bytes, np.uint8)
-    start = -raw.ctypes.data % boundary_bytes
-    return raw[start : start + size_bytes].view(dtype)
+    return np.frombuffer(raw, dtype, size, -_start(raw) % boundary_bytes)
+
+
+def small_zeros(dtype: DTypeLike, *shape: int) -> Array:
+    """Zeros that start on a cache line. numpy's own would hand off the GIL."""
+    raw = bytearray(math.prod(shape) * np.dtype(dtype).itemsize + LINE_BYTES)
+    return np.ndarray(shape, dtype, raw, -_start(raw) % LINE_BYTES)
+
+
+def _start(memory: Any) -> int:
+    return ctypes.addressof(ctypes.c_char.from_buffer(memory))
 
 
 def check_output(name: str, array: Array, shape: tuple[int, int], dtype: np.dtype) -> None:

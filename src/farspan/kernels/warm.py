@@ -1,30 +1,61 @@
 """Compiles the kernels of ordinary jobs once, so that nodes load them from numba's cache."""
 
+import itertools
+from collections.abc import Callable
+from functools import partial
+
 import numpy as np
 
 from farspan.kernels import dense, gaussian, lengths, matmul, products, rows, short_matmul, tally
 
 _SIDE = 64
 _WIDTHS = (16, 32, 64, 96, 128, 256)
+_VALUES = (1, 2, 0.3)  # beside ones, each gives another type of tile
+
+Task = Callable[[], None]
 
 
-def compile_products(dtype: str) -> None:
-    """Run both layouts on each kind of value, and their products at each usual width.
+def all_tasks() -> list[Task]:
+    """Products in floats, and of under 9 columns, compile when a job first needs them."""
+    layouts = [partial(_lay_out, crowded, value) for crowded in (True, False) for value in _VALUES]
+    kinds = itertools.product((True, False), ("int8", "int16"), _WIDTHS)
+    return [*_DENSE, compile_passes, *layouts, *(partial(_multiply, *kind) for kind in kinds)]
 
-    Products in floats, and of under 9 columns, compile when a job first needs them.
-    """
-    indices = np.tile(np.arange(_SIDE), _SIDE)
-    for count in 2, len(indices):
-        indptr = np.minimum(np.arange(_SIDE + 1) * _SIDE, count)
-        for other in 1, 2, 0.3:
-            values = np.resize(np.array([1, other], np.float32), count)
-            tiles = products.lay_out(indptr, indices[:count], values, _SIDE, _SIDE)
-            rows.Renumbering(indices[:1], _SIDE).rows(*products.entries(tiles))
-            for m in _WIDTHS:
-                w = products.narrow(np.ones((_SIDE, m), np.float32), dtype)
-                z = products.narrow(products.scores(tiles, w), dtype)
-                part = products.loadings([(products.transposed(tiles), z)], 0, np.ones(_SIDE))
-                products.add_loadings(products.widen(w).astype(np.int32), part)
+
+def tasks_of_job(width: int, crowded: bool) -> list[Task]:
+    """The slowest of those that a job with so many directions is likely to need."""
+    widths = {"int8": (width, *_WIDTHS[:2]), "int16": (width,)}
+    return [*_DENSE, *(partial(_multiply, crowded, t, m) for t in widths for m in widths[t])]
+
+
+def compile_short_product() -> None:
+    short_matmul.add_short_product(np.zeros((1, 1), np.float32), np.ones((1, 1)), np.ones((1, 1)))
+
+
+def _matmul() -> None:
+    matmul.add_product(np.zeros((1, 1), np.float32), np.ones((1, 1)), np.ones((1, 1)))
+
+
+_DENSE = compile_short_product, _matmul
+
+
+def _tiles(crowded: bool, value: float) -> products.Tiles:
+    count = _SIDE * _SIDE if crowded else 2
+    indptr, indices = np.minimum(np.arange(_SIDE + 1) * _SIDE, count), np.arange(count) % _SIDE
+    values = np.resize(np.array([1, value], np.float32), count)
+    return products.lay_out(indptr, indices, values, _SIDE, _SIDE)
+
+
+def _lay_out(crowded: bool, value: float) -> None:
+    products.transposed(tiles := _tiles(crowded, value))
+    rows.Renumbering(np.arange(1), _SIDE).rows(*products.entries(tiles))
+
+
+def _multiply(crowded: bool, dtype: str, m: int) -> None:
+    tiles, w = _tiles(crowded, 1), products.narrow(np.ones((_SIDE, m), np.float32), dtype)
+    z = products.narrow(products.scores(tiles, w), dtype)
+    part = products.loadings([(products.transposed(tiles), z)], 0, np.ones(_SIDE))
+    products.add_loadings(products.widen(w).astype(np.int32), part)
     dense.weighted_sum(w.values, w.scale)
 
 
@@ -38,11 +69,9 @@ def compile_passes() -> None:
     tally.add_counts(items, 1, np.zeros(_SIDE, np.int64))
     tally.tally(items, ones, _SIDE)
     rows.rewrite((np.arange(2), row, ones), row[:0], row[:0], ones[:0], 1.0, np.float32)
-    matmul.add_product(np.zeros((_SIDE, 1), np.float32), ones[:, None], ones[:1, None])
     for values in ones, ones.astype(np.float64):
         lengths.squared_lengths(np.arange(2), values)
     gaussian.add_gaussian(np.zeros((1, 1), np.float32), np.zeros((1, 1), np.uint16), ones[:1])
     dense.add_digits(np.zeros((1, _SIDE), np.int64), ones, 1.0, 1.0)
-    short_matmul.add_short_product(np.zeros((_SIDE, 1), np.float32), ones[:, None], ones[:1, None])
     dense.column_squares(ones[:, None], ones)
     dense.rescale(row[:, None], ones, ones[:1], ones, ones[:1])

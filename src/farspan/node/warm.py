@@ -4,39 +4,58 @@
 """
 
 import multiprocessing
-from collections.abc import Callable
-from functools import cache, partial
+import subprocess
+import sys
+from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
+from functools import cache
+from operator import call
 
 from farspan.codec import warm as codec
+from farspan.config import usable_cores
 from farspan.kernels import warm as kernels
-from farspan.rows import warm as rows
+from farspan.kernels.cache import runs_from_cache
+from farspan.kernels.warm import Task
 
-TASKS: tuple[Callable[[], None], ...] = (
-    partial(kernels.compile_products, "int8"),
-    partial(kernels.compile_products, "int16"),
-    kernels.compile_passes,
-    codec.compile_all,
-    rows.compile_all,
-)
+_MOST_WORKERS = 12  # more would mostly compile the same kernels twice
+
+
+def _all_tasks() -> list[Task]:
+    from farspan.rows import warm as rows
+
+    return [rows.compile_all, *codec.TASKS, *kernels.all_tasks()]
 
 
 @cache
 def compile_all() -> None:
-    for task in TASKS:
+    for task in _all_tasks():
         task()
 
 
 def compile_side_by_side() -> None:
     """Like `compile_all`, but sooner if the cache is empty. Only for a process with no threads."""
-    fork = multiprocessing.get_context("fork")
-    others = [fork.Process(target=task) for task in TASKS[1:]]
-    for process in others:
-        process.start()
-    TASKS[0]()
-    for process in others:
-        process.join()
+    _fill_cache(_all_tasks())
     compile_all()
 
 
+def compile_for_job(width: int, crowded: bool) -> None:
+    """If the cache is empty, have other processes compile what most jobs of this kind need."""
+    if not runs_from_cache(kernels.compile_short_product):
+        kind = "crowded" if crowded else "thin"
+        command = [sys.executable, "-P", "-m", __name__, str(width), kind]
+        subprocess.run(command, stdin=subprocess.DEVNULL, check=True)
+
+
+def _fill_cache(tasks: Sequence[Task]) -> None:
+    if missing := [task for task in tasks if not runs_from_cache(task)]:
+        workers = min(len(missing), usable_cores(), _MOST_WORKERS)
+        with ProcessPoolExecutor(workers, multiprocessing.get_context("fork")) as pool:
+            list(pool.map(call, missing))
+
+
 if __name__ == "__main__":
-    compile_side_by_side()
+    match sys.argv[1:]:
+        case [width, kind]:
+            _fill_cache([*codec.TASKS, *kernels.tasks_of_job(int(width), kind == "crowded")])
+        case _:
+            _fill_cache(_all_tasks())

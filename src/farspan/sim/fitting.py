@@ -1,17 +1,14 @@
 """What a job on some files takes, shows and gives, on a simulated federation or in one process."""
 
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple, TypeAlias
 
 from farspan.client.model import Model
 from farspan.errors import BadInput
-from farspan.inputs.columns import Columns, agree_on_columns
+from farspan.inputs.agreement import stage_sites
+from farspan.inputs.columns import Columns
 from farspan.inputs.entries import Source
 from farspan.inputs.staging import Staged
-from farspan.specs import MAX_COLUMNS
-
-READERS = 3
 
 Show: TypeAlias = Callable[[str, float, str], None]
 """Is told a step's name, the share of it that is done, and a few words."""
@@ -32,12 +29,8 @@ class Fitted(NamedTuple):
 def read_inputs(
     sites: Sequence[Sequence[Source]], k: int, count: int | None, base: int | None
 ) -> Inputs:
-    """Check every site's files. `count` and `base` are as for `agree_on_columns`."""
-    columns = agree_on_columns([source for site in sites for source in site], count, base)
-    if columns.count > MAX_COLUMNS:
-        raise BadInput(f"the files have {columns.count} columns; the limit is {MAX_COLUMNS}")
-    with ThreadPoolExecutor(READERS) as pool:
-        staged = list(pool.map(lambda sources: Staged(sources, columns), sites))
+    """Check every site's files. `count` and `base` are as for `stage_sites`."""
+    columns, staged = stage_sites(sites, count, base)
     if k > columns.count:
         raise BadInput(f"k is {k}, but the files have only {columns.count} columns")
     return Inputs(columns, staged)

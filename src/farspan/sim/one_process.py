@@ -28,8 +28,10 @@ from farspan.errors import Refused
 from farspan.inputs.staging import Staged
 from farspan.jobs import budget
 from farspan.jobs.api import JobRequest
+from farspan.kernels import runs
 from farspan.keystream import Key
 from farspan.node.arithmetic import fingerprint
+from farspan.node.warm import compile_for_job
 from farspan.runtime import scratch
 from farspan.runtime.estimate import estimate
 from farspan.runtime.memory import Memory, divide
@@ -180,6 +182,8 @@ def fit(
     strip_bytes = layout.strip_width * layout.width * (8 if layout.textbook else 4)
     memory = divide(machine_memory_bytes() // 2, threads, columns * len(names), strip_bytes)
 
+    show("loading", 0.0, "(the first run also compiles kernels)")
+
     def load(name: str, staged: Staged) -> LocalRows:
         return LocalRows(staged, pool, lambda n, a: shared.keep(scratch.Key(name, "rows", n), a))
 
@@ -202,10 +206,11 @@ def fit(
     with ThreadPoolExecutor(threads) as pool, ThreadPoolExecutor(len(names)) as loaders:
         shared = _Shared(pool, threads, memory, folder)
         shared.cap_bytes = request.cap_bytes
-        show("loading", 0.0, "")
         arithmetic = pool.submit(fingerprint)
         rows = list(loaders.map(load, names, inputs.sites))
         show_loaded(show, sum(r.rows for r in rows), columns, sum(r.entries for r in rows))
+        largest = max(rows, key=lambda own: own.entries)
+        compile_for_job(layout.width, runs.suits(largest.rows, columns, largest.entries))
         cutoff_us, began = time.time_ns() // 1000, time.monotonic()
         sources, solution = uvloop.run(run())
         seconds = time.monotonic() - began
