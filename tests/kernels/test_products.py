@@ -6,6 +6,7 @@ from farspan.kernels.device import CPU
 from farspan.kernels.products import (
     Narrow,
     add_loadings,
+    add_scores,
     entries,
     lay_out,
     loadings,
@@ -61,6 +62,10 @@ def check_products(rng, xs, width, m, dtype, spread=0.5, place=lambda array: arr
         z = scores(tiles, w)
         assert z.dtype == widen(w).dtype
         assert (z == scores(tiles, as_records(w, place))).all()
+        by_range = place(np.zeros_like(z))
+        for first in range(0, columns, 4096):
+            add_scores(tiles, first, Narrow(*(a[first : first + 4096] for a in w)), by_range)
+        assert (z == by_range).all()
         assert (abs(z - x @ widen(w)) <= 16 * eps * (abs(x) @ abs(widen(w)))).all()
         z = Narrow(*map(place, dense(rng, x.shape[0], m, dtype, spread)))
         pairs.append(([place(array) for array in transposed(tiles)], z))

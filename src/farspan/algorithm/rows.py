@@ -7,12 +7,13 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from farspan.algorithm.columns import Columns
+from farspan.algorithm.forward import Forward
 from farspan.algorithm.grid import Grid, Shape, plan
 from farspan.algorithm.job import Job
 from farspan.algorithm.rounding import Precision
 from farspan.algorithm.transposed import Transposed
 from farspan.arrays import Array
-from farspan.concurrency import both, together
+from farspan.concurrency import together
 from farspan.dataflow.blocks import Block, Deferred, cached, gram_rows, mixed, parts_of, stored
 from farspan.dataflow.messages import Split
 from farspan.dataflow.parts import Parts, total
@@ -20,10 +21,9 @@ from farspan.dataflow.site import Arrays, Site
 from farspan.kernels import products
 from farspan.kernels.dense import rescale, weighted_sum
 from farspan.kernels.products import Narrow
-from farspan.kernels.records import SPARE_ROWS, Records, on_a_line, packed, record_bytes
+from farspan.kernels.records import Records, packed
 from farspan.sums.strips import StripCode
 
-_AWAITED_STRIPS = 64
 _VALUES_PER_CALL = 2**21  # of a product; a call costs about as much as that many
 _ROWS_ROUNDED_TOGETHER = 4096  # at least, where a shard has them
 _LARGEST_TERM = 4  # in entries; a coarser grid would magnify one row's effect on a product
@@ -84,6 +84,7 @@ class Rows:
         self.tiles = tiles
         self.scale = scale
         self._shares = shares
+        self._forward = Forward(site, layout, columns, tiles, scale)
         self._transposed = Transposed(site, tiles, grid, split.holders)
 
     @classmethod
@@ -146,51 +147,27 @@ class Rows:
         dtype: Any,
         part: Callable[[int], Awaitable[Callable[[], Narrow]]],
     ) -> Directions:
-        """Each node collects all strips as they come, and then multiplies its shards by them."""
-        site, layout = self.site, self.layout
+        """Directions whose strips come rounded already."""
+        site = self.site
 
         async def strip_of(strip: int) -> Deferred:
             make = await part(strip)
             return lambda: products.widen(make())
 
-        async def collect() -> tuple[Narrow, Array]:
+        async def score_all() -> None:
             self._transposed.prefetch()
-            shape = layout.columns + SPARE_ROWS, record_bytes(width, dtype)
-            memory = on_a_line(await site.allocate(shape, np.uint8), layout.columns)
-            whole = Records.over(memory, np.empty(layout.columns, np.float32), width, dtype)
-
-            def place(strip: int, make: Callable[[], Narrow]) -> Array:
-                own, first = make(), layout.span(strip).start
-                whole.put(first, Narrow(own.values, own.scale * np.float32(self.scale)))
-                return weighted_sum(own.values, own.scale * self.columns.centre(strip))
-
-            async def one(strip: int) -> Array:
-                return await site.compute(place, strip, await part(strip))
-
-            shifts = await site.each(range(layout.strips), one, _AWAITED_STRIPS)
-            return whole, np.sum(shifts, axis=0)
-
-        def multiply(tiles: Arrays, w: Narrow, shift: Array) -> Array:
-            z = products.scores(tiles, w)
-            z -= shift.astype(z.dtype)
-            return z
+            shards = scores.missing()
+            found = await self._forward.scores(shards, width, dtype, part)
+            for shard, z in zip(shards, found, strict=True):
+                await scores.put(shard, [z])
 
         async def score(shard: int) -> Arrays:
-            if not waiting:
-                waiting.update(scores.missing())
-            tiles, whole = await both(self.tiles(shard), site.shared.run(name, collect))
-            waiting.discard(shard)
-            if not waiting:
-                site.shared.forget(name)
-            return [await self._weighted(shard, await site.compute(multiply, tiles, *whole))]
+            while (found := site.cached(scores.name, shard)) is None:
+                await site.shared.run(name, score_all, keep=False)
+            return found
 
-        waiting: set[int] = set()
-        scores = Parts(site, f"scores of {name}", self.shard_holders, score)
+        scores = Parts(site, f"scores of {name}", self.shard_holders, score, None)
         return Directions(Block(width, strip_of), stored(scores, width))
-
-    async def _weighted(self, shard: int, z: Array) -> Array:
-        """A shard's scores, times any factors on its rows."""
-        return z
 
     def mixed_directions(
         self, name: str, basis: Sequence[Directions], mix: Array, precise: bool

@@ -62,7 +62,7 @@ class Site(ABC):
         self.leader = leader
         self.leads = node == leader
         self.tasks = tasks
-        self._work_bytes = work_bytes
+        self.work_bytes = work_bytes
         self.shared = Shared()
         self._makers: dict[str, Make] = {}
         self._defined: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
@@ -143,7 +143,7 @@ class Site(ABC):
 
     def fitting(self, task_bytes: int) -> int:
         """How many tasks of this size may run at once."""
-        return max(1, min(self.tasks, self._work_bytes // max(task_bytes, 1)))
+        return max(1, min(self.tasks, self.work_bytes // max(task_bytes, 1)))
 
     async def each(
         self, units: Iterable[Unit], work: Callable[[Unit], Awaitable[T]], at_once: int = 0
@@ -182,7 +182,7 @@ class Site(ABC):
 
     @abstractmethod
     async def allocate(self, shape: tuple[int, int], dtype: DTypeLike) -> Array:
-        """An uninitialised array, which may be larger than the node's memory."""
+        """An uninitialised array, in a file if memory is short. Keeping it takes no copy."""
 
     # The site's write-once messages, which outlast its nodes. All but `read` are for the leader.
 

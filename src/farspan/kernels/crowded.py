@@ -54,13 +54,14 @@ _HUGE_PAGE_BYTES = 2 << 20
 _thread = threading.local()
 
 
-def scores(shard: Crowded, w: Narrow, z: Array) -> None:
-    """z = X @ w."""
-    ones = np.ones(SLAB, z.dtype)
+def add_scores(shard: Crowded, first: int, w: Narrow, z: Array) -> None:
+    """z += X[:, first : first + len(w)] @ w."""
+    ones, slabs = np.ones(SLAB, z.dtype), slice(first // SLAB, None)
+    shard = shard._replace(starts=shard.starts[slabs], lengths=shard.lengths[slabs])
     table = np.array([_line(shard, w)])
     for top in range(0, len(z), SLAB):
         own = z[top : top + SLAB]
-        sums = _multiply(table, like(w), top, SLAB, ones[: len(own)], z.dtype)
+        sums = _multiply(table, like(w), top, SLAB, ones[: len(own)], own)
         own[:] = sums[:, : z.shape[1]]
 
 
@@ -78,7 +79,9 @@ class Loadings:
         first, end = strip * self._width, 0
         for low in range(0, len(inverse), block):
             own = inverse[low : low + block]
-            sums = _multiply(self._table, self._like, first + low, block, own, np.dtype(fixed))
+            sums = _multiply(
+                self._table, self._like, first + low, block, own, np.zeros((1, m), fixed)
+            )
             end = compact.append_all(sums, m, sizes[low:], payload, end)
         yield compact.finished(sizes, payload, end)
 
@@ -108,20 +111,20 @@ def _line(shard: Crowded, dense: Narrow) -> tuple[int, ...]:
 
 
 def _multiply(
-    table: Array, like: Array, first: int, block: int, inverse: Array, dtype: np.dtype
+    table: Array, like: Array, first: int, block: int, inverse: Array, onto: Array
 ) -> Array:
-    """The sums of the block of targets that starts at `first`, with some spare columns."""
+    """`onto` plus the sums of the block of targets from `first` on, with some spare columns."""
     m, most = like.shape[1], PANEL_BYTES // like.itemsize
     step = 64 if like.dtype == np.int8 and table[:, _WEIGHT_LIMIT].any() else min(32, most)
     width = -(-m // step) * step
-    sums = aligned(len(inverse) * width, dtype).reshape(len(inverse), width)
-    sums[:] = 0
+    sums = aligned(len(inverse) * width, onto.dtype).reshape(len(inverse), width)
+    sums[:, :m], sums[:, m:] = onto, 0
     if not hasattr(_thread, "scratch"):
         # Inside one huge page, a panel needs one TLB entry and spreads evenly over the cache.
         _thread.scratch = aligned(_HUGE_PAGE_BYTES, np.uint8, _HUGE_PAGE_BYTES)
     scratch = _thread.scratch.view(like.dtype), np.zeros(_PANEL_ROWS, np.int16)
     fixed = np.empty(0, fixed_type(like))
-    out = address(sums), width, fixed, dtype.kind == "i"
+    out = address(sums), width, fixed, onto.dtype.kind == "i"
     for low in range(0, width, most):
         lanes = min(most, width - low)
         run = _kernel(lanes, like.dtype == np.int8 and lanes % 64 == 0)

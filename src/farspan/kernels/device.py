@@ -23,8 +23,8 @@ class Device(Protocol):
 
     name: str
 
-    def scores(self, shard: Shard, w: Narrow, z: Array) -> None:
-        """z = X @ w."""
+    def add_scores(self, shard: Shard, first: int, w: Narrow, z: Array) -> None:
+        """z += X[:, first : first + len(w)] @ w, where each value's sum goes on from z's."""
 
     def loadings(self, shards: Sequence[tuple[Shard, Narrow]]) -> OfStrip:
         """The compact sum of the rounded parts of X[:, strip].T @ z * inverse[:, None]."""
@@ -33,11 +33,11 @@ class Device(Protocol):
 class Cpu:
     name = "cpu"
 
-    def scores(self, shard: Shard, w: Narrow, z: Array) -> None:
+    def add_scores(self, shard: Shard, first: int, w: Narrow, z: Array) -> None:
         if isinstance(shard, Crowded):
-            crowded.scores(shard, in_place(w), z)
+            crowded.add_scores(shard, first, in_place(w), z)
         else:
-            thin.scores(shard, in_place(w), z)
+            thin.add_scores(shard, first, in_place(w), z)
 
     def loadings(self, shards: Sequence[tuple[Shard, Narrow]]) -> OfStrip:
         thins = [(x, in_place(z)) for x, z in shards if isinstance(x, Thin)]

@@ -12,19 +12,21 @@ import numpy as np
 
 from farspan.kernels import compact, runs, thin
 from farspan.kernels.device import CPU, Device, OfStrip, Shard
-from farspan.kernels.jit import Array, frozen
-from farspan.kernels.narrow import Narrow, check, narrow, real_type, widen
+from farspan.kernels.jit import Array, check_output, frozen
+from farspan.kernels.narrow import SLAB, Narrow, check, narrow, real_type, widen
 from farspan.kernels.values import shrink
 
 __all__ = [
     "Narrow",
     "Tiles",
     "add_loadings",
+    "add_scores",
     "entries",
     "lay_out",
     "loadings",
     "narrow",
     "prepare_loadings",
+    "rows_of",
     "scores",
     "transposed",
     "widen",
@@ -83,12 +85,28 @@ def entries(tiles: Tiles) -> tuple[Array, Array, Array]:
 
 def scores(tiles: Tiles, w: Narrow, device: Device = CPU) -> Array:
     """X @ w (rows, m), for all columns at once, typed as `widen(w)` and as exact as that type."""
-    rows, columns, _ = tiles[0][:3].tolist()
-    check(w, columns)
-    z = np.empty((rows, w.values.shape[1]), real_type(w.values))
-    if z.size:
-        device.scores(_shard(tiles), w, z)
+    check(w, tiles[0][1])
+    z = np.zeros((rows_of(tiles), w.values.shape[1]), real_type(w.values))
+    add_scores(tiles, 0, w, z, device)
     return z
+
+
+def add_scores(tiles: Tiles, first: int, w: Narrow, z: Array, device: Device = CPU) -> None:
+    """z += X[:, first : first + len(w)] @ w. Ranges in their order give the bits of `scores`.
+
+    A range has whole slabs, or ends with the columns.
+    """
+    stop, columns = first + len(w.values), tiles[0][1]
+    check(w, len(w.values))
+    check_output("z", z, (rows_of(tiles), w.values.shape[1]), np.dtype(real_type(w.values)))
+    if not 0 <= first < stop <= columns or first % SLAB or (stop % SLAB and stop < columns):
+        raise ValueError(f"columns {first} to {stop} are not whole slabs of the {columns}")
+    if z.size:
+        device.add_scores(_shard(tiles), first, w, z)
+
+
+def rows_of(tiles: Tiles) -> int:
+    return int(tiles[0][0])
 
 
 def loadings(

@@ -7,10 +7,9 @@ import numpy as np
 from numpy.lib.stride_tricks import as_strided
 from numpy.typing import DTypeLike
 
-from farspan.kernels.jit import LINE_BYTES, Array, address, aligned
+from farspan.kernels.jit import LINE_BYTES, Array, aligned
 from farspan.kernels.narrow import Narrow, read_only
 
-SPARE_ROWS = 16
 _SCALE_BYTES = 4
 _MOST_STRADDLING = 1.1  # lines that a record touches, over those that it must
 
@@ -64,16 +63,19 @@ def record_bytes(m: int, dtype: DTypeLike) -> int:
     return size
 
 
-def on_a_line(memory: Array, rows: int) -> Array:
-    """The `rows` records of `memory` from its first cache line on. It needs `SPARE_ROWS` more."""
-    start, size = -address(memory) % LINE_BYTES, memory.shape[1]
-    return memory.reshape(-1)[start : start + rows * size].reshape(rows, size)
+def room_for(rows: int, m: int, dtype: DTypeLike) -> Records:
+    """Uninitialised records."""
+    return Records.over(_memory(rows, m, dtype), np.empty(rows, np.float32), m, dtype)
 
 
 def packed(a: Narrow) -> list[Array]:
     """The memory and the scales of `a` as `Records`."""
     (rows, m), dtype = a.values.shape, a.values.dtype
-    memory = aligned(rows * record_bytes(m, dtype), np.uint8).reshape(rows, record_bytes(m, dtype))
-    records = Records.over(memory, np.empty(rows, np.float32), m, dtype)
+    records = Records.over(memory := _memory(rows, m, dtype), np.empty(rows, np.float32), m, dtype)
     records.put(0, a)
     return [memory, records.scale]
+
+
+def _memory(rows: int, m: int, dtype: DTypeLike) -> Array:
+    size_bytes = record_bytes(m, np.dtype(dtype))
+    return aligned(rows * size_bytes, np.uint8).reshape(rows, size_bytes)

@@ -95,8 +95,12 @@ def entries(shard: Thin) -> tuple[Array, Array, Array]:
     return shard[2:]
 
 
-def scores(shard: Thin, w: Narrow, z: Array) -> None:
-    """z = X @ w."""
+def add_scores(shard: Thin, first: int, w: Narrow, z: Array) -> None:
+    """z += X[:, first : first + len(w)] @ w."""
+    if len(w.scale) < shard.shape[1]:
+        room = tuple(np.empty(array.shape, array.dtype) for array in shard[2:])
+        end = _within(*map(frozen, shard[2:]), first, first + len(w.scale), *room)
+        shard = Thin(*shard[:2], room[0], room[1][:end], room[2][:end])
     csr, (half, spans) = (frozen(shard.starts), frozen(shard.keys)), spans_of(z.shape[1])
     values = address(shard.values), size_bytes(shard.values), float(shard.unit[0])
     dense, stride, offset = address(w.values), row_bytes(w), scale_offset(w)
@@ -180,6 +184,33 @@ def _first_malformed(indptr: Array, indices: Array, columns: int) -> int:
 
 
 @kernel
+def _within(
+    indptr: Array,
+    indices: Array,
+    values: Array,
+    first: int,
+    stop: int,
+    own_indptr: Array,
+    own_indices: Array,
+    own_values: Array,
+) -> int:
+    """Copy the entries of a range of columns, renumbered. Returns their number."""
+    to = own_indptr[0] = 0
+    for row in range(len(indptr) - 1):
+        columns, before, below = indices[indptr[row] : indptr[row + 1]], 0, 0
+        for entry in range(len(columns)):  # as vectors, which beats a search
+            before += columns[entry] < np.int32(first)
+            below += columns[entry] < np.int32(stop)
+        for entry in range(indptr[row] + before, indptr[row] + below):
+            own_indices[np.uint64(to)] = element(indices, entry) - first
+            if len(values):
+                own_values[np.uint64(to)] = element(values, entry)
+            to += 1
+        own_indptr[row + 1] = to
+    return to
+
+
+@kernel
 def _count_strips(indices: Array, bits: int, counts: Array) -> None:
     for column in indices:
         counts[np.uint32(column >> bits)] += 1
@@ -246,8 +277,6 @@ def _float_at(address: int) -> np.float32:
 
 @cache
 def _scores(half: int) -> Compiled:
-    lanes = 2 * half
-
     @kernel
     def run(
         indptr: Array,
@@ -265,8 +294,10 @@ def _scores(half: int) -> Compiled:
     ) -> None:
         m, last = z.shape[1], len(indices) - 1
         for row in range(len(z)):
-            for span in range(len(spans) - 1):
-                low, count, total = spans[span], spans[span + 1] - spans[span], blank(z, lanes)
+            for span in range(len(spans) - 1 if indptr[row] < indptr[row + 1] else 0):
+                low, count = spans[span], spans[span + 1] - spans[span]
+                _fetch(z, min(row + 4, len(z) - 1) * m + low, count, half)
+                total = load_span(z, row * m + low, count, half)
                 for entry in range(indptr[row], indptr[row + 1]):
                     later = element(indices, min(entry + _AHEAD, last))
                     _fetch(array_at(dense + later * stride, like), low, count, half)

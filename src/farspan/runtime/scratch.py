@@ -46,6 +46,7 @@ class Scratch:
         self._spill = Spill(folder)
         self._resident_bytes = 0
         self._items: dict[Key, _Item] = {}
+        self._allocated = weakref.WeakValueDictionary[int, Array]()  # by id
         self._lock = threading.RLock()  # an allocated array may be collected under it
         self._failure: tuple[float, str] | None = None
 
@@ -56,7 +57,7 @@ class Scratch:
 
     def hold(self, key: Key, arrays: Arrays, limit_bytes: int) -> Arrays | None:
         """Keep a value in memory and return it, unless all that is there would pass the limit."""
-        size_bytes = sum(array.nbytes for array in arrays)
+        size_bytes = sum(a.nbytes for a in arrays if self._allocated.get(id(a)) is not a)
         with self._lock:
             if key not in self._items:
                 if size_bytes > max(limit_bytes - self._resident_bytes, _SMALL_BYTES):
@@ -80,9 +81,11 @@ class Scratch:
                 self._count(size_bytes)
                 array = np.empty(shape, dtype)
                 weakref.finalize(array, self._count, -size_bytes)
-                return array
+                return self._allocated.setdefault(id(array), array)
         with self._writing():
-            return self._spill.allocate(shape, dtype)
+            array = self._spill.allocate(shape, dtype)
+        with self._lock:
+            return self._allocated.setdefault(id(array), array)
 
     def _count(self, size_bytes: int) -> None:
         with self._lock:
