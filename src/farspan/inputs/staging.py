@@ -206,10 +206,11 @@ class Staged:
         texts = as_texts(keys.take(row_order))
         taken = offsets_of(np.diff(indptr)[row_order])
         if order is None:
-            indices, stored = (_take_rows(a, indptr, row_order) for a in (indices, compact))
+            indices = _take_rows(indices, indptr, row_order)
+            stored = _take_rows(compact, indptr, row_order)
         else:
             places = _take_rows(order, indptr, row_order)
-            indices, stored = (a.take(places) if len(a) else a for a in (indices, compact))
+            indices, stored = indices.take(places), compact.take(places[: len(compact)])
         run = _Run(buckets[row_order], texts.offsets, texts.data, taken, indices, stored)
         digests = b""
         if self.op == "add" and self.columns.unknown_items == "skip":

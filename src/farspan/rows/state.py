@@ -238,8 +238,8 @@ class State(Struct):
         if ledger.has_expired(cut.first_day):
             raise Refused(
                 f"the job's window of dataset {dataset} starts on {cut.first_day}, but the days up "
-                f"to {ledger.expired} have expired here; if clocks leapt, set them, load those days "
-                "again under new ids, and run `farspan site resume --reloaded` here"
+                f"to {ledger.expired} have expired here; if clocks leapt, set them, load those "
+                "days again under new ids, and run `farspan site resume --reloaded` here"
             )
         if cutoff_us < ledger.horizon_us and cutoff_us not in self.fences(dataset):
             raise Refused(
