@@ -46,10 +46,13 @@ else
 fi
 [ -n "$model" ] || exit 0
 
-# An urgent erasure or a change of sites refuses the job that it meets, and asks for a new one.
-for job in "$model-$night" "$model-$night.2" "$model-$night.3" "$model-$night.4"; do
-    persist farspan job submit "$model" --id "$job" --seal "$night" --warm --deadline 6h --wait &&
-        exit || code=$?
+# The night's job stands unless rows have changed since. An urgent erasure or a change of sites
+# refuses the job that it meets, and asks for a new one.
+for _ in 1 2 3 4; do
+    job=$(persist farspan job submit "$model" --id "$model-$night" --renew --seal "$night" \
+        --deadline 6h --json)
+    job=$(printf %s "$job" | sed -n 's/^  "job": "\(.*\)",$/\1/p')
+    persist farspan job wait "$job" && exit || code=$?
     [ "$code" -eq 3 ] || exit "$code"
     case $(persist farspan job status "$job") in *"; submit a new "*) ;; *) exit 3 ;; esac
 done

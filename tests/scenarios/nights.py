@@ -75,7 +75,7 @@ class Nights:
     def __init__(self, folder, window_days, seed=0):
         self.folder, self.window_days, self.books = folder, window_days, Books(seed)
         self.sites = ["amsterdam", "boston", "chennai"]
-        self._days_ahead, self._version = 0, None
+        self._days_ahead, self._version, self._as_loader = 0, None, False
         self._first_day = datetime.now(UTC).date()
 
     def environment(self, site=None, role="admin"):
@@ -106,7 +106,8 @@ class Nights:
 
     def script(self, site, day):
         model = ["taste"] * (site in SUBMITTERS)
-        return self.run(site, SCRIPT, "plays", self.folder / site, day, *model)
+        role = "loader" if self._as_loader and not model else "admin"
+        return self.run(site, SCRIPT, "plays", self.folder / site, day, *model, role=role)
 
     @contextmanager
     def running(self, policy, wan):
@@ -139,6 +140,9 @@ class Nights:
         if "cut" in events:  # the far end loads first, so its new items need a relay to the owner
             self.farspan(None, "sim", "cut", self.sites[0], self.sites[-1])
             self.script(self.sites[-1], day)
+        self._as_loader = "loader" in events
+        if "loader" in events:  # it may not add items, and the owner has yet to
+            self.script(self.sites[-1], day)
         if "erasure" in events:
             self._erase_during_job(day)
         else:
@@ -148,7 +152,15 @@ class Nights:
         if "cut" in events:
             self.farspan(None, "sim", "heal")
         self._days_ahead += 1
-        return self._check(day, f"taste-{day}" + ".2" * ("erasure" in events))
+        jobs = 1 + ("erasure" in events)
+        line = self._check(day, jobs)
+        if "correction" in events:
+            self.books.plays["chennai", day].clear()
+            self._write_file("chennai", day, bot=False)
+            self.script("chennai", day)
+            self.script(self.sites[0], day)
+            line = self._check(day, jobs + 1)
+        return line
 
     def _set_clocks(self, day):
         """To noon after the day, when its files are loaded. So no night spans a midnight."""
@@ -174,12 +186,15 @@ class Nights:
             self.books.items += [f"{day} release {number}" for number in range(30)]
         for site in self.sites:
             (self.folder / site).mkdir(exist_ok=True)
-            if "quiet" in events and site == "boston":
-                continue
-            (files := self.folder / site / str(day)).mkdir()
-            lines = self.books.a_day(site, day, bot="bot" in events and site == "chennai")
-            with (files / "plays.csv").open("w", newline="") as file:
-                csv.writer(file).writerows([("user", "item", "count"), *lines])
+            if not ("quiet" in events and site == "boston"):
+                self._write_file(site, day, bot="bot" in events and site == "chennai")
+
+    def _write_file(self, site, day, bot):
+        (files := self.folder / site / str(day)).mkdir(exist_ok=True)
+        with (files / "plays.csv").open("w", newline="") as file:
+            csv.writer(file).writerows(
+                [("user", "item", "count"), *self.books.a_day(site, day, bot)]
+            )
 
     def _erase_during_job(self, day):
         """Chennai erases rows that it has cut for the job, which waits for another site's seal."""
@@ -203,8 +218,8 @@ class Nights:
                 return
         raise AssertionError([script.result() for script in scripts])
 
-    def _check(self, day, job):
-        out = self.folder / "out"
+    def _check(self, day, jobs):
+        out, job = self.folder / "out", f"taste-{day}" + f".{jobs}" * (jobs > 1)
         self.farspan(self.sites[-1], "version", "export", "taste", "--out", out)
         manifest = json.loads((out / "manifest.json").read_text())
         catalogue = json.loads((out / "items.json").read_text())
@@ -225,9 +240,11 @@ def schedule(nights, seed):
     """Each event comes on three nights in ten. A site is added, and then the home is retired."""
     random = np.random.default_rng(seed)
     plan = [[] for _ in range(nights)]
-    for event in ("quiet", "erasure", "bot", "items", "cut", "rerun"):
+    for event in ("quiet", "erasure", "bot", "items", "cut", "rerun", "loader"):
         for night in random.choice(range(1, nights), -(-3 * nights // 10), replace=False):
             plan[night].append(event)
+    for events in plan[1::3]:
+        events += ["correction"] * ("erasure" not in events)
     plan[nights // 3].append("add")
     plan[2 * nights // 3].append("retire")
     return plan

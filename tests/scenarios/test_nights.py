@@ -8,7 +8,7 @@ from tests.scenarios.nights import SCRIPT, Nights
 
 def test_eventful_nights_each_match_exact_pca_of_their_window(tmp_path):
     with Nights(tmp_path, window_days=2).running("open", "none") as nights:
-        nights.night([])
+        nights.night(["items", "loader", "rerun", "correction"])
         nights.night(["quiet", "bot", "items", "cut"])
         nights.night(["add", "retire", "erasure"])
 
