@@ -53,6 +53,10 @@ class Site:
     def cut(self):
         return self.call(self.service.cut("d", None, f"job-{next(self.jobs)}"))
 
+    def differs_from(self, cut):
+        self.call(self.service.host.log.sync())
+        return self.call(self.service.differs_from(cut))
+
     def check(self, lines, cut=None):
         """An item of None is a row without entries."""
         named = self.client.dataset("d").catalogue_digest
@@ -118,10 +122,9 @@ def test_waiting_entries_share_the_fate_of_their_rows(at_a_site):
         site.load([("replaced", "a", 7)])
         site.client.erase("d", ["erased"])
         before, known = site.cut(), [("kept", "a", 1), ("replaced", "a", 7)]
-        assert not site.service.changed_since(before)
-        site.client.add_items("d", ["other", "new"])
-        site.call(site.service.host.log.sync())
-        assert site.service.changed_since(before)
+        for item in "other", "new":
+            site.client.add_items("d", [item])
+            assert site.differs_from(before) == (item == "new")
         site.load([("summed", "new", 0.1)], op="add")
         site.check([*known, ("kept", "new", 2), ("summed", "new", 2.1)])
         site.check([*known, ("summed", None, 0)], before)
@@ -171,7 +174,7 @@ def test_a_corrected_export_takes_the_place_of_its_day(at_a_site):
         site.check(LINES + today)
         cut = site.cut()
         site.load(LINES, correct=True, **night)
-        assert not site.service.changed_since(cut)
+        assert not site.differs_from(cut)
         site.load([("from elsewhere", "a", 1)], day=YESTERDAY)
         with pytest.raises(Conflict, match="would undo batch"):
             site.load(LINES[:9], correct=True, **night)

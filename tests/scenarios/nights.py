@@ -143,6 +143,8 @@ class Nights:
         self._as_loader = "loader" in events
         if "loader" in events:  # it may not add items, and the owner has yet to
             self.script(self.sites[-1], day)
+            (items := self.folder / "items.txt").write_text("\n".join(self.books.items))
+            self.farspan(self.sites[0], "dataset", "extend", "plays", "--items", items)
         if "erasure" in events:
             self._erase_during_job(day)
         else:

@@ -107,7 +107,7 @@ class Intake:
             erase_within_us=0,
             day=day,
             full_from=full_from,
-            waiting=batch.width > WAITING,
+            waiting_width=max(0, batch.width - WAITING),
         )
 
     async def _check(

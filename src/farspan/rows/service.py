@@ -165,6 +165,18 @@ class RowService:
         widened = ledger.has_waiting and ledger.dataset.columns > cut.columns
         return widened or self.last_change_us(cut.dataset) > cut.cutoff_us
 
+    async def differs_from(self, cut: Cut) -> bool:
+        """Whether a new cut may have other rows. Entries that waited count with no new receipt."""
+        ledger = self._ledger(cut.dataset)
+        if self.last_change_us(cut.dataset) > cut.cutoff_us:
+            return True
+        if not ledger.has_waiting or ledger.dataset.columns <= cut.columns:
+            return False
+        if not ledger.pieces:
+            return ledger.waiting_width > cut.columns
+        columns = (await self.catalogues.awaited_columns(cut.dataset))[: ledger.waiting_width]
+        return bool(((cut.columns <= columns) & (columns < ledger.dataset.columns)).any())
+
     def check_cut(self, cut: Cut) -> None:
         """Raise Refused if an erasure that has fallen due has made the cut unreadable."""
         self.store.state.check_readable(cut)

@@ -114,7 +114,11 @@ class Ledger(Struct):
     loads: dict[str, Load] = {}  # by id, oldest first
     erased: list[Erased] = []  # oldest first
     awaited: list[Piece] = []  # the names of items that entries have waited for
-    has_waiting: bool = False  # some batch had such entries
+    waiting_width: int = 0  # one more than the highest number that an entry has waited for
+
+    @property
+    def has_waiting(self) -> bool:
+        return self.waiting_width > 0
 
     @property
     def awaited_count(self) -> int:

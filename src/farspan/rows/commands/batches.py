@@ -43,7 +43,7 @@ class Record(Change):
     day: date | None = None
     full_from: str | None = None  # the first batch of the full load that this one ends
     after_loss: bool = False  # files are lost, so what that load replaces should go at once
-    waiting: bool = False  # it has entries of items that the dataset lacks
+    waiting_width: int = 0
     erased_rows: int = 0
     erasures_seen_us: int = FOREVER_US  # the latest erasure whose rows it was searched for
     marks: bytes = b""  # of the keys that it erases
@@ -68,7 +68,7 @@ class Record(Change):
             ledger.purges[self.batch_id] = purge
         if self.marks:
             self._remember(ledger, now)
-        ledger.has_waiting |= self.waiting
+        ledger.waiting_width = max(ledger.waiting_width, self.waiting_width)
         receipt = ledger.receipts[self.batch_id] = Receipt(
             self.dataset,
             self.batch_id,
