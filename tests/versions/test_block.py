@@ -25,7 +25,9 @@ def test_every_flipped_bit_and_every_misplaced_record_is_noticed():
 
 @pytest.mark.parametrize("idf", [None, np.full(9, 2, "f4")])
 @pytest.mark.parametrize("reliability", [None, np.linspace(1, 0, 9, dtype="f4"), np.zeros(9, "f4")])
-@pytest.mark.parametrize("spares", [None, np.arange(27, dtype="f2").reshape(9, 3)])
+@pytest.mark.parametrize(
+    "spares", [None, *(np.arange(9 * s, dtype="f2").reshape(9, s) for s in (1, 2))]
+)
 def test_a_block_comes_back_whole_or_as_a_clear_error(idf, reliability, spares):
     block = Block(*random_block(0, 9, 2)[:2], idf, reliability, spares)
     payload = encode(7, block).tobytes()
@@ -39,6 +41,9 @@ def test_a_block_comes_back_whole_or_as_a_clear_error(idf, reliability, spares):
     np.testing.assert_equal(stored.block.run(2, 8).unpacked(), zeroed.take(slice(2, 8)))
     np.testing.assert_equal(split(records, block.layout)[:4], zeroed.take(positions)[:4])
     assert intact(records, positions).all()
+    if spares is not None:
+        kept = block.resolved[:, None] | (spares.shape[1] == 2)
+        np.testing.assert_equal(zeroed.spares, spares * kept)
     for size in range(len(payload)):
         with pytest.raises(BadInput):
             parse(payload[:size])

@@ -33,7 +33,10 @@ NO_ROW = 2**32 - 1  # in the table, of an unresolved item
 
 
 class Block(NamedTuple):
-    """The parameters of n items. If it is packed, its matrices have only resolved items' rows."""
+    """The parameters of n items. If it is packed, its matrices have only resolved items' rows.
+
+    But k or more spares are a running average, by which an item may yet be resolved, and stay whole.
+    """
 
     components: Floats  # (n, k)
     mean: Floats  # (n,)
@@ -65,9 +68,9 @@ class Block(NamedTuple):
         """The items from `start` to `stop` of a packed block."""
         resolved = self.resolved
         rows = slice(int(resolved[:start].sum()), int(resolved[:stop].sum()))
-        part = self.take(slice(start, stop))
-        spares = None if self.spares is None else self.spares[rows]
-        return part._replace(components=self.components[rows], spares=spares)
+        part, matrices = self.take(slice(start, stop)), self._with_matrices(lambda m: m[rows])
+        spares = matrices.spares if self._packs_spares else part.spares
+        return part._replace(components=matrices.components, spares=spares)
 
     def packed(self) -> "Block":
         resolved = self.resolved
@@ -84,8 +87,14 @@ class Block(NamedTuple):
 
         return self._with_matrices(spread)
 
+    @property
+    def _packs_spares(self) -> bool:
+        return self.spares is not None and self.spares.shape[1] < self.components.shape[1]
+
     def _with_matrices(self, change: Callable[[NDArray[Any]], NDArray[Any]]) -> "Block":
-        spares = None if self.spares is None else change(self.spares)
+        spares = (
+            change(self.spares) if self.spares is not None and self._packs_spares else self.spares
+        )
         return self._replace(components=change(self.components), spares=spares)
 
 
@@ -118,9 +127,12 @@ class Header(NamedTuple):
     def table_end(self) -> int:
         return HEADER_BYTES + 4 * self.items * self.layout.table_words
 
+    def spare_rows(self, resolved: int) -> int:
+        return resolved if self.spares < self.layout.k else self.items
+
     def size_bytes(self, resolved: int) -> int:
         apart = 4 * self.layout.k * self.layout.has_reliability
-        return self.table_end + resolved * (apart + 2 * self.spares)
+        return self.table_end + resolved * apart + self.spare_rows(resolved) * 2 * self.spares
 
 
 class Stored(NamedTuple):
@@ -237,7 +249,9 @@ def _views(payload: Payload, header: Header, resolved: int) -> Stored:
         end += loadings.nbytes
     else:
         block = split(table, layout)
-    spares = matrix("<f2", end, resolved, header.spares) if header.spares else None
+    spares = (
+        matrix("<f2", end, header.spare_rows(resolved), header.spares) if header.spares else None
+    )
     return Stored(header, table, block._replace(spares=spares))
 
 
