@@ -101,7 +101,7 @@ MISTAKES = {
     "a-correction-goes-unseen": Mistake(
         "reruns_are_right",
         "jobs/renewal.py",
-        "return lost or cut is None or site.rows.changed_since(cut)",
+        "return lost or cut is None or await site.rows.differs_from(cut)",
         "return lost or cut is None",
     ),
     "a-rollback-stays-at-its-site": Mistake(

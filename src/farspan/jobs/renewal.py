@@ -89,6 +89,6 @@ class Renewal:
             known = {loss.found_us for loss in job.outcome.losses}
             lost = any(loss.found_us not in known for loss in site.state.history.losses)
             cut = job.outcome.cuts.get(site.name)
-            return lost or cut is None or site.rows.changed_since(cut)
+            return lost or cut is None or await site.rows.differs_from(cut)
         cut = site.rows.store.state.pins.get(name)
-        return cut is not None and site.rows.changed_since(cut)
+        return cut is not None and await site.rows.differs_from(cut)
