@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -16,17 +17,27 @@ TEMP_SUFFIX = ".tmp"
 
 _making_folders = threading.RLock()
 _released: set[Path] = set()  # folders whose reserve was given up, so that `disk.full` spares them
+_writing: dict[object, tuple[Path, float]] = {}  # the writes that are under way, and since when
 
 
 @contextmanager
 def writing_to(path: Path) -> Iterator[None]:
     """Report a full or failing disk as `Unavailable`, naming the path."""
+    _writing[token := object()] = path, time.monotonic()
     try:
         if level("disk.full") and _released.isdisjoint(path.parents):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         yield
     except OSError as error:
         raise Unavailable(f"cannot write {path}: {error.strerror or error}") from error
+    finally:
+        del _writing[token]
+
+
+def longest_write_s(folder: Path) -> float:
+    """The age of the oldest write that is under way within a folder."""
+    now_s, writes = time.monotonic(), _writing.copy().values()
+    return max((now_s - since_s for path, since_s in writes if folder in path.parents), default=0)
 
 
 class Reserve:

@@ -98,8 +98,9 @@ def test_only_offered_messages_of_listed_kinds_leave(tmp_path):
                 a.offer(local, "b")
             with pytest.raises(BadInput, match="cannot come"):
                 await b.fetch(local)
-            with pytest.raises(BadInput, match="not one of"):
-                MessageName("rows", 0, 0, "a")
+            await a.put(unknown := MessageName("rows", 0, 0, "a"), b"stays too")
+            with pytest.raises(BadInput, match="may not leave"):
+                a.offer(unknown, "b")
             a.offer(name, "c")
             await waiting
 

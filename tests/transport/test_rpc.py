@@ -178,6 +178,22 @@ def test_a_call_lost_in_a_cut_ends(run):
     run(test)
 
 
+def test_calls_to_a_node_that_fell_silent_fail_at_once_until_it_answers_again(run):
+    async def test(servers, service, layout):
+        rpc = servers[0].rpc
+        failpoints.arm(failpoints.Faults(levels={"rpc.cut.n1": 1}))
+        assert not await rpc.reaches("n1", 60) and rpc.has_lost("n1")
+        for _ in range(1000):
+            with pytest.raises(Unavailable, match=r"does not answer|cut"):
+                await rpc.call("n1", ECHO, LARGE, None)
+        failpoints.reset()
+        while not await rpc.reaches("n1", 60):
+            await asyncio.sleep(0.05)
+        assert not rpc.has_lost("n1")
+
+    run(test)
+
+
 def test_a_stalled_transfer_delays_no_other_call(run, monkeypatch):
     stalled, released = threading.Event(), threading.Event()
     send = bulk._send

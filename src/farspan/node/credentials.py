@@ -59,9 +59,12 @@ class Credentials:
         return f"{who.site}/{who.serial}" in self._table.state
 
     def _admit(self, route: Route) -> None:
-        """A node that has just started may have an old disk, and so not know of a revocation."""
+        """A node that has just started may have an old disk, and so not know of a revocation.
+
+        One whose disk hangs would keep its clients waiting, who can go to another.
+        """
         log = self._host.log
-        if not log.caught_up and route.path not in RESCUE_PATHS:
+        if (not log.caught_up or log.left_for_its_disk) and route.path not in RESCUE_PATHS:
             raise Unavailable(log.trouble() or f"node {self._host.config.node} is catching up")
 
     async def _whoami(self, request: web.Request) -> web.Response:

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 import secrets
-import time
 from collections.abc import Awaitable, Callable
 
 import msgspec
@@ -17,8 +16,9 @@ from farspan.rows.service import RowService
 from farspan.runtime.calls import OPEN, Assignment
 from farspan.runtime.estimate import estimate
 from farspan.runtime.order import Order, Progress
-from farspan.runtime.placement import laggard, spare_gateway
+from farspan.runtime.placement import spare_gateway
 from farspan.runtime.site import NodeSite
+from farspan.runtime.stragglers import Lags, Stragglers
 from farspan.runtime.timeline import Timeline
 from farspan.sitelog.host import Host
 from farspan.specs import Solution
@@ -31,7 +31,8 @@ Result = tuple[Solution, list[StagedBlock]]
 _TICK_S = 0.5
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.05, 2.0
 _OPEN_TIMEOUT_S = 30.0
-_LAG_TICKS = 4  # a node must lag for this long, or it may only have started first
+_TRIES_FOR_EACH_END = 3  # of a cut. The end that stays may lack rows that only the other has.
+_SPARING_NODES = 6  # a site with this many does better without a slow node than with its share
 
 logger = logging.getLogger(__name__)
 
@@ -46,12 +47,15 @@ class Attempts:
         order: Order,
         exchange: Exchange,
         join: Join,
+        stragglers: Stragglers,
     ) -> None:
         self._host = host
         self._rows = rows
         self._order = order
         self._exchange = exchange
         self._join = join
+        self._stragglers = stragglers
+        self._lags = Lags()
         self._slow: dict[str, float] = {}  # each such node's pace
 
     async def run(self, on_progress: Callable[[Progress], None]) -> Result:
@@ -96,6 +100,9 @@ class Attempts:
         threads = {n: log.node_info(n).threads for n in sorted(members) if log.has_joined(n)}
         threads = spare_gateway(threads, first_leader)
         up = [node for node in log.live() if not members[node].draining] or log.live()
+        up = await self._stragglers.connected(up, timeline.progress.resumed // _TRIES_FOR_EACH_END)
+        if len(up) >= _SPARING_NODES:
+            up = [node for node in up if node not in self._slow or node == self._host.config.node]
         while up:
             assignment = Assignment(
                 order=self._order,
@@ -109,6 +116,7 @@ class Attempts:
             joined = self._join(assignment, self._exchange, timeline)
             taken = await together(self._offer(node, assignment) for node in up)
             if all(taken):
+                timeline.progress.left_out = sorted(threads.keys() - set(up))
                 return joined
             up = [node for node, took in zip(up, taken, strict=True) if took]
         raise Unavailable(f"no node of site {self._host.config.site} can take work")
@@ -120,20 +128,25 @@ class Attempts:
 
     async def _watch(self, site: NodeSite, timeline: Timeline) -> None:
         """Report progress, and end the attempt as soon as one of its nodes is down or slow."""
-        since_s = time.monotonic()
+        sound = [node for node in site.nodes if node not in self._slow]
+        suspects = asyncio.Queue[str]()
 
         async def follow() -> None:
-            lagging_ticks = 0
-            while lagging_ticks < _LAG_TICKS:
+            self._lags.restart()
+            while True:
                 await asyncio.sleep(_TICK_S)
                 clocks = await together(map(site.clock_of, site.nodes))
                 timeline.tick(clocks)
-                slow = laggard(
-                    dict(zip(site.nodes, clocks, strict=True)), time.monotonic() - since_s
-                )
-                lagging_ticks = lagging_ticks + 1 if slow and slow[0] not in self._slow else 0
-            assert slow is not None
-            self._slow[slow[0]] = slow[1]
-            raise Unavailable(f"node {slow[0]} is slow, so others take over most of its work")
+                computed_s = {n: c.compute_s for n, c in zip(site.nodes, clocks, strict=True)}
+                suspect = self._lags.suspect({n: computed_s[n] for n in sound})
+                if suspect and suspects.empty():
+                    suspects.put_nowait(suspect)
 
-        await together([follow(), *map(self._host.fail_when_down, site.nodes)])
+        async def examine() -> None:
+            while True:
+                node = await suspects.get()
+                if pace := await self._stragglers.slow_pace(node, sound):
+                    self._slow[node] = pace
+                    raise Unavailable(f"node {node} is slow, so others take over most of its work")
+
+        await together([follow(), examine(), *map(self._host.fail_when_down, site.nodes)])

@@ -37,7 +37,6 @@ class Clock(Struct, array_like=True):
     """Seconds that a node has spent on an attempt, per thread or per transfer slot."""
 
     compute_s: float = 0.0
-    cpu_s: float = 0.0  # the part of `compute_s` for which the threads had a core
     disk_s: float = 0.0
     network_s: float = 0.0
 
@@ -53,3 +52,5 @@ class Reply(Struct, frozen=True, array_like=True):
 
 OPEN: Method[Assignment, bool] = Method("runtime.open", Assignment, bool)
 CALL: Method[Call, Reply] = Method("runtime.call", Call, Reply)
+PACE: Method[None, float] = Method("runtime.pace", None, float)
+UNREACHED: Method[list[str], list[str]] = Method("runtime.unreached", list[str], list[str])

@@ -2,15 +2,10 @@
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from statistics import median
 
 from farspan.algorithm.layout import deal
-from farspan.runtime.calls import Clock
 
 _GATEWAY_THREADS, _MANY_NODES = 2, 5
-_SLOW_RATIO = 2.0
-_BUSY_SHARE = 0.5  # a node that mostly waits is not what holds a job up
-_SLOW_MARGIN_S = 4.0  # moving work costs a replay, which a smaller lag does not repay
 
 
 def place(units: Sequence[int], threads: Mapping[str, int], pace: Mapping[str, float]) -> list[str]:
@@ -43,18 +38,3 @@ def spare_gateway(threads: Mapping[str, int], gateway: str) -> dict[str, int]:
     if gateway in threads and len(threads) >= _MANY_NODES:
         spared[gateway] = max(1, threads[gateway] - _GATEWAY_THREADS)
     return spared
-
-
-def laggard(clocks: Mapping[str, Clock], wall_s: float) -> tuple[str, float] | None:
-    """The node that holds the others up, and its pace against theirs.
-
-    More work, as after taking over a dead node's, does not make a node slow. Its threads must also
-    be kept waiting, for a core or for a disk.
-    """
-    node = max(clocks, key=lambda node: clocks[node].compute_s)
-    own, peers = clocks[node], [c for n, c in clocks.items() if n != node and c.compute_s]
-    if not peers or own.compute_s < _BUSY_SHARE * wall_s:
-        return None
-    pace = own.cpu_s / own.compute_s / max(median(c.cpu_s / c.compute_s for c in peers), 1e-9)
-    behind_s = own.compute_s - median(c.compute_s for c in peers)
-    return (node, pace) if _SLOW_RATIO * pace < 1 and behind_s > _SLOW_MARGIN_S else None

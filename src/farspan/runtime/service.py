@@ -23,6 +23,7 @@ from farspan.runtime.scratch import Scratch
 from farspan.runtime.secret import Secret
 from farspan.runtime.site import NodeSite
 from farspan.runtime.source import NodeSource
+from farspan.runtime.stragglers import Stragglers
 from farspan.runtime.timeline import Timeline
 from farspan.runtime.trace import current
 from farspan.sitelog.host import Host
@@ -42,6 +43,7 @@ class Engine:
         self._versions = versions
         self._scratch = Scratch(host.config.data_dir / "scratch")
         self._secret = Secret(host)
+        self._stragglers = Stragglers(host)
         self.budget = Budget(host, rows)
         self._sites: dict[str, NodeSite] = {}
         host.rpc.serve(OPEN, self._open)
@@ -52,7 +54,8 @@ class Engine:
     ) -> Result:
         """Do this site's part of a job, through any failure of its nodes. Call it on the leader."""
         await self._secret.establish()
-        return await Attempts(self._host, self._rows, order, exchange, self._join).run(on_progress)
+        attempts = Attempts(self._host, self._rows, order, exchange, self._join, self._stragglers)
+        return await attempts.run(on_progress)
 
     def keep_only(self, jobs: Collection[str]) -> None:
         """Forget all other jobs."""

@@ -60,9 +60,8 @@ class NodeSite(Site):
         return place(units, self.assignment.threads, self.assignment.pace)
 
     async def compute(self, fn: Callable[[*Args], T], *args: *Args) -> T:
-        result, cpu_s, wall_s = await self.trace.compute(self._host.timed, partial(fn, *args))
+        result, _, wall_s = await self.trace.compute(self._host.timed, partial(fn, *args))
         self.clock.compute_s += wall_s / self._host.config.threads
-        self.clock.cpu_s += cpu_s / self._host.config.threads
         return result
 
     async def call(self, node: str, name: str, unit: int) -> Arrays:

@@ -21,7 +21,7 @@ class Hardware(Struct, frozen=True, array_like=True):
 
 
 class NodeInfo(Struct, frozen=True, kw_only=True):
-    """What a node's process declares. Only its speed changes while it runs."""
+    """What a node's process declares. Only `speed` and `disk_hangs` change while it runs."""
 
     threads: int
     memory_bytes: int
@@ -29,3 +29,4 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     incarnation: int  # new at each start of the process
     speed: float  # what one thread has achieved lately, where 1 is 50 GFLOP/s
     hardware: Hardware | None = None
+    disk_hangs: bool = False

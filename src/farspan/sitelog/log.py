@@ -14,6 +14,7 @@ from farspan.errors import NotFound, Unavailable
 from farspan.sitelog.api import Member, NodeInfo
 from farspan.sitelog.core import FORCE_EXPIRY_S
 from farspan.sitelog.diagnosis import diagnose
+from farspan.sitelog.disk_watch import watch_disk
 from farspan.sitelog.messages import AddNode, DrainNode, RemoveNode
 from farspan.sitelog.quorum import QuorumReads
 from farspan.sitelog.replica import Replica
@@ -43,6 +44,7 @@ class SiteLog:
     ) -> None:
         self._node = config.node
         self._address = config.address
+        self._data_dir = config.data_dir
         self.info = info
         self._supervisor = supervisor
         self._replica = Replica(config, rpc, info.incarnation, now_us, supervisor)
@@ -81,6 +83,7 @@ class SiteLog:
     async def start(self) -> None:
         await self._replica.start()
         work = [self._supervisor.run("sitelog.join", self._join, essential=True)]
+        work += [self._supervisor.run("sitelog.watch_disk", self._watch_disk)]
         work += [self._perform(name, duty) for name, duty in self._duties]
         self._tasks = [asyncio.create_task(each) for each in work]
 
@@ -151,6 +154,21 @@ class SiteLog:
 
     def live(self) -> list[str]:
         """The members that the leader heard from lately and that can take work, sorted."""
+        heard = self._heard()
+        hung = self._only_hung(heard)
+        return [node for node in heard if node != hung]
+
+    @property
+    def left_for_its_disk(self) -> bool:
+        """Whether the site goes on without this node, because its disk hangs."""
+        return self.info.disk_hangs and self._only_hung(self._heard()) == self._node
+
+    def _only_hung(self, heard: list[str]) -> str | None:
+        """The one node whose disk hangs. If several do, the load is the likelier cause."""
+        hung = [node for node in heard if self._nodes.state[node].disk_hangs]
+        return hung[0] if len(hung) == 1 else None
+
+    def _heard(self) -> list[str]:
         arithmetic = self.arithmetic()
         return sorted(
             node
@@ -188,6 +206,8 @@ class SiteLog:
                 f"node {self._node} has arithmetic {self.info.arithmetic} and the site has "
                 f"{self.arithmetic()}, so it gets no work; install the same release on it"
             )
+        if self.info.disk_hangs:
+            return f"node {self._node} has a disk that hangs; mend or replace it"
         return diagnose(self._replica.core, self._replica.disk_error)
 
     async def add_node(self, node: str, address: str) -> None:
@@ -213,10 +233,18 @@ class SiteLog:
         self._replica.step_soon()
         await wait_at_most(self.until(lambda: not self.is_leader), HAND_OVER_TIMEOUT_S)
 
+    async def _watch_disk(self) -> None:
+        def declare(hangs: bool) -> None:
+            self.info = replace(self.info, disk_hangs=hangs)
+            self._replica.changed.fire()
+
+        await watch_disk(self._data_dir, declare)
+
     async def _join(self) -> None:
         """Catch up, then keep this process registered, also after a recovery drops the entry."""
         while not self._replica.unreadable:
-            self._replica.core.unfit = self.info.arithmetic != self.arithmetic()
+            differs = self.info.arithmetic != self.arithmetic()
+            self._replica.core.unfit = differs or self.left_for_its_disk
             if self._nodes.state.get(self._node) == self.info:
                 if not self.caught_up:
                     self._replica.caught_up = True

@@ -17,6 +17,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from errno import ETIMEDOUT
 from typing import Annotated, TypeVar
 
 import numpy as np
@@ -83,8 +84,11 @@ class Bulk:
         async with self._turns[parcel.address]:
             try:
                 while idle:
-                    with suppress(ConnectionError):  # its node has restarted since
+                    try:
                         return await self._collect_on(idle.pop(), parcel, on_loop)
+                    except OSError as error:  # its node may have restarted since, or been cut off
+                        if not isinstance(error, ConnectionError) and error.errno != ETIMEDOUT:
+                            raise
                 lane = await dial(parcel.address, BULK_GREETING)
                 lane = lane if on_loop else _blocking(lane, STALL_S)
                 return await self._collect_on(lane, parcel, on_loop)

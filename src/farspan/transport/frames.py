@@ -2,6 +2,7 @@
 
 import asyncio
 import enum
+import errno
 import logging
 import struct
 from collections.abc import Callable, Iterator
@@ -49,6 +50,11 @@ def encode_frame(frame: Frame) -> bytes:
     return _LENGTH.pack(len(body)) + body
 
 
+def is_silence(error: Exception | None) -> bool:
+    """Whether a connection failed because nothing came back."""
+    return isinstance(error, TimeoutError) or getattr(error, "errno", None) == errno.EHOSTUNREACH
+
+
 class FrameReader:
     """Splits a byte stream into checked frames."""
 
@@ -91,6 +97,9 @@ class Channel(asyncio.Protocol):
         self._node = ""
         self._cut = False
         self.closed = False
+        self.timed_out = (
+            False  # and so another connection would probably keep its callers waiting too
+        )
         self.reason = "the connection was closed"
 
     def peer(self) -> Caller:
@@ -106,16 +115,18 @@ class Channel(asyncio.Protocol):
             return
         if level(f"rpc.cut.{self._node}"):
             self._cut = True  # like TCP, never deliver a frame after losing an earlier one
-            asyncio.get_running_loop().call_later(CUT_TIMEOUT_S, self.close, "the link is cut")
+            asyncio.get_running_loop().call_later(
+                CUT_TIMEOUT_S, self.close, "the link is cut", True
+            )
         elif transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
             self.close(f"it has left {MAX_UNSENT_BYTES} bytes unread")
         else:
             transport.write(encode_frame(frame))
 
-    def close(self, reason: str) -> None:
+    def close(self, reason: str, timed_out: bool = False) -> None:
         if not self.closed:
             self.closed = True
-            self.reason = reason
+            self.reason, self.timed_out = reason, timed_out
             if self._transport is not None:
                 self._transport.abort()
             self._on_close()
@@ -135,7 +146,7 @@ class Channel(asyncio.Protocol):
             self._reject(error)
 
     def connection_lost(self, error: Exception | None) -> None:
-        self.close(repr(error) if error else self.reason)
+        self.close(repr(error) if error else self.reason, is_silence(error))
 
     def _trusted(self) -> bool:
         """Checked at each use, since a certificate can expire or be revoked at any time."""

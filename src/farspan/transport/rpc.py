@@ -1,7 +1,8 @@
 """Calls between the nodes of one site, over mutual TLS.
 
 All calls to a node share one connection. Large values travel beside it (see `bulk`), so they
-never delay a heartbeat.
+never delay a heartbeat. Once a node has fallen silent, calls to it fail at once until it answers
+again, so that callers who have another choice do not each wait for a timeout.
 """
 
 import asyncio
@@ -10,13 +11,15 @@ import logging
 import socket
 from collections import Counter
 from collections.abc import Awaitable, Callable
+from time import monotonic
 from typing import Any, cast
 
+from farspan.concurrency import wait_at_most
 from farspan.config import NodeConfig
 from farspan.errors import BadInput, FarspanError, Unavailable
 from farspan.transport.api import Answer, Failure, Method, Request
 from farspan.transport.bulk import Bulk, Parcel
-from farspan.transport.frames import Channel, Frame, Kind
+from farspan.transport.frames import Channel, Frame, Kind, is_silence
 from farspan.transport.identity import Identity
 from farspan.transport.sockets import RPC_GREETING, dial
 from farspan.transport.wire import from_parts, to_parts
@@ -26,6 +29,9 @@ __all__ = ["Method", "Rpc"]
 INLINE_BYTES = 2**17
 MAX_OPEN_CALLS = 2**16  # on one connection
 HANDSHAKE_TIMEOUT_S = 20.0
+RETRIAL_S = 0.5  # how long calls wait for a new connection to a node that was silent
+
+PING = Method[None, None]("rpc.ping", None, None)
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +51,7 @@ class Rpc:
         self._handlers: dict[str, tuple[Method[Any, Any], Callable[[Any], Awaitable[Any]]]] = {}
         self._outbound: dict[str, _Outbound] = {}
         self._closed = False
+        self.serve(PING, lambda _: asyncio.sleep(0))
 
     def serve(
         self, method: Method[Request, Answer], handler: Callable[[Request], Awaitable[Answer]]
@@ -82,6 +89,19 @@ class Rpc:
             raise Unavailable(
                 f"node {node} did not answer {method.name} within {timeout_s:g} s"
             ) from None
+
+    def has_lost(self, node: str) -> bool:
+        """Whether the last connection to a node has failed, and no new one is known to work."""
+        link = self._outbound.get(node)
+        return link is not None and (link.channel.closed or link.doubted)
+
+    async def reaches(self, node: str, timeout_s: float) -> bool:
+        """Whether a node answers in time."""
+        try:
+            await self.call(node, PING, None, timeout_s)
+        except Unavailable:
+            return False
+        return True
 
     async def accept(self, sock: socket.socket) -> None:
         """Serve a connection that has greeted, until it closes."""
@@ -141,14 +161,17 @@ class Rpc:
         if link is not None and link.address != self.addresses[node]:
             link.channel.close("its address changed")
         if link is None or link.channel.closed:
-            link = self._outbound[node] = _Outbound(self, node)
+            doubted = link is not None and link.channel.timed_out
+            link = self._outbound[node] = _Outbound(self, node, doubted)
         return link
 
 
 class _Outbound:
     """The calling end of a connection."""
 
-    def __init__(self, rpc: Rpc, node: str) -> None:
+    def __init__(self, rpc: Rpc, node: str, doubted: bool) -> None:
+        self.doubted = doubted  # until the node answers
+        self._retrial_ends_at = monotonic() + RETRIAL_S
         self._rpc = rpc
         self._node = node
         self.address = rpc.addresses[node]
@@ -159,9 +182,16 @@ class _Outbound:
         self._connecting = asyncio.create_task(self._connect())
 
     async def call(self, method: Method[Any, Any], request: object) -> object:
-        await self._settled.wait()
+        if self.doubted:
+            await wait_at_most(self._settled.wait(), self._retrial_ends_at - monotonic())
+        else:
+            await self._settled.wait()
         if self.channel.closed:
             raise self._lost()
+        if self.doubted:
+            raise Unavailable(
+                f"node {self._node} at {self.address} does not answer node {self._rpc.node}"
+            )
         if len(self._waiting) >= MAX_OPEN_CALLS:
             raise Unavailable(f"{MAX_OPEN_CALLS} calls to node {self._node} are already open")
         number = next(self._numbers)
@@ -199,10 +229,15 @@ class _Outbound:
             if (name := self.channel.peer().name) != self._node:
                 self.channel.close(f"node {name} answered instead")
         except (OSError, FarspanError) as error:
-            self.channel.close(str(error) or type(error).__name__)
-        self._settled.set()
+            self.channel.close(str(error) or type(error).__name__, is_silence(error))
+        if self.doubted:
+            self.channel.send(self._rpc.frame(Kind.REQUEST, next(self._numbers), PING.name, None))
+        else:
+            self._settled.set()
 
     def _on_frame(self, frame: Frame) -> None:
+        self.doubted = False
+        self._settled.set()
         waiting = self._waiting.get(frame.call)
         if waiting is not None and not waiting.done():
             waiting.set_result(frame)

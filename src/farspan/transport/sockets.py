@@ -14,6 +14,7 @@ GREETING_BYTES = 8
 
 CONNECT_TIMEOUT_S = 5.0
 DEAD_PEER_S = 20
+DEAD_NODE_S = 7  # within a site. Its kernel answers for a node that is merely busy or paused.
 BACKLOG = 1024
 TCP_NOTSENT_LOWAT = 25  # Linux has it, even where Python was built without it
 
@@ -26,11 +27,11 @@ def listen(address: str) -> socket.socket:
         raise Unavailable(f"cannot listen on {address}: {error.strerror}") from error
 
 
-def tune(sock: socket.socket) -> None:
+def tune(sock: socket.socket, dead_s: int = DEAD_PEER_S) -> None:
     """Send small writes at once, and notice a peer that vanished without closing."""
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     if hasattr(socket, "TCP_USER_TIMEOUT"):
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAD_PEER_S * 1000)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, dead_s * 1000)
 
 
 def tune_for_distance(sock: socket.socket) -> bool:
@@ -44,12 +45,12 @@ def tune_for_distance(sock: socket.socket) -> bool:
     return False
 
 
-def keep_alive(sock: socket.socket) -> None:
+def keep_alive(sock: socket.socket, dead_s: int = DEAD_PEER_S) -> None:
     """Probe an idle connection. The probes carry no payload, so no meter counts them."""
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     if hasattr(socket, "TCP_KEEPIDLE"):
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, DEAD_PEER_S // 2)
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, dead_s // 2)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, max(1, dead_s // 10))
 
 
 async def connect(address: str) -> socket.socket:
@@ -69,7 +70,8 @@ async def dial(address: str, greeting: bytes) -> socket.socket:
     """Connect to a node of this site and greet it."""
     with ExitStack() as on_failure:
         sock = on_failure.enter_context(await connect(address))
-        keep_alive(sock)
+        tune(sock, DEAD_NODE_S)
+        keep_alive(sock, DEAD_NODE_S)
         sock.sendall(greeting)  # an empty buffer takes it at once
         on_failure.pop_all()
     return sock

@@ -1,0 +1,76 @@
+"""Work goes round a cut between workers, a disk that hangs and a slow node. The bits stay."""
+
+import pytest
+
+from farspan.failpoints import Trap
+from farspan.runtime.stragglers import Lags, cover
+from farspan.sim.federation import Federation
+from farspan.specs import SolverSettings
+from tests.engine.harness import Run, same_bits, split, tastes
+from tests.jobs.test_faults import until
+
+SITE = "boston"
+
+
+@pytest.fixture
+def sites(tmp_path):
+    with Federation(tmp_path, 2, wan=None, policy="open", threads=1) as federation:
+        yield federation
+
+
+def workers(federation):
+    leader = federation.leader(SITE)
+    return [node for node in federation.nodes(SITE) if node != leader]
+
+
+def small_run(federation):
+    run = Run(federation, split(tastes(3000, 20_000), (0.5, 0.5)), 8)
+    return run, run.fit()
+
+
+def test_work_goes_round_a_cut_between_workers(sites):
+    run, usual = small_run(sites)
+    sites.isolate(SITE, workers(sites)[0])
+    sites.isolate(SITE, sites.leader(SITE), False)
+    assert same_bits(run.fit(), usual)
+
+
+@pytest.mark.parametrize("role", ["worker", "leader"])
+def test_work_goes_round_a_disk_that_hangs(sites, role):
+    run, usual = small_run(sites)
+    node = sites.leader(SITE) if role == "leader" else workers(sites)[0]
+    hang = Trap("sleep", times=None, sleep_s=3600)
+    points = ["disk.before_write"] + ["sitelog.before_write"] * (role == "leader")
+    sites.arm(SITE, node, dict.fromkeys(points, hang))
+    model = run.fit()
+    assert same_bits(model, usual) and sites.leader(SITE) != node
+    sites.kill(SITE, node)
+
+
+def test_a_slow_node_is_relieved(sites):
+    run = Run(sites, split(tastes(40_000, 60_000), (0.1, 0.9)), 64)
+    node = workers(sites)[0]
+    sites.slow_cpu(SITE, node, 1 / 5)
+    job = run.submit(SolverSettings(rounds=1000))
+    until(lambda: f"node {node} is slow" in sites.log_file(SITE, sites.leader(SITE)).read_text())
+    run.clients[0].jobs.cancel(job)
+
+
+def suspects(*steps):
+    lags, computed_s = Lags(), dict.fromkeys("abc", 0)
+    for step in steps:
+        computed_s = {n: s + more for (n, s), more in zip(computed_s.items(), step, strict=True)}
+        yield lags.suspect(computed_s)
+
+
+def test_a_node_that_slows_down_late_is_tried_as_soon_as_one_that_was_slow_from_the_start():
+    even, uneven = [(0.5, 0.5, 0.4)] * 1000, [(0.15, 0.5, 0.15)] * 8
+    assert not any(suspects(*even))
+    assert [*suspects(*even, *uneven)][-8:] == [*suspects(*uneven)] == [None] * 7 + ["b"]
+
+
+def test_few_nodes_are_left_out_for_cuts_and_never_the_leader():
+    assert cover([], "a", 0) == set()
+    assert cover([("b", "c"), ("c", "b"), ("d", "c")], "a", 0) == {"c"}
+    assert cover([("a", "b"), ("a", "c")], "a", 0) == {"b", "c"}
+    assert [cover([("b", "c")], "a", turn) for turn in range(3)] == [{"b"}, {"c"}, {"b"}]
