@@ -10,6 +10,7 @@ from farspan.rows import fold, pages, planes, segment, wire
 from farspan.rows.batch import Batch
 from farspan.rows.records import SLOTS
 from farspan.rows.segment import FOREVER_US
+from farspan.rows.wire_reader import Reader
 from tests.rows.support import (
     COLUMNS,
     expected_rows,
@@ -49,10 +50,10 @@ def test_both_coders_write_the_same_bytes_and_read_them_back(seed):
         assert coded.tobytes() == b"".join(wire.encode(numbers))
         assert planes.decode(coded, back) == len(coded)
         assert np.array_equal(back, numbers)
-        assert np.array_equal(wire.Reader(coded.data).numbers(count), numbers)
+        assert np.array_equal(Reader(coded.data).numbers(count), numbers)
         assert planes.decode(coded[:-1], back) == -1
         with pytest.raises(BadInput):
-            wire.Reader(coded[:-1].data).numbers(count)
+            Reader(coded[:-1].data).numbers(count)
 
 
 @pytest.mark.parametrize(

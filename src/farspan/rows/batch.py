@@ -1,7 +1,8 @@
 """A batch of keyed rows, and the form in which a client sends it."""
 
 import struct
-from typing import Any, Literal, NamedTuple
+from collections.abc import Iterable
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -10,6 +11,9 @@ from farspan.errors import BadInput, TooLarge
 from farspan.rows import wire
 from farspan.rows.texts import Texts, TextsLike, check_offsets, offsets_of, take_runs
 from farspan.specs import MAX_COLUMNS
+
+if TYPE_CHECKING:
+    from farspan.rows.wire_reader import Reader
 
 Op = Literal["replace", "add", "erase"]
 OPS: tuple[Op, ...] = ("replace", "add", "erase")
@@ -157,7 +161,7 @@ class Batch:
             *wire.encode(np.diff(self.indptr).astype(np.uint32)),
             *wire.encode(np.diff(self.keys.offsets).astype(np.uint32)),
             *values,
-            *wire.encode(wire.gaps_of(self.indptr, self.indices)),
+            *wire.encode_columns(self.indptr, self.indices),
             self.keys.data,
         ]
         return b"".join([_HEADER.pack(*header), *(piece.data for piece in pieces)])
@@ -165,7 +169,9 @@ class Batch:
     @classmethod
     def decode(cls, body: Body) -> "Batch":
         """Check and read what `encode` wrote, or format 1. Arrays may share memory with `body`."""
-        header, reader = _Header.of(body), wire.Reader(memoryview(body)[_HEADER.size :])
+        from farspan.rows.wire_reader import Reader
+
+        header, reader = _Header.of(body), Reader(memoryview(body)[_HEADER.size :])
         rows, entries = header.rows, header.entries
         if header.version == 1:
             indptr, offsets = reader.array("<i8", rows + 1), reader.array("<i8", rows + 1)
@@ -177,7 +183,7 @@ class Batch:
             indptr, offsets = offsets_of(reader.numbers(rows)), offsets_of(reader.numbers(rows))
             check_offsets(indptr, entries, "the sum of the rows' lengths")
             values = _decode_values(reader, header.kind, entries)
-            indices = wire.columns_of(indptr, reader.numbers(entries)).view(np.int32)
+            indices = reader.columns(indptr)
         keys = Texts(offsets, reader.array("u1", header.key_bytes))
         reader.end()
         return cls(keys, indptr, indices, values, OPS[header.op])
@@ -189,7 +195,7 @@ class Batch:
         decoded_bytes = header.size_bytes + header.entries // 4 if header.version > 1 else 0
         return decoded_bytes + len(body) + 200 * header.rows + 80 * min(header.entries, 2**18)
 
-    def _encode_values(self) -> tuple[int, list[NDArray[Any]]]:
+    def _encode_values(self) -> tuple[int, Iterable[NDArray[Any]]]:
         values = self.values
         if self.is_binary:
             return _ONES, []
@@ -230,7 +236,7 @@ def _narrowest(values: NDArray[Any]) -> NDArray[np.floating[Any]]:
     return np.ascontiguousarray(values, np.float64)
 
 
-def _decode_values(reader: wire.Reader, kind: int, entries: int) -> NDArray[Any]:
+def _decode_values(reader: "Reader", kind: int, entries: int) -> NDArray[Any]:
     if kind == _ONES:
         return np.broadcast_to(np.float32(1), entries)
     if kind == _FLOAT64:

@@ -11,7 +11,8 @@ def compile_all() -> None:
     """Fill numba's cache."""
     pages.read([("", 0, SLOTS)])
     for value in (1.0, 0.1):  # float32 and float64
-        words = segment.from_batch(Batch(["key"], [0, 1], [0], [value])).content.view(np.uint32)
+        batch = Batch.decode(Batch(["key"], [0, 1], [0], [value]).encode())
+        words = segment.from_batch(batch).content.view(np.uint32)
         run = segment.Run(pages.head_words(1), len(words), 0, SLOTS, 1, day=1)
         empty = segment.Run(0, 0, 0, SLOTS, 2, day=2)
         parts = segment.rows_at(segment.Runs([words], [run, empty]), 1)
