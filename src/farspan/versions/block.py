@@ -35,7 +35,7 @@ NO_ROW = 2**32 - 1  # in the table, of an unresolved item
 class Block(NamedTuple):
     """The parameters of n items. If it is packed, its matrices have only resolved items' rows.
 
-    But k or more spares are a running average, by which an item may yet be resolved, and stay whole.
+    But k or more spares stay whole: they are a running average, which may yet resolve an item.
     """
 
     components: Floats  # (n, k)
@@ -198,7 +198,7 @@ def parse(payload: Payload) -> Stored:
     header = parse_header(payload)
     resolved = header.items
     if header.layout.has_reliability and len(payload) >= header.table_end:
-        resolved = int(_views(payload, header, 0).block.resolved.sum())
+        resolved = int(_views(payload, header._replace(spares=0), 0).block.resolved.sum())
     if len(payload) != (expected := header.size_bytes(resolved)):
         raise BadInput(f"the block has {len(payload)} bytes, but its header implies {expected}")
     return _views(payload, header, resolved)
