@@ -9,6 +9,7 @@ import numpy as np
 from farspan.border.messages import CROSSING_KINDS
 from farspan.jobs.api import DAY_S
 from farspan.jobs.protocol import DELAY_US
+from farspan.specs import COLD_ALLOWANCE
 from farspan.versions.api import Manifest
 from tests.campaign.facts import Facts, Life
 from tests.campaign.night_validators import (
@@ -42,7 +43,8 @@ VARIANCE_TOLERANCE = 1e-3  # float32 products against exact ones, along the same
 # Under noise these two miss a few rows. The twin, which has the same noise, does not.
 NOISY_VARIANCE_TOLERANCE = 0.01
 AFTER_A_LEAP_S = 0.5  # until its clocks are set back
-SUM_NOISE = 150  # at most, on a column's sum over all sites
+SUM_NOISE = 150  # at most, on a column's sum over all sites, under a first job's allowance
+LEAST_SITE_ROWS = 1000  # by the noised sum of a site's own column, of about 4,000
 
 
 def saved(facts: Facts) -> Findings:
@@ -68,7 +70,13 @@ def saved(facts: Facts) -> Findings:
 
 
 def _mean_noise(facts: Facts, manifest: Manifest) -> float:
-    return 0 if facts.setup.policy == "open" else SUM_NOISE / manifest.solution.rows
+    """A thinner allowance means more noise, and a warm job inherits some of its parent's."""
+    if facts.setup.policy == "open":
+        return 0
+    times = (COLD_ALLOWANCE.usual / facts.plans[manifest.job].allowance.usual) ** 0.5
+    own = SUM_NOISE * times / manifest.solution.rows
+    parent = manifest.warm and facts.versions.get((manifest.model.name, manifest.parent))
+    return max(own, _mean_noise(facts, parent.manifest)) if parent else own
 
 
 def _receipts_keep_order(facts: Facts) -> Findings:
@@ -229,11 +237,12 @@ def complete(facts: Facts) -> Findings:
         possible = facts.possible_members(facts.submissions[manifest.job][0], content.end_s)
         members = next((each for each in possible if each == manifest.cuts.keys()), possible[0])
         founders = set(facts.setup.sites) - set(facts.setup.candidates)
+        none = min(_mean_noise(facts, manifest), LEAST_SITE_ROWS / manifest.solution.rows)
         absent = [
             site
             for index, site in enumerate(facts.setup.sites)
             if site in members | founders - set(manifest.retired_sites)
-            if site not in manifest.cuts or table[index, -1] <= _mean_noise(facts, manifest)
+            if site not in manifest.cuts or table[index, -1] <= none
             if site in founders or not facts.job_disturbed(manifest.job, site)  # not yet loaded
         ]
         if absent:
