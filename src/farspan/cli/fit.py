@@ -4,7 +4,7 @@ import gc
 import os
 import tempfile
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -27,7 +27,9 @@ from farspan.cli.sim import ShapeOptions, running
 from farspan.cli.units import describe_bytes
 from farspan.config import MIN_NODES, usable_cores
 from farspan.errors import BadInput, Refused
+from farspan.inputs.options import ReadOptions
 from farspan.jobs.api import JobRequest
+from farspan.sim.processes import Nodes
 from farspan.sim.wan import SITE_NAMES
 from farspan.specs import MAX_COLUMNS, ModelSpec
 
@@ -70,11 +72,6 @@ def fit_files(
     It runs in this process. With --wan, --mbit, --uplink, --nodes, --memory or --folder, it starts
     a federation of real nodes instead, which gives the same bits.
     """
-    gc.set_threshold(_OBJECTS_A_COLLECTION)
-    from farspan.inputs.files import shown
-    from farspan.inputs.sources import open_sources, readings
-    from farspan.sim.fitting import read_inputs
-
     if len(files) > len(SITE_NAMES):
         raise BadInput(
             f"there are {len(files)} files, but a federation has {len(SITE_NAMES)} sites at most"
@@ -91,21 +88,34 @@ def fit_files(
     _check_writable(out)
     if folder is not None and folder.exists() and (folder.is_file() or any(folder.iterdir())):
         raise BadInput(f"--folder must be new or empty, but {folder} is in use")
-    with Steps(quiet=as_json) as steps:
-        steps.show("reading", 0.0)
-        sources = [open_sources(file, reading) for file in files]
-        for line in readings([source for site in sources for source in site]):
-            note(line)
-        inputs = read_inputs(sources, k, columns, reading.index_base)
-        steps.show("reading", 1.0, inputs.columns.describe())
+    gc.set_threshold(_OBJECTS_A_COLLECTION)
+    with Steps(quiet=as_json) as steps, ExitStack() as stack:
+        if on_nodes := folder is not None or not shape.keys() <= {"policy", "threads"}:
+            shape["nursery"] = stack.enter_context(closing(Nodes()))
+        inputs = _read(files, k, columns, reading, steps)
         try:
-            if folder is None and shape.keys() <= {"policy", "threads"}:
-                manifest = _fit_here(inputs, model, request, shape, out, steps)
-            else:
+            if on_nodes:
                 manifest = fit_and_export(inputs, model, request, shape, folder, out, steps)
+            else:
+                manifest = _fit_here(inputs, model, request, shape, out, steps)
         except Refused as error:
-            raise Refused(_for_one_owner(str(error), sites, [*map(shown, files)])) from None
+            raise Refused(_for_one_owner(str(error), sites, files)) from None
     show(manifest, as_json, f"{summary(manifest)}\nThe result is in {out}.")
+
+
+def _read(
+    files: list[str], k: int, columns: int | None, reading: ReadOptions, steps: Steps
+) -> "Inputs":
+    from farspan.inputs.sources import open_sources, readings
+    from farspan.sim.fitting import read_inputs
+
+    steps.show("reading", 0.0)
+    sources = [open_sources(file, reading) for file in files]
+    for line in readings([source for site in sources for source in site]):
+        note(line)
+    inputs = read_inputs(sources, k, columns, reading.index_base)
+    steps.show("reading", 1.0, inputs.columns.describe())
+    return inputs
 
 
 def fit_and_export(
@@ -194,8 +204,12 @@ def _check_writable(out: Path) -> None:
 
 def _for_one_owner(refusal: str, sites: Sequence[str], files: Sequence[str]) -> str:
     """Sites word a refusal for each other. Whoever runs `fit` has their files."""
+    from farspan.inputs.files import shown
+
     named = [
-        f"{site} holds {file}" for site, file in zip(sites, files, strict=True) if site in refusal
+        f"{site} holds {shown(file)}"
+        for site, file in zip(sites, files, strict=True)
+        if site in refusal
     ]
     return f"{refusal} ({'; '.join(named)})" if named else refusal
 

@@ -37,7 +37,7 @@ class Federation:
 
     Nodes are named n0, n1, ... Further keywords are settings of every site, as in the configuration
     file, and `overrides` gives single sites their own. Where a method's `node` may be left out, it
-    acts on all of the site's nodes.
+    acts on all of the site's nodes. A `nursery` that was started early has its code loaded sooner.
     """
 
     def __init__(
@@ -51,6 +51,7 @@ class Federation:
         threads: int | None = None,
         memory_bytes: int | None = None,
         overrides: Mapping[str, Mapping[str, Any]] = {},
+        nursery: Nodes | None = None,
         **settings: Any,
     ) -> None:
         _check_count("sites", sites if isinstance(sites, int) else len(sites), 1, MAX_SITES)
@@ -70,7 +71,7 @@ class Federation:
         self._levels: dict[tuple[str, str], dict[str, float]] = {}
         self._connections: dict[tuple[str, str], Connection] = {}
         with ExitStack() as stack:
-            self._nodes = Nodes()
+            self._nodes = nursery or Nodes()
             stack.callback(self._nodes.close)
             self.links = Links(self.sites, wan)
             stack.callback(self.links.close)
