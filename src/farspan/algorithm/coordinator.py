@@ -1,13 +1,11 @@
 """The coordinator's step: find the best directions so far, and plan the next round or stop."""
 
 import numpy as np
-from msgspec.structs import replace
 
 from farspan.algorithm import ritz, rounding, stop
 from farspan.algorithm.columns import Columns
 from farspan.algorithm.decision import Columnwise, Decision
 from farspan.algorithm.layout import Layout
-from farspan.algorithm.privacy.floor import Floor
 from farspan.algorithm.ritz import Gram, Spectrum
 from farspan.algorithm.search import Search
 from farspan.arrays import Array, reciprocal
@@ -66,27 +64,22 @@ class Coordinator:
         self._mix = np.zeros((0, layout.width))  # the last round's Ritz vectors
         self._told, self._known = np.zeros((2, 0, layout.width))
 
-    def decide(self, scatter_rows: Array, overlap_rows: Array, noise: float) -> Decision:
+    def decide(self, scatter_rows: Array, overlap_rows: Array) -> Decision:
         layout = self._layout
         self._scatter = self._scatter.extended(scatter_rows)
         self._overlap = self._overlap.extended(overlap_rows)
-        floor = Floor(noise, self._columns, layout)
-        unit = ritz.orthonormal(self._overlap.basis, self._precise, floor.least_new)
-        values, mix = self._best(floor.cautious(self._scatter.basis), unit)
+        unit = ritz.orthonormal(self._overlap.basis, self._precise)
+        values, mix = self._best(unit)
         now = ritz.spectrum(self._scatter, self._overlap, values, mix)
         fragile = not self._precise and self._fragile(now.values, mix)
         sought = 0 if fragile else stop.sought(now.values, layout)
         evidence = self._search.evidence(now, mix, sought)
-        history = [*self._history, floor.removed_from(now)]
-        verdict = stop.judge(history, self._room, layout, evidence)
-        missed, unmet, wanted = floor.amend(verdict, [*self._history, now])
-        remedy = None if self._history else floor.remedy(now)
+        missed, unmet, wanted = stop.judge([*self._history, now], self._room, layout, evidence)
         if fragile:
             wanted = wanted & (bool(unmet) | (np.arange(layout.width) >= layout.m))
             self._precise, unmet = True, "the last round must be measured more precisely"
-        if remedy == "averaging" or stops(len(self._history), unmet, layout, MOST_ROUNDS):
-            last = final(now, mix[:, : layout.m], layout.k, missed, self._columns)
-            return replace(last, noise_cost=floor.cost(now, missed), remedy=remedy)
+        if stops(len(self._history), unmet, layout, MOST_ROUNDS):
+            return final(now, mix[:, : layout.m], layout.k, missed, self._columns)
 
         wanted = np.flatnonzero(wanted) if wanted.any() else np.zeros(1, np.int64)
         moves = self._follow(now, mix, unit)
@@ -98,6 +91,7 @@ class Coordinator:
         self._search.extend(wanted)
         inverse = reciprocal(now.values[wanted])
         chance = np.sqrt(self._columns.trace / self._columns.rows * inverse)
+        rung = rounding.rung(chance, now.values[0] * inverse, allowed[wanted])
         mix_payload, forecast = self._ask_for(wanted, allowed)
         return Decision(
             final=False,
@@ -108,16 +102,16 @@ class Coordinator:
             forecast=forecast,
             restart=restart,
             precise=self._precise,
-            remedy=remedy,
-            rung=rounding.rung(chance, now.values[0] * inverse, allowed[wanted]),
+            rung=rung,
+            rough=rounding.rough(rung, allowed[wanted]),
         )
 
-    def _best(self, scatter: Array, unit: Array) -> tuple[Array, Array]:
+    def _best(self, unit: Array) -> tuple[Array, Array]:
         """The top m Ritz pairs, then the scouts'.
 
         Scouts climb on their own, outside the others, so that truncation cannot discard them.
         """
-        overlap = self._overlap.basis
+        scatter, overlap = self._scatter.basis, self._overlap.basis
         values, mix = ritz.eigenpairs(scatter, unit, self._layout.m)
         theirs = overlap[:, self._scouting]
         outside = unit @ (unit.T @ theirs) - mix @ (mix.T @ theirs)

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import Literal, NamedTuple, Protocol
+from typing import NamedTuple, Protocol
 
 import numpy as np
 from msgspec import Struct, msgpack
@@ -24,10 +24,6 @@ _SHARED_OVERLAP_COLUMNS = 50_000  # under it, the coordinator measures B'B soone
 _ANY = range(2**17)
 
 
-Remedy = Literal["masks", "averaging"] | None
-"""For dear noise: masked sums from here on, or else an end to these rounds and another loop."""
-
-
 class Columnwise(NamedTuple):
     """A number for each direction of a decision's mix."""
 
@@ -46,12 +42,11 @@ class Decision(Struct, frozen=True, array_like=True, kw_only=True):
     captured: float  # the share of the total variance
     columnwise: bytes
     mix: bytes  # of the basis, after any restart; a final one ends with the spares
-    forecast: list[bytes] = []  # for the residuals, as in `sums.api.Forecast`
+    forecast: list[bytes] = []  # for the residuals, as in `sums.coded.Forecast`
     restart: list[bytes] = []  # the mix that is the new basis, and the forecast that it keeps
     precise: bool = True  # whether the next Gram matrices are measured whole, in float64
     rung: int = 0  # of `rounding.LADDER`
-    noise_cost: float = 0.0  # a share of the variance
-    remedy: Remedy = None  # in the first decision
+    rough: bool = False  # as in `sums.coded.Request`
 
 
 def matrix(payload: bytes) -> Array:
@@ -67,8 +62,8 @@ def columnwise(decision: Decision) -> Columnwise:
 class Decider(Protocol):
     """The coordinator's state. It is a function of the Gram rows so far."""
 
-    def decide(self, scatter_rows: Array, overlap_rows: Array, noise: float) -> Decision:
-        """Take in a round's sums. `noise` is as in `Rows.reported_gram`."""
+    def decide(self, scatter_rows: Array, overlap_rows: Array) -> Decision:
+        """Take in a round's sums."""
 
 
 class Consultations:
@@ -99,27 +94,24 @@ class Consultations:
             parts = await parts_of([block.strips for block in [*old, *new]], strip)
             return partial(gram_rows, parts[: len(old)], parts[len(old) :], precise)
 
-        def encode(scatter_rows: Array, noise: float, overlap_rows: list[Array]) -> bytes:
+        def encode(scatter_rows: Array, overlap_rows: list[Array]) -> bytes:
             bits = FULL_BITS if precise else _GRAM_BITS
-            return pack(*rounded_gram(scatter_rows, bits), np.array(noise), *overlap_rows)
+            return pack(*rounded_gram(scatter_rows, bits), *overlap_rows)
 
         async def send(_: int) -> bytes:
-            reported, overlap_rows = await both(scatter(), overlap.own())
-            return await site.compute(encode, *reported, overlap_rows)
+            return await site.compute(encode, *await both(scatter(), overlap.own()))
 
         def decide(messages: list[Message]) -> Decision:
-            sites = [
-                message.arrays(*forms(*shape), ("f8",), *overlap.forms) for message in messages
-            ]
+            sites = [message.arrays(*forms(*shape), *overlap.forms) for message in messages]
             scatter_rows = sum((Rounded(*own[:3]).value() for own in sites), np.zeros(shape))
-            overlap_rows = overlap.add_up([own[4:] for own in sites])
-            return self._decider.decide(scatter_rows, overlap_rows, sum(float(s[3]) for s in sites))
+            overlap_rows = overlap.add_up([own[3:] for own in sites])
+            return self._decider.decide(scatter_rows, overlap_rows)
 
         async def answer(_: int, __: list[Message]) -> bytes:
             return await self._decision(round)
 
         scores = [block.scores for block in old], [block.scores for block in new]
-        scatter = rows.reported_gram(f"scatter {round}", *scores, precise)
+        scatter = rows.gram(f"scatter {round}", *scores, precise)
         exponent = -FULL_BITS if precise else -_GRAM_BITS  # directions have about unit length
         overlap = StripGram(
             site, f"overlap {round}", self._measurers, overlap_term, shape, exponent

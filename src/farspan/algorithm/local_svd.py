@@ -6,7 +6,7 @@ import numpy as np
 
 from farspan.algorithm.probes import random_directions
 from farspan.algorithm.rounding import COARSE, EXACT
-from farspan.algorithm.rows import Directions, Origin, Product, Rows
+from farspan.algorithm.rows import Product, Rows
 from farspan.arrays import Array, reciprocal
 from farspan.codec import matrices
 from farspan.codec.exact import pack
@@ -55,7 +55,7 @@ async def local_svd(rows: Rows, rank: int, known: list[Block]) -> tuple[Block, l
     Also what can be dropped once that has been sent.
     """
     last = local_passes(rows) - 1
-    w, z = random_directions(rows, "local start", rank, key=0)
+    z = random_directions(rows, "local start", rank, key=0).scores
     spent: list[Block] = []
     for number in range(last + 1):
         mix, smallest = await _whitening(rows, number, known, z)
@@ -67,11 +67,10 @@ async def local_svd(rows: Rows, rank: int, known: list[Block]) -> tuple[Block, l
         coarse = rows.columns.trace / rows.columns.rows < _MOST_CHANCE * level
         precision = COARSE if coarse else EXACT
         white = mixed([*known, z], mix, precision.mixing)
-        origin = Origin([w], mix[-rank:]) if number == last else None
-        product = rows.loadings(f"local {number}", white, rows.count, precision, origin=origin)
+        product = rows.loadings(f"local {number}", white, rows.count, precision)
         spent = [z]
         if number < last:
-            w, z = _iterate(rows, number, product, level)
+            z = _iterate(rows, number, product, level)
     return product.strips, [z, product.scores]
 
 
@@ -103,7 +102,7 @@ async def _whitening(rows: Rows, number: int, known: list[Block], z: Block) -> t
     return mix, float(smallest)
 
 
-def _iterate(rows: Rows, number: int, product: Product, level: float) -> Directions:
+def _iterate(rows: Rows, number: int, product: Product, level: float) -> Block:
     """The scores X (X'Z) - level Z, which amplify what stands above the level and no more."""
     site, code, width = rows.site, rows.code, product.strips.width
 
@@ -133,5 +132,5 @@ def _iterate(rows: Rows, number: int, product: Product, level: float) -> Directi
             cached.drop()
 
     coded = Parts(site, f"iterate {number}", rows.split.holders, at_holder)
-    w, plain = rows.directions(f"iterate {number}", width, decode, reused=False)
-    return Directions(w, Block(width, shifted, drop))
+    plain = rows.directions(f"iterate {number}", width, decode, reused=False).scores
+    return Block(width, shifted, drop)

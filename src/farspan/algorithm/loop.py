@@ -5,7 +5,6 @@ block of a basis, and Rayleigh-Ritz picks the best directions within that (block
 basis holds the steps exactly as they were rounded, so rounding cannot corrupt the answer.
 """
 
-from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
@@ -18,13 +17,16 @@ from farspan.algorithm.decision import Columnwise, Consultations, Decision, colu
 from farspan.algorithm.job import Source
 from farspan.algorithm.publish import Components
 from farspan.algorithm.rounding import EXACT, LADDER
-from farspan.algorithm.rows import Directions, Origin, Rows
+from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array, reciprocal
-from farspan.dataflow.blocks import Block, Deferred, mixed
-from farspan.sums.api import Forecast, Request, Sum
+from farspan.dataflow.blocks import Arithmetic, Block, Deferred, mixed, parts_of
+from farspan.dataflow.checkpoint import Checkpoint
+from farspan.dataflow.site import Arrays
+from farspan.sums.coded import CodedSum, Forecast, Request, Told
 
 _MOST_BOOST = 4  # of a heavy item's step
 _LEAST_FEEDBACK = 0.03  # an item's spread over an eigenvalue, from which it counts as heavy
+_FIRST_COPIED_ROUND = 4  # until then, replaying a node's share costs less than a round
 
 
 @dataclass
@@ -32,67 +34,64 @@ class State:
     """All that a site carries from round to round. Each block follows from the messages."""
 
     basis: list[Directions]
+    precise: bool
+    told: Told = field(default_factory=Told)
     measured: int = 0  # leading blocks whose Gram rows the coordinator has
-    precise: bool = False
     captured: list[float] = field(default_factory=list)
-    spent: Sequence[Block | Directions] = ()  # to drop when the round ends
+    strips: Checkpoint | None = None  # of the basis and of what was told, at the last restart
+    scores: Checkpoint | None = None
+    spent: list[Block | Checkpoint] = field(default_factory=list)  # to drop when the round ends
 
 
-async def refine(
-    rows: Rows, sums: Sum, source: Source, mask: Callable[[], Sum] | None = None
-) -> Components:
-    """Run rounds until the coordinator finds the accuracy contract met.
-
-    `mask` gives the sums to go on with if a private job's noise calls for masks.
-    """
+async def refine(rows: Rows, source: Source) -> Components:
+    """Run rounds until the coordinator finds the accuracy contract met."""
     first = await start.begin(rows, source)
-    state = State(first.basis, precise=precise_from_the_start(rows.layout), spent=first.drop)
+    state = State(first.basis, precise_from_the_start(rows.layout), spent=[*first.drop])
     coordinator = Consultations(rows, Coordinator(first.layout, rows.columns, first.room))
+    sums = CodedSum(rows.site, rows.split, rows.code, rows.shares)
     for round in count():
         old, new = state.basis[: state.measured], state.basis[state.measured :]
         decision = await coordinator.ask(old, new, state.precise)
-        for block in state.spent:
-            block.drop()
+        while state.spent:
+            state.spent.pop().drop()
         state.captured.append(decision.captured)
         if decision.final:
             break
         source.converging(decision.missed, state.captured)
         source.begin("round", round + 1)
-        if mask and decision.remedy == "masks":
-            sums = mask()
-
-        state.spent = _restart(rows, sums, round, state, decision) if decision.restart else []
-        step, operands = _step(rows, sums, round, state.basis, decision)
-        state.measured, state.precise = len(state.basis) * (not decision.precise), decision.precise
-        state.basis, state.spent = [*state.basis, step], [*state.spent, operands]
+        if decision.restart:
+            _restart(rows, sums, round, state, decision)
+        _step(rows, sums, round, state, decision)
     return Components.of(state.basis, decision, state.captured)
 
 
-def _step(
-    rows: Rows, sums: Sum, round: int, basis: list[Directions], decision: Decision
-) -> tuple[Directions, Block]:
-    """The EM step of the chosen Ritz vectors W: X'(XW) / values - W, summed across sites."""
+def _step(rows: Rows, sums: CodedSum, round: int, state: State, decision: Decision) -> None:
+    """Add the EM step of the chosen Ritz vectors W: X'(XW) / values - W, summed across sites."""
     mix, numbers = matrix(decision.mix), columnwise(decision)
     unit = reciprocal(np.sqrt(numbers.values))
     precision = LADDER[decision.rung]
-    scores = mixed([block.scores for block in basis], mix * unit, precision.mixing)
-    origin = Origin([block.strips for block in basis], mix)
-    product = rows.loadings(f"round {round}", scores, rows.columns.rows, precision, unit, origin)
+    scores = mixed([block.scores for block in state.basis], mix * unit, precision.mixing)
+    product = rows.loadings(f"round {round}", scores, rows.columns.rows, precision, unit)
     request = Request(
         round=round,
         products=product.strips,
-        basis=origin.basis,
+        basis=[block.strips for block in state.basis],
         expected=mix,
-        rough=precision.mixing == "int16",
+        rough=decision.rough,
         forecast=Forecast(*map(matrix, decision.forecast)),
         errors=lambda strip: numbers.sum_errors * rows.columns.error_share(strip),
     )
-    steps = sums.residual(request, partial(_encode_step, rows, numbers))
+    steps, state.told = sums.residual(state.told, request, partial(_encode_step, rows, numbers))
 
     async def decode(strip: int) -> Deferred:
         return partial(rows.code.decode, await steps.read(strip), len(unit))
 
-    return rows.directions(f"step {round}", len(unit), decode, precision is EXACT), product.scores
+    step = rows.directions(f"step {round}", len(unit), decode, precision is EXACT)
+    if state.scores:
+        step = step._replace(scores=state.scores.ahead_of(step.scores))
+    state.measured, state.precise = len(state.basis) * (not decision.precise), decision.precise
+    state.basis = [*state.basis, step]
+    state.spent.append(product.scores)
 
 
 def _encode_step(rows: Rows, numbers: Columnwise, strip: int, residual: Array) -> bytes:
@@ -111,11 +110,30 @@ def _encode_step(rows: Rows, numbers: Columnwise, strip: int, residual: Array) -
     return rows.code.encode(strip, residual, errors)
 
 
-def _restart(
-    rows: Rows, sums: Sum, round: int, state: State, decision: Decision
-) -> list[Block | Directions]:
-    """Replace a basis that has grown too deep by one block. Returns what that leaves behind."""
+def _restart(rows: Rows, sums: CodedSum, round: int, state: State, decision: Decision) -> None:
+    """Replace a basis that has grown too deep by one block, and make that a checkpoint."""
+    site, copied = rows.site, round >= _FIRST_COPIED_ROUND
     mix, *forecast = map(matrix, decision.restart)
-    old = state.basis
-    state.basis = [rows.mixed_directions(f"restart {round}", old, mix, decision.precise)]
-    return [*old, *sums.restart(round, [block.strips for block in old], Forecast(*forecast))]
+    how: Arithmetic = "float64" if decision.precise else "plain"
+    strips, scores = map(list, zip(*state.basis, strict=True))
+    (sent,), (heard,) = sums.folded(state.told, strips, Forecast(*forecast))
+
+    async def by_strip(strip: int) -> Arrays:
+        owned = rows.split.owners[strip] == site.name
+        parts = await parts_of([mixed(strips, mix, how), sent, *[heard] * owned], strip)
+        return await site.compute(lambda: [part() for part in parts])
+
+    async def by_shard(shard: int) -> Arrays:
+        return [await site.compute(await mixed(scores, mix, how).part(shard))]
+
+    inputs = [*strips, *state.told.sent, *state.told.heard]
+    state.spent += [*inputs, *scores, *filter(None, [state.strips, state.scores])]
+    state.strips = Checkpoint(
+        site, f"strips {round}", rows.split.holders, by_strip, inputs, state.strips, copied
+    )
+    state.scores = Checkpoint(
+        site, f"scores {round}", rows.shard_holders, by_shard, scores, state.scores, copied
+    )
+    width = mix.shape[1]
+    state.basis = [Directions(state.strips.block(0, width), state.scores.block(0, width))]
+    state.told = Told([state.strips.block(1, sent.width)], [state.strips.block(2, sent.width)])

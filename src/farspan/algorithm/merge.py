@@ -35,7 +35,7 @@ async def merge(
 ) -> tuple[Directions, Layout, float]:
     """The top singular vectors of all sites' summaries side by side, and then the scouts."""
     site, code, split = rows.site, rows.code, rows.split
-    may_widen = not (layout.inherited or layout.textbook or rows.columns.private_sites)
+    may_widen = not (layout.inherited or layout.textbook)
     layouts = layout, replace(layout, flat=layout.flat or may_widen)
     side, errors = len(site.sites) * summary.width, rounding(layout)
     bits = _MERGE_BITS[layout.settings.method]

@@ -27,6 +27,7 @@ EXACT = Precision("float64", 52)
 LADDER = COARSE, Precision("int8", 7), Precision("int16", 15), EXACT
 _NOISE = 0.08, 0.015, 1e-4  # of all but the last, over the size that chance gives a product
 _FLOAT32_NOISE = 1e-7  # of a residual, over the largest eigenvalue
+_ROUGH_ENOUGH = 2e-3  # an allowed error in which that of int16 is lost
 
 
 class Rounding(NamedTuple):
@@ -75,3 +76,8 @@ def errors(share: float, residuals: Array, lengths: Array, gaps: Array, layout: 
 def rung(chance: Array, largest: Array, allowed: Array) -> int:
     """The coarsest of `LADDER` whose noise is within the allowed errors. All are relative."""
     return sum(bool((n * chance + _FLOAT32_NOISE * largest > allowed).any()) for n in _NOISE)
+
+
+def rough(rung: int, allowed: Array) -> bool:
+    """Whether forecasts can be mixed in int16."""
+    return LADDER[rung].mixing == "int16" or bool(allowed.min() > _ROUGH_ENOUGH)

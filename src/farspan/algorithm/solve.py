@@ -8,7 +8,6 @@ from farspan.algorithm.snapshot import Snapshot
 from farspan.dataflow.site import Site
 from farspan.errors import Refused
 from farspan.specs import Solution
-from farspan.sums.coded import CodedSum
 
 _NARROW_OCTAVES, _WIDE_OCTAVES = 40, 30  # the range of column variances that can be resolved
 
@@ -29,5 +28,5 @@ async def solve(site: Site, job: Job, source: Source) -> tuple[Solution, list[by
     elif job.layout.textbook:
         found = await textbook.refine(rows, source)
     else:
-        found = await loop.refine(rows, CodedSum(site, rows.split, rows.code, rows.shares), source)
+        found = await loop.refine(rows, source)
     return await publish(rows, job, source, found, snapshot.idf)

@@ -75,7 +75,7 @@ class _Coordinator:
         self._rows = rows
         self._residuals: list[Array] = []
 
-    def decide(self, scatter_rows: Array, overlap_rows: Array, noise: float) -> Decision:
+    def decide(self, scatter_rows: Array, overlap_rows: Array) -> Decision:
         layout = self._rows.layout
         scatter, overlap = ritz.Gram().extended(scatter_rows), ritz.Gram().extended(overlap_rows)
         values, mix = ritz.eigenpairs(

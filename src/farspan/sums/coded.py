@@ -4,8 +4,9 @@ The sites' parts of a residual stay large while their sum goes to zero, but they
 round to round. The forecast is linear, so an owner forecasts their sum as a whole.
 """
 
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
@@ -13,31 +14,65 @@ from farspan.arrays import Array
 from farspan.dataflow.blocks import Arithmetic, Block, Deferred, cached, combine, parts_of
 from farspan.dataflow.messages import Channel, Message, Split, exchange
 from farspan.dataflow.site import Site
-from farspan.sums.api import Finish, Forecast, Request, Shares
 from farspan.sums.strips import StripCode
 
 _COARSEST = 0.35  # of a site's own news: if all had the same faint news, all would drop it
 
 
+class Told(NamedTuple):
+    """The earlier sums: what this site sent to the owners, and what all sites sent to it."""
+
+    sent: Sequence[Block] = ()
+    heard: Sequence[Block] = ()
+
+
+class Forecast(NamedTuple):
+    """What a site's residual likely is, as a mix of what all sites can work out or were told.
+
+    That is [its earlier messages] @ told + (its share of each item) * [basis] @ known.
+    """
+
+    told: Array  # (columns of all earlier sums, width)
+    known: Array  # (columns of the basis, width)
+
+
+class Request(NamedTuple):
+    """Asks for the residual: the sum of the sites' products, less [basis] @ expected."""
+
+    round: int
+    products: Block  # this site's
+    basis: Sequence[Block]
+    expected: Array
+    rough: bool  # whether errors of 3e-4 in [basis] @ expected are too small to matter
+    forecast: Forecast
+    errors: Callable[[int], Array]  # to allow in each column of a strip of the sum
+
+
+Finish = Callable[[int, Array], bytes]
+"""Turns one strip of a sum into its owner's answer. It may change the array."""
+
+Shares = Callable[[int], Awaitable[Array]]
+"""This site's part of each item's entries in a strip. The sites' parts add up to 1."""
+
+
 class CodedSum:
-    """`_sent` holds what this site has told the owners, and `_heard` what all have told it."""
+    """A job's sums across sites."""
 
     def __init__(self, site: Site, split: Split, code: StripCode, shares: Shares) -> None:
         self._site = site
         self._split = split
         self._code = code
         self._shares = shares
-        self._sent: list[Block] = []
-        self._heard: list[Block] = []
 
-    def residual(self, request: Request, finish: Finish) -> Channel:
+    def residual(self, before: Told, request: Request, finish: Finish) -> tuple[Channel, Told]:
+        """Start a sum. Returns the owners' answers, and all that will then have been told."""
         site, code, width = self._site, self._code, request.products.width
         told, known = request.forecast
         how: Arithmetic = "int16" if request.rough else "plain"
         own = self._forecast(
-            self._sent, request.basis, Forecast(told, known + request.expected), how
+            before.sent, request.basis, Forecast(told, known + request.expected), how
         )
-        joint = self._forecast(self._heard, request.basis, request.forecast, how, shared=False)
+        joint = self._forecast(before.heard, request.basis, request.forecast, how, shared=False)
 
         async def send(strip: int) -> bytes:
             product, forecast = await request.products.part(strip), await own.part(strip)
@@ -53,9 +88,10 @@ class CodedSum:
 
             return await site.compute(encode)
 
-        async def answer(strip: int, news: list[Message]) -> bytes:
-            forecast = await joint.part(strip) if len(told) else lambda: None
-            return await site.compute(lambda: finish(strip, code.add_up(news, width, forecast())))
+        async def answer(strip: int, _: list[Message]) -> bytes:
+            news = await all_news.part(strip)
+            forecast = await joint.part(strip) if len(told) else lambda: np.float32(0)
+            return await site.compute(lambda: finish(strip, news() + forecast()))
 
         async def sent(strip: int) -> Deferred:
             return partial(code.decode, await up.read(strip, site.name), width)
@@ -63,18 +99,18 @@ class CodedSum:
         async def heard(strip: int) -> Deferred:
             return partial(code.add_up, await up.from_all(strip), width)
 
+        name, holders = f"heard {request.round}", self._split.holders
+        all_news = cached(site, name, holders, Block(width, heard))
         up, down = exchange(site, ("residual", "step"), request.round, self._split, send, answer)
-        self._sent = [*self._sent, Block(width, sent, up.drop)]
-        self._heard = [*self._heard, Block(width, heard)]
-        return down
+        own_news = Block(width, sent, up.drop)
+        return down, Told([*before.sent, own_news], [*before.heard, all_news])
 
-    def restart(self, round: int, basis: Sequence[Block], forecast: Forecast) -> list[Block]:
-        site, holders, replaced = self._site, self._split.holders, self._sent + self._heard
-        own = self._forecast(self._sent, basis, forecast, "plain")
-        joint = self._forecast(self._heard, basis, forecast, "plain", shared=False)
-        self._sent = [cached(site, f"sent {round}", holders, own)]
-        self._heard = [cached(site, f"heard {round}", holders, joint)]
-        return replaced
+    def folded(self, before: Told, basis: Sequence[Block], forecast: Forecast) -> Told:
+        """One block that stands for all earlier sums, as if this forecast had been sent."""
+        return Told(
+            [self._forecast(before.sent, basis, forecast, "plain")],
+            [self._forecast(before.heard, basis, forecast, "plain", shared=False)],
+        )
 
     def _forecast(
         self,

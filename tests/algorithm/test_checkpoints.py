@@ -1,0 +1,77 @@
+"""A loss late in a long job costs little work, and no more memory than usual."""
+
+from collections import defaultdict
+from functools import cache
+
+import pytest
+
+from farspan.algorithm.job import Job
+from farspan.inputs.generate import Recipe, matrix
+from farspan.kernels import products
+from farspan.keystream import Key
+from farspan.sim.inprocess import _Source
+from farspan.specs import ModelSpec, SolverSettings
+from tests.algorithm.crashes import NODES, Storm
+
+ROUNDS, SITES, RECIPE = 27, ["a", "b"], Recipe(6000, 1000, 100, "equal", sites=2, unevenness=1)
+
+
+class Cache(dict):
+    """Notes the most scores that it has held for any shard, in columns."""
+
+    peak = 0
+
+    def setdefault(self, key, arrays):
+        kept = super().setdefault(key, arrays)
+        same = [
+            a[0].shape[1] for (n, u), a in self.items() if u == key[1] and n.startswith("scores")
+        ]
+        self.peak = max(self.peak, sum(same))
+        return kept
+
+
+class LateLoss(Storm):
+    """At step `due`, a site's `lost` nodes lose their caches. One that is lost alone stays down."""
+
+    def __init__(self, lost, due):
+        super().__init__(0, bool(lost), 1)
+        self.chance.randrange = lambda _: due
+        self.caches, self._lost, self._down = defaultdict(Cache), lost, []
+
+    def _lose(self, site):
+        for node in self._lost:
+            self.caches[site, node].clear()
+        self._down = self._lost if len(self._lost) == 1 else []
+
+    def _nodes(self):
+        up = [node for node in NODES if node not in self._down]
+        return up[0], up
+
+
+@cache
+def run(*lost):
+    """The storm after its job, the job's solutions, and the number of forward products."""
+    spec = ModelSpec(name="model", dataset="rows", k=8)
+    shared = spec, SolverSettings(rounds=ROUNDS), RECIPE.columns, "open"
+    jobs = {site: Job(*shared, Key.for_rehearsal(0, site), "a", [1, 1]) for site in SITES}
+    sources = {site: _Source(matrix(RECIPE, place), None) for place, site in enumerate(SITES)}
+    storm, calls, scores = LateLoss(lost, lost and 0.93 * run()[0].steps), [], products.scores
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(products, "scores", lambda *args: calls.append(1) or scores(*args))
+        solutions = storm.run(jobs, sources)
+    assert not storm.crashes
+    return storm, solutions, len(calls)
+
+
+def test_a_lost_node_costs_the_site_less_than_two_forward_passes():
+    (_, expected, usual), (_, solutions, calls) = run(), run(NODES[1])
+    assert solutions == expected
+    assert calls - usual < 2 * usual / len(SITES) / ROUNDS
+
+
+def test_a_site_that_lost_every_cache_resumes_in_the_usual_memory():
+    (calm, expected, usual), (storm, solutions, calls) = run(), run(*NODES)
+    assert solutions == expected
+    assert calls > 1.3 * usual
+    peak, usual_peak = (max(cache.peak for cache in s.caches.values()) for s in (storm, calm))
+    assert peak <= usual_peak
