@@ -12,7 +12,8 @@ _SCALE_BYTES = 4  # follow an item's int8 values, and are best in the same cache
 _MOST_WIDENING = 128
 _STRIP_BYTES = 8 * 2**20
 _WIDEST_STRIP = 2**14  # that the kernels take
-_MANY_STRIPS, _USUAL_STRIPS, _FEWEST_STRIPS = 96, 32, 8
+_MANY_STRIPS, _USUAL_STRIPS = 96, 32
+_FEWEST_STRIPS, _FEW_COLUMNS = (8, 2), 2**13  # under that many columns, and from there on
 _NARROWEST_BAND, _WIDEST_BAND, _USUAL_BANDS = 2**14, 2**16, 8
 _SMALL_JOB_VALUES = 2**23
 _EASY_EIGENPROBLEM, _MOST_BLOCKS = 1024, 8
@@ -114,7 +115,8 @@ class Layout:
         if self.columns > _MANY_STRIPS * fitting:  # their calls would cost more than their memory
             fitting = min(_WIDEST_STRIP, 2 * fitting)
         # More strips share out better, but each costs some thirty calls a round at every site.
-        worth_its_calls = min(_STRIP_BYTES // (8 * self.width), self.columns // _FEWEST_STRIPS)
+        fewest = _FEWEST_STRIPS[self.columns >= _FEW_COLUMNS]
+        worth_its_calls = min(_STRIP_BYTES // (8 * self.width), self.columns // fewest)
         widest = min(fitting, max(self.columns // _USUAL_STRIPS, worth_its_calls))
         return 1 << max(512, widest).bit_length() - 1
 
