@@ -50,7 +50,7 @@ def main():
         for site, rows in enumerate(fresh):
             sites.put(site, np.arange(rows.shape[0]), rows)
         warm, *answers = sites.fit("warm", parent=first.version, warm=True)
-        cold, model = sites.fit("cold", parent=first.version)
+        cold, model = sites.fit("cold", parent=first.version, warm=False)
         answers = [(m.components_, m.explained_variance_, m.mean_) for m in (*answers, model)]
 
     matrices = [*fresh, *(x[count:] for x, count in zip(old, counts, strict=True))]

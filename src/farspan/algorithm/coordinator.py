@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from farspan.algorithm import ritz, rounding, stop
+from farspan.algorithm import effort, ritz, rounding, stop
 from farspan.algorithm.columns import Columns
 from farspan.algorithm.decision import Columnwise, Decision
 from farspan.algorithm.layout import Layout
@@ -74,7 +74,11 @@ class Coordinator:
         fragile = not self._precise and self._fragile(now.values, mix)
         sought = 0 if fragile else stop.sought(now.values, layout)
         evidence = self._search.evidence(now, mix, sought)
-        missed, unmet, wanted = stop.judge([*self._history, now], self._room, layout, evidence)
+        verdict = stop.judge(history := [*self._history, now], self._room, layout, evidence)
+        wanted, shares, last = effort.plan(verdict, history, layout)
+        missed, unmet = verdict.missed, verdict.unmet
+        if not unmet:  # though the rounds may be fixed
+            wanted = now.values > 0
         if fragile:
             wanted = wanted & (bool(unmet) | (np.arange(layout.width) >= layout.m))
             self._precise, unmet = True, "the last round must be measured more precisely"
@@ -84,9 +88,9 @@ class Coordinator:
         wanted = np.flatnonzero(wanted) if wanted.any() else np.zeros(1, np.int64)
         moves = self._follow(now, mix, unit)
         self._history.append(now)
-        numbers, allowed = self._plan(now)
+        numbers, allowed = self._plan(now, shares)
         restart = []
-        if len(mix) + len(wanted) > layout.most_basis:
+        if len(mix) + len(wanted) * (not last) > layout.most_basis:  # a last one would not repay it
             restart = self._restart(moves, wanted, allowed)
         self._search.extend(wanted)
         inverse = reciprocal(now.values[wanted])
@@ -149,16 +153,15 @@ class Coordinator:
         moves: Array = unit @ (unit.T @ (self._overlap.basis @ (mix - before @ turn)))
         return moves
 
-    def _plan(self, now: Spectrum) -> tuple[Columnwise, Array]:
+    def _plan(self, now: Spectrum, shares: Array) -> tuple[Columnwise, Array]:
         """Every direction's numbers, and its allowed error as a plain length."""
         layout, rms = self._layout, self._columns.item_scale_rms
         most = _MOST_REWEIGHTING / rms
         sizes = np.minimum(now.weighted_residuals, most * now.residuals)
-        known = sizes, np.minimum(now.weighted_lengths, most), stop.gaps(now.values, layout), layout
-        shares = rounding.rounding(layout)
-        up, down = (rounding.errors(share, *known) for share in (shares.residual, shares.step))
+        lengths, gaps = np.minimum(now.weighted_lengths, most), stop.gaps(now.values, layout)
+        errors = rounding.errors(shares, sizes, lengths, gaps, layout)
         boosted = np.arange(layout.width) < layout.m
-        return Columnwise(now.values, now.residuals, up, down, boosted), up * rms
+        return Columnwise(now.values, now.residuals, errors, boosted), errors * rms
 
     def _rounded(self, mix: Array, allowed: Array, of_basis: bool = True) -> Rounded:
         """A mix whose rounding moves each residual by well under its allowed error.

@@ -29,8 +29,7 @@ class Columnwise(NamedTuple):
 
     values: Array
     residuals: Array  # relative to the values
-    sum_errors: Array  # to allow in those residuals
-    step_errors: Array
+    errors: Array  # to allow in those residuals, both in the sum and in the step
     boosted: Array  # whether Davidson's correction applies
 
 

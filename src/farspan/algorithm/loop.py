@@ -79,7 +79,7 @@ def _step(rows: Rows, sums: CodedSum, round: int, state: State, decision: Decisi
         expected=mix,
         rough=decision.rough,
         forecast=Forecast(*map(matrix, decision.forecast)),
-        errors=lambda strip: numbers.sum_errors * rows.columns.error_share(strip),
+        errors=lambda strip: numbers.errors * rows.columns.error_share(strip),
     )
     steps, state.told = sums.residual(state.told, request, partial(_encode_step, rows, numbers))
 
@@ -106,7 +106,7 @@ def _encode_step(rows: Rows, numbers: Columnwise, strip: int, residual: Array) -
     residual[heavy] /= abs(1 - spread[heavy, None] * inverse).clip(1 / _MOST_BOOST, 1)
     unit = reciprocal(np.maximum(numbers.residuals, 1e-9))
     residual *= unit.astype(np.float32)
-    errors = numbers.step_errors * unit * rows.columns.error_share(strip)
+    errors = numbers.errors * unit * rows.columns.error_share(strip)
     return rows.code.encode(strip, residual, errors)
 
 

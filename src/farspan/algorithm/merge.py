@@ -9,7 +9,6 @@ import numpy as np
 from farspan.algorithm.layout import Layout
 from farspan.algorithm.local_svd import principal_axes
 from farspan.algorithm.probes import job_bytes, random_bytes
-from farspan.algorithm.rounding import rounding
 from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array, reciprocal
 from farspan.codec import matrices
@@ -21,6 +20,7 @@ from farspan.dataflow.parts import Parts, total
 from farspan.sums.strip_gram import StripGram
 
 _MERGE_BITS = {"fast": 11, "float32": 24, "textbook": FULL_BITS}
+_ERRORS, _SMALL_JOB_ERRORS = (0.5, 0.3), (0.3, 0.2)  # shares of a summary's and the start's lengths
 _FLOAT32_NULL = 1e-3  # of the largest singular value
 _MERGE_PASSES = 8  # which leave the top k within 0.1% of an exact merge's
 _EASY_MERGE = 700  # a smaller Gram matrix is decomposed exactly within 0.1 s
@@ -37,7 +37,8 @@ async def merge(
     site, code, split = rows.site, rows.code, rows.split
     may_widen = not (layout.inherited or layout.textbook)
     layouts = layout, replace(layout, flat=layout.flat or may_widen)
-    side, errors = len(site.sites) * summary.width, rounding(layout)
+    side = len(site.sites) * summary.width
+    summary_error, start_error = _SMALL_JOB_ERRORS if layout.small else _ERRORS
     bits = _MERGE_BITS[layout.settings.method]
 
     def encode_summary(strip: int, make: Deferred) -> bytes:
@@ -45,7 +46,7 @@ async def merge(
         a = make()
         size = code.lengths(strip, a)
         weak = np.quantile(size[size > 0], 0.1, method="lower") if size.any() else 0
-        return code.encode(strip, a, errors.summary * np.minimum(size, weak))
+        return code.encode(strip, a, summary_error * np.minimum(size, weak))
 
     async def send_summary(strip: int) -> bytes:
         return await site.compute(encode_summary, strip, await summary.part(strip))
@@ -81,7 +82,7 @@ async def merge(
 
     def encode_start(strip: int, parts: list[Deferred]) -> bytes:
         a = combine(parts, mix, "plain" if layout.exact_type else "int16")
-        return code.encode(strip, a, errors.start * code.lengths(strip, a))
+        return code.encode(strip, a, start_error * code.lengths(strip, a))
 
     async def send_start(strip: int) -> bytes:
         payload = await site.compute(encode_start, strip, await stack(strip))

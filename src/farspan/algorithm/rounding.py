@@ -30,31 +30,14 @@ _FLOAT32_NOISE = 1e-7  # of a residual, over the largest eigenvalue
 _ROUGH_ENOUGH = 2e-3  # an allowed error in which that of int16 is lost
 
 
-class Rounding(NamedTuple):
-    """Errors, as shares of a column's length."""
-
-    summary: float
-    start: float
-    residual: float
-    step: float
-
-
-_FINE = Rounding(0.3, 0.2, 0.15, 0.15)  # for small jobs, where this saves rounds at little cost
-_LEAN = Rounding(0.5, 0.3, 0.25, 0.3)
-_WARM = Rounding(0.5, 0.3, 0.35, 0.35)
-_SCOUT_ERROR = 0.1  # more rounding noise would blind the scouts
+_SCOUT_ERROR = 0.1  # as a share of a residual; more rounding noise would blind the scouts
 _FINEST_ERROR = 0.02
 _USUAL_GAP = 0.05  # to the last spare; a smaller one lets a faint step correct a large error
 _MOST_EASING = 1.5  # of the error in a column that leads
 _FLOOR = 0.6  # residuals below this times sqrt(loss) need no refining
 
 
-def rounding(layout: Layout) -> Rounding:
-    """A job's errors."""
-    return _FINE if layout.small else _WARM if layout.inherited else _LEAN
-
-
-def errors(share: float, residuals: Array, lengths: Array, gaps: Array, layout: Layout) -> Array:
+def errors(share: Array, residuals: Array, lengths: Array, gaps: Array, layout: Layout) -> Array:
     """The error to allow in each relative residual, given its length and its Ritz vector's.
 
     Columns that lag get more bits than those that lead, since all must end at the same round.

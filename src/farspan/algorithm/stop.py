@@ -1,4 +1,4 @@
-"""Decides when the accuracy contract is met, and which directions need another step.
+"""Decides when the accuracy contract is met.
 
 journal/stop-rule.md has the trials behind the constants.
 """
@@ -17,17 +17,15 @@ _VARIANCE_ERROR, _IN_SPAN, _SINE_SQUARED = 0.02, 1.1, 0.03  # the contract's lim
 _MARGIN = 2  # on an estimate, since the probes measure a square to about a quarter
 _MOST_TO_GAIN = 0.75 * _VARIANCE_ERROR  # for one component, by the gap's estimate
 _SHARES = 0.5, 1.2  # the least and most of the gap's estimate that the rate's may make it
+_TINY = 1e-30
 _STEADY = 0.01  # while more is missed, the rate is still slowing
 _FEW = 1.5  # with few components, the probes' errors do not average out
 _MOST_WEIGHT = 4  # of a component over the median one, so that none can drown the others
 _TAIL_RESIDUAL, _TAIL_ROUNDS = 0.045, 4  # with rare items weighted up: the median item is 10% off
-_SETTLED = 0.02  # of the loss: a component with less to gain takes no step
-_LEFT_BY_A_STEP = 0.22  # of a squared residual
-_AIM, _SMALL_JOB_AIM = 0.7, 0.2  # of each limit, for the last round
-_SPARING_ROUNDS, _ROUGHEST_SPARE = 4, 0.1  # so long, a large job lets spares keep this residual
 _NEIGHBOURS = 6  # on each side of eigenvalue k; the probes cannot show the angles among many more
 
-_REACH = 1.2  # how many residuals above its value a spare or scout may end, if there is room
+COLD_ROUNDS = 3  # in which scouts leave the noise
+REACH = 1.2  # how many residuals above its value a spare or scout may end, if there is room
 _NEAREST = 1.02  # a search for a direction closer to eigenvalue k would take too long
 _NO_ROOM = 0.55  # of a direction's eigenvalue: with less room, the summaries have seen it
 _EVIDENCE_AT_FULL_ROOM, _AMPLE_EVIDENCE = 2, 30  # the scouts have a 1 in 500 chance to miss that
@@ -39,7 +37,9 @@ class Verdict(NamedTuple):
 
     missed: float | None
     unmet: str | None
-    wanted: Array  # whether each direction should take another step
+    searching: bool  # whether that is only the search for a stronger direction
+    loads: Array  # (2, k): each one's cautious share of the limits on the miss and on rare items
+    lags: Array  # each component's gain over the most that it may have left
 
 
 def gaps(values: Array, layout: Layout, rise: float = 0) -> Array:
@@ -71,14 +71,13 @@ def judge(history: Sequence[Spectrum], room: float, layout: Layout, evidence: fl
     gain = to_gain(now.residuals, gap)
     next_value = min((values * (1 + gain / _MARGIN))[min(k, m - 1)], values[k - 1])
     gap, gain = gap[:k], np.maximum(gain[:k], _joint_gain(now, gap[k - 1], layout))
-    missed = _missed(history, gain)
+    missed, at_most = _missed(history, gain)
     clear = values[:k] > (_IN_SPAN - _VARIANCE_ERROR) * next_value
     allowed = np.where(clear, _SINE_SQUARED * gap, 1).clip(0, _MOST_TO_GAIN)
     tail = np.square(now.weighted_residuals * reciprocal(now.weighted_lengths))[:k] / k
     tail *= (len(history) <= _TAIL_ROUNDS) / _TAIL_RESIDUAL**2 / max(1, loss / USUAL_LOSS)
-    loads = np.array([gain * reciprocal(gain.sum(keepdims=True)) * missed / loss, tail])
-    behind = gain > allowed / _MARGIN  # these step too, or they would lag a round later
-    wanted = real & _wanted(history, loads, behind, layout)
+    loads = np.array([gain * reciprocal(gain.sum(keepdims=True)) * at_most / loss, tail])
+    lags, unmet, searching = gain / np.maximum(allowed, _TINY), None, False
 
     if len(history) < 2:
         unmet = "no round has run"
@@ -86,13 +85,11 @@ def judge(history: Sequence[Spectrum], room: float, layout: Layout, evidence: fl
         unmet = f"it still misses about {missed:.2g} of the variance, and {loss:g} is allowed"
     elif tail.sum() > 1:
         unmet = "the loadings of rare items have not settled"
-    elif (gain > allowed).any():
-        unmet = f"the variance of component {int((gain > allowed).argmax()) + 1} is still rising"
+    elif (lags > 1).any():
+        unmet = f"the variance of component {int((lags > 1).argmax()) + 1} is still rising"
     elif real[k - 1] and real[k:].any() and not _searched(history, room, layout, evidence):
-        unmet, wanted[k:] = f"another direction may yet overtake component {k}", real[k:]
-    else:
-        return Verdict(missed, None, real)
-    return Verdict(missed, unmet, wanted)
+        unmet, searching = f"another direction may yet overtake component {k}", True
+    return Verdict(missed, unmet, searching, loads, lags)
 
 
 def _joint_gain(now: Spectrum, gap: float, layout: Layout) -> Array:
@@ -112,32 +109,15 @@ def _joint_gain(now: Spectrum, gap: float, layout: Layout) -> Array:
     return gain
 
 
-def _wanted(history: Sequence[Spectrum], loads: Array, behind: Array, layout: Layout) -> Array:
-    """The fewest directions whose steps should end the job, or else all that have much to gain.
+def _missed(history: Sequence[Spectrum], gain: Array) -> tuple[float, float]:
+    """The gap's estimate, corrected by what the last halving of the squared residuals gained.
 
-    `loads` (limits, k) are each component's shares of the limits on totals.
+    Also the most that this correction can make it.
     """
-    k, m, now, wanted = layout.k, layout.m, history[-1], np.ones(layout.width, bool)
-    order = np.argsort(-loads.sum(axis=0), kind="stable")
-    removed = (1 - _LEFT_BY_A_STEP) * np.pad(loads[:, order].cumsum(axis=1), ((0, 0), (1, 0)))
-    left = (loads.sum(axis=1, keepdims=True) - removed).max(axis=0)
-    enough = left <= (_SMALL_JOB_AIM if layout.small else _AIM)
-    wanted[:k] = loads.max(axis=0) * k * max(1, layout.settings.loss / USUAL_LOSS) > _SETTLED
-    if enough.any():
-        wanted[order[enough.argmax() :]] = False
-    wanted[:k] |= behind
-    if not layout.small and len(history) <= _SPARING_ROUNDS:
-        near = now.values * (1 + _REACH * now.residuals) > now.values[k - 1]
-        wanted[k:m] = (near | (now.residuals > _ROUGHEST_SPARE))[k:m]
-    return wanted
-
-
-def _missed(history: Sequence[Spectrum], gain: Array) -> float:
-    """The gap's estimate, corrected by what the last halving of the squared residuals gained."""
     k, now = len(gain), history[-1]
     values = now.values[:k]
     if not values[0]:
-        return 0.0
+        return 0.0, 0.0
     even = np.minimum(values, _MOST_WEIGHT * np.median(values[values > 0]))
     by_gap = max(gain @ values / values.sum(), gain @ even / even.sum())
     left, by_rate = np.square(now.residuals[:k]) @ even, np.inf
@@ -145,7 +125,8 @@ def _missed(history: Sequence[Spectrum], gain: Array) -> float:
         if (was := np.square(before.residuals[:k]) @ even) > 2 * left:
             gained = (values - before.values[:k]) * reciprocal(values) @ even / even.sum()
             by_rate = _MARGIN * gained * left / (was - left)
-    return float(np.clip(by_rate, *np.multiply(_SHARES, by_gap)) * (1 + _FEW / k))
+    least, most = np.multiply(_SHARES, by_gap * (1 + _FEW / k))
+    return float(np.clip(by_rate * (1 + _FEW / k), least, most)), float(most)
 
 
 def _searched(history: Sequence[Spectrum], room: float, layout: Layout, evidence: float) -> bool:
@@ -153,14 +134,14 @@ def _searched(history: Sequence[Spectrum], room: float, layout: Layout, evidence
     k, now, rounds = layout.k, history[-1], len(history) - 1
     harmless, level = _harmless(now.values, layout), sought(now.values, layout)
     excess = max(room / level - _NO_ROOM, 0) / (1 - _NO_ROOM)
-    rise = _REACH * now.residuals if excess else to_gain(now.residuals, gaps(now.values, layout))
+    rise = REACH * now.residuals if excess else to_gain(now.residuals, gaps(now.values, layout))
     reach = (now.values * (1 + rise))[k:].max()
     if evidence > _PROOF and rounds > 1:
         return bool(reach <= level)
     if reach > harmless * now.values[k - 1]:
         return False
-    # Scouts leave the noise in three rounds. A parent has had those, and a night adds little.
-    fewest = 3 if not layout.inherited else 2 if harmless < _IN_SPAN - _VARIANCE_ERROR else 1
+    warm_rounds = 2 if harmless < _IN_SPAN - _VARIANCE_ERROR else 1  # the parent had the others
+    fewest = warm_rounds if layout.inherited else COLD_ROUNDS
     needed = _EVIDENCE_AT_FULL_ROOM * excess * excess * excess if rounds >= fewest else np.inf
     return bool(evidence >= min(needed, _AMPLE_EVIDENCE))
 
