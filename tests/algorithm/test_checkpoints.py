@@ -5,9 +5,9 @@ from functools import cache
 
 import pytest
 
+from farspan.algorithm.forward import Forward
 from farspan.algorithm.job import Job
 from farspan.inputs.generate import Recipe, matrix
-from farspan.kernels import products
 from farspan.keystream import Key
 from farspan.sim.inprocess import _Source
 from farspan.specs import ModelSpec, SolverSettings
@@ -50,14 +50,14 @@ class LateLoss(Storm):
 
 @cache
 def run(*lost):
-    """The storm after its job, the job's solutions, and the number of forward products."""
+    """The storm after its job, the job's solutions, and the shards that were multiplied."""
     spec = ModelSpec(name="model", dataset="rows", k=8)
     shared = spec, SolverSettings(rounds=ROUNDS), RECIPE.columns, "open"
     jobs = {site: Job(*shared, Key.for_rehearsal(0, site), "a", [1, 1]) for site in SITES}
     sources = {site: _Source(matrix(RECIPE, place), None) for place, site in enumerate(SITES)}
-    storm, calls, scores = LateLoss(lost, lost and 0.93 * run()[0].steps), [], products.scores
+    storm, calls, scores = LateLoss(lost, lost and 0.93 * run()[0].steps), [], Forward.scores
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(products, "scores", lambda *args: calls.append(1) or scores(*args))
+        patch.setattr(Forward, "scores", lambda *args: calls.extend(args[1]) or scores(*args))
         solutions = storm.run(jobs, sources)
     assert not storm.crashes
     return storm, solutions, len(calls)

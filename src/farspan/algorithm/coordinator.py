@@ -15,6 +15,7 @@ from farspan.errors import Refused
 
 MOST_ROUNDS = 60
 _FLOAT32_RANGE = 1e6  # of eigenvalues, beyond which Gram matrices need float64
+_CANCELLING_PER_LOSS = 3e5  # in a variance, before its Gram matrix needs float64 too
 _PRECISE_BITS = 20  # more, in a mix
 _COMPONENT_BITS, _SPARE_BITS = 32, 16  # in the final mix
 _MOST_REWEIGHTING = 1.5  # or a few tiny items could take all of a message's bits
@@ -127,10 +128,10 @@ class Coordinator:
 
     def _fragile(self, values: Array, mix: Array) -> bool:
         """Whether float32's errors in the Gram matrices could pass for variance."""
-        m = self._layout.m
+        m, loss = self._layout.m, min(self._layout.settings.loss, stop.USUAL_LOSS)
         return bool(
             values[0] > _FLOAT32_RANGE * values[m - 1]
-            or self._scatter.cancels(mix[:, :m], values[:m]).any()
+            or self._scatter.cancels(mix[:, :m], values[:m], _CANCELLING_PER_LOSS * loss).any()
             or self._overlap.cancels(mix, np.ones(len(values))).any()
         )
 

@@ -59,7 +59,7 @@ def _shares(verdict: Verdict, done: int, layout: Layout) -> tuple[Array, int]:
     if layout.small or layout.flat:
         return np.full(layout.width, _SMALL_JOB_SHARE if layout.small else _FLAT_SHARE), rounds
     needs = np.full(layout.width, need)
-    needs[: layout.k] = np.maximum(need, verdict.lags / _LAG_AIM)
+    needs[: layout.k] = np.maximum(need, verdict.lags / _LAG_AIM / _LAG_AIM)
     return _SHARES[(needs[:, None] * left[rounds - 1, :-1] > 1).sum(axis=1)], rounds
 
 

@@ -35,9 +35,9 @@ class Gram(NamedTuple):
         """That of the basis B @ mix."""
         return Gram(mix.T @ self.basis @ mix, self.probes @ mix)
 
-    def cancels(self, mix: Array, squares: Array) -> Array:
+    def cancels(self, mix: Array, squares: Array, most: float = _MOST_CANCELLING) -> Array:
         """Which of the `squares` of B @ mix are small differences of large terms."""
-        large: Array = np.diag(self.basis) @ np.square(mix) > _MOST_CANCELLING * squares
+        large: Array = np.diag(self.basis) @ np.square(mix) > most * squares
         return large
 
 
@@ -51,7 +51,7 @@ class Spectrum(NamedTuple):
     sketch: Array  # (probes, width): unit vectors at about the angles of the residuals
 
 
-def orthonormal(overlap: Array, precise: bool, least_new: float = 0) -> Array:
+def orthonormal(overlap: Array, precise: bool) -> Array:
     """The mix of B that is an orthonormal basis of it, less what is nearly dependent."""
     squares = np.diag(overlap)
     scale = reciprocal(np.sqrt(np.where(squares > _SHORTEST_SQUARE[precise], squares, 0)))
@@ -63,7 +63,7 @@ def orthonormal(overlap: Array, precise: bool, least_new: float = 0) -> Array:
         new[span] += np.diag(scale[span])
         own = overlap[span, span] * scale[span] * scale[span, None] - along.T @ along
         size, axes = np.linalg.eigh(own)
-        keep = size > max(_INDEPENDENT[precise], least_new)
+        keep = size > _INDEPENDENT[precise]
         mix = np.hstack([mix, new @ (axes[:, keep] / np.sqrt(size[keep]))])
     return mix
 
