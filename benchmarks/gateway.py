@@ -46,6 +46,7 @@ def parse_options():
     parser.add_argument("--uplink", action="store_true")
     parser.add_argument("--cut", action="store_true", help="the link of the first two sites")
     parser.add_argument("--thin", type=float, help="slow that link to these Mbit/s")
+    parser.add_argument("--window-mb", type=float, help="that one stream has on its way, at most")
     parser.add_argument("--profile", help="write the first site's gateway's profile here")
     return parser.parse_args()
 
@@ -140,6 +141,8 @@ def main():
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         links = stack.enter_context(contextlib.closing(Links(sites, wan)))
+        if options.window_mb:
+            links.change(links.normal, window_bytes=int(options.window_mb * 1e6))
         layout = Layout(folder, links, {site: {"memory_bytes": 2**32} for site in sites})
         layout.add(everyone := [(site, node) for site in sites for node in NODES])
         results, start_at = processes.Queue(), time.monotonic() + START_S

@@ -48,13 +48,13 @@ REPLIES = [Data(9, 0), Answer(3, False), Pong(10**15)]
 
 
 def encoded(packet, body=b""):
-    return b"".join(frame.encode(more=False) for frame in split(packet, body))
+    return b"".join(frame.encode(0, more=False) for frame in split(packet, body))
 
 
 def parse(stream, assembler):
     packets, at = [], 0
     while at + HEADER.size <= len(stream):
-        flags, head_bytes, size = HEADER.unpack_from(stream, at)
+        flags, _, head_bytes, size = HEADER.unpack_from(stream, at)
         at += HEADER.size + size
         if at <= len(stream) and (
             whole := assembler.add(flags, head_bytes, stream[at - size : at])
@@ -72,10 +72,10 @@ def mutated(rng, data):
     return bytes(data)
 
 
-@pytest.mark.parametrize("size", [0, 1, 16_375, 16_377, *range(65_526, 65_532), 131_059, 400_000])
+@pytest.mark.parametrize("size", [0, 1, 16_373, 16_374, *range(65_523, 65_530), 131_054, 400_000])
 def test_packets_round_trip_at_the_price_quoted(size):
     body = random.Random(size).randbytes(size)
-    writes = [frame.encode(more=True) for frame in split(Data(9, 0), body)]
+    writes = [frame.encode(0, more=True) for frame in split(Data(9, 0), body)]
     records = sum(-(-len(write) // frames.TLS_RECORD_BYTES) for write in writes)
     assert wire_bytes(Data(9, 0), size) == sum(map(len, writes)) + 22 * records
     urgent = encoded(Pong(1))
@@ -165,7 +165,8 @@ def test_a_gateway_outlives_a_peer_that_sends_rubbish(tmp_path, caplog):
             for _ in range(60):
                 reader, writer, status = await connect(w)
                 assert b" 101 " in status
-                stream = b"".join(encoded(p, b"\xc4\x01x") for p in rng.sample(REQUESTS, 4))
+                sent = [next(split(p, b"\xc4\x01x")) for p in rng.sample(REQUESTS, 4)]
+                stream = b"".join(frame.encode(n, False) for n, frame in enumerate(sent))
                 writer.write(mutated(rng, stream) + b"\xff" * 140_000)
                 with contextlib.suppress(OSError):
                     await reader.read()  # until the gateway hangs up

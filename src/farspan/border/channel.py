@@ -1,20 +1,15 @@
-"""One TLS connection between two gateways, as packets in two lanes."""
+"""One connection between two gateways, as packets in two lanes."""
 
 import asyncio
-import contextlib
-import socket
 from collections import Counter, deque
 from collections.abc import Callable
 from time import monotonic
-from typing import Any, Generic, cast
+from typing import Any, Generic
 
-from farspan.border.frames import BULK, HEADER, MORE, Assembler, Frame, Head, Packet, split
+from farspan.border.frames import BULK, MORE, Assembler, Frame, Head, Packet, split
 from farspan.border.rate import Rate
-from farspan.errors import Unavailable
-from farspan.transport.sockets import TCP_NOTSENT_LOWAT, tune_for_distance
+from farspan.border.streams import Streams
 
-READ_BUFFER_BYTES = 2**20
-UNSENT_BYTES = 256 * 2**10  # in each layer below the lanes, where an urgent frame cannot overtake
 QUEUED_BYTES = 2**20  # past this, `room` waits
 JOIN_IN_THREAD_FRAMES = 16
 
@@ -33,23 +28,16 @@ class Channel(Generic[Head]):
     ) -> None:
         self.heard_at = monotonic()
         self.on_frame: Callable[[], None] = lambda: None
-        self.closed = False
-        self._reader = reader
-        self._writer = writer
         self._assembler = Assembler[Head](heads)
         self._rate = rate or Rate()
         self._burst_at: float | None = None  # since when frames have come back to back
         self._urgent: deque[tuple[Frame, Refund | None]] = deque()
         self._bulk: deque[tuple[Frame, Refund | None]] = deque()
         self._queued_bytes = 0
-        self._work = asyncio.Event()
         self._room = asyncio.Event()
-        writer.transport.set_write_buffer_limits(high=UNSENT_BYTES)
-        with contextlib.suppress(OSError, AttributeError):  # it may be closed already
-            sock = writer.get_extra_info("socket")
-            sock.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES)
-            tune_for_distance(sock)
-        self._writing = asyncio.create_task(self._write_all())
+        self.ended = asyncio.Event()
+        self.streams = Streams(self._take, self.close)
+        self.streams.add(reader, writer)
 
     def send(
         self,
@@ -66,9 +54,13 @@ class Channel(Generic[Head]):
         for frame in split(packet, payload):
             (self._bulk if in_turn or frame.flags & BULK else self._urgent).append((frame, refund))
         self._queued_bytes += len(payload)
-        self._work.set()
+        self.streams.wake()
         if self.closed:
             self._refund_queued()
+
+    @property
+    def closed(self) -> bool:
+        return self.ended.is_set()
 
     @property
     def urgent_frames(self) -> int:
@@ -84,14 +76,10 @@ class Channel(Generic[Head]):
         """The next whole packet. A frame that breaks the format raises `BadInput`."""
         whole = None
         while whole is None:
-            try:
-                flags, head_bytes, size = HEADER.unpack(await self._reader.readexactly(HEADER.size))
-                body = await self._reader.readexactly(size)
-            except (OSError, asyncio.IncompleteReadError) as error:
-                raise Unavailable("the connection closed") from error
+            flags, head_bytes, body = await self.streams.receive()
             now = monotonic()
             if self._burst_at is not None:
-                self._rate.add(size, now - self.heard_at, self.heard_at - self._burst_at)
+                self._rate.add(len(body), now - self.heard_at, self.heard_at - self._burst_at)
             self.heard_at, self._burst_at = now, (self._burst_at or now) if flags & MORE else None
             self.on_frame()
             whole = self._assembler.add(flags, head_bytes, body)
@@ -103,10 +91,9 @@ class Channel(Generic[Head]):
 
     def close(self) -> None:
         """Drop the connection without a goodbye, which would be bytes that nobody paid for."""
-        self.closed = True
-        self._writing.cancel()
+        self.ended.set()
         self._room.set()
-        cast(asyncio.Transport, self._writer.transport).abort()
+        self.streams.close()
         self._refund_queued()
 
     def _refund_queued(self) -> None:
@@ -119,24 +106,11 @@ class Channel(Generic[Head]):
         for refund, size_bytes in owed.items():
             refund(size_bytes)
 
-    async def _write_all(self) -> None:
-        try:
-            while True:
-                await self._work.wait()
-                burst_bytes = 0
-                while lane := self._urgent or self._bulk:
-                    frame, _ = lane.popleft()
-                    self._writer.write(frame.encode(more=bool(self._urgent or self._bulk)))
-                    self._queued_bytes -= len(frame.payload)
-                    if self._queued_bytes <= QUEUED_BYTES:
-                        self._room.set()
-                    await self._writer.drain()
-                    burst_bytes += len(frame.payload)
-                    if burst_bytes > READ_BUFFER_BYTES:  # `drain` never yields on a fast link
-                        burst_bytes = 0
-                        await asyncio.sleep(0)
-                self._work.clear()
-        except (OSError, RuntimeError):  # uvloop raises the latter on a closed transport
-            pass
-        finally:
-            self.close()
+    def _take(self, number: int) -> bytes | None:
+        if not (lane := self._urgent or self._bulk):
+            return None
+        frame, _ = lane.popleft()
+        self._queued_bytes -= len(frame.payload)
+        if self._queued_bytes <= QUEUED_BYTES:
+            self._room.set()
+        return frame.encode(number, more=bool(self._urgent or self._bulk))

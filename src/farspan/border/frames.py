@@ -18,7 +18,8 @@ from farspan.specs import Name
 
 PROTOCOL = "farspan-border/3"
 
-HEADER = struct.Struct("<BHH")  # flags, bytes of the head, bytes of the whole body
+HEADER = struct.Struct("<BHHH")  # flags, number, bytes of the head, bytes of the whole body
+NUMBERS = 2**16  # frames are counted in each direction, modulo this
 BULK = 1  # the lane
 LAST = 2  # the packet ends with this frame
 MORE = 4  # the next frame was already queued, so its arrival time measures the link
@@ -106,9 +107,9 @@ class Frame(NamedTuple):
     head: bytes
     payload: memoryview
 
-    def encode(self, more: bool) -> bytes:
+    def encode(self, number: int, more: bool) -> bytes:
         size = len(self.head) + len(self.payload)
-        header = HEADER.pack(self.flags | (MORE if more else 0), len(self.head), size)
+        header = HEADER.pack(self.flags | (MORE if more else 0), number, len(self.head), size)
         return b"".join((header, self.head, self.payload))
 
     @property

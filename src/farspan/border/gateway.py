@@ -10,6 +10,7 @@ from farspan.border.accounts import BorderState, Command, Tidy, account_name
 from farspan.border.channel import Channel
 from farspan.border.exchange import Exchange
 from farspan.border.frames import Call, Dropped, Request
+from farspan.border.handshake import JOINED
 from farspan.border.ledger import Ledger
 from farspan.border.link import Link
 from farspan.border.messages import MessageName
@@ -17,6 +18,7 @@ from farspan.border.meter import BackgroundMeter, Meter
 from farspan.border.responder import Handlers, Responder
 from farspan.border.sender import Sender
 from farspan.border.store import Store
+from farspan.border.streams import MAX_STREAMS
 from farspan.border.tap import Tap
 from farspan.errors import Unavailable
 from farspan.sitelog.host import Host
@@ -25,6 +27,7 @@ from farspan.transport.api import Caller
 
 TIDY_S = 10.0
 IDLE_METER_S = 60.0
+JOIN_TIMEOUT_S = 60.0
 MAX_CONNECTIONS = 16  # from one site; the oldest makes way
 
 
@@ -34,6 +37,7 @@ class Origin(NamedTuple):
     term: int  # of that gateway's leadership
     number: int
     via: str | None
+    serial: str  # of its certificate
 
 
 class Gateway:
@@ -140,6 +144,18 @@ class Gateway:
         finally:
             if responders.get(origin) is responder:
                 del responders[origin]
+
+    async def join(
+        self, site: str, origin: Origin, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        """Serve one more stream of a connection, if that is open and has room for it."""
+        with contextlib.suppress(OSError, EOFError):
+            await asyncio.wait_for(reader.readexactly(len(JOINED)), JOIN_TIMEOUT_S)
+            if responder := self._responders[site].get(origin):
+                channel = responder.channel
+                if not channel.closed and len(channel.streams) < MAX_STREAMS:
+                    channel.streams.add(reader, writer)
+                    await channel.ended.wait()
 
     def _offered(self, site: str, job: str, name: MessageName) -> None:
         for responder in self._responders[site].values():

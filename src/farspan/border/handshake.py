@@ -10,10 +10,10 @@ from collections.abc import Callable
 from time import monotonic
 from typing import NamedTuple
 
-from farspan.border.channel import READ_BUFFER_BYTES
 from farspan.border.frames import PROTOCOL
 from farspan.border.meter import Payer
 from farspan.border.sender import Sender
+from farspan.border.streams import READ_BUFFER_BYTES
 from farspan.errors import FarspanError, Unavailable
 from farspan.transport import sockets
 from farspan.transport.identity import Identity
@@ -21,11 +21,13 @@ from farspan.transport.identity import Identity
 PATH = "/v1/border"
 GATEWAY_HEADER = "Farspan-Gateway"
 CONNECTION_HEADER = "Farspan-Connection"  # the dialling gateway's term, a number, and any relay
+JOIN_HEADER = "Farspan-Join"  # the stream is one more for a connection that is open
+JOINED = b"\n"  # then sent by its dialler, who has counted the handshake's bytes: frames may follow
 WAITING = b"HTTP/1.1 102 Processing\r\n\r\n"  # the final answer follows once there is a gateway
 ACCEPTED = b"HTTP/1.1 101 Switching Protocols\r\n\r\n"
 
 HANDSHAKE_BYTES = 6 * 2**10  # an upper bound, paid first; what is not used is given back
-GOODBYE_BYTES = 64  # a TLS alert that may follow a failed attempt
+GOODBYE_BYTES = 64  # a TLS alert that may follow a failed attempt, or `JOINED`
 LONGEST_GUESS_S = 2.0  # of the round trip: the answer may have waited for an election
 TIMEOUT_S = 3600.0  # long, because waiting is free and trying again is not
 
@@ -54,13 +56,16 @@ class Declined(NamedTuple):
 class Handshake:
     """One attempt. `paid_bytes` is its cost on each hop, or the bound while it lasts."""
 
-    def __init__(self, identity: Identity, sender: Sender, term: int, number: int) -> None:
+    def __init__(
+        self, identity: Identity, sender: Sender, term: int, number: int, joins: bool = False
+    ) -> None:
         self.paid_bytes = 0
         self.on_waiting: Callable[[], None] = lambda: None
         self._identity = identity
         self._sender = sender
         self._term = term
         self._number = number
+        self._joins = joins
 
     async def run(
         self, sock: socket.socket, payer: Payer, preamble: bytes = b""
@@ -102,7 +107,8 @@ class Handshake:
             if who.site != peer or "peer" not in who.roles:
                 raise Unavailable(f"{who.name} of site {who.site} answered")
             asked_at = monotonic()
-            writer.write(upgrade_request(peer, self._term, self._number, self._sender.via))
+            via = self._sender.via
+            writer.write(upgrade_request(peer, self._term, self._number, via, self._joins))
             while (head := await _read_head(reader)) == WAITING:
                 self.on_waiting()
             if head == ACCEPTED:
@@ -118,10 +124,13 @@ class Handshake:
             return Declined(cause.decode(errors="replace"), headers.get(GATEWAY_HEADER))
 
 
-def upgrade_request(peer: str, term: int, number: int, via: str | None = None) -> bytes:
+def upgrade_request(
+    peer: str, term: int, number: int, via: str | None = None, joins: bool = False
+) -> bytes:
+    joining = f"{JOIN_HEADER}: 1\r\n" * joins
     return (
         f"GET {PATH} HTTP/1.1\r\nHost: {peer}\r\nUpgrade: {PROTOCOL}\r\n"
-        f"{CONNECTION_HEADER}: {term} {number} {via or ''}\r\n\r\n"
+        f"{CONNECTION_HEADER}: {term} {number} {via or ''}\r\n{joining}\r\n"
     ).encode()
 
 

@@ -30,7 +30,8 @@ from farspan.border.relay_dial import Candidate, RelayDialler
 from farspan.border.requester import PING_BYTES, Receiver, Requester, Sample
 from farspan.border.sender import Sender
 from farspan.border.store import Message, hashed
-from farspan.concurrency import Backoff, Wakeup, wait_at_most
+from farspan.border.widening import streams_wanted, widen
+from farspan.concurrency import Backoff, Tasks, Wakeup, wait_at_most
 from farspan.errors import Unavailable
 from farspan.sitelog.host import Host
 
@@ -75,6 +76,7 @@ class Link:
         self._demand = Demand(meter_of)
         self._dialler = Dialler(host, sender, self)
         self._relays = RelayDialler(sender, self)
+        self._widening = Tasks()
         self._numbers = itertools.count()
         self._connections: dict[str | None, Requester] = {}  # by relay; None is the direct one
         self._dropped: list[int] = []  # connections whose end the other site may not know of
@@ -191,12 +193,14 @@ class Link:
                 self._drop_unwanted()
                 self._deal()
                 self._tend()
+                self._widen()
                 self._dial()
                 self._stepped.fire()
                 await wait_at_most(self._wake.wait(), TICK_S if self._demand.expected() else None)
         finally:
             self._dialler.close()
             self._relays.close()
+            self._widening.cancel()
             for connection in self._connections.values():
                 connection.close()
 
@@ -386,6 +390,18 @@ class Link:
             self._relays.advance(self._candidates(), (thin or 0) / THIN_SHARE)
         else:
             self._relays.rest()
+
+    def _widen(self) -> None:
+        direct, addresses = self._direct(), self._host.config.peers[self.sender.peer]
+        wanted = streams_wanted(self.rate)
+        while direct and direct.streams_tried < wanted:
+            if direct.node not in addresses or not (payer := self.payer(HANDSHAKE_BYTES)):
+                return
+            direct.streams_tried += 1
+            self.rate.restart()  # so that one stream's speed does not make the link thin
+            identity = self._host.rpc.identity
+            handshake = Handshake(identity, self.sender, self._term, direct.number, joins=True)
+            self._widening.start(widen(direct, addresses[direct.node], handshake, payer))
 
     # Relays
 

@@ -28,7 +28,7 @@ from farspan.border.frames import (
     decode,
     wire_bytes,
 )
-from farspan.border.handshake import Connected
+from farspan.border.handshake import JOINED, Connected
 from farspan.border.messages import CROSSING_KINDS, MessageName
 from farspan.border.meter import Meter, Payer
 from farspan.border.rate import Rate
@@ -81,6 +81,7 @@ class Requester:
         self.channel = Channel[Reply](found.reader, found.writer, Reply, rate)
         self.samples: deque[Sample] = deque(maxlen=CLOCK_SAMPLES)
         self.pinged_at: float | None = None
+        self.streams_tried = 1
         self.must_ping = True
         self.may_ping = True  # no ping is open
         self._host = host
@@ -100,6 +101,14 @@ class Requester:
     @property
     def round_trip_s(self) -> float:
         return min(self.samples).round_trip_s if self.samples else self._guessed_trip_s
+
+    def join(self, found: Connected) -> None:
+        """Take one more stream, if it leads to the same node."""
+        if self.channel.closed or found.certificate != self._certificate:
+            found.writer.transport.abort()
+        else:
+            found.writer.write(JOINED)
+            self.channel.streams.add(found.reader, found.writer)
 
     def idle(self) -> bool:
         """Whether no reply is due."""

@@ -69,7 +69,7 @@ class Responder:
         self._host = host
         self._sender = sender
         self._peer = sender.peer
-        self._channel = channel
+        self.channel = channel
         self._exchanges = exchanges
         self._meter_of = meter_of
         self._handlers = handlers
@@ -82,7 +82,7 @@ class Responder:
         """Serve until the connection ends, or until `on_packet` raises `Forbidden`."""
         try:
             while True:
-                head, payload = await self._channel.receive()
+                head, payload = await self.channel.receive()
                 on_packet(head)
                 if isinstance(head, Want):
                     self._on_want(head)
@@ -101,7 +101,7 @@ class Responder:
             self.close()
 
     def close(self) -> None:
-        self._channel.close()
+        self.channel.close()
         self._tasks.cancel()
 
     def offered(self, job: str, name: MessageName) -> None:
@@ -118,9 +118,9 @@ class Responder:
 
     def _on_ping(self) -> None:
         """The pong overtakes bulk. Waiting for room here would hold up every later request."""
-        if self._channel.urgent_frames > 2 * MAX_OPEN_CALLS:
+        if self.channel.urgent_frames > 2 * MAX_OPEN_CALLS:
             raise BadInput("it sends pings and reads no pongs")
-        self._channel.send(Pong(self._host.now_us()))  # the ping paid for it
+        self.channel.send(Pong(self._host.now_us()))  # the ping paid for it
 
     def _on_want(self, want: Want) -> None:
         site = self._host.config.site
@@ -147,10 +147,10 @@ class Responder:
         ready = self._ready[exchange.job]
         try:
             while ready:
-                await self._channel.room()
+                await self.channel.room()
                 if transfers := await self._next_batch(exchange, ready):
                     await self._sender.send(
-                        self._channel, exchange.meter, Purpose.MESSAGES, transfers
+                        self.channel, exchange.meter, Purpose.MESSAGES, transfers
                     )
                 if not ready:
                     await asyncio.sleep(GATHER_S)
@@ -230,7 +230,7 @@ class Responder:
     ) -> None:
         message = await hashed(self._host, payload)
         transfer = Transfer(Answer(call.ticket, failed), message, f"answer:{method}")
-        await self._sender.send(self._channel, self._meter_of(payer), purpose, [transfer])
+        await self._sender.send(self.channel, self._meter_of(payer), purpose, [transfer])
 
     async def _handle(self, call: Call, payload: bytes) -> bytes:
         site = self._host.config.site

@@ -15,23 +15,32 @@ from farspan.border import accounts
 from farspan.border.accounts import Account, BorderState, Command, account_name
 from farspan.border.api import RESERVE_BYTES, LinkState, Purpose, ends_of_hop
 from farspan.border.audit import add_audit_routes
-from farspan.border.channel import READ_BUFFER_BYTES, Channel
+from farspan.border.channel import Channel
 from farspan.border.exchange import Exchange
 from farspan.border.frames import PROTOCOL, decode
 from farspan.border.frames import Request as RequestPacket
 from farspan.border.gateway import Gateway, Origin
-from farspan.border.handshake import ACCEPTED, CONNECTION_HEADER, GATEWAY_HEADER, PATH, WAITING
+from farspan.border.handshake import (
+    ACCEPTED,
+    CONNECTION_HEADER,
+    GATEWAY_HEADER,
+    JOIN_HEADER,
+    PATH,
+    WAITING,
+)
 from farspan.border.ledger import Ledger
 from farspan.border.messages import check_size
 from farspan.border.relay import RELAY, Relay, RelayOffer, RelayRequest
 from farspan.border.responder import ServedMethod
 from farspan.border.segments import Segments
 from farspan.border.store import Store, hashed
+from farspan.border.streams import READ_BUFFER_BYTES
 from farspan.border.tap import Tap
 from farspan.concurrency import Backoff, Wakeup, together
 from farspan.errors import BadInput, FarspanError, Unavailable
 from farspan.sitelog.host import Host
 from farspan.transport.api import Answer, Method, Request
+from farspan.transport.http import caller
 
 CALL_TIMEOUT_S = 30.0
 WARM_TIMEOUT_S = 5.0
@@ -235,7 +244,7 @@ class Border:
         identity = self._host.rpc.identity
         certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
         leader = await self._await_gateway(lambda: transport.write(WAITING))
-        identity.caller(certificate)  # only now is this node sure to know of every revocation
+        who = identity.caller(certificate)  # only now is this node sure to know of all revocations
         if (gateway := self._gateway) is None:
             text = f"the gateway is {leader}"
             return web.Response(status=421, text=text, headers={GATEWAY_HEADER: leader})
@@ -245,13 +254,17 @@ class Border:
         protocol.connection_made(transport)
         writer = asyncio.StreamWriter(transport, protocol, reader, asyncio.get_running_loop())
         writer.write(ACCEPTED)
-        channel = Channel[RequestPacket](reader, writer, RequestPacket)
         try:
-            await gateway.admit(
-                lambda: identity.caller(certificate), origin, channel, self._handlers
-            )
+            if JOIN_HEADER in request.headers:
+                await gateway.join(who.site, origin, reader, writer)
+            else:
+                channel = Channel[RequestPacket](reader, writer, RequestPacket)
+                with contextlib.closing(channel):
+                    await gateway.admit(
+                        lambda: identity.caller(certificate), origin, channel, self._handlers
+                    )
         finally:
-            channel.close()
+            transport.abort()
             request.protocol.connection_lost(None)
         return web.Response()
 
@@ -260,7 +273,7 @@ class Border:
         found = re.fullmatch(r"([0-9]{1,20}) ([0-9]{1,20})(?: (.+))?", text.strip())
         if not found or found[3] not in (None, *self._host.config.peers):
             raise BadInput(f"{CONNECTION_HEADER} is {text[:64]!r}, not a term, a number and a site")
-        return Origin(int(found[1]), int(found[2]), found[3])
+        return Origin(int(found[1]), int(found[2]), found[3], caller(request).serial)
 
     async def _await_gateway(self, on_leaderless: Callable[[], None]) -> str:
         """A node that is known to lead. Waiting here spares the caller a handshake for each try."""

@@ -4,7 +4,6 @@ import email.utils
 import errno
 import http.client
 import shutil
-import socket
 import ssl
 import time
 from collections.abc import Callable
@@ -20,7 +19,7 @@ from farspan.errors import FarspanError, Unavailable
 from farspan.node.folder import check_label
 from farspan.node.status_problems import CERTIFICATE_NOTICE_DAYS, DAY_S, LOW_DISK_BYTES
 from farspan.transport.identity import ROTATE_ADVICE, Identity
-from farspan.transport.sockets import CONNECT_TIMEOUT_S, listen, tune_for_distance
+from farspan.transport.sockets import CONNECT_TIMEOUT_S, has_bbr, listen
 
 SLOW_SYNC_S = 0.1
 CLOCK_WARNING_S = 3.0
@@ -130,11 +129,10 @@ def _port(config: NodeConfig) -> Finding:
 
 
 def _links() -> Finding:
-    with socket.socket() as sock:
-        if tune_for_distance(sock):
-            return "ok", "connections to other sites use BBR"
+    if has_bbr():
+        return "ok", "connections to other sites use BBR"
     return "warning", (
-        "BBR is not available, so long links that lose packets will be slow; the systemd unit "
+        "BBR is not available, so long links that lose packets will be slower; the systemd unit "
         "loads it, and so does `sudo modprobe tcp_bbr`"
     )
 

@@ -15,7 +15,6 @@ from farspan.sim.wan import Conditions
 
 SLICE_BYTES = 64 * 1024  # connections of one link take turns in slices of this size
 UNSENT_BYTES = 512 * 1024  # past this, a connection's sender is held up
-WINDOW_BYTES = 16 * 1024 * 1024  # the most that one connection has in flight
 RECEIVE_BUFFER_BYTES = 256 * 1024  # small, so that a backlog builds up at the sender
 HANDSHAKE_POLL_S = 0.05
 
@@ -109,7 +108,7 @@ class End(asyncio.Protocol):
         peer = self._peer
         if peer is None or peer.closed or not peer._accepting:
             return False
-        return bool(self._unsent) and self._flying_bytes < WINDOW_BYTES
+        return bool(self._unsent) and self._flying_bytes < self.link.conditions.window_bytes
 
     def take_slice(self) -> tuple[float, memoryview]:
         arrived_at, data = self._unsent.popleft()
@@ -137,7 +136,7 @@ class End(asyncio.Protocol):
     def _land(self) -> None:
         assert self._peer is not None
         target, now = self._peer._transport, monotonic()
-        was_full = self._flying_bytes >= WINDOW_BYTES
+        was_full = self._flying_bytes >= self.link.conditions.window_bytes
         while self._flying and self._flying[0][0] <= now + 1e-3:
             _, data = self._flying.popleft()
             self._flying_bytes -= len(data)

@@ -3,6 +3,7 @@
 import asyncio
 import socket
 from contextlib import ExitStack, suppress
+from functools import cache
 
 from farspan.config import split_address
 from farspan.errors import Unavailable
@@ -43,6 +44,12 @@ def tune_for_distance(sock: socket.socket) -> bool:
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
         return True
     return False
+
+
+@cache
+def has_bbr() -> bool:
+    with socket.socket() as sock:
+        return tune_for_distance(sock)
 
 
 def keep_alive(sock: socket.socket, dead_s: int = DEAD_PEER_S) -> None:
