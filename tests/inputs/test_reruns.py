@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 import scipy.sparse as sp
+from deltalake import DeltaTable, write_deltalake
 
 from farspan.client.loading import ingest
 from farspan.client.rows import RowsClient
@@ -98,6 +99,33 @@ def test_an_addition_counts_once_in_any_order_and_as_items_come(at_a_site, load_
         loaded = site.load(LINES[::-1], unknown_items="add", **options)
         assert (loaded.batches_found, loaded.entries) == (loaded.batches, len(LINES))
         site.check(LINES)
+
+
+def test_an_addition_that_has_grown_is_refused(at_a_site, tmp_path):
+    @at_a_site
+    def story(site):
+        def add(path):
+            return ingest(site.connection, "d", tmp_path / path, op="add")
+
+        def commit(user, mode):
+            write_deltalake(tmp_path / "t", pa.table({"user": [user], "item": ["a"]}), mode=mode)
+
+        site.client.create_dataset("d", items=["a"])
+        (tmp_path / "night").mkdir()
+        (tmp_path / "night/0.csv").write_text("user,item\nearly,a\n")
+        add("night")
+        (tmp_path / "night/1.csv").write_text("user,item\nlate,a\n")
+        with pytest.raises(Conflict, match="name only what is new"):
+            add("night")
+        add("night/1.csv")
+        commit("u", "append"), commit("v", "append"), add("t")
+        DeltaTable(tmp_path / "t").optimize.compact()
+        assert add("t").batches_found == 1
+        commit("w", "append")
+        with pytest.raises(Conflict, match="an earlier version of this table"):
+            add("t")
+        commit("x", "overwrite"), add("t")
+        site.check([(user, "a", 1) for user in ("early", "late", "u", "v", "x")])
 
 
 def test_loads_from_before_the_site_recorded_them_count_once(at_a_site):

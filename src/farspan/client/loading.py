@@ -20,7 +20,7 @@ from farspan.inputs.options import ReadOptions, UnknownItems
 from farspan.inputs.partitions import check_day
 from farspan.inputs.sources import open_sources, readings
 from farspan.inputs.staging import Staged
-from farspan.rows.api import LOAD_NAME, Load, LoadRequest, Receipt
+from farspan.rows.api import LOAD_NAME, MAX_PARTS, Load, LoadRequest, Receipt
 from farspan.rows.batch import WAITING, Batch, Op
 
 SENDERS = 6
@@ -159,6 +159,7 @@ def save(
         day=day,
         name=name,
         correct=correct,
+        parts=staged.parts[:MAX_PARTS],
         former_id=staged.digest and f"{staged.digest[:32]}{f'.{day}' if day else ''}.0",
     )
     load = client.begin_load(dataset, request)

@@ -115,9 +115,3 @@ def item_numbers(entries: Entries) -> NDArray[Any]:
         return np.asarray(entries.items)
     numbers = convert(entries.items, pa.int64(), entries.where, "item", NUMBERS_HINT)
     return np.asarray(numbers)
-
-
-def agree_on_columns(sources: Sequence[Source], count: int | None, base: int | None) -> Columns:
-    from farspan.inputs.agreement import stage_sites
-
-    return stage_sites([[source] for source in sources], count, base)[0]

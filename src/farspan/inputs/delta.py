@@ -1,8 +1,10 @@
 """Delta tables, as their log says they are now."""
 
+import re
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import replace
+from typing import Any
 
 import pyarrow as pa
 
@@ -13,6 +15,8 @@ from farspan.inputs.folders import check_plain
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.roles import is_period
 from farspan.inputs.tables import open_batches
+
+HISTORY = 100  # commits, among which the last overwrite is sought
 
 
 def open_delta(folder: File, options: ReadOptions, chosen: Mapping[str, str | None]) -> Source:
@@ -57,7 +61,15 @@ def open_delta(folder: File, options: ReadOptions, chosen: Mapping[str, str | No
     periods = list(filter(is_period, metadata.partition_columns))
     name, schema = f"{name} (version {table.version()})", pa.schema(table.schema().to_arrow())
     source = open_batches(name, schema, batches, options, folder.partitions, periods)
-    return replace(source, partitions=held)
+    rewrites = (commit["version"] for commit in table.history(HISTORY) if _rewrites(commit))
+    lineage = f"{metadata.id} {sorted(chosen.items())} {max(rewrites, default=0)}"
+    return replace(source, partitions=held, lineage=lineage)
+
+
+def _rewrites(commit: Mapping[str, Any]) -> bool:
+    """Whether a commit replaced the table's rows."""
+    mode = str((commit.get("operationParameters") or {}).get("mode")).lower()
+    return mode == "overwrite" or bool(re.search("REPLACE|TRUNCATE", commit.get("operation", "")))
 
 
 def _equals(pair: tuple[str, str | None]) -> str:

@@ -43,6 +43,7 @@ class Source:
     reading: str = ""  # how it is read, in words for the user
     roles: tuple[str, ...] = ()  # a table's columns for the user, the item and perhaps the value
     partitions: Sequence[Mapping[str, str | None]] = ()  # the values of each that it spans
+    lineage: str = ""  # the same for versions of a table that may share lines
     small: bool = False  # it has a few chunks at most, and is worth a thread of its own
 
 

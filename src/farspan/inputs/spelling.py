@@ -1,6 +1,7 @@
 """Ids that an export has damaged. Ids are text, so `7.0` would not match another night's `7`."""
 
 import logging
+import re
 import unicodedata
 
 import numpy as np
@@ -18,9 +19,9 @@ DECOMPOSED = "is not in Unicode's composed form (NFC), and would not match one t
 NUMBER = r"^[+-]?\d[\d.,' ]*$"
 GAP = r"^(?i:na|n/a|nan|null|none|nil)$"
 ANYWHERE = {
-    r"^(\\N|NULL|#N/A|<NA>|\(null\))$": MISSING,
+    r"^(\\N|NULL|#(N/A|DIV/0!|VALUE!|REF!|NAME\?|NUM!|NULL!)|<NA>|\(null\))$": MISSING,
     r"^[+-]?\d+([.,]\d+)?[eE][+-]\d+$": REWRITTEN,
-    r"[\x00\x{a0}\x{200b}\x{202f}\x{feff}]": INVISIBLE,
+    r"[\x00\x1b\x{a0}\x{200b}\x{202f}\x{feff}]": INVISIBLE,
 }
 AMONG_NUMBERS = {  # among words, these are words too
     GAP: MISSING,
@@ -28,6 +29,7 @@ AMONG_NUMBERS = {  # among words, these are words too
 }
 SUSPECT = "|".join([*ANYWHERE, *AMONG_NUMBERS, r"[^\x00-\x{2ff}]"])  # Latin letters are composed
 _OPENS_A_PATTERN = np.isin(np.arange(128), list(b"0123456789+-\\#<(nN"))
+TOTAL = r"(?i)(grand )?totals?:?|sum|summe|gesamt(ergebnis)?"
 TWIN_SAMPLE = 10_000  # ids of each block
 
 logger = logging.getLogger(__name__)
@@ -44,6 +46,11 @@ class Spelling:
         """Raise BadInput for the first id that stands for a gap, or for another id."""
         if not pc.ascii_is_decimal(ids).false_count:
             return
+        if self._role == "user" and re.fullmatch(TOTAL, last := ids[-1].as_py()):
+            raise BadInput(
+                f"{where(len(ids) - 1)}: the user {last!r} looks like a spreadsheet's total; "
+                "remove that line, or take ids as they are written with --verbatim-ids"
+            )
         suspect = _may_be_suspect(ids) and pc.match_substring_regex(ids, SUSPECT).true_count
         if suspect and (damaged := _damaged(ids.unique())):
             first = pc.index(pc.is_in(ids, pa.array(list(damaged), ids.type)), True).as_py()
@@ -68,7 +75,7 @@ class Spelling:
 def _may_be_suspect(ids: pa.Array) -> bool:
     """Far quicker than a pattern. In ASCII, few characters begin one."""
     texts = as_texts(ids)
-    if not len(texts.data) or not 0 < texts.data.min() <= texts.data.max() < 128:
+    if not len(texts.data) or not 0x1B < texts.data.min() <= texts.data.max() < 128:
         return True
     firsts = texts.data.take(texts.offsets[:-1], mode="clip")
     return bool(_OPENS_A_PATTERN.take(firsts).any())

@@ -8,7 +8,7 @@ temporary file. A batch is one range of hashes from every run. All is checked be
 import hashlib
 import mmap
 import tempfile
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from itertools import chain, islice
@@ -46,6 +46,7 @@ class _Run(NamedTuple):
 
 
 class _Sorted(NamedTuple):
+    source: Source
     run: _Run
     width: int
     row_bytes: NDArray[Any]
@@ -61,7 +62,7 @@ class Staged:
     If `columns` skips unknown items, `unknown` counts the lines of each, by its number.
 
     An addition also has a `digest` of its lines in their order, by which a site that has no record
-    of the load may still find its batches.
+    of the load may still find its batches. Its `parts` are hashes of its files and tables.
     """
 
     def __init__(
@@ -80,6 +81,7 @@ class Staged:
         self._key_prefix = key_prefix
         self._numbers: NDArray[np.int32] | None = None
         content, digest = Fingerprint(), hashlib.sha256(op.encode())
+        by_source: defaultdict[int, Fingerprint] = defaultdict(Fingerprint)
         sizes = np.zeros(BUCKETS, np.int64)
         layouts, room_bytes = [], HELD_BYTES
         self._runs: list[_Run] = []
@@ -93,6 +95,7 @@ class Staged:
                         layouts.append([_append(file, array) for array in chunk.run])
                     content = content.plus(chunk.content)
                     digest.update(chunk.digests)
+                    by_source[id(chunk.source)] = by_source[id(chunk.source)].plus(chunk.content)
                     self.entries += len(chunk.run.indices)
                     self.width = max(self.width, chunk.width)
                     self.unknown.update(chunk.unknown)
@@ -107,6 +110,16 @@ class Staged:
         self._runs += [_Run(*(np.frombuffer(view, *at) for at in layout)) for layout in layouts]
         self.content = str(content)
         self.digest = digest.hexdigest() if op == "add" else None
+        marks = [
+            f"{key_prefix} {each.lineage or by_source[id(each)]}"
+            for each in sources
+            if by_source[id(each)].lines
+        ]
+        self.parts = (
+            sorted(set((hash_texts(Texts.of(marks)) >> np.uint64(1)).tolist()))
+            if op == "add"
+            else []
+        )
         used = np.flatnonzero(sizes)
         batch_of = (np.cumsum(sizes[used]) - sizes[used]) // BATCH_BYTES
         self._sizes = sizes
@@ -219,7 +232,7 @@ class Staged:
             plain = (stored if len(stored) else _ones(len(values))).astype(values.dtype, copy=False)
             digests = _digest(run._replace(values=plain))
         row_bytes = np.diff(taken * ENTRY_BYTES + texts.offsets) + ROW_BYTES
-        return _Sorted(run, width, row_bytes, content, digests, unknown)
+        return _Sorted(source, run, width, row_bytes, content, digests, unknown)
 
 
 def _take_rows(array: NDArray[Any], indptr: NDArray[Any], rows: NDArray[Any]) -> NDArray[Any]:

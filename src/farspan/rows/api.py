@@ -14,12 +14,14 @@ from farspan.specs import MAX_COLUMNS, Name, Spec
 ERASE_WITHIN_S = 24 * 3600  # the default deadline for an erased row to leave every disk
 MAX_ERASE_WITHIN_S = 30 * 24 * 3600
 BUCKETS = 2**18  # of key hashes, in which a load's batches begin and end
+MAX_PARTS = 2**16  # of a load, whose hashes it is compared by
 MAX_ITEMS = 2**17  # names in one request
 MAX_ITEM_BYTES = 4 * 2**20
 
 BatchId = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.:@=+-]{0,199}\Z")]
 LOAD_NAME = r"[A-Za-z0-9][A-Za-z0-9_.@=+-]{0,149}"
 LoadName = Annotated[str, Meta(pattern=rf"\A{LOAD_NAME}\Z")]
+PartHash = Annotated[int, Meta(ge=0, le=2**63 - 1)]  # of one file or table of an addition
 WindowDays = Annotated[int, Meta(ge=1, le=3660)]
 RowId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{16}\Z")]
 """A row key's hash, which stands for the key wherever a record outlives the row."""
@@ -90,6 +92,7 @@ class LoadRequest(Spec, frozen=True, kw_only=True):
     name: LoadName | None = None
     correct: bool = False  # it may take the place of other content of that name
     former_id: LoadName | None = None  # that its batches have if the site has no record of it
+    parts: Annotated[list[PartHash], Meta(max_length=MAX_PARTS)] = field(default_factory=list)
 
 
 class Load(Struct, frozen=True, kw_only=True):
@@ -104,6 +107,7 @@ class Load(Struct, frozen=True, kw_only=True):
     columns: int  # entries in later ones are sent as waiting
     index: int  # of its entry in the site log
     first_us: int  # when the site first saw its content, or the load that it corrects
+    parts: list[int] = field(default_factory=list)  # a sample of the request's
     corrects: bool = False
     unchecked: bool = False  # batches have its ids, and only sending them again compares them
 

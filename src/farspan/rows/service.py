@@ -159,12 +159,6 @@ class RowService:
         newest = next((receipt.time_us for receipt in reversed(ledger.receipts.values())), 0)
         return max([newest, *(each.until_us or each.from_us for each in ledger.quarantines)])
 
-    def changed_since(self, cut: Cut) -> bool:
-        """Whether a new cut may have other rows. Entries that waited count with no new receipt."""
-        ledger = self._ledger(cut.dataset)
-        widened = ledger.has_waiting and ledger.dataset.columns > cut.columns
-        return widened or self.last_change_us(cut.dataset) > cut.cutoff_us
-
     async def differs_from(self, cut: Cut) -> bool:
         """Whether a new cut may have other rows. Entries that waited count with no new receipt."""
         ledger = self._ledger(cut.dataset)

@@ -12,6 +12,8 @@ from farspan.rows.state import FOREVER_US, KEPT_RECEIPTS, File, Ledger, Piece, S
 from farspan.sitelog.table import Entry
 from farspan.specs import MAX_COLUMNS
 
+KEPT_PARTS = 16
+
 
 class Begin(Change):
     """Find the load that a run belongs to, or record a new one."""
@@ -32,6 +34,7 @@ class Begin(Change):
             content=request.content,
             bounds=request.bounds,
             columns=min(request.columns, ledger.dataset.columns),
+            parts=request.parts[:KEPT_PARTS],
             index=entry.index,
             first_us=min([ledger.clock_us, *(load.first_us for load in alike)]),
         )
@@ -55,6 +58,19 @@ class Begin(Change):
         former_id = self.request.former_id
         if former_id and any(each.load_id == former_id for each in ledger.receipts.values()):
             return replace(new, id=former_id)
+        parts = set(self.request.parts)
+        sharing = {
+            e.id
+            for e in ledger.loads.values()
+            if e.day == new.day and not parts.isdisjoint(e.parts)
+        }
+        for each in ledger.receipts.values() if sharing else ():
+            if each.load_id in sharing:
+                raise Conflict(
+                    f"load {each.load_id} of dataset {self.dataset} has added some of these files, "
+                    "or an earlier version of this table; name only what is new, or to add all of "
+                    "it again, give the load an --id"
+                )
         return new
 
     def _named(self, ledger: Ledger, new: Load) -> Load:
