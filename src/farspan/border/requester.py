@@ -108,7 +108,7 @@ class Requester:
             found.writer.transport.abort()
         else:
             found.writer.write(JOINED)
-            self.channel.streams.add(found.reader, found.writer)
+            self.channel.streams.add(found.reader, found.writer, sends=False)
 
     def idle(self) -> bool:
         """Whether no reply is due."""

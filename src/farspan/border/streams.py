@@ -44,7 +44,10 @@ class Streams:
     def __len__(self) -> int:
         return len(self._writers)
 
-    def add(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    def add(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, sends: bool = True
+    ) -> None:
+        """Only an end that adds a stream last may send on it, or the other would see a gap."""
         self._writers.append(writer)
         unsent_bytes = max(UNSENT_BYTES // len(self), LEAST_UNSENT_BYTES)
         for each in self._writers:
@@ -54,7 +57,8 @@ class Streams:
                 sock.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, unsent_bytes)
         tune_for_distance(writer.get_extra_info("socket"))
         self._tasks.start(self._read_all(reader))
-        self._tasks.start(self._write_all(writer))
+        if sends:
+            self._tasks.start(self._write_all(writer))
 
     def wake(self) -> None:
         """There are frames to take."""
@@ -89,7 +93,8 @@ class Streams:
                     await reader.readexactly(HEADER.size)
                 )
                 body = await reader.readexactly(size)
-                if (number - self._received) % NUMBERS >= NUMBERS // 2 or number in self._arrived:
+                most_ahead = NUMBERS // 2 if len(self) > 1 else len(self._arrived)
+                if (number - self._received) % NUMBERS > most_ahead or number in self._arrived:
                     return self._end(BadInput(f"frame {number} is out of turn"))
                 while (number - self._received) % NUMBERS >= AHEAD_FRAMES * len(self):
                     await self._moved.wait()
