@@ -14,11 +14,13 @@ from farspan.errors import Conflict, NotFound
 from farspan.jobs.api import JobRequest
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
+from farspan.sim.wan import Wan
 from farspan.specs import ModelSpec
 from tests.client.drifting import NIGHTS, Shop
 
 DAY_ROWS, DAYS = 1000, 5  # each night replaces a site's oldest day
 PATIENCE_S = 180
+NEAR = Wan(mbit_s=1000, min_round_trip_ms=2, max_round_trip_ms=2)
 
 
 class Month:
@@ -95,7 +97,8 @@ def test_a_classifier_keeps_its_auc_for_a_month(tmp_path):
 
 
 def test_bad_nights_are_held_back_or_warned_of_and_a_rollback_crosses_a_cut(tmp_path, capsys):
-    with Federation(tmp_path, ["a", "b"], threads=1, rehearsal_seed=0, keep_versions=10) as federation:
+    settings = {"threads": 1, "rehearsal_seed": 0, "keep_versions": 10}
+    with Federation(tmp_path, ["a", "b"], wan=NEAR, **settings) as federation:
         month = Month(federation, max_privacy_cost=1, max_drift=0.5, max_row_change=0.1)
         month.commit()
         month.load(1)
