@@ -3,13 +3,15 @@
     python benchmarks/cost_model.py                      # the fit, and each run's held-out error
     python benchmarks/cost_model.py --measure --write    # on an idle machine, after a speed-up
 
-The runs are the lines of runs.jsonl. --measure replaces the simulated ones with jobs timed now. Add
-a deployed one by hand, from what deployed.py prints. --write puts the weights into the package.
+The runs are the lines of runs.jsonl. --measure replaces the simulated ones with jobs timed now, and
+prints the errors of `job plan` for each. Add a deployed run by hand, from what deployed.py prints.
+--write puts the weights into the package.
 """
 
 import farspan.node.pinning  # noqa: F401  # isort: skip
 
 import argparse
+import dataclasses
 import tempfile
 from pathlib import Path
 
@@ -19,15 +21,17 @@ from jobs import load
 from msgspec.structs import replace
 from scipy.optimize import least_squares
 
+from farspan import Client
 from farspan.config import usable_cores
-from farspan.inputs.generate import Recipe
+from farspan.inputs.generate import Recipe, matrix
 from farspan.jobs import weights as weights_module
 from farspan.jobs.api import JobRequest
 from farspan.jobs.cost import CostModel
 from farspan.jobs.planning import CROWDED_ENTRY_BYTES, parts_of, place
 from farspan.jobs.protocol import Capacity, Link
 from farspan.node.arithmetic import peak_speed
-from farspan.runtime.estimate import Estimate, estimate
+from farspan.rows.batch import Batch
+from farspan.runtime.estimate import Estimate
 from farspan.sim.federation import Federation
 from farspan.sim.wan import SITE_NAMES, Wan
 from farspan.sitelog.api import Hardware
@@ -51,20 +55,18 @@ PRIORS = {
 }
 PRIOR_PULL = 0.1
 
-SUITE = [  # rows, columns, entries a row and popularity; then k, and the nodes of a site
-    (Recipe(20_000, 4_000, 30), 8, 3),
-    (Recipe(100_000, 50_000, 50), 32, 3),
-    (Recipe(1_000_000, 50_000, 50), 32, 3),
-    (Recipe(100_000, 500_000, 50), 32, 3),
-    (Recipe(200_000, 20_000, 400, "equal"), 64, 3),
-    (Recipe(400_000, 100_000, 100), 64, 3),
-    (Recipe(400_000, 100_000, 100, "equal"), 200, 3),
-    (Recipe(500_000, 500_000, 100), 200, 3),
+SUITE = [  # rows, columns, entries a row and popularity; then k
+    (Recipe(30_000, 8_000, 40, seed=1), 16),
+    (Recipe(500_000, 40_000, 50, seed=1), 32),
+    (Recipe(150_000, 30_000, 150, "equal", sites=4, seed=1), 48),
+    (Recipe(200_000, 300_000, 60, sites=3, seed=1), 32),
+    (Recipe(400_000, 80_000, 100, seed=1), 64),
+    (Recipe(300_000, 100_000, 100, seed=1), 200),
 ]
 
 
 class Run(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """A cold job over the default links of the simulator."""
+    """A job over the default links of the simulator."""
 
     name: str
     rows: float
@@ -76,6 +78,8 @@ class Run(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     threads: int  # of a node
     speed: float  # of a thread, by `farspan.node.arithmetic.peak_speed`
     shared_cores: int = 0  # of the one machine, if the sites were simulated
+    warm: bool = False
+    private: bool = False
     rounds: int
     local_passes: int = 2  # 3 from about 750,000 equally popular items at k = 200
     bits_per_entry: float
@@ -118,7 +122,7 @@ def model_of(run, weights, uplink=False):
         for index, (site, nodes) in enumerate(zip(sites, run.nodes, strict=True))
     }
     sent_bytes = int(run.bits_per_entry * (len(sites) - 1) * run.columns * run.k / 8)
-    expected = Estimate(sent_bytes, run.rounds)
+    expected = Estimate(sent_bytes, run.rounds, run.warm, run.private)
     job = run.columns, run.k, SolverSettings()
     return CostModel(capacities, *job, expected, weights, run.local_passes)
 
@@ -146,34 +150,47 @@ def fit(runs):
     return weights(least_squares(errors, np.zeros(len(PRIORS))).x)
 
 
-def measure(recipe, k, nodes):
-    speed = peak_speed(0.2)
+def measure(recipe, k, policy):
+    """A first job, and two nights that each add 2% to the rows."""
+    later = dataclasses.replace(recipe, rows=2 * recipe.rows)
     with (
         tempfile.TemporaryDirectory() as folder,
-        Federation(folder, recipe.sites, nodes, policy="open") as sites,
+        Federation(folder, recipe.sites, policy=policy) as sites,
     ):
-        home, request = load(sites, recipe, k), JobRequest(model="m")
-        planned_s = home.jobs.plan(request).seconds
-        status = home.jobs.wait(home.jobs.submit(request).job)
-        solution = home.model("m", status.version).manifest.solution
+        home, speed = load(sites, recipe, k), peak_speed(0.2)
+        request = JobRequest(model="m", settings=SolverSettings(max_privacy_cost=1))
         threads = sites.layout.config.for_node(sites.folder, sites.sites[0], "n0").threads
-    name = f"{recipe.popularity}, {recipe.rows:,} x {recipe.columns:,}, k = {k}, {nodes} nodes"
-    print(f"{name}: {status.seconds:.1f} s; `job plan` had said {planned_s:.1f} s", flush=True)
-    return Run(
-        name=name,
-        rows=recipe.rows,
-        columns=recipe.columns,
-        entries=solution.entries,
-        k=k,
-        unevenness=recipe.unevenness,
-        nodes=[nodes] * recipe.sites,
-        threads=threads,
-        speed=round(speed, 2),
-        shared_cores=usable_cores(),
-        rounds=solution.rounds,
-        bits_per_entry=round(8 * status.wan_bytes / ((recipe.sites - 1) * recipe.columns * k), 1),
-        job_seconds=round(status.seconds, 2),
-    )
+        for night in range(3):
+            for number, site in enumerate(sites.sites if night else ()):
+                keys = range(*(recipe.site_rows(number) * (n + night) // 50 for n in (49, 50)))
+                batch = Batch.from_matrix(keys, matrix(later, number, keys.start, keys.stop))
+                Client(sites.connect(site)).rows.put("d", f"night{night}", batch)
+            plan = home.jobs.plan(request)
+            status = home.jobs.wait(home.jobs.submit(request).job)
+            solution = home.model("m", status.version).manifest.solution
+            shape = f"{recipe.popularity}, {recipe.rows:,} x {recipe.columns:,}, k = {k}"
+            name = f"{shape}, {policy}, job {night + 1}"
+            errors = plan.seconds / status.seconds - 1, plan.wan_bytes / status.wan_bytes - 1
+            took = f"{status.seconds:5.1f} s, {status.wan_bytes / 1e6:6.1f} MB"
+            print(f"{name:58} {took}; `job plan`", *(f"{e:+4.0%}" for e in errors), flush=True)
+            entries = (recipe.sites - 1) * recipe.columns * k
+            yield Run(
+                name=name,
+                rows=recipe.rows,
+                columns=recipe.columns,
+                entries=solution.entries,
+                k=k,
+                unevenness=recipe.unevenness,
+                nodes=[len(sites.nodes(site)) for site in sites.sites],
+                threads=threads,
+                speed=round(speed, 2),
+                shared_cores=usable_cores(),
+                warm=night > 0,
+                private=policy != "open",
+                rounds=solution.rounds,
+                bits_per_entry=round(8 * status.wan_bytes / entries, 1),
+                job_seconds=round(status.seconds, 2),
+            )
 
 
 def write(weights):
@@ -196,25 +213,25 @@ def project(run, weights):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("--measure", action="store_true", help="time the simulated runs again")
+    parser.add_argument(
+        "--measure", type=int, nargs="?", const=len(SUITE), help="run the first so many shapes"
+    )
     parser.add_argument("--write", action="store_true", help="update farspan/jobs/weights.py")
     options = parser.parse_args()
     runs = msgspec.json.Decoder(Run).decode_lines(RUNS_FILE.read_bytes())
     if options.measure:
-        runs = [run for run in runs if not run.shared_cores] + [measure(*case) for case in SUITE]
+        runs = [run for run in runs if not run.shared_cores]
+        for recipe, k in SUITE[: options.measure]:
+            runs += [run for policy in ("private", "open") for run in measure(recipe, k, policy)]
         RUNS_FILE.write_bytes(msgspec.json.Encoder().encode_lines(runs))
     weights = fit(runs)
     print("weights over priors:", *(f"{u} {weights[u] / PRIORS[u]:.2f}" for u in weights), sep="  ")
     for run in runs:
         without = fit([other for other in runs if other is not run])
         held_out_s = seconds(model_of(run, without))
-        typical = estimate(run.columns, run.k, len(run.nodes), SolverSettings())
-        bits = 8 * typical.bytes / ((len(run.nodes) - 1) * run.columns * run.k)
-        unseen = replace(run, rounds=typical.rounds, local_passes=2, bits_per_entry=bits)
-        planned_s = seconds(model_of(unseen, weights))
         print(
-            f"{run.name:48} took {run.job_seconds:6.1f} s; modelled without it {held_out_s:6.1f} s "
-            f"({held_out_s / run.job_seconds - 1:+.0%}); a first plan says {planned_s:.1f} s"
+            f"{run.name:58} took {run.job_seconds:6.1f} s; modelled without it {held_out_s:6.1f} s "
+            f"({held_out_s / run.job_seconds - 1:+.0%})"
         )
     for target in (TARGET, FLAT_TARGET):
         project(target, weights)

@@ -116,9 +116,7 @@ def _solution(order, rows, strip_width):
         strip_width=strip_width,
         explained_variance=[1.0] * order.model.k,
         total_variance=9.0,
-        quality=Quality(
-            missed_estimate=0.0, residuals=[], history=[], shield_entries=0, shield_cost=0.0
-        ),
+        quality=Quality(missed_estimate=0.0, residuals=[], history=[], exposure=0.0),
         arithmetic="test",
     )
 

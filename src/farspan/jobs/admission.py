@@ -1,28 +1,25 @@
 """The leader's handling of submissions, cancellations and dry runs."""
 
-import asyncio
 import math
 
 from msgspec.structs import replace
 
-from farspan.concurrency import race
 from farspan.errors import BadInput, Conflict, NotFound, Refused, Unavailable
 from farspan.exposure.pacing import covers
 from farspan.failpoints import failpoint
 from farspan.jobs import allowance, budget
 from farspan.jobs.api import JobRequest, Model, Plan, Prediction
-from farspan.jobs.commands import Accept, Decide, Measured, Withdraw
-from farspan.jobs.planning import Precedent, make_plan, predict, worth_asking, worth_measuring
-from farspan.jobs.protocol import CANCEL, SUBMIT, SURVEY, Capacity, Outcome, Submission, Survey
+from farspan.jobs.commands import Accept, Decide, Withdraw
+from farspan.jobs.planning import make_plan, worth_asking, worth_measuring
+from farspan.jobs.protocol import CANCEL, SUBMIT, Outcome, Submission
 from farspan.jobs.runner import JobRunner
 from farspan.jobs.site import CALL_TIMEOUT_S, Site
+from farspan.jobs.sizing import Sizing
 from farspan.rows.api import Dataset
-from farspan.runtime.estimate import estimate, most_masked_bytes
 
 JOIN_WAIT_S = 2.5
 """How long a submission waits for the sites to join. Those that do cut before it returns."""
 
-SURVEY_TIMEOUT_S = 8.0
 REPORTS_LAST_US = 600_000_000  # after that, a site or link may well have another speed
 
 
@@ -32,9 +29,9 @@ class Admission:
     def __init__(self, site: Site, runner: JobRunner) -> None:
         self._site = site
         self._runner = runner
+        self._sizing = Sizing(site)
         site.serve(SUBMIT, self._accept_for)
         site.serve(CANCEL, self._cancel_for)
-        site.serve(SURVEY, self._survey_for)
 
     async def submit(self, submission: Submission) -> None:
         """Return once the job is in this site's log."""
@@ -87,9 +84,11 @@ class Admission:
         site = self._site
         if not site.state.submitted(submission):
             await site.until(lambda: not site.state.unasked, JOIN_WAIT_S)
-            now_us = (await site.host.clock.read()).most_us
             self._check_site()
-            command = self._acceptance(submission, now_us)
+            self._check_request(request := submission.request)
+            sized = await self._sizing.size_up(request, request.starts_from(self._parent(request)))
+            now_us = (await site.host.clock.read()).most_us
+            command = self._acceptance(submission, now_us, *sized)
             failpoint("jobs.before_accept")
             await site.propose(command)
             failpoint("jobs.after_accept")
@@ -97,11 +96,12 @@ class Admission:
         if decider := self._runner.deciders.get(submission.job):
             await site.until(decider.all_joined, JOIN_WAIT_S)
 
-    def _acceptance(self, submission: Submission, now_us: int) -> Accept:
+    def _acceptance(
+        self, submission: Submission, now_us: int, estimate_bytes: int, cap_bytes: int
+    ) -> Accept:
         site, request, sites = self._site, submission.request, self._site.sites
         model = site.state.model(request.model)
         dataset = site.rows.dataset(model.spec.dataset)
-        estimate_bytes, cap_bytes = self._size_up(request, model, dataset.columns)
         return Accept(
             submission=submission,
             dataset_owner=dataset.owner,
@@ -149,22 +149,13 @@ class Admission:
         own = allowance.offer(site, submission.job, model.spec, request, parent, None)
         return replace(make_plan(*job), allowance=own)
 
-    def _size_up(self, request: JobRequest, model: Model, columns: int) -> tuple[int, int]:
-        """Check a request, and return its estimate and its cap, in bytes."""
+    def _check_request(self, request: JobRequest) -> None:
         sites = self._site.sites
         for name in (request.coordinator, *request.keep_previous_cut):
             if name is not None and name not in sites:
                 raise BadInput(f"there is no site {name}; the sites are {', '.join(sites)}")
         if (asked := request.allowance) and not 0 < asked.usual <= asked.most < math.inf:
             raise BadInput(f"an allowance needs 0 < usual <= most, unlike {asked}")
-        typical_bytes = estimate(columns, model.spec.k, len(sites), request.settings).bytes
-        precedent = self._precedent(request)
-        estimate_bytes = precedent.bytes_at(columns) if precedent else typical_bytes
-        masked_bytes = most_masked_bytes(columns, model.spec.k, len(sites), request.settings)
-        default_bytes = budget.default_cap(max(estimate_bytes, typical_bytes), masked_bytes)
-        cap_bytes = request.cap_bytes or default_bytes
-        budget.admit(cap_bytes, estimate_bytes, len(sites))
-        return estimate_bytes, cap_bytes
 
     def _parent(self, request: JobRequest) -> int | None:
         versions = self._site.versions
@@ -203,55 +194,9 @@ class Admission:
         await self._site.propose(Decide(name, _cancelled(by)))
 
     async def dry_run(self, request: JobRequest) -> Prediction:
-        """Measure every link, and predict the job. No rows are read."""
-        site = self._site
         self._runner.start_new_jobs()
-        model = site.state.model(request.model)
-        columns = site.rows.dataset(model.spec.dataset).columns
-        _, cap_bytes = self._size_up(request, model, columns)
-        survey, sites = Survey(model.spec.dataset), site.sites
-        found = await asyncio.gather(*(self._survey(each, survey) for each in sites))
-        capacities = dict(zip(sites, found, strict=True))
-        await site.propose(Measured(capacities))
-        precedent = self._precedent(request)
-        warm = request.starts_from(self._parent(request))
-        return predict(request, model.spec.k, columns, capacities, cap_bytes, precedent, warm)
-
-    def _precedent(self, request: JobRequest) -> Precedent | None:
-        """The model's latest version, if a job like this one made it."""
-        site = self._site
-        last = site.versions.manifest(request.model, site.versions.latest(request.model) or 0)
-        if not (last and last.wan_bytes and site.name in last.timeline):
-            return None
-        if (replace(last.settings, seed=0), last.warm) != (
-            replace(request.settings, seed=0),
-            request.starts_from(self._parent(request)),
-        ):
-            return None
-        wall_s = sum(times.wall_s for times in last.timeline[site.name])
-        work_s = wall_s - sum(times.links_s for times in last.timeline[site.name])
-        solution = last.solution
-        return Precedent(
-            last.version, solution.rounds, last.wan_bytes / solution.columns, wall_s, work_s
-        )
-
-    async def _survey(self, where: str, survey: Survey) -> Capacity:
-        site = self._site
-        if where == site.name:
-            return await self._survey_for(where, survey)
-        try:
-            return await site.border.call(
-                where, SURVEY, survey, job=None, timeout_s=SURVEY_TIMEOUT_S
-            )
-        except Unavailable as error:
-            raise Unavailable(
-                f"site {where} does not answer, so a job would wait: {error}"
-            ) from error
-
-    async def _survey_for(self, _peer: str, survey: Survey) -> Capacity:
-        site = self._site
-        await race(site.border.measure(None), asyncio.sleep(SURVEY_TIMEOUT_S / 2))
-        return site.capacity(survey.dataset)
+        self._check_request(request)
+        return await self._sizing.dry_run(request, request.starts_from(self._parent(request)))
 
 
 def _cancelled(by: str) -> Outcome:

@@ -16,8 +16,9 @@ from farspan.jobs.weights import WEIGHTS
 from farspan.runtime.estimate import Estimate, estimate
 from farspan.specs import SolverSettings
 
-OTHER_PHASES = 4  # the moments, the local SVD, the merge and publishing
+OTHER_PHASES = 3  # the moments, the first directions and publishing
 OTHER_TRIPS = 3.5  # the directive, the moments, the variances and the commit
+SEARCHED = 28  # the directions of a private night's further rounds
 
 Shares: TypeAlias = Mapping[str, float]
 """Each site's part in the ownership of strips. They sum to 1."""
@@ -47,12 +48,19 @@ class CostModel:
         self.speed = steadied({site: c.speed for site, c in capacities.items()})
         self.layout = Layout(columns, k, settings)
         self.width = min(columns, self.layout.width)
-        # The sketch spares the local SVD half a pass, and the start's scores take that half.
-        self.passes = self.estimate.rounds + local_passes
         self._capacities = capacities
         self._weights = weights
-        self._exchanges = self.estimate.rounds + 1  # the merged start is one too
-        self._stack = len(self.sites) * self.layout.summary_rank(len(self.sites))
+        rounds, warm = self.estimate.rounds, self.estimate.warm
+        if self.estimate.private:  # each exchange also agrees on caps, and the price takes a pass
+            self._exchanges = rounds + (1 if warm else 2)
+            self._consultations, self._stack = 2 * self._exchanges + 2, 0
+            wide = min(1, SEARCHED / self.width) if warm else 1
+            self.passes = self._exchanges + 1 - rounds * (1 - wide)
+        else:  # the merged start is an exchange too, and asks the coordinator twice
+            layout = Layout(columns, k, settings, k * warm)
+            self._exchanges, self._consultations = rounds + 1, rounds + 2
+            self._stack = len(self.sites) * layout.summary_rank(len(self.sites))
+            self.passes = rounds + (1 if warm else local_passes)
         self._sent_bytes = self.estimate.bytes / (2 * max(1, len(self.sites) - 1))
         self._coded_bytes = self._sent_bytes if settings.method == "fast" else 0
         self._own_s = {site: self._weighed(self._own(c)) for site, c in capacities.items()}
@@ -117,7 +125,7 @@ class CostModel:
 
     def consultations_s(self, coordinator: str) -> tuple[list[float], list[float]]:
         """Each other site's time in sending to the coordinator, and in hearing its answers."""
-        count, deliver_s = self._exchanges + 1, self.network.delivery_s  # the merge asks twice
+        count, deliver_s = self._consultations, self.network.delivery_s
         size = self._sent_bytes / count if self.layout.textbook else 4 * self.width**2
         others = [site for site in self.sites if site != coordinator]
         return (
@@ -126,7 +134,7 @@ class CostModel:
         )
 
     def compute_s(self, coordinator: str, shares: Shares) -> float:
-        fixed_s = self._weighed({"phase": self.estimate.rounds + OTHER_PHASES})
+        fixed_s = self._weighed({"phase": self._exchanges + OTHER_PHASES})
         return self.slowest_site_s(shares) + self.solve_s(coordinator) + fixed_s
 
     def waits_s(self, coordinator: str, shares: Shares) -> float:

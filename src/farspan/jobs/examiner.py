@@ -18,7 +18,6 @@ PROBE_BYTES = 2**16
 
 
 CHECKUP: Method[None, Checkup] = Method("node.checkup", None, Checkup)
-PING: Method[None, None] = Method("node.ping", None, None)
 
 
 class Examiner:
@@ -29,12 +28,12 @@ class Examiner:
         self._write: asyncio.Task[str | None] | None = None
         self._write_began_s = 0.0
         host.rpc.serve(CHECKUP, self._check)
-        host.rpc.serve(PING, lambda _: asyncio.sleep(0))
 
     async def _check(self, _request: None) -> Checkup:
         host, before_s = self._host, _threads_cpu_s()
         others = [node for node in host.log.live() if node != host.config.node]
-        tries = asyncio.gather(self._try_disk(), asyncio.gather(*map(self._reaches, others)))
+        pings = asyncio.gather(*(host.rpc.reaches(node, TRY_S) for node in others))
+        tries = asyncio.gather(self._try_disk(), pings)
         share = await _running_share()
         idle = _threads_cpu_s() - before_s < IDLE_SHARE * WATCH_S
         (write_error, write_wait_s), reached = await tries
@@ -64,13 +63,6 @@ class Examiner:
         except Unavailable as error:
             return str(error)
         return None
-
-    async def _reaches(self, node: str) -> bool:
-        try:
-            await self._host.rpc.call(node, PING, None, TRY_S)
-        except Unavailable:
-            return False
-        return True
 
 
 async def check_nodes(host: Host) -> dict[str, Checkup]:

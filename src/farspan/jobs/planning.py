@@ -8,12 +8,13 @@ import statistics
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from farspan.jobs.api import JobRequest, Plan, Prediction
 from farspan.jobs.cost import CostModel, Shares
 from farspan.jobs.protocol import Capacity
-from farspan.runtime.estimate import Estimate, estimate
+from farspan.runtime.estimate import Estimate
 
 MEASURE_ABOVE_BYTES = 150 * 10**6  # for each other site
 UNITS_PER_SITE = 8  # shares are dealt out in units
@@ -34,8 +35,8 @@ class Precedent(NamedTuple):
     wall_s: float  # of this site's timeline
     work_s: float  # the same, less its waits for other sites
 
-    def bytes_at(self, columns: int) -> int:
-        return round(self.bytes_per_column * columns)
+    def amend(self, expected: Estimate, columns: int) -> Estimate:
+        return replace(expected, bytes=round(self.bytes_per_column * columns), rounds=self.rounds)
 
 
 def parts_of(shares: dict[str, int]) -> Shares:
@@ -131,12 +132,9 @@ def predict(
     capacities: dict[str, Capacity],
     cap_bytes: int,
     precedent: Precedent | None = None,
-    warm: bool = False,
+    expected: Estimate | None = None,
 ) -> Prediction:
-    """What a job would take if it were submitted now. It is `warm` if it starts from a parent."""
-    expected = estimate(columns, k, len(capacities), request.settings, warm)
-    if precedent:
-        expected = Estimate(precedent.bytes_at(columns), precedent.rounds)
+    """What a job would take if it were submitted now."""
     model = CostModel(capacities, columns, k, request.settings, expected)
     coordinator, shares = place(model, request.coordinator)
     waits_s = model.waits_s(coordinator, parts_of(shares))

@@ -129,8 +129,9 @@ class Inspector:
     ) -> Iterator[Finding]:
         """`tasks` has the age of the oldest task of each node that is at work."""
         site, live = self._site.name, self._site.host.log.live()
+        stalled = job.outcome or self._site.unreachable()  # its tasks then wait for another site
         for node, age_s in tasks.items():
-            if age_s > SLOW_TASK_S and node in live and len(tasks) < len(live) and not job.outcome:
+            if age_s > SLOW_TASK_S and node in live and len(tasks) < len(live) and not stalled:
                 cause = f"node {node} of site {site} has spent {age_s:.0f} s on one task"
                 yield Finding("node", f"{site}/{node}", cause, "Check its load, memory and disk.")
         if trouble := participant.trouble or (

@@ -1,14 +1,43 @@
-"""Predicts a job's rounds and inter-site bytes from its shape."""
+"""Predicts a job's rounds and inter-site bytes. journal/job-planning.md has the errors."""
 
+from typing import NamedTuple
+
+import numpy as np
 from msgspec import Struct
 
 from farspan.algorithm.layout import Layout
+from farspan.arrays import Array
+from farspan.runtime.popularity import Popularity
 from farspan.specs import SolverSettings
 
-_BITS_PER_ROUND = {"fast": 3.5, "float32": 64.0, "textbook": 128.0}  # per value, up and down
-_TYPICAL_ROUNDS = {"fast": 3, "float32": 3, "textbook": 30}
-_WARM_ROUNDS, _WARM_EXCHANGES = 1, 1.25
+_USUAL_PICKS, _USUAL_ROW = 100, 100  # entries in a column and in a row, where no rows were seen
+_CALLS_BYTES = 30_000  # for each other site
 _MASKED_BYTES, _MOST_MASKED = 3, 32  # per value, up and down; and passes
+
+# Of an open job. Bits are for each value and exchange, up and down.
+_EXACT_BITS = {"float32": 64.0, "textbook": 128.0}
+_TEXTBOOK_ROUNDS = 30
+_COLD_ROUNDS = 3.2, 5.0  # where some items stand out, and where all are alike
+_WARM_ROUNDS = 1.6  # the second steps only some directions
+_FAINT = 0.01  # of the mean square, below which an item takes no bits
+_CODED_BITS = {True: 2.2, False: 1.2}  # for each bit above that, by `Layout.small`
+
+# Of a private job. Its loudness is the noise at a sigma of 1, over what the components hold.
+_QUIET, _AUDIBLE, _LOUD = 0.005, 0.03, 1.0
+_CHEAP = 1e-5  # a loudness that needs no masks
+_MASK_BITS = 3.2, 0.7  # and for each doubling of an item's entries
+_NOISED_BITS, _ANSWER_BITS = 1.9, 1.8
+_LEAST_PICKS = 0.7  # for each direction, that an item needs to cross where the noise is quiet
+
+
+class Data(NamedTuple):
+    """What is known of all sites' rows before a job."""
+
+    rows: float
+    entries: float
+    popularity: Popularity
+    private_sites: int = 0
+    masked: bool = False  # by policy
 
 
 class Estimate(Struct, frozen=True):
@@ -16,20 +45,76 @@ class Estimate(Struct, frozen=True):
 
     bytes: int
     rounds: int
+    warm: bool = False
+    private: bool = False
 
 
 def estimate(
-    columns: int, k: int, sites: int, settings: SolverSettings, warm: bool = False
+    columns: int,
+    k: int,
+    sites: int,
+    settings: SolverSettings,
+    warm: bool = False,
+    data: Data | None = None,
 ) -> Estimate:
-    """All links' bytes, without retries. Real data often takes a round more, flat spectra many."""
-    width = min(columns, Layout(columns, k, settings).width)
-    rounds = _TYPICAL_ROUNDS[settings.method] if settings.rounds is None else settings.rounds
-    exchanges = rounds + 1.0  # the merged start is one too
-    if warm and settings.method != "textbook" and settings.rounds is None:
-        rounds, exchanges = _WARM_ROUNDS, _WARM_EXCHANGES
-    large = columns * (6 + width * exchanges * _BITS_PER_ROUND[settings.method] / 8)
-    small = width * width * (10 * (rounds + 1) + 0.6 * sites * sites) + 30_000
-    return Estimate(int((sites - 1) * (large + small)), rounds)
+    """All links' bytes, without retries. A flat spectrum can double them, unforeseen."""
+    entries = _USUAL_PICKS * columns
+    data = data or Data(entries / _USUAL_ROW, entries, Popularity.equal(columns))
+    if private := data.private_sites > 0:
+        rounds, site_bytes = _private(Layout(columns, k, settings), warm, data)
+    else:
+        rounds, site_bytes = _open(Layout(columns, k, settings, k * warm), sites, data)
+    return Estimate(int((sites - 1) * (site_bytes + _CALLS_BYTES)), round(rounds), warm, private)
+
+
+def _open(layout: Layout, sites: int, data: Data) -> tuple[float, float]:
+    """The rounds, and the bytes for each other site."""
+    settings, width, warm = layout.settings, min(layout.columns, layout.width), layout.inherited
+    items, picks = data.popularity.picked(data.entries)
+    evenness = (items @ np.sqrt(picks)) ** 2 / (items.sum() * (items @ picks))
+    rounds = _WARM_ROUNDS if warm else float(np.interp(evenness, (0.7, 1), _COLD_ROUNDS))
+    rounds = _TEXTBOOK_ROUNDS if layout.textbook else rounds
+    rounds = rounds if settings.rounds is None else settings.rounds
+    if settings.method in _EXACT_BITS:
+        bits = layout.columns * _EXACT_BITS[settings.method] * (rounds + 1)
+    else:
+        bits = _CODED_BITS[layout.small] * _bits_above(items, picks, _FAINT) * max(rounds, 1)
+    small = width * width * (24 * rounds + (0 if warm else 0.8 * sites * sites))
+    return rounds, 4 * items.sum() + width * bits / 8 + small
+
+
+def _bits_above(items: Array, squares: Array, share: float) -> float:
+    """What a code takes whose errors are that share of all squares, spread as evenly as it can."""
+    levels = np.geomspace(share * squares.min(), squares.max(), 200)
+    errors = np.minimum(squares, levels[:, None]) @ items
+    level = np.interp(share * (items @ squares), errors, levels)
+    return float(items @ np.log2(1 + squares / level)) / 2
+
+
+def _private(layout: Layout, warm: bool, data: Data) -> tuple[float, float]:
+    """As `_open`."""
+    width, fixed = min(layout.columns, layout.width), layout.settings.rounds
+    items, picks = data.popularity.picked(data.entries)
+    order = np.argsort(-picks)
+    leading = np.diff(np.cumsum(items[order]).clip(max=width), prepend=0) @ picks[order]
+    loudness = 5 * width * width * items.sum() / (max(data.rows, 1) * leading)
+    opening = 1 if warm else 2
+    if warm:
+        rounds, passes = (2, 1.7) if loudness < _AUDIBLE else (0, 1.0)
+    else:
+        rounds = 2 if loudness < _QUIET else 7 if loudness < _LOUD else 6
+        passes = opening + rounds
+    if fixed is not None:
+        rounds, passes = fixed, opening + fixed
+    if (
+        loudness < _QUIET
+        and items @ (crossing := picks >= _LEAST_PICKS * width) < 0.8 * items.sum()
+    ):
+        items = items * crossing
+    masked = data.masked or (data.private_sites > 2 and loudness > _CHEAP)
+    up = _MASK_BITS[0] + _MASK_BITS[1] * np.log2(picks + 8) if masked else _NOISED_BITS
+    bits = np.sum(items * (up + _ANSWER_BITS))
+    return rounds, 5.5 * layout.columns + passes * width * (bits / 8 + 20 * width)
 
 
 def most_masked_bytes(columns: int, k: int, sites: int, settings: SolverSettings) -> int:

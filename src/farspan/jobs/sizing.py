@@ -1,0 +1,130 @@
+"""What a job is likely to take: from the last one like it, or else from a sample of the rows."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from farspan.concurrency import race
+from farspan.errors import Unavailable
+from farspan.jobs import budget
+from farspan.jobs.api import JobRequest, Prediction
+from farspan.jobs.commands import Measured
+from farspan.jobs.planning import Precedent, predict
+from farspan.jobs.protocol import SURVEY, Capacity, Survey
+from farspan.jobs.site import Site
+from farspan.runtime import popularity
+from farspan.runtime.estimate import Data, Estimate, estimate, most_masked_bytes
+from farspan.versions.api import Manifest
+
+SURVEY_TIMEOUT_S = 8.0
+COARSENESS = 2 ** (1 / 8)  # by which a site's reported rows and entries are too high, on average
+
+
+class Sizing:
+    """Works on the leader. `warm` says whether the job would start from a parent."""
+
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        site.serve(SURVEY, self._survey_for)
+
+    async def size_up(self, request: JobRequest, warm: bool) -> tuple[int, int]:
+        """A job's estimate and its cap, in bytes. Raises `Refused` if it does not fit.
+
+        Only a submitter's own cap is tight enough to be worth a look at the rows.
+        """
+        site = self._site
+        known = {s: c for s, c in site.state.capacities.items() if s in site.peers}
+        dataset = site.state.model(request.model).spec.dataset
+        alike = {s: c for s, c in known.items() if not c.exposure or c.exposure.dataset == dataset}
+        sizes = alike | {site.name: site.capacity(dataset)} if request.cap_bytes else None
+        expected = await self._expect(request, warm, sizes)
+        return expected.bytes, self._cap_bytes(request, expected)
+
+    async def dry_run(self, request: JobRequest, warm: bool) -> Prediction:
+        """Measure every link, and predict the job."""
+        site = self._site
+        spec, sites = site.state.model(request.model).spec, site.sites
+        found = await asyncio.gather(*(self._survey(each, Survey(spec.dataset)) for each in sites))
+        capacities = dict(zip(sites, found, strict=True))
+        await site.propose(Measured(capacities))
+        expected = await self._expect(request, warm, capacities)
+        columns, cap_bytes = self._shape(request)[0], self._cap_bytes(request, expected)
+        precedent = self._precedent(request, warm)
+        return predict(request, spec.k, columns, capacities, cap_bytes, precedent, expected)
+
+    def _shape(self, request: JobRequest) -> tuple[int, int, int]:
+        """The job's columns, components and sites."""
+        spec = self._site.state.model(request.model).spec
+        return self._site.rows.dataset(spec.dataset).columns, spec.k, len(self._site.sites)
+
+    def _cap_bytes(self, request: JobRequest, expected: Estimate) -> int:
+        job = *self._shape(request), request.settings
+        most_bytes = max(expected.bytes, estimate(*job).bytes)
+        cap_bytes = request.cap_bytes or budget.default_cap(most_bytes, most_masked_bytes(*job))
+        budget.admit(cap_bytes, expected.bytes, len(self._site.sites))
+        return cap_bytes
+
+    async def _expect(
+        self, request: JobRequest, warm: bool, sizes: dict[str, Capacity] | None
+    ) -> Estimate:
+        """Without `sizes`, no rows are read. Sites that they lack are taken to be like the rest."""
+        site, data = self._site, None
+        precedent = self._precedent(request, warm)
+        if sizes and not precedent:
+            spec, parts = site.state.model(request.model).spec, sizes.values()
+            scale = len(site.sites) / len(sizes)
+            data = Data(
+                rows=sum(part.rows for part in parts) * scale / COARSENESS,
+                entries=sum(part.entries for part in parts) * scale / COARSENESS,
+                popularity=await popularity.sample(site.host, site.rows, spec.dataset),
+                private_sites=round(sum(part.exposure is not None for part in parts) * scale),
+                masked=site.host.config.policy == "masked",
+            )
+        columns, k, sites = self._shape(request)
+        expected = estimate(columns, k, sites, request.settings, warm, data)
+        return precedent.amend(expected, columns) if precedent else expected
+
+    def _precedent(self, request: JobRequest, warm: bool) -> Precedent | None:
+        """The newest version here that a job like this one made, among the same sites."""
+        site = self._site
+
+        def alike(old: Manifest) -> bool:
+            settings = (
+                replace(s, seed=0, max_privacy_cost=None) for s in (old.settings, request.settings)
+            )
+            quality = old.solution.quality
+            was_private = quality.exposure is not None or quality.privacy_cost > 0
+            return (
+                len(set(settings)) == 1
+                and (old.warm, sorted(old.cuts)) == (warm, site.sites)
+                and old.solution.arithmetic == site.host.log.arithmetic()
+                and (was_private or not site.engine.budget.enforced)
+            )
+
+        numbers = (summary.version for summary in site.versions.reads.summaries(request.model))
+        for number in sorted(numbers, reverse=True):
+            last = site.versions.manifest(request.model, number)
+            if last and last.wan_bytes and site.name in last.timeline and alike(last):
+                wall_s = sum(times.wall_s for times in last.timeline[site.name])
+                work_s = wall_s - sum(times.links_s for times in last.timeline[site.name])
+                per_column = last.wan_bytes / last.solution.columns
+                return Precedent(last.version, last.solution.rounds, per_column, wall_s, work_s)
+        return None
+
+    async def _survey(self, where: str, survey: Survey) -> Capacity:
+        site = self._site
+        if where == site.name:
+            return await self._survey_for(where, survey)
+        try:
+            return await site.border.call(
+                where, SURVEY, survey, job=None, timeout_s=SURVEY_TIMEOUT_S
+            )
+        except Unavailable as error:
+            raise Unavailable(
+                f"site {where} does not answer, so a job would wait: {error}"
+            ) from error
+
+    async def _survey_for(self, _peer: str, survey: Survey) -> Capacity:
+        site = self._site
+        await race(site.border.measure(None), asyncio.sleep(SURVEY_TIMEOUT_S / 2))
+        return site.capacity(survey.dataset)
