@@ -369,7 +369,7 @@ def test_a_cut_off_site_ends_the_job_at_its_deadline(world):
 
 def test_the_links_never_carry_more_than_the_cap_through_crashes(world):
     world.wait(world.submit())
-    estimate_bytes = world.at[HOME].jobs.plan(JobRequest(model="m")).wan_bytes
+    estimate_bytes = world.at[HOME].jobs.plan(JobRequest(model="m", parent="none")).wan_bytes
     cap_bytes = estimate_bytes - budget.spendable(0, len(SITES))
     leader = world.fed.leader(FAR)
     world.fed.arm(FAR, leader, {"border.after_lease": Trap("crash", 3)})
