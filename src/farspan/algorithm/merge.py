@@ -114,8 +114,8 @@ async def merge(
 def _merged_mix(gram: Array, each: int, layouts: tuple[Layout, Layout], bits: int) -> bytes:
     """The mix that gives the stack's top unit singular vectors, and the room to bury a direction.
 
-    A direction that a summary lacks is weaker at that site than the summary's weakest. The
-    second layout is for a spectrum that is flat, and of which the summaries hold little.
+    A direction that the merge leaves out is weaker at each site than about as many as it keeps.
+    The second layout is for a spectrum that is flat, and of which the summaries hold little.
     """
     rank, wide = (layout.merged_rank for layout in layouts)
     lengths = np.sqrt(np.maximum(np.diag(gram), 0))
@@ -125,7 +125,7 @@ def _merged_mix(gram: Array, each: int, layouts: tuple[Layout, Layout], bits: in
     if layouts[0].exact_type == "float32":  # with no rounding noise, these would repeat the others
         mix *= values > _FLOAT32_NULL * values[0]
     spans = (slice(first, first + each) for first in range(0, len(gram), each))
-    room = sum(max(np.linalg.eigvalsh(gram[span, span])[0], 0) for span in spans)
+    room = sum(max(np.linalg.eigvalsh(gram[span, span])[-min(each, rank)], 0) for span in spans)
     if rank < wide == len(values):
         kth, last = np.square(values[[layouts[0].k - 1, rank - 1]])
         rank = wide if last > _FLAT * kth and room > _FLAT_ROOM * kth else rank
