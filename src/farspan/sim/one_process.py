@@ -21,10 +21,12 @@ from farspan.client.items import LocalCatalogue
 from farspan.client.local import LocalVersion
 from farspan.client.model import Model
 from farspan.concurrency import together
-from farspan.config import machine_memory_bytes
+from farspan.config import EXPOSURE_LIMIT, machine_memory_bytes
 from farspan.dataflow.local import LocalSite, Mail
 from farspan.dataflow.site import Address, Arrays
 from farspan.errors import Refused
+from farspan.exposure import pacing
+from farspan.exposure.books import Books, Purpose
 from farspan.inputs.staging import Staged
 from farspan.jobs import budget
 from farspan.jobs.api import JobRequest
@@ -166,6 +168,7 @@ def fit(
     if request.cap_bytes:
         expected = estimate(columns, model.k, len(names), settings)
         budget.admit(request.cap_bytes, expected.bytes, len(names))
+    allowance = pacing.offer(Books(), EXPOSURE_LIMIT, Purpose.of(model, settings, None, None))
     jobs = [
         Job(
             model=model,
@@ -175,6 +178,7 @@ def fit(
             secret=Key.for_rehearsal(settings.seed, name),
             coordinator=coordinator,
             shares=[1] * len(names),
+            allowance=allowance,
         )
         for name in names
     ]
