@@ -155,3 +155,6 @@ again. At one site it started four times in 55 s, and saw the same three lost bl
 Now blocks are fetched at once if no node is down, and otherwise every node keeps the time. Reading the loop also showed that one
 silent site could hold it for 120 s a block, and that a pinned version which no site has any more stayed short of copies for
 good. It now asks the next site after 5 s, and drops such a version.
+
+With only losses of two disks (`--faults 20 --disasters 6 --seed 1`, one run each on a busy machine), a site was whole again
+after 56, 71, 90, 95 and 137 s before, when the run was stopped, and after 6, 6, 13, 14, 24 and 27 s now.

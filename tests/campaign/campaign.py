@@ -93,7 +93,7 @@ def _run_bad_nights(federation: Federation, workload: Workload, saboteur: Sabote
             ("corrected", saboteur.leap(first, None, 30 * DAY_S)),
             ("rolled back", saboteur.cut_off(last)),
             ("next", saboteur.leap(last, None, -5 * DAY_S)),
-            ("made anew", nullcontext()),
+            ("made anew", saboteur.leap(first, None, 2 * DAY_S)),
         ]
     )
 
