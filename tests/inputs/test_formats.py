@@ -65,6 +65,7 @@ WRITERS = {
 def small_chunks(monkeypatch):
     for module in (arrays, tables):
         monkeypatch.setattr(module, "CHUNK_ENTRIES", 7)
+    monkeypatch.setattr(arrays, "SPARSE_ENTRIES", 7)
 
 
 @pytest.mark.parametrize("name", WRITERS)

@@ -100,7 +100,7 @@ def test_a_catalogue_does_not_depend_on_the_order_of_files(items, expected):
 
 
 def test_long_rows_come_back_whole_from_the_few_runs_that_hold_them(monkeypatch):
-    monkeypatch.setattr(arrays, "CHUNK_ENTRIES", 2000)
+    monkeypatch.setattr(arrays, "SPARSE_ENTRIES", 2000)
     monkeypatch.setattr(staging, "BATCH_BYTES", 20_000)
     dense = (np.random.default_rng(0).random((40, 2000)) < 0.3).astype(np.float64)
     dense[20:] *= np.arange(2000) / 3  # some runs are binary, and some need float64
@@ -129,3 +129,13 @@ def test_the_digest_is_the_same_in_every_release():
     assert Staged(table, Columns(2, None, None, "skip"), "add").digest.startswith(
         "3592ea9e996443f7"
     )
+
+
+@pytest.mark.parametrize(
+    ("layout", "digest"),
+    [("csr", "52d044517c3e"), ("csc", "9c47e2b594ad"), ("coo", "52d044517c3e")],
+)
+def test_so_is_that_of_a_matrix_of_several_chunks(layout, digest):
+    matrix = sp.csr_array(np.arange(1500 * 1000).reshape(1500, 1000) % 7).asformat(layout)
+    staged = Staged(open_sources(matrix, ReadOptions()), Columns(1000), "add")
+    assert staged.digest.startswith(digest)

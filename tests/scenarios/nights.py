@@ -137,10 +137,10 @@ class Nights:
         if "retire" in events:
             self._retire_home()
         self._write_files(day, events)
+        self._as_loader = "loader" in events
         if "cut" in events:  # the far end loads first, so its new items need a relay to the owner
             self.farspan(None, "sim", "cut", self.sites[0], self.sites[-1])
             self.script(self.sites[-1], day)
-        self._as_loader = "loader" in events
         if "loader" in events:  # it may not add items, and the owner has yet to
             self.script(self.sites[-1], day)
             (items := self.folder / "items.txt").write_text("\n".join(self.books.items))

@@ -22,17 +22,20 @@ from farspan.inputs.entries import (
     check_position,
     empty_rows,
     matrix_source,
+    row_runs,
 )
 from farspan.inputs.files import File
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.threads import read_ahead
-from farspan.rows.texts import check_offsets, offsets_of
+from farspan.rows.texts import check_offsets
 
 Array: TypeAlias = NDArray[Any]
 Pieces: TypeAlias = Callable[[str], Iterator[Array]]
 """Streams one of a sparse matrix's arrays, by scipy's name for it, in chunks of equal size."""
 
 LAYOUTS = ("csr", "csc", "coo")
+# In a chunk. Each takes some 200 steps of numpy, after each of which a thread waits for the GIL.
+SPARSE_ENTRIES = 4 * CHUNK_ENTRIES
 
 
 def open_matrix(matrix: Any, name: str = "the matrix") -> Source:
@@ -51,7 +54,7 @@ def open_matrix(matrix: Any, name: str = "the matrix") -> Source:
 
     def pieces(member: str) -> Iterator[Array]:
         array = getattr(matrix, member)
-        return (array[i : i + CHUNK_ENTRIES] for i in range(0, len(array), CHUNK_ENTRIES))
+        return (array[i : i + SPARSE_ENTRIES] for i in range(0, len(array), SPARSE_ENTRIES))
 
     shape = _check_shape(matrix.shape, name)
     read = partial(_read_sparse, name, matrix.format, shape, len(matrix.data), pieces)
@@ -122,7 +125,7 @@ def _read_npy_header(file: Any) -> tuple[tuple[int, ...], bool, np.dtype[Any]]:
 def _npz_pieces(file: File, member: str) -> Iterator[Array]:
     with file.open() as raw, zipfile.ZipFile(raw) as archive, archive.open(f"{member}.npy") as npy:
         *_, dtype = _read_npy_header(npy)
-        while data := npy.read(CHUNK_ENTRIES * dtype.itemsize):
+        while data := npy.read(SPARSE_ENTRIES * dtype.itemsize):
             yield np.frombuffer(data, dtype)
 
 
@@ -137,7 +140,7 @@ def _read_sparse(
         check_offsets(indptr, entries, f"{name}: indptr")
         if len(indptr) != shape[layout == "csc"] + 1:
             raise BadInput(f"{name}: indptr has {len(indptr)} values, but the shape is {shape}")
-        majors, minors = _runs(indptr), pieces("indices")
+        majors, minors = row_runs(indptr, SPARSE_ENTRIES), pieces("indices")
     seen = 0
     for major, minor, values in zip(majors, minors, pieces("data"), strict=True):
         numbers, starts = major if isinstance(major, tuple) else (major, None)
@@ -150,15 +153,6 @@ def _read_sparse(
             numbers, minor, starts = minor, np.repeat(numbers, np.diff(starts)), None
         yield _entries(name, shape, numbers, minor, values, seen / entries, starts)
     yield from empty_rows(shape[0], name)
-
-
-def _runs(indptr: Array) -> Iterator[tuple[Array, Array]]:
-    """For each chunk of a CSR matrix's entries, the rows that have some, and its own indptr."""
-    for start in range(0, int(indptr[-1]), CHUNK_ENTRIES):
-        stop = min(start + CHUNK_ENTRIES, int(indptr[-1]))
-        first, last = np.searchsorted(indptr, [start, stop - 1], side="right") - 1
-        lengths = np.diff(np.clip(indptr[first : last + 2], start, stop))
-        yield first + np.flatnonzero(lengths), offsets_of(lengths[lengths > 0])
 
 
 def _open_dense(

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, Literal, TypeAlias
 
 import numpy as np
@@ -9,6 +10,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from farspan.errors import BadInput
+from farspan.rows.texts import offsets_of
 
 CHUNK_ENTRIES = 2**20
 
@@ -45,6 +47,26 @@ class Source:
     partitions: Sequence[Mapping[str, str | None]] = ()  # the values of each that it spans
     lineage: str = ""  # the same for versions of a table that may share lines
     small: bool = False  # it has a few chunks at most, and is worth a thread of its own
+
+
+def row_runs(indptr: NDArray[Any], size: int) -> Iterator[tuple[NDArray[Any], NDArray[Any]]]:
+    """For each chunk of a CSR matrix's entries, the rows that have some, and its own indptr."""
+    for start in range(0, int(indptr[-1]), size):
+        stop = min(start + size, int(indptr[-1]))
+        first, last = np.searchsorted(indptr, [start, stop - 1], side="right") - 1
+        lengths = np.diff(np.clip(indptr[first : last + 2], start, stop))
+        yield first + np.flatnonzero(lengths), offsets_of(lengths[lengths > 0])
+
+
+def split(chunk: Entries) -> Iterator[Entries]:
+    """A matrix's chunk, in parts of CHUNK_ENTRIES."""
+    runs = None if chunk.indptr is None else row_runs(chunk.indptr, CHUNK_ENTRIES)
+    for start in range(0, len(chunk.values), CHUNK_ENTRIES):
+        part = slice(start, start + CHUNK_ENTRIES)
+        rows, indptr = next(runs) if runs else (None, None)
+        keys = chunk.keys[part] if rows is None else chunk.keys.take(rows)
+        where = partial(lambda first, entry: chunk.where(first + entry), start)
+        yield Entries(keys, chunk.items[part], chunk.values[part], where, chunk.done, indptr)
 
 
 def joined(chunks: Sequence[Entries]) -> Entries:

@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 from farspan.config import machine_memory_bytes
 from farspan.errors import BadInput, TooLarge, Unavailable
 from farspan.inputs.columns import Columns
-from farspan.inputs.entries import CHUNK_ENTRIES, Entries, Source, joined, reject
+from farspan.inputs.entries import CHUNK_ENTRIES, Entries, Source, joined, reject, split
 from farspan.inputs.fingerprint import Fingerprint, fingerprint
 from farspan.inputs.ids import as_texts, check_ids, distinct, hash_texts, scramble
 from farspan.inputs.threads import map_ahead
@@ -88,7 +88,7 @@ class Staged:
         try:
             with tempfile.TemporaryFile() as file:  # it has no name, so a crash leaves no rows
                 chunks = _numbered_on(sources, on_progress)
-                for chunk in map_ahead(self._sort, chunks if op == "add" else _filled(chunks)):
+                for chunk in map_ahead(self._sort, (_even if op == "add" else _filled)(chunks)):
                     if (room_bytes := room_bytes - sum(array.nbytes for array in chunk.run)) > 0:
                         self._runs.append(chunk.run)
                     else:
@@ -291,6 +291,13 @@ def _numbered_on(
                 entries = replace(entries, keys=pc.add(entries.keys, first_row))
                 rows = max(rows, pc.max(entries.keys).as_py() + 1)
             yield source, entries
+
+
+def _even(chunks: Iterable[tuple[Source, Entries]]) -> Iterator[tuple[Source, Entries]]:
+    """The chunks that an addition's digest is made of."""
+    for source, entries in chunks:
+        is_large = source.kind == "matrix" and len(entries.values) > CHUNK_ENTRIES
+        yield from ((source, part) for part in (split(entries) if is_large else [entries]))
 
 
 def _filled(chunks: Iterable[tuple[Source, Entries]]) -> Iterator[tuple[Source, Entries]]:
