@@ -1,10 +1,12 @@
 """`farspan fit` and `farspan demo`, run as a user runs them."""
 
 import json
+import os
 import re
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -83,12 +85,9 @@ def test_the_result_meets_the_contract_and_accounts_for_its_cost(reference, matr
     assert manifest["wan_bytes"] >= manifest["wan_bytes_counted_by_links"] > 0
 
 
-def test_one_process_gives_the_same_files_and_fields(reference, files, tmp_path):
-    script = (
-        "import os, subprocess; from farspan.cli import main; del os.fork, subprocess._fork_exec"
-    )
-    line = [sys.executable, "-c", f"{script}; main()", "fit", "-k", "5", "--out", tmp_path, *files]
-    subprocess.run(line, check=True, timeout=TIMEOUT_S)
+@pytest.mark.parametrize("options", [[], ["--workers", 2]])
+def test_a_fit_without_nodes_gives_the_same_files_and_fields(reference, files, tmp_path, options):
+    fit(tmp_path, *options, *files)
     here, there = ({p.name: p.read_bytes() for p in out.iterdir()} for out in (tmp_path, reference))
     ours, theirs = (json.loads(each.pop("manifest.json")) for each in (here, there))
     assert here == there and list(ours) == list(theirs)
@@ -99,9 +98,22 @@ def test_one_process_gives_the_same_files_and_fields(reference, files, tmp_path)
     assert Model.load(tmp_path).n_samples_ == 3000
 
 
-def test_one_process_keeps_to_a_byte_cap(files, tmp_path):
+def test_a_fit_without_nodes_keeps_to_a_byte_cap(files, tmp_path):
     done = farspan("fit", "-k", 5, "--cap", "10kB", "--out", tmp_path, *files)
     assert done.returncode == 3 and "byte cap" in done.stderr and not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("victim", ["the command", "a site"])
+def test_a_fit_without_nodes_ends_whole_if_a_process_is_killed(files, tmp_path, victim):
+    line = [*FARSPAN, "fit", "-k", "5", "--rounds", "1000", "--out", tmp_path / "out", *files]
+    line += ["--workers", "3"]
+    with subprocess.Popen(["env", f"TMPDIR={tmp_path}", *line], stderr=subprocess.PIPE) as run:
+        assert any(text.startswith(b"solving") for text in run.stderr)
+        forks = Path(f"/proc/{run.pid}/task/{run.pid}/children").read_text().split()
+        os.kill(run.pid if victim == "the command" else int(forks[0]), signal.SIGKILL)
+        _, words = run.communicate(timeout=TIMEOUT_S)  # every fork holds the pipe open
+    assert not (tmp_path / "out").exists() and b"Traceback" not in words
+    assert victim == "the command" or b"site boston has ended" in words
 
 
 def test_other_formats_and_machines_give_the_same_bits(reference, matrices, tmp_path):
@@ -142,7 +154,7 @@ def test_a_lost_node_changes_nothing(reference, files, tmp_path):
     assert same_bits(result(tmp_path), result(reference))
 
 
-@pytest.mark.parametrize("where", [[], ["--wan", "none"]])
+@pytest.mark.parametrize("where", [[], ["--workers", 2], ["--wan", "none"]])
 def test_a_refusal_names_the_file_and_row_and_writes_nothing(files, matrices, tmp_path, where):
     negative = matrices[1].tolil()
     negative[17, 3] = -2

@@ -25,7 +25,7 @@ from farspan.cli.progress import Steps
 from farspan.cli.signals import ended_by_signals
 from farspan.cli.sim import ShapeOptions, running
 from farspan.cli.units import describe_bytes
-from farspan.config import MIN_NODES, usable_cores
+from farspan.config import MIN_NODES
 from farspan.errors import BadInput, Refused
 from farspan.inputs.options import ReadOptions
 from farspan.jobs.api import JobRequest
@@ -58,6 +58,9 @@ def fit_files(
         str | None, Option(metavar="SIZE", help="Refuse to send more between sites, as in 500MB.")
     ] = None,
     shape: ShapeOptions,
+    workers: Annotated[
+        int, Option(min=1, help="Processes, without nodes. One for each file is fastest.")
+    ] = 1,
     folder: Annotated[
         Path | None, Option(help="A new folder in which to keep the nodes' logs and data.")
     ] = None,
@@ -88,16 +91,19 @@ def fit_files(
     _check_writable(out)
     if folder is not None and folder.exists() and (folder.is_file() or any(folder.iterdir())):
         raise BadInput(f"--folder must be new or empty, but {folder} is in use")
+    on_nodes = folder is not None or not shape.keys() <= {"policy", "threads"}
+    if on_nodes and workers > 1:
+        raise BadInput("--workers is for a fit without nodes; use --nodes for more processes")
     gc.set_threshold(_OBJECTS_A_COLLECTION)
     with Steps(quiet=as_json) as steps, ExitStack() as stack:
-        if on_nodes := folder is not None or not shape.keys() <= {"policy", "threads"}:
+        if on_nodes:
             shape["nursery"] = stack.enter_context(closing(Nodes()))
         inputs = _read(files, k, columns, reading, steps)
         try:
             if on_nodes:
                 manifest = fit_and_export(inputs, model, request, shape, folder, out, steps)
             else:
-                manifest = _fit_here(inputs, model, request, shape, out, steps)
+                manifest = _fit_here(inputs, model, request, shape, workers, out, steps)
         except Refused as error:
             raise Refused(_for_one_owner(str(error), sites, files)) from None
     show(manifest, as_json, f"{summary(manifest)}\nThe result is in {out}.")
@@ -145,17 +151,18 @@ def _fit_here(
     model: ModelSpec,
     request: JobRequest,
     shape: dict[str, Any],
+    workers: int,
     out: Path,
     steps: Steps,
 ) -> dict[str, Any]:
-    from farspan.sim.one_process import fit
+    from farspan.sim.local_fit import fit
 
     gc.freeze()
-    policy, threads = shape["policy"], shape.get("threads", usable_cores())
+    policy, threads = shape["policy"], shape.get("threads")
     with ended_by_signals() as defer_signals, ExitStack() as stack:
         try:
             scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="farspan-")))
-            fitted = fit(inputs, model, request, policy, threads, scratch / "scratch", steps.show)
+            fitted = fit(inputs, model, request, policy, threads, workers, scratch, steps.show)
             return _export(fitted, policy, out)
         finally:
             defer_signals()

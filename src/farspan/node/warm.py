@@ -38,12 +38,15 @@ def compile_side_by_side() -> None:
     compile_all()
 
 
+def cache_is_filled() -> bool:
+    """Going by one kernel that nearly every job needs."""
+    return runs_from_cache(kernels.compile_short_product)
+
+
 def compile_for_job(width: int, crowded: bool) -> None:
-    """If the cache is empty, have other processes compile what most jobs of this kind need."""
-    if not runs_from_cache(kernels.compile_short_product):
-        kind = "crowded" if crowded else "thin"
-        command = [sys.executable, "-P", "-m", __name__, str(width), kind]
-        subprocess.run(command, stdin=subprocess.DEVNULL, check=True)
+    """Have other processes compile what most jobs of this kind need."""
+    command = [sys.executable, "-P", "-m", __name__, str(width), "crowded" if crowded else "thin"]
+    subprocess.run(command, stdin=subprocess.DEVNULL, check=True)
 
 
 def _fill_cache(tasks: Sequence[Task]) -> None:

@@ -1,6 +1,5 @@
 """A federation of real node processes on this machine, and the faults that it can be given."""
 
-import math
 import shutil
 import signal
 import time
@@ -12,7 +11,7 @@ from typing import Any, Self, TypeVar
 import msgspec
 
 from farspan.client.connection import Connection, url
-from farspan.config import MAX_NODES, MIB, MIN_NODES, machine_memory_bytes, usable_cores
+from farspan.config import MAX_NODES, MIB, MIN_NODES, machine_memory_bytes
 from farspan.disk import write_atomically
 from farspan.errors import BadInput, FarspanError, NotFound, Unavailable
 from farspan.failpoints import FaultReport, Faults, Trap
@@ -20,7 +19,7 @@ from farspan.node.api import AddNode, Health, MemberStatus
 from farspan.sim.layout import Layout
 from farspan.sim.links import Links
 from farspan.sim.overview import LinkView, NodeView, Overview
-from farspan.sim.processes import List, Nodes, Signal, Start, State, Throttle
+from farspan.sim.processes import List, Nodes, Signal, Start, State, Throttle, fair_threads
 from farspan.sim.wan import SITE_NAMES, Pair, Wan
 from farspan.specs import MAX_SITES, Policy
 from farspan.transport.api import ANY_CLIENT
@@ -62,7 +61,7 @@ class Federation:
         everyone = [(site, f"n{i}") for site in self.sites for i in range(counts[site])]
         settings |= {
             "policy": policy,
-            "threads": threads or _fair_threads(len(everyone)),
+            "threads": threads or fair_threads(len(everyone)),
             "memory_bytes": memory_bytes or _fair_memory_bytes(len(everyone)),
         }
         self._settings = settings
@@ -371,11 +370,6 @@ class Federation:
 def _check_count(what: str, count: int, least: int, most: int) -> None:
     if not least <= count <= most:
         raise BadInput(f"the number of {what} is {count}; it must be from {least} to {most}")
-
-
-def _fair_threads(nodes: int) -> int:
-    """Twice an even share of the cores, since sites are uneven and often wait for each other."""
-    return min(usable_cores(), math.ceil(2 * usable_cores() / nodes))
 
 
 def _fair_memory_bytes(nodes: int) -> int:

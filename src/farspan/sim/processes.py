@@ -1,9 +1,11 @@
 """The handle to the nursery, the process that starts and signals the nodes."""
 
+import math
 from typing import TypeAlias
 
 from msgspec import Struct
 
+from farspan.config import usable_cores
 from farspan.sim.child import ChildProcess
 
 
@@ -37,6 +39,11 @@ class State(Struct, frozen=True):
     pid: int | None = None
     paused: bool = False
     exit_code: int | None = None  # negative for a signal
+
+
+def fair_threads(nodes: int) -> int:
+    """Twice an even share of the cores, since sites are uneven and often wait for each other."""
+    return min(usable_cores(), math.ceil(2 * usable_cores() / nodes))
 
 
 class Nodes(ChildProcess):

@@ -1,0 +1,328 @@
+"""One job on some files, with no nodes, keys or links. It gives a cluster's bits.
+
+For that, BLAS must be pinned as in a node: import `farspan.node.pinning` before numpy.
+"""
+
+import asyncio
+import math
+import mmap
+import os
+import secrets
+import signal
+import socket
+import time
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import dataclass
+from functools import partial
+from itertools import combinations, product
+from pathlib import Path
+from typing import Any, NamedTuple, NoReturn
+
+import numpy as np
+import uvloop
+from msgspec import msgpack
+
+from farspan.algorithm.job import Job, Shard
+from farspan.algorithm.solve import solve
+from farspan.client.items import LocalCatalogue
+from farspan.client.local import LocalVersion
+from farspan.client.model import Model
+from farspan.concurrency import both, first_of, together
+from farspan.config import EXPOSURE_LIMIT, machine_memory_bytes
+from farspan.dataflow.site import Address
+from farspan.errors import FarspanError, Refused, Unavailable
+from farspan.exposure import pacing
+from farspan.exposure.books import Books, Purpose
+from farspan.inputs.staging import Staged
+from farspan.jobs import budget
+from farspan.jobs.api import JobRequest
+from farspan.kernels import runs
+from farspan.keystream import Key
+from farspan.node import warm
+from farspan.node.arithmetic import fingerprint
+from farspan.runtime.estimate import estimate
+from farspan.runtime.memory import divide
+from farspan.sim.fitting import Fitted, Inputs, Show, about_row, show_loaded, show_progress
+from farspan.sim.inprocess import LocalSource
+from farspan.sim.local_rows import LocalRows
+from farspan.sim.local_site import PlainSite, Traffic
+from farspan.sim.processes import fair_threads
+from farspan.sim.wan import SITE_NAMES
+from farspan.specs import Cut, ModelSpec, Policy, RoundTimes, Solution
+from farspan.transport.api import Failure
+from farspan.versions import block
+from farspan.versions.api import Manifest
+
+# On small arrays, more threads would only hand the interpreter to each other.
+_FEWEST_THREADS, _WORK_OF_ONE_THREAD = 4, 1e8  # in entries times directions
+_ENTRIES_A_COLUMN = 10  # that would cost about as much
+
+
+_LastWord = list[RoundTimes] | Failure
+_Ends = dict[tuple[str, str], socket.socket]  # by site and peer
+
+
+class _Source(LocalSource):
+    """Only a site that can `show` its progress keeps its copy of the result."""
+
+    def __init__(
+        self, site: PlainSite, rows: LocalRows, arithmetic: str, show: Show | None
+    ) -> None:
+        super().__init__(None)
+        self.size_bound, self.arithmetic = (rows.rows, rows.entries), arithmetic
+        self.digests: dict[int, str] = {}
+        self.blamed = ""
+        self._site, self._rows, self._show = site, rows, show
+        self._missed: float | None = None
+
+    async def shard(self, index: int, count: int) -> Shard:
+        return await self._site.compute(self._rows.shard, index, count)
+
+    async def stage(self, strip: int, *fields: Any, **named: Any) -> bytes:
+        def save() -> None:
+            own = block.Block(*fields, **named).packed()
+            self.blocks[strip] = own._replace(spares=None).unpacked()
+            self.digests[strip] = block.digest_of(block.encode(strip, own))
+
+        if self._show:
+            await self._site.compute(save)
+        return b""
+
+    async def blame(self, key_hash: int, cause: str) -> None:
+        self.blamed = about_row(self._site.name, self._rows.key_of(key_hash))
+
+    def begin(self, phase: str, round: int | None = None) -> None:
+        self._site.begin(phase if round is None else f"{phase} {round}")
+        if self._show:
+            show_progress(self._show, phase, round or 0, 0, self._missed)
+
+    def converging(self, missed: float | None, history: list[float]) -> None:
+        self._missed = missed
+
+
+@dataclass
+class _Run:
+    """What all of a job's processes know."""
+
+    jobs: dict[str, Job]  # by site
+    staged: dict[str, Staged]
+    threads: int | None  # of each process
+    traffic: Traffic
+    folder: Path
+    arithmetic: str
+
+
+class _Worker:
+    """The sites of one process. They share its threads."""
+
+    def __init__(self, run: _Run, names: list[str]) -> None:
+        everyone, layout = list(run.jobs), run.jobs[names[0]].layout
+        entries = sum(run.staged[name].entries for name in names)
+        work = (entries + _ENTRIES_A_COLUMN * layout.columns * len(names)) * layout.width
+        useful = max(_FEWEST_THREADS, round(math.sqrt(work / _WORK_OF_ONE_THREAD)))
+        threads = run.threads or min(useful, fair_threads(len(everyone) // len(names)))
+        strip_bytes = layout.strip_width * layout.width * (8 if layout.textbook else 4)
+        budget_bytes = machine_memory_bytes() // 2 // len(everyone)
+        memory = divide(budget_bytes, threads, layout.columns, strip_bytes)
+        self._run, self.pool = run, ThreadPoolExecutor(threads)
+        self.sites = {
+            name: PlainSite(
+                name, everyone, self.pool, threads, memory, run.folder / name, run.traffic
+            )
+            for name in names
+        }
+        for site in self.sites.values():
+            site.neighbours = self.sites
+
+    async def solve(self, name: str, show: Show | None) -> tuple[Solution, _Source]:
+        """One site's part, once all have loaded their rows."""
+        run, site = self._run, self.sites[name]
+        load = partial(LocalRows, run.staged[name], self.pool, partial(site.hold, "rows"))
+        rows = await asyncio.to_thread(load)
+        for peer in run.jobs:
+            size = np.array([rows.rows, rows.entries], np.int64)
+            site.send(peer, Address("loaded", 0, 0, name), size.view(np.uint8))
+        sizes = [await site.read(Address("loaded", 0, 0, peer)) for peer in run.jobs]
+        if show:
+            count, entries = np.sum([size.view(np.int64) for size in sizes], axis=0).tolist()
+            show_loaded(show, count, run.jobs[name].columns, entries)
+        source = _Source(site, rows, run.arithmetic, show)
+        site.begin("snapshot")
+        try:
+            solution, _ = await site.run(solve(site, run.jobs[name], source))
+        except Refused as error:
+            raise Refused(f"{error}{source.blamed}") from None
+        site.begin("")
+        return solution, source
+
+    async def follow(self, name: str) -> None:
+        """Solve, and tell the first site how it went."""
+        site = self.sites[name]
+        word: _LastWord
+        try:
+            await self.solve(name, None)
+            word = site.timeline
+        except FarspanError as error:
+            word = Failure.of(error)
+        site.send(site.sites[0], _last_word(name), np.frombuffer(msgpack.encode(word), np.uint8))
+
+    async def connect(self, ends: _Ends) -> dict[tuple[str, str], asyncio.Task[None]]:
+        """The tasks that listen at this process's sockets."""
+        return {
+            (name, peer): await self.sites[name].connect(peer, end)
+            for (name, peer), end in ends.items()
+            if name in self.sites
+        }
+
+
+def _last_word(site: str) -> Address:
+    return Address("last word", 0, 0, site)
+
+
+def fit(
+    inputs: Inputs,
+    model: ModelSpec,
+    request: JobRequest,
+    policy: Policy,
+    threads: int | None,
+    workers: int,
+    folder: Path,
+    show: Show,
+) -> Fitted:
+    """Like `fit.fit`. State that does not fit into half of the memory goes to `folder`."""
+    names, columns = list(SITE_NAMES[: len(inputs.sites)]), inputs.columns.count
+    settings, coordinator = request.settings, request.coordinator or names[-1]
+    if request.cap_bytes:
+        expected = estimate(columns, model.k, len(names), settings)
+        budget.admit(request.cap_bytes, expected.bytes, len(names))
+    allowance = pacing.offer(Books(), EXPOSURE_LIMIT, Purpose.of(model, settings, None, None))
+    traffic = Traffic(memoryview(mmap.mmap(-1, 8 * len(names) ** 2)), names, request.cap_bytes)
+    jobs = {
+        name: Job(
+            model=model,
+            settings=settings,
+            columns=columns,
+            policy=policy,
+            secret=Key.for_rehearsal(settings.seed, name),
+            coordinator=coordinator,
+            shares=[1] * len(names),
+            allowance=allowance,
+        )
+        for name in names
+    }
+    staged, cutoff_us = dict(zip(names, inputs.sites, strict=True)), time.time_ns() // 1000
+    if not warm.cache_is_filled():
+        show("compiling", 0.0, "kernels, once")
+        warm.compile_for_job(jobs[coordinator].layout.width, _is_crowded(inputs))
+        show("compiling", 1.0, "kernels, once")
+    show("loading", 0.0, "")
+    run = _Run(jobs, staged, threads, traffic, folder, fingerprint())
+    solution, source, timeline = _run_in(workers, run, show)
+    show("solving", 1.0, "done")
+
+    manifest = Manifest(
+        model=model,
+        version=1,
+        job=f"{model.name}-{secrets.token_hex(6)}",
+        settings=settings,
+        solution=solution,
+        digests=[digest for _, digest in sorted(source.digests.items())],
+        cutoff_us=cutoff_us,
+        coordinator=coordinator,
+        cuts={name: Cut(model.dataset, 0, cutoff_us, columns) for name in names},
+        seconds=max(sum(phase.wall_s for phase in phases) for phases in timeline.values()),
+        wan_bytes=traffic.total_bytes,
+        link_bytes=traffic.by_link(),
+        timeline=timeline,
+    )
+    blocks = [each for _, each in sorted(source.blocks.items())]
+    fields = zip(*blocks, strict=True)
+    whole = block.Block._make(None if own[0] is None else np.concatenate(own) for own in fields)
+    products = np.sum([block.mean_products(each) for each in blocks], axis=0).tolist()
+    items = inputs.columns.items
+    catalogue = LocalCatalogue(None if items is None else list(items))
+    account = {"sites": names, "wan_bytes_counted_by_links": traffic.total_bytes}
+    return Fitted(Model(LocalVersion(manifest, whole, products), catalogue), account)
+
+
+def _is_crowded(inputs: Inputs) -> bool:
+    largest = max(inputs.sites, key=lambda staged: staged.entries)
+    sample = largest.batch(0) if len(largest) else None
+    return sample is not None and runs.suits(sample.rows, inputs.columns.count, sample.entries)
+
+
+class _Outcome(NamedTuple):
+    solution: Solution
+    source: _Source  # the first site's
+    timeline: dict[str, list[RoundTimes]]  # by site
+
+
+def _run_in(workers: int, run: _Run, show: Show) -> _Outcome:
+    """Deal the sites to this process and to forks of it.
+
+    There is one worker by default, so that the command stays one process. One for each site is
+    two to three times as fast, as sites that share an interpreter mostly wait for its lock. See
+    journal/fit-without-nodes.md.
+    """
+    names = list(run.jobs)
+    groups = [names[first::workers] for first in range(min(workers, len(names)))]
+    ends: _Ends = {}
+    for ours, theirs in combinations(groups, 2):
+        for a, b in product(ours, theirs):
+            ends[a, b], ends[b, a] = socket.socketpair()
+
+    def keep_ends_of(group: list[str]) -> None:
+        for (name, _), end in ends.items():
+            if name not in group:
+                end.close()
+
+    with ExitStack() as stack:
+        for group in groups[1:]:
+            if not (pid := os.fork()):
+                try:
+                    for number in signal.SIGINT, signal.SIGTERM, signal.SIGHUP:
+                        signal.signal(number, signal.SIG_IGN)
+                    keep_ends_of(group)
+                    uvloop.run(_follow(run, group, ends))
+                except BaseException:
+                    traceback.print_exc()
+                finally:
+                    os._exit(1)
+            stack.callback(os.waitpid, pid, 0)
+            stack.callback(os.kill, pid, signal.SIGKILL)
+        keep_ends_of(groups[0])
+        return uvloop.run(_lead(run, groups[0], ends, show))
+
+
+async def _follow(run: _Run, names: list[str], ends: _Ends) -> NoReturn:
+    """A fork stays until the first site has gone, since its last messages may be on their way."""
+    worker = _Worker(run, names)
+    listeners = await worker.connect(ends)
+    work = together([asyncio.Future[None](), *map(worker.follow, names)])
+    await first_of(work, listeners[names[0], next(iter(run.jobs))])
+    os._exit(0)
+
+
+async def _lead(run: _Run, names: list[str], ends: _Ends, show: Show) -> _Outcome:
+    async def gone(peer: str) -> NoReturn:
+        await asyncio.shield(listeners.get((first.name, peer), asyncio.Future[None]()))
+        raise Unavailable(f"the process of site {peer} has ended; the machine may be out of memory")
+
+    async def hear(peer: str) -> list[RoundTimes]:
+        payload = await first_of(first.read(_last_word(peer)), gone(peer))
+        word: _LastWord = msgpack.decode(payload.data, type=_LastWord)
+        if isinstance(word, Failure):
+            raise word.rebuild()
+        return word
+
+    worker = _Worker(run, names)
+    first, listeners = worker.sites[names[0]], await worker.connect(ends)
+    try:
+        others = both(together(map(hear, first.sites[1:])), together(map(worker.follow, names[1:])))
+        found, (timelines, _) = await both(worker.solve(first.name, show), others)
+    finally:
+        worker.pool.shutdown(cancel_futures=True)
+    each = zip(first.sites, [first.timeline, *timelines], strict=True)
+    return _Outcome(*found, {name: phases[1:] for name, phases in each})
