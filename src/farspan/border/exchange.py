@@ -89,6 +89,24 @@ class Exchange:
 
         The request outlives a cancelled call, so asking again costs nothing.
         """
+        if (pending := await self._request(name)) is None:
+            return None
+        if not pending.waiters:
+            pending.since = monotonic()
+        pending.waiters += 1
+        try:
+            await pending.ended.wait()
+        finally:
+            pending.waiters -= 1
+        if pending.error is not None:
+            raise pending.error
+        return pending.delivery
+
+    async def expect(self, name: MessageName) -> None:
+        """Ask for a message that may never come, so that it need not wait for the request."""
+        await self._request(name)
+
+    async def _request(self, name: MessageName) -> _Pending | None:
         foreign = name.site != self._site
         if foreign and (name.site not in self._links or name.kind not in CROSSING_KINDS):
             raise BadInput(f"{name} cannot come to site {self._site}")
@@ -99,15 +117,7 @@ class Exchange:
             self._pending[name] = _Pending()
             if foreign:
                 self._links[name.site].want(self, name)
-        pending = self._pending[name]
-        pending.waiters += 1
-        try:
-            await pending.ended.wait()
-        finally:
-            pending.waiters -= 1
-        if pending.error is not None:
-            raise pending.error
-        return pending.delivery
+        return self._pending[name]
 
     async def read(self, name: MessageName) -> bytes:
         """The stored bytes. If no copy is intact, `Unavailable`, and `has` turns false."""
@@ -128,10 +138,11 @@ class Exchange:
 
     def waiting_for(self) -> dict[str, float]:
         """For each site, the seconds since it delivered, if a `fetch` has waited that long."""
-        now, waits = monotonic(), {}
-        for name, pending in self._pending.items():  # oldest first
-            if pending.waiters and name.site not in waits and name.site != self._site:
-                waits[name.site] = now - max(pending.since, self._delivered_at.get(name.site, 0))
+        now, waits = monotonic(), dict[str, float]()
+        for name, pending in self._pending.items():
+            if pending.waiters and name.site != self._site:
+                waited_s = now - max(pending.since, self._delivered_at.get(name.site, 0))
+                waits[name.site] = max(waited_s, waits.get(name.site, 0))
         return waits
 
     def sent_bytes(self) -> dict[str, int]:

@@ -28,6 +28,8 @@ CROSSING_KINDS = (  # a kind's position is its code on the wire, so only append
     "total",
     "price",
 )
+ROUND_KINDS = ("gram", "ritz", "residual", "step", "caps", "bound", "masked", "total")
+"""Those that come again in each round, with the same parts from the same sites."""
 MAX_MESSAGE_BYTES = 256 * 2**20
 MAX_NUMBER = 2**31 - 1
 

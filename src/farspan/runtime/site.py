@@ -12,7 +12,7 @@ from numpy.typing import DTypeLike
 
 from farspan.arrays import Array
 from farspan.border.exchange import Exchange
-from farspan.border.messages import MessageName
+from farspan.border.messages import ROUND_KINDS, MessageName
 from farspan.dataflow.site import Address, Arrays, Site
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
@@ -141,6 +141,9 @@ class NodeSite(Site):
             if address not in self._wanted:
                 self._wanted.add(address)
                 self.trace.sending(address.author)
+            if address.kind in ROUND_KINDS:
+                self._wanted.add(later := address._replace(round=address.round + 1))
+                await self._exchange.expect(MessageName(*later))
             if delivery := await self._exchange.fetch(MessageName(*address)):
                 self.trace.delivered(address.author, delivery)
         elif not await self.has(address):
