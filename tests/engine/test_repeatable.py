@@ -1,13 +1,12 @@
 """The same rows and seed give the same bits, however and wherever the work is done."""
 
-import time
-
 import pytest
 
 from farspan.failpoints import Trap
 from farspan.sim.federation import Federation
 from farspan.specs import SolverSettings
 from tests.engine.harness import Run, same_bits, split, tastes
+from tests.jobs.test_faults import until
 
 MATRICES = split(tastes(30_000, 6000), (0.6, 0.3, 0.1))
 
@@ -41,14 +40,11 @@ def test_work_that_moves_mid_job_gives_the_same_bits(tmp_path, reference, victim
     with Federation(tmp_path, 3, wan=None, policy="open") as federation:
         run, site = Run(federation, MATRICES, 24), federation.sites[0]
         leader = federation.leader(site)
-        federation.arm(site, leader)
-        run.fit()
-        messages = federation.arm(site, leader).hits["engine.after_message"]
-        trap = Trap("sleep", at_hit=round(0.42 * messages), times=100, sleep_s=0.02)
+        trap = Trap("sleep", times=None, sleep_s=0.1)
         federation.arm(site, leader, {"engine.after_message": trap})
-        job = run.submit()
-        while federation.arm(site, leader).hits["engine.after_message"] < 1.89 * messages:
-            time.sleep(0.02)
+        job, jobs = run.submit(), run.clients[0].jobs
+        last_round = reference.manifest.solution.rounds
+        until(lambda: (progress := jobs.status(job).progress) and progress.round >= last_round)
         worker = next(node for node in federation.nodes(site) if node != leader)
         federation.kill(site, leader if victim == "leader" else worker)
         assert same_bits(run.wait(job), reference)
