@@ -1,4 +1,4 @@
-"""Times `farspan fit` on six sites, and checks every answer against exact PCA.
+"""Times `farspan fit` on six sites of real nodes, and checks every answer against exact PCA.
 
     python benchmarks/fit.py [-k 64] [--repeats 3] [--data FILE.npz] [-- OPTIONS OF FIT]
 
@@ -95,7 +95,8 @@ def run_once(files, options):
         command = [options.python, "-m", "farspan.cli", "fit", "-k", str(options.k), "--out", out]
         started = time.perf_counter()
         fit = subprocess.run(
-            [*command, "--json", *options.fit_options, *files], stdout=subprocess.PIPE
+            [*command, "--json", "--wan", "default", *options.fit_options, *files],
+            stdout=subprocess.PIPE,
         )
         command_s = time.perf_counter() - started
         if fit.returncode:

@@ -22,6 +22,7 @@ MAX_RANK = 8
 
 _TYPES = [np.dtype("<" + name) for name in "b1 i1 u1 i2 u2 i4 u4 i8 u8 f2 f4 f8".split()]  # noqa: SIM905
 _FEW_BYTES = 32  # cannot repay a compressed frame
+_SMALL_BYTES = 2**16
 _START = struct.Struct("<BH")  # version, arrays
 _ARRAY = struct.Struct("<BB?Q")  # type, rank, compressed, stored bytes
 
@@ -116,7 +117,10 @@ def _decompress(stored: memoryview, size_bytes: int, item_bytes: int) -> NDArray
     if zstandard.frame_content_size(stored) != size_bytes:
         raise ValueError(f"a compressed array does not hold the {size_bytes} bytes of its shape")
     planes = zstandard.ZstdDecompressor().decompress(stored, allow_extra_data=False)
-    plain = np.empty((size_bytes // item_bytes, item_bytes), np.uint8)
-    for index, plane in enumerate(np.frombuffer(planes, np.uint8).reshape(item_bytes, -1)):
+    by_plane = np.frombuffer(planes, np.uint8).reshape(item_bytes, -1)
+    if size_bytes <= _SMALL_BYTES:  # one slow pass, rather than a hand-off of the GIL for each
+        return by_plane.T.flatten()
+    plain = np.empty(by_plane.T.shape, np.uint8)
+    for index, plane in enumerate(by_plane):
         plain[:, index] = plane
     return plain.reshape(-1)
