@@ -24,6 +24,7 @@ _CODED_BITS = {True: 2.2, False: 1.2}  # for each bit above that, by `Layout.sma
 
 # Of a private job. Its loudness is the noise at a sigma of 1, over what the components hold.
 _QUIET, _AUDIBLE, _LOUD = 0.005, 0.03, 1.0
+_OPENING = 2, 1  # passes before its rounds, cold and warm
 _CHEAP = 1e-5  # a loudness that needs no masks
 _MASK_BITS = 3.2, 0.7  # and for each doubling of an item's entries
 _NOISED_BITS, _ANSWER_BITS = 1.9, 1.8
@@ -98,7 +99,7 @@ def _private(layout: Layout, warm: bool, data: Data) -> tuple[float, float]:
     order = np.argsort(-picks)
     leading = np.diff(np.cumsum(items[order]).clip(max=width), prepend=0) @ picks[order]
     loudness = 5 * width * width * items.sum() / (max(data.rows, 1) * leading)
-    opening = 1 if warm else 2
+    opening = _OPENING[warm]
     if warm:
         rounds, passes = (2, 1.7) if loudness < _AUDIBLE else (0, 1.0)
     else:
@@ -115,6 +116,15 @@ def _private(layout: Layout, warm: bool, data: Data) -> tuple[float, float]:
     up = _MASK_BITS[0] + _MASK_BITS[1] * np.log2(picks + 8) if masked else _NOISED_BITS
     bits = np.sum(items * (up + _ANSWER_BITS))
     return rounds, 5.5 * layout.columns + passes * width * (bits / 8 + 20 * width)
+
+
+def usual_rounds(settings: SolverSettings, warm: bool, private: bool) -> int:
+    """For a job's progress, where a private job's opening passes count too."""
+    if settings.rounds is not None:
+        return settings.rounds + private * _OPENING[warm]
+    if private:
+        return _OPENING[warm] + (2 if warm else 6)
+    return _TEXTBOOK_ROUNDS if settings.method == "textbook" else 2 if warm else 4
 
 
 def most_masked_bytes(columns: int, k: int, sites: int, settings: SolverSettings) -> int:

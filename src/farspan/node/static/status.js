@@ -46,8 +46,8 @@ async function get(segments, query = {}) {
 }
 
 function problemCard({ severity = "warning", cause, advice }) {
-  const hint = advice.split("`").map((part, i) => (i % 2 ? el("code", {}, part) : part));
-  return el("div", { class: `problem ${severity}` }, el("strong", {}, cause), el("p", {}, hint));
+  const coded = (text) => text.split("`").map((part, i) => (i % 2 ? el("code", {}, part) : part));
+  return el("div", { class: `problem ${severity}` }, el("strong", {}, coded(cause)), el("p", {}, coded(advice)));
 }
 
 function drawHeader() {
@@ -145,11 +145,10 @@ function drawStores() {
     dataset.name,
     dataset.owner,
     dataset.columns.toLocaleString("en"),
-    dataset.batches.toLocaleString("en"),
     bytes(dataset.stored_bytes),
     ...budget(dataset.exposure),
   ]);
-  const datasetHeader = ["dataset", "owner", "columns", "batches", "stored", "exposure spent", "nights left"];
+  const datasetHeader = ["dataset", "owner", "columns", "stored", "exposure spent", "nights left"];
   fill("datasets", table(datasetHeader, datasets, "No dataset yet."));
 }
 
