@@ -28,11 +28,16 @@ def small_run(federation):
     return run, run.fit()
 
 
-def test_work_goes_round_a_cut_between_workers(sites):
+def test_work_goes_round_a_cut_between_workers_and_the_trace_adds_up(sites):
     run, usual = small_run(sites)
     sites.isolate(SITE, workers(sites)[0])
     sites.isolate(SITE, sites.leader(SITE), False)
-    assert same_bits(run.fit(), usual)
+    model = run.fit()
+    assert same_bits(model, usual)
+    phases = model.manifest.timeline[SITE]
+    assert any("replay" in phase.critical_path_s for phase in phases)
+    for phase in [*phases, *usual.manifest.timeline[SITE]]:
+        assert sum(phase.critical_path_s.values()) == pytest.approx(phase.wall_s, rel=0.1, abs=0.1)
 
 
 @pytest.mark.parametrize("role", ["worker", "leader"])
