@@ -17,6 +17,7 @@ from farspan.failpoints import Trap
 from farspan.inputs.generate import Recipe
 from farspan.jobs.api import JobRequest
 from farspan.sim.federation import Federation
+from farspan.specs import SolverSettings
 
 HANG = dict.fromkeys(
     ("disk.before_write", "sitelog.before_write"), Trap("sleep", times=None, sleep_s=3600)
@@ -50,7 +51,8 @@ def run(federation, fault=None):
         if faults and status.progress and status.progress.round:
             faults.pop()(federation, site)
 
-    job = watcher.jobs.submit(JobRequest(model="m", parent="none")).job
+    settings = SolverSettings(max_privacy_cost=1)
+    job = watcher.jobs.submit(JobRequest(model="m", parent="none", settings=settings)).job
     status = watcher.jobs.wait(job, on_status=watch)
     for node in federation.nodes(site):
         for line in federation.log_file(site, node).read_text().splitlines():

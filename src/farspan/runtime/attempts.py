@@ -14,7 +14,7 @@ from farspan.concurrency import first_of, together
 from farspan.errors import Unavailable
 from farspan.rows.service import RowService
 from farspan.runtime.calls import OPEN, Assignment
-from farspan.runtime.estimate import estimate
+from farspan.runtime.estimate import usual_rounds
 from farspan.runtime.order import Order, Progress
 from farspan.runtime.placement import spare_gateway
 from farspan.runtime.site import NodeSite
@@ -61,7 +61,7 @@ class Attempts:
     async def run(self, on_progress: Callable[[Progress], None]) -> Result:
         """Try until the job is done or refused."""
         order, pause_s = self._order, _FIRST_PAUSE_S
-        rounds = estimate(order.columns, order.model.k, len(order.sites), order.settings).rounds
+        rounds = usual_rounds(order.settings, order.warm, self._host.config.policy != "open")
         timeline = Timeline(self._exchange, rounds, on_progress)
         while True:
             try:
