@@ -62,19 +62,32 @@ What it costs: a space-separated file, and a value column with an unusual name, 
   bytes, and would then miss the row. So such ids are refused instead.
 - Ids that differ only in case get a warning, not a refusal: short base-62 codes do so all the time.
 - `deltalake`'s `to_pyarrow_dataset` refuses deletion vectors and column mapping, so its `scan` is used.
-  That promises no order, and a rerun recognises its batches by their content. With one partition the order
-  repeats, which a test checks from a second process.
 - pyarrow's listing of a local folder silently leaves out a link that leads nowhere.
 
-## New items, and reruns
+## New items
 
-Leaving out unknown items makes a load's content depend on the catalogue, which another site may extend
-between a crash and the rerun. With ids from content, the rerun of an `add` would then count every row twice.
-So such a load's ids and batch boundaries follow from the items as written, before any is left out. Under a
-chosen id, an empty batch records that digest, so that a grown catalogue is told apart from other content.
+[reruns.md](reruns.md) covers entries that wait for their items.
 
 Letting each site append by itself would need consensus on the columns' order. Asking the owner needs none,
 and costs only that the owner must be reachable. `skip` needs no other site.
+
+## Reading on all cores
+
+Seconds to read and sort for `fit`, three runs each, in turns, on a shared machine with more work than cores:
+
+| input | before | after | what was wrong |
+| --- | --- | --- | --- |
+| Parquet, 16M lines of integers | 2.4 to 3.2 | 0.7 to 1.7 | A first pass on one core listed the items. Now they are numbered as they come, and renumbered at the end. |
+| Parquet, 16M shuffled lines of names | 7.0 to 8.5 | 2.0 to 3.9 | The same. |
+| CSV, 16M lines of integers | 7.0 to 8.1 | 2.7 to 3.9 | The same, and integers were hashed as text. |
+| 400 Parquet files, 4M lines | 8.7 to 9.4 | 1.3 to 2.6 | Each file was a chunk. |
+
+More threads at first made it slower. `np.concatenate` gives up the GIL for every piece, so copying 33,000 rows
+took 63,000 waits and 1.7 s on twelve threads, against 0.6 s on three. Arrow's `take` on the rows as byte strings
+took 0.3 s. For the same reason, six compressed npz files of 33M entries took 6.0 to 6.9 s in chunks of 1M
+entries, and 2.1 to 4.3 s in chunks of 4M. Reading tiny files side by side took 12 s instead of 1.4.
+
+Arrow imports pandas, if it is installed, on its first conversion. That costs 0.45 s, so commands hide pandas from it.
 
 ## Rows of 80,000 entries
 
@@ -89,6 +102,9 @@ CPU nanoseconds an entry to read and sort 80M binary entries, one run each on a 
 The gain is from copying whole rows instead of sorting entries by their keys, and from storing no ones.
 Batches of 10M entries instead of 2M loaded about 10% faster. They were left out: other boundaries need other
 ids, and a rerun across the upgrade would then add its rows twice.
+
+Coding a binary batch took 4.1 ns an entry at the loader and 4.6 at the node, against 2.9 to build its segment.
+Blocks that stay in the cache, and the node's own kernels, made that 1.9 and 2.7.
 
 The generator made 56M entries a second at this length, and under Zipf popularity half of its picks were
 repeats. A sorted stream from geometric gaps would need no sort, but tastes would need a merge. Dropping
