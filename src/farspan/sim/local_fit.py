@@ -42,7 +42,6 @@ from farspan.kernels import runs
 from farspan.keystream import Key
 from farspan.node import warm
 from farspan.node.arithmetic import fingerprint
-from farspan.runtime.estimate import estimate
 from farspan.runtime.memory import divide
 from farspan.sim.fitting import Fitted, Inputs, Show, about_row, show_loaded, show_progress
 from farspan.sim.inprocess import LocalSource
@@ -195,6 +194,8 @@ def fit(
     names, columns = list(SITE_NAMES[: len(inputs.sites)]), inputs.columns.count
     settings, coordinator = request.settings, request.coordinator or names[-1]
     if request.cap_bytes:
+        from farspan.runtime.estimate import estimate  # slow to import
+
         expected = estimate(columns, model.k, len(names), settings)
         budget.admit(request.cap_bytes, expected.bytes, len(names))
     allowance = pacing.offer(Books(), EXPOSURE_LIMIT, Purpose.of(model, settings, None, None))
