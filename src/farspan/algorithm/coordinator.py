@@ -96,7 +96,8 @@ class Coordinator:
         self._search.extend(wanted)
         inverse = reciprocal(now.values[wanted])
         chance = np.sqrt(self._columns.trace / self._columns.rows * inverse)
-        rung = rounding.rung(chance, now.values[0] * inverse, allowed[wanted])
+        scouting = wanted >= layout.m + layout.found_scouts
+        rung = rounding.rung(chance, now.values[0] * inverse, allowed[wanted], scouting)
         mix_payload, forecast = self._ask_for(wanted, allowed)
         return Decision(
             final=False,

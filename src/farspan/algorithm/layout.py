@@ -77,9 +77,10 @@ class Layout:
     @property
     def random_scouts(self) -> int:
         """Those that start from noise, and look for what the merge cannot see."""
-        if self.inherited and self.small:  # its rounds are mostly a search, and bytes are cheap
-            return 3 * SCOUTS
-        return 0 if self.textbook else SCOUTS
+        if self.textbook:
+            return 0
+        # A small job's bytes are cheap, and a warm one's rounds are mostly a search.
+        return SCOUTS * (1 if not self.small else 3 if self.inherited else 2)
 
     @property
     def scouts(self) -> int:

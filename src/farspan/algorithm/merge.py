@@ -90,13 +90,16 @@ async def merge(
         return payload
 
     def fill(strip: int, message: Message, scout: Deferred | None) -> Array:
-        """Noise fills the scouts, and whatever the summaries' rank leaves empty."""
-        columns, scale = rows.columns, rows.columns.item_scale(strip)
-        a = np.empty((len(scale), width), rows.float_type)
+        """Noise fills the scouts, and whatever the summaries' rank leaves empty.
+
+        It is as large on rare items as on popular ones, which the search's evidence relies on.
+        """
+        used = rows.columns.used[layout.span(strip)]
+        a = np.empty((len(used), width), rows.float_type)
         a[:, :rank] = code.decode(message, rank)
-        size = 1 / (_BYTE_RMS * columns.item_scale_rms * np.sqrt(columns.used_count))
+        size = 1 / (_BYTE_RMS * np.sqrt(rows.columns.used_count))
         noise = job_bytes(layout, int(blank.sum()), 1, strip)
-        a[:, blank] = noise * (scale * size)[:, None]
+        a[:, blank] = noise * (used * size)[:, None]
         if scout is not None:
             a[:, -1] = scout() + _TREND_NOISE * a[:, -1]
         return a

@@ -30,7 +30,8 @@ _FLOAT32_NOISE = 1e-7  # of a residual, over the largest eigenvalue
 _ROUGH_ENOUGH = 2e-3  # an allowed error in which that of int16 is lost
 
 
-_SCOUT_ERROR = 0.1  # as a share of a residual; more rounding noise would blind the scouts
+_SCOUT_ERROR = 0.025  # of a residual; a coarser step rounds a faint trend on rare items to zero
+_SCOUT_EASING = 4  # of that in a product, whose rounding does not favour zero
 _FINEST_ERROR = 0.02
 _USUAL_GAP = 0.05  # to the last spare; a smaller one lets a faint step correct a large error
 _MOST_EASING = 1.5  # of the error in a column that leads
@@ -56,8 +57,9 @@ def errors(share: Array, residuals: Array, lengths: Array, gaps: Array, layout: 
     return allowed
 
 
-def rung(chance: Array, largest: Array, allowed: Array) -> int:
+def rung(chance: Array, largest: Array, allowed: Array, scouting: Array) -> int:
     """The coarsest of `LADDER` whose noise is within the allowed errors. All are relative."""
+    allowed = allowed * np.where(scouting, _SCOUT_EASING, 1)
     return sum(bool((n * chance + _FLOAT32_NOISE * largest > allowed).any()) for n in _NOISE)
 
 
