@@ -1,7 +1,7 @@
 """A round's small messages: the sites' Gram rows, and the coordinator's decision."""
 
 from collections.abc import Callable, Sequence
-from functools import partial
+from functools import lru_cache, partial
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -17,6 +17,7 @@ from farspan.concurrency import both
 from farspan.dataflow.blocks import Deferred, gram_rows, parts_of
 from farspan.dataflow.messages import Channel, Message, arrays_of, exchange, whole
 from farspan.errors import BadInput
+from farspan.kernels.jit import frozen
 from farspan.sums.strip_gram import StripGram
 
 _GRAM_BITS = 18
@@ -48,9 +49,10 @@ class Decision(Struct, frozen=True, array_like=True, kw_only=True):
     rough: bool = False  # as in `sums.coded.Request`
 
 
+@lru_cache(4)  # a round asks for each several times, and sites may share a process
 def matrix(payload: bytes) -> Array:
-    """One of a decision's matrices."""
-    return Rounded(*arrays_of(payload, *forms(_ANY, _ANY))).value()
+    """One of a decision's matrices, read-only."""
+    return frozen(Rounded(*arrays_of(payload, *forms(_ANY, _ANY))).value())
 
 
 def columnwise(decision: Decision) -> Columnwise:
