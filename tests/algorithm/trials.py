@@ -41,7 +41,8 @@ def trial(seed: int, families=hard_inputs.FAMILIES, most_k: int = 200) -> Outcom
 def _trial(seed, families, most_k):
     family, sites, k, settings, night = hard_inputs.case(seed, families, most_k)
     about = f"k = {k}, {len(sites)} sites, {settings.method}, loss {settings.loss:g}, {night}"
-    outcome, result, nights = partial(Outcome, seed, family, night is not None), None, [sites]
+    warm = night is not None and not (night.startswith("trend") and seed % 7 == 0)
+    outcome, result, nights = partial(Outcome, seed, family, warm), None, [sites]
     try:
         if night:
             before = hard_inputs.without_some_rows(sites, seed)
@@ -52,7 +53,7 @@ def _trial(seed, families, most_k):
         elif night and night != "new rows":
             nights = [hard_inputs.with_trend(sites, variance, night == "trend", seed)]
         for rows in nights:
-            result = fit(rows, k, settings, parent=result, warm=result is not None)
+            result = fit(rows, k, settings, parent=result, warm=warm)
             answer = result.components, result.solution.explained_variance, result.mean
             accuracy = check(rows, *answer, loss=settings.loss)
             if not accuracy.passes:

@@ -70,7 +70,7 @@ def judge(history: Sequence[Spectrum], room: float, layout: Layout, evidence: fl
     gap = gaps(values, layout, now.residuals[k:m].mean() / 2 if m > k else 0)
     gain = to_gain(now.residuals, gap)
     next_value = min((values * (1 + gain / _MARGIN))[min(k, m - 1)], values[k - 1])
-    gap, gain = gap[:k], np.maximum(gain[:k], _joint_gain(now, gap[k - 1], layout))
+    gap, gain = gap[:k], _joint_gain(now, gain, gap[k - 1], layout)
     missed, at_most = _missed(history, gain)
     clear = values[:k] > (_IN_SPAN - _VARIANCE_ERROR) * next_value
     allowed = np.where(clear, _SINE_SQUARED * gap, 1).clip(0, _MOST_TO_GAIN)
@@ -92,21 +92,22 @@ def judge(history: Sequence[Spectrum], room: float, layout: Layout, evidence: fl
     return Verdict(missed, unmet, searching, loads, lags)
 
 
-def _joint_gain(now: Spectrum, gap: float, layout: Layout) -> Array:
-    """How far the last components can rise together with the first spares, relatively.
+def _joint_gain(now: Spectrum, gain: Array, gap: float, layout: Layout) -> Array:
+    """Each component's gain, if the last ones rise together with the spares that can go highest.
 
     Near-ties whose residuals point the same way lack one direction, which lifts one mix of them by
     the sum of their gains. That mix can pass several components.
     """
-    k, gain = layout.k, np.zeros(layout.k)
-    near = slice(max(k - _NEIGHBOURS, 0), min(k + _NEIGHBOURS, layout.m))
-    values = now.values[near]
+    k, first = layout.k, max(layout.k - _NEIGHBOURS, 0)
+    spares = k + np.argsort(-(now.values * (1 + gain))[k : layout.m], kind="stable")
+    near = np.r_[first:k, spares[:_NEIGHBOURS]]
+    values, last = now.values[near], now.values[first:k]
     coupling = now.sketch[:, near] * (now.residuals[near] * values)
     outside = np.eye(len(coupling)) * now.values[k - 1] * (1 - gap)
     risen = np.linalg.eigvalsh(np.block([[np.diag(values), coupling.T], [coupling, outside]]))
-    last = values[: k - near.start]
-    gain[near.start :] = (risen[::-1][: len(last)] - last) * reciprocal(last)
-    return gain
+    joint = (risen[::-1][: len(last)] - last) * reciprocal(last)
+    each: Array = np.maximum(gain[:k], np.pad(joint, (first, 0)))
+    return each
 
 
 def _missed(history: Sequence[Spectrum], gain: Array) -> tuple[float, float]:
