@@ -51,7 +51,7 @@ class Storm:
             await asyncio.sleep(0)
             seen, idle = self.steps, idle + 1 if seen == self.steps else 0
             assert idle < IDLE_TURNS, "the job hangs"
-            if self.crashes and self.steps > due:
+            if self._is_due(due):
                 self.crashes -= 1
                 due = self.steps + self.chance.randrange(self.most_steps)
                 attempts[site := self.chance.choice(list(jobs))].cancel()
@@ -62,6 +62,9 @@ class Storm:
                         offered.clear()
                 attempts[site] = attempt(site)
         return done
+
+    def _is_due(self, due):
+        return self.crashes and self.steps > due
 
     def _lose(self, site):
         chance = self.chance
@@ -108,6 +111,21 @@ class LostMessages(Storm):
 
     def _nodes(self):
         return NODES[0], NODES
+
+
+class LateLoss(LostMessages):
+    """Once a site begins to stage its result, all of its nodes but the leader lose their caches."""
+
+    def run(self, jobs, sources):
+        self._sources, self.most_steps = sources, 2**62
+        return super().run(jobs, sources)
+
+    def _is_due(self, _due):
+        return self.crashes > 1 and all(source.blocks for source in self._sources.values())
+
+    def _lose(self, site):
+        for node in NODES[1:]:
+            self.caches[site, node].clear()
 
 
 class Node(LocalSite):
