@@ -93,7 +93,7 @@ class Allowance(Struct, frozen=True):
     most: float  # with further passes, for a trend or a failed check
 
 
-COLD_ALLOWANCE = Allowance(3.0, 4.0)  # of a dataset's first job, under the default limit
+COLD_ALLOWANCE = Allowance(3.0, 4.5)  # of a dataset's first job, under the default limit
 
 
 class Quality(Struct, frozen=True, kw_only=True):

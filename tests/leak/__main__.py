@@ -2,8 +2,8 @@
 
     python -m tests.leak FILE.npz -k 64 [--policy open] [--nights 30 [--joining 10]] [--repeats]
 
-A tenth of the rows stay out of the jobs, to show what the search finds by chance. It exits with 1
-if it rebuilds over half of a solo row.
+Each job spends what the sites' budgets would offer it. A tenth of the rows stay out of the jobs,
+to show what the search finds by chance. It exits with 1 if it rebuilds over half of a solo row.
 """
 
 import farspan.node.pinning  # noqa: F401, I001
@@ -17,10 +17,12 @@ from contextlib import ExitStack
 import numpy as np
 import scipy.sparse as sp
 
-from farspan.algorithm.privacy.noise import VERSIONS_PER_EPOCH
+from farspan.errors import Refused
+from farspan.exposure.books import Bill, Books, Purpose
+from farspan.exposure.pacing import offer
 from farspan.inputs.generate import Recipe, matrix
 from farspan.sim.federation import Federation
-from farspan.specs import SolverSettings
+from farspan.specs import ModelSpec, SolverSettings
 from tests.engine.harness import Run
 from tests.leak.evidence import Collection, of_model, stack_of
 from tests.leak.marks import mark
@@ -29,7 +31,8 @@ from tests.leak.search import search, standing_out
 
 SHARES = 0.30, 0.22, 0.17, 0.14, 0.10, 0.07
 REPEATS = [{"seed": 1}, {"seed": 2, "loss": 1e-4}, {"method": "float32"}, {"rounds": 20}]
-REPEATS += [{"method": "textbook", "rounds": 30}]
+REPEATS += [{"method": "textbook", "rounds": 30}, {"k": 16}]
+REPEATS += [{"loss": 1e-3 * 1.1**step} for step in range(1, 9)]
 
 
 def arguments():
@@ -41,7 +44,8 @@ def arguments():
     parser.add_argument("--nights", type=int, default=1, help="the observer's rows change in each")
     parser.add_argument("--cold", action="store_true", help="no night starts from the last")
     parser.add_argument("--joining", type=int, default=0, help="seek rows that join half way")
-    parser.add_argument("--repeats", action="store_true", help="add other seeds and methods")
+    parser.add_argument("--repeats", action="store_true", help="then cold jobs, to the limit")
+    parser.add_argument("--limit", type=float, default=18, help="of each site's exposure")
     parser.add_argument("--secret", type=int, default=0, help="the seed of the sites' secrets")
     parser.add_argument("--starts", type=int, default=1500, help="of each search")
     parser.add_argument("--no-processes", action="store_true", help="skip the check of the taps")
@@ -73,6 +77,7 @@ class Trial:
         self.nightly = list(self.members[0][: options.nights - 1])
         self.members[0] = self.members[0][options.nights - 1 :]
         self.collection, self.last, self.sums, self.taps = Collection(), None, ([], []), 0
+        self.books, self.sought, self.jobs, self.refused = Books(), None, 0, 0
         self.run = None if options.no_processes else self._start(stack)
 
     def _start(self, stack):
@@ -88,29 +93,40 @@ class Trial:
         if self.run:
             self.run.put(site, keys, self.rows[numbers])
 
-    def job(self, warm, joined, **fields):
+    def job(self, warm, joined, k=None, **fields):
+        """Runs it, unless the budget has no room. Another `k` is another model."""
         options, settings = self.options, SolverSettings(max_privacy_cost=1, **fields)
-        matrices, parent = [self.rows[own] for own in self.members], self.last
-        self.last, products = Watcher().run(
-            *(matrices, options.k, settings),
+        model = ModelSpec(name=f"k{k or options.k}", dataset="rows", k=k or options.k)
+        start = self.last.version if warm else None
+        purpose = Purpose.of(model, settings, start, sum(map(len, self.members)))
+        try:
+            allowance = offer(self.books, options.limit, purpose)
+        except Refused:
+            self.refused += 1
+            return
+        result, products = Watcher().run(
+            *([self.rows[own] for own in self.members], model.k, settings),
             policy=options.policy,
             secret=options.secret,
-            parent=parent,
+            parent=None if k else self.last,
             warm=warm,
+            allowance=allowance,
         )
-        if self.run:
+        self.last, self.jobs = self.last if k else result, self.jobs + 1
+        bill = Bill(str(self.jobs), purpose, allowance)
+        for digest, exposure in result.paid[self.victim].items():
+            self.books.pay(bill, digest, exposure, options.limit)
+        if self.run and not k:
             self._on_processes(settings, warm)
-        self.sums[joined].append(sums_sent(self.last, self.victim))
-        masked = products[-1].masked
-        seen = np.concatenate(self.members[1:] if masked else [self.members[self.victim]])
-        self.sought = self.joining if options.joining else seen
-        epoch = parent.version // VERSIONS_PER_EPOCH if warm else 0
-        present = joined or not options.joining
-        layers = 0, epoch, 0, 0 if options.joining else None
+        self.sums[joined].append(sums_sent(result, self.victim))
         for product in products:
-            rows = self.rows[seen], self.rows[self.sought]
-            stack = stack_of(product, *rows, present, self.last.mean, layers)
-            self.collection.add(stack)
+            seen = np.concatenate(
+                self.members[1:] if product.masked else [self.members[self.victim]]
+            )
+            if self.sought is None:
+                self.sought = self.joining if options.joining else seen
+            rows, present = (self.rows[seen], self.rows[self.sought]), joined or not options.joining
+            self.collection.add(stack_of(product, *rows, present, result.mean, options.joining > 0))
 
     def _on_processes(self, settings, warm):
         for client in self.run.clients:
@@ -157,7 +173,8 @@ def main():
     for source, (own, chance) in found.items():
         print(f"From the {source}: {own}\n  held-out rows: {chance}", file=sys.stderr)
     summary = {source: own._asdict() for source, (own, _) in found.items()}
-    summary |= {"sought": len(trial.sought), "tapped": trial.taps}
+    summary |= {"sought": len(trial.sought), "tapped": trial.taps, "jobs": trial.jobs}
+    summary |= {"refused": trial.refused, "exposure": trial.books.spent(None)}
     print(json.dumps(summary | {"privacy_cost": trial.last.solution.quality.privacy_cost}))
     return any(own.solo_half for own, _ in found.values())
 

@@ -13,27 +13,34 @@ from unittest.mock import patch
 import numpy as np
 
 from farspan.algorithm.moments import unpack_tally
-from farspan.algorithm.privacy import iteration
+from farspan.algorithm.privacy import passes, solve
 from farspan.border.messages import CROSSING_KINDS
-from farspan.codec.exact import describe, unpack
+from farspan.codec import lossy
+from farspan.codec.exact import describe
 from farspan.dataflow.blocks import mixed
 from farspan.dataflow.messages import Message
 from farspan.dataflow.site import Address
 from farspan.sim import inprocess
 from farspan.sums.coded import CodedSum
-from farspan.sums.masked import MaskedSum
+from farspan.sums.masked import MOST_BITS, unpacked
 
 OBSERVER, CODED_VICTIM = "site00", 3
 ITEM_KINDS = "moments", "mean", "summary", "start", "residual", "step", "masked", "total"
 
 
 class Seen(NamedTuple):
-    """`lines` is about C @ w * gains, for the scatter matrix C of some sites' capped rows."""
+    """`lines` is about C @ w * gains, for the scatter matrix C of some sites' capped rows.
+
+    Under `open` there are no caps, and the gains are not known.
+    """
 
     w: np.ndarray
-    gains: np.ndarray
     lines: np.ndarray
-    masked: bool  # if so, the sites are all but the observer, and the lines are in caps
+    gains: np.ndarray | None = None  # which make the cap 1
+    sigma: float = 0  # the noise on the lines
+    masked: bool = False  # if so, the sites are all but the observer
+    residual: bool = False  # if so, the lines lack their part within w
+    items: np.ndarray | None = None  # that crossed, if not all
 
 
 async def whole(block, strips):
@@ -44,47 +51,39 @@ class Watcher:
     """Notes each product's directions and scales, which every site knows, and the first's masks."""
 
     def __init__(self):
-        self.masked, self.coded = {}, {}
+        self.private, self.coded, self.items = {}, {}, None
 
     def run(self, *arguments, **options):
         """`inprocess.fit`'s result, and each product as it was seen."""
         with ExitStack() as stack:
             for owner, name, spy in [
-                (iteration, "_product", self._on_pass),
-                (iteration, "masked_total", self._on_total),
-                (MaskedSum, "residual", self._on_masked_round),
+                (solve, "select", self._on_selection),
+                (passes, "_masked", self._on_pass),
+                (passes, "_coded", self._on_pass),
+                (passes, "masked_exchange", self._on_masks),
                 (CodedSum, "residual", self._on_coded_round),
             ]:
                 stack.enter_context(patch.object(owner, name, spying(getattr(owner, name), spy)))
             result = inprocess.fit(*arguments, **options)
-        unmasked = [self._unmask(result, round, **each) for round, each in self.masked.items()]
-        return result, [*self.coded.values(), *unmasked]
+        decoded = [self._decode(result, round, **each) for round, each in self.private.items()]
+        return result, [*self.coded.values(), *decoded]
 
-    def _note(self, site, split, round, w, columns):
+    def _on_selection(self, rows, job, items):
+        self.items = items
+
+    def _on_pass(self, rows, trail, plan, agreed, noise, own, answer):
         async def note():
-            known = self.masked.setdefault(round, {})
-            known["w"] = await whole(w, len(split.owners))
-            known.update(await columns())
+            known["w"] = await whole(plan.w, rows.layout.strips)
 
+        if rows.site.name == OBSERVER:
+            known = self.private.setdefault(plan.number, {})
+            gains = rows.columns.scale**2 / (np.sqrt(plan.values / rows.columns.rows) * agreed.caps)
+            known.update(rows=rows, plan=plan, gains=gains.astype(np.float32))
+            rows.site.spawn(note())
+
+    def _on_masks(self, site, kinds, round, split, own, masks, grid, answer):
         if site.name == OBSERVER:
-            site.spawn(note())
-
-    def _on_pass(self, rows, guard, number, w, z, units, agreed, cap):
-        async def columns():
-            return {"gains": 1 / (units * cap * rows.columns.scale**-2)}
-
-        self._note(rows.site, rows.split, number, w, columns)
-
-    def _on_total(self, site, split, round, own, terms):
-        if site.name == OBSERVER:
-            self.masked.setdefault(round, {})["terms"] = terms
-
-    def _on_masked_round(self, sums, request, finish):
-        async def columns(terms=sums._terms()):  # noqa: B008
-            return {"terms": await terms(), "gains": None}
-
-        w = mixed(request.basis, request.expected)
-        self._note(sums._site, sums._split, request.round, w, columns)
+            self.private[round].update(masks=masks, grid=grid)
 
     def _on_coded_round(self, sums, request, finish):
         site, strips = sums._site, len(sums._split.owners)
@@ -96,24 +95,30 @@ class Watcher:
         async def note():
             lines = await whole(forecast, strips) + await whole(sums._sent[count], strips)
             w = await whole(mixed(request.basis, request.expected), strips)
-            self.coded[request.round] = Seen(w, None, lines, masked=False)
+            self.coded[request.round] = Seen(w, lines)
 
         if site.name == site.sites[min(CODED_VICTIM, len(site.sites) - 1)]:
             site.spawn(note())
 
-    @staticmethod
-    def _unmask(result, round, w, gains, terms):
+    def _decode(self, result, round, rows, plan, w, gains, masks=None, grid=None):
         """The others' masks cancel, but for those that they share with the observer."""
-        totals = {}
-        for address, payload in result.mail.payloads.items():
-            if (address.kind, address.round) == ("masked", round) and address.author != OBSERVER:
-                (part,) = unpack(payload, 2**30)
-                totals[address.part] = totals.get(address.part, 0) + part
-        lines = [
-            terms.masks.cover(strip, total) * terms.steps(strip)[:, None]
-            for strip, total in sorted(totals.items())
-        ]
-        return Seen(w, gains, np.vstack(lines).astype(np.float32), masked=True)
+        others, width = rows.site.sites[1:], plan.w.width
+
+        def sent(kind, strip, author):
+            address = Address(kind, round, strip, author)
+            return Message(address, result.mail.payloads[address])
+
+        def of_strip(strip):
+            if masks is None:
+                message = sent("residual", strip, others[min(CODED_VICTIM, len(others)) - 1])
+                return lossy.decode(message.payload, np.ones(rows.layout.items(strip)), width)
+            steps, bits = grid(strip)
+            total = sum(unpacked(sent("masked", strip, other), bits, width) for other in others)
+            spare = (MOST_BITS - bits).astype(np.int16)[:, None]
+            return (masks.cover(strip, total).view(np.int16) << spare >> spare) * steps[:, None]
+
+        lines = np.vstack([of_strip(strip) for strip in range(rows.layout.strips)]).astype("f4")
+        return Seen(w, lines, gains, plan.sigma, masks is not None, plan.residual, self.items)
 
 
 def spying(function, spy):

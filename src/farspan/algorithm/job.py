@@ -89,9 +89,6 @@ class Source(Protocol):
     async def shard(self, index: int, count: int) -> Shard:
         """One of `count` equal ranges of key hashes."""
 
-    async def parent(self, span: slice) -> tuple[Array, Array]:
-        """The parent version's components (items, k) and mean, with zeros for newer items."""
-
     async def inherited(self, span: slice) -> Parent:
         """Some items of the parent version."""
 

@@ -90,7 +90,7 @@ async def publish(
         return await site.each(rows.own_strips, extremes_of)
 
     async def overlap_term(strip: int) -> Deferred:
-        make, (parent, _) = await both(w.part(strip), source.parent(layout.span(strip)))
+        make, (parent, *_) = await both(w.part(strip), source.inherited(layout.span(strip)))
         return lambda: inner(make(), parent)
 
     async def decide() -> bytes:

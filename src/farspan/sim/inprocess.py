@@ -17,6 +17,7 @@ from farspan.arrays import Array
 from farspan.concurrency import together
 from farspan.dataflow.local import LocalSite, Mail
 from farspan.keystream import Key
+from farspan.node.arithmetic import VERSION
 from farspan.rows.records import hash_texts
 from farspan.specs import (
     COLD_ALLOWANCE,
@@ -29,7 +30,7 @@ from farspan.specs import (
 )
 from farspan.versions.block import Block
 
-NIGHTLY_ALLOWANCE = Allowance(0.03, 0.5)  # about that of a year's nights, under the default limit
+NIGHTLY_ALLOWANCE = Allowance(0.037, 0.5)  # about that of a year's nights, under the default limit
 
 
 class Result(NamedTuple):
@@ -54,15 +55,12 @@ class Result(NamedTuple):
 class LocalSource:
     """All of a `Source` but its rows. It keeps no budget, only a list of what was paid."""
 
-    arithmetic = "in process"
+    arithmetic = f"{VERSION}-in-process"
 
     def __init__(self, parent: Result | None) -> None:
         self._parent = parent
         self.blocks: dict[int, Block] = {}
         self.paid: dict[bytes, float] = {}
-
-    async def parent(self, span: slice) -> tuple[Array, Array]:
-        return (await self.inherited(span))[:2]
 
     async def inherited(self, span: slice) -> Parent:
         old = self._parent

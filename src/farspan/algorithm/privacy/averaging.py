@@ -1,81 +1,109 @@
-"""The loop for noise that drowns most items: subspace iteration, whose passes are averaged.
+"""The loop for noise that drowns most items: subspace iteration on an average of the products.
 
 The caps are so low that they shape the result, and for the better where it is to recommend: no few
-long rows take it over. So the rows' own Gram matrices only order the components. A warm night makes
-one pass, and blends it into the parent, so that the nights average each other's noise.
+long rows take it over. So the rows' own Gram matrices only order the components. A version keeps
+the average in its spares, and a warm night blends one more pass into it.
 """
 
+import math
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.privacy import dose, passes, shrink
-from farspan.algorithm.privacy.lines import State, measured
+from farspan.algorithm.privacy.lines import Inherited, State, measured, noted
 from farspan.algorithm.privacy.noise import LEAST_SIGMA
 from farspan.algorithm.privacy.pace import Pace
 from farspan.algorithm.privacy.sizes import Guard
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array
-from farspan.codec.exact import pack
 from farspan.dataflow.blocks import Block, Deferred, cached, inner, mixed
-from farspan.dataflow.messages import note
-from farspan.dataflow.parts import total
 
-_AVERAGED = 0.6  # of a first job's passes
-_MEMORY = 2.0  # the exposure that a parent counts for
-_TAKEN = 0.6, 0.6  # of a line's share of noise, in a first job and in a night
+_FIRST_JOB = 4 / 3  # times its usual exposure: the nights will long rest on it
+_UNAVERAGED = 0.4  # of a first job's passes
+_MEMORY = 3.0  # the most exposure that a parent counts for, lest it lag too far
+_EXACT = 0.02  # the variance, in squared caps, that a parent without an average is given
+_CHANGED, _RESTART_PASSES = 0.35, 3  # the share of the average that a night must find again
+_STORED_NOISE = 2.0**-8  # like a rare item's loadings, and within float16's range
 _DOUBT = 0.4  # a line's expected error, over the variance of its noise
 
 
+class _Average(NamedTuple):
+    """Of the products with some directions."""
+
+    lines: Block
+    variance: float  # of its noise, in squared caps
+
+
 async def refine(
-    rows: Rows, guard: Guard, job: Job, source: Source, first: State, pace: Pace
+    rows: Rows, guard: Guard, job: Job, source: Source, state: State, parent: Inherited | None
 ) -> State:
-    """As `davidson.refine`. Of the spares, only a night's one that follows the mean is kept."""
-    site, n, k, warm = rows.site, rows.columns.rows, job.model.k, job.layout.inherited > 0
-    (basis, ritz, errors, trail, history, *_), count, sigma = first, pace.passes, pace.sigma
-    if not warm and job.settings.rounds is None:
-        count = max(count, int((job.allowance.most - trail.spent) * LEAST_SIGMA**2 * 0.999))
-        sigma = max(LEAST_SIGMA, np.sqrt(count / (job.allowance.most - trail.spent) / 0.999))
-    known = np.eye(len(ritz.values))
-    mix = np.c_[ritz.mix[:, :k], known[:, k:][:, -1:]] if warm else known[:, :k]
-    values = np.r_[ritz.values[:k], ritz.values[k - 1]][: mix.shape[1]]
-    average, variances, spent = None, np.zeros(mix.shape[1]), list[Callable[[], None]]()
-    for number in range(1, count + 1):
-        source.begin("round", number)
+    """As `davidson.refine`. A night keeps only the scout that follows the mean's move."""
+    site, n, k, pace = rows.site, rows.columns.rows, job.model.k, Pace(job, rows.columns)
+    (basis, ritz, _, trail, history, *_), last, sigma = state, pace.passes, pace.sigma
+    if parent is None and job.settings.rounds is None:
+        left = min(job.allowance.most, _FIRST_JOB * job.allowance.usual) - trail.spent
+        last = max(last, int(left * LEAST_SIGMA**2))
+        sigma = _sigma(left, last)
+    places = np.union1d(np.arange(k), [len(ritz.values) - 1] if parent else []).astype(int)
+    mix, values = np.eye(len(ritz.values))[:, places], ritz.values[places.clip(0, k - 1)]
+    unaveraged, average, number = int(last * _UNAVERAGED), None, 0
+    while number < last:
+        source.begin("round", number := number + 1)
         trail = await trail.after(mix, values).paid(source, sigma)
         w, centre = basis.strips(mix), ritz.centre @ ritz.mix.T @ basis.overlap @ mix
         masked = dose.wants_masks(rows.columns, job, values, sigma)
         plan = passes.Plan(number, w, basis.scores(mix), values, centre, False, sigma, masked)
-        lines, _, noise = await passes.summed(rows, guard, trail, plan, _unchanged)
-        units = np.sqrt(values / n)
-        part = 1 if warm else 1 / max(number - int(count * (1 - _AVERAGED)), 1)
-        variances = np.square(1 - part) * variances + np.square(part * noise * units)
-        both = [lines] if part == 1 or average is None else [lines, average]
-        weights = np.vstack([np.diag(part * units), (1 - part) * np.eye(len(units))][: len(both)])
-        product = cached(site, f"product {number}", rows.split.holders, mixed(both, weights))
-        deviations = np.sqrt(variances).astype(np.float32)
-        if warm:
-            new = await _blended(rows, number, w, product, deviations, 1 / (sigma * sigma))
-        else:
-            new, values, turn = await _iterated(rows, number, w, product, deviations)
-            average, variances = mixed([product], turn), variances @ np.square(turn)
-        old = basis
+        total = await passes.summed(rows, guard, trail, plan, _unchanged)
+        scores = np.sqrt(values / n)
+        product, caps = mixed([total.lines], np.diag(scores)), total.noise * scores / sigma
+        if parent and number == 1:
+            average, changed = await _inherited(rows, parent, w, product, caps)
+            left = job.allowance.most - trail.spent
+            if changed and job.settings.rounds is None and left > _RESTART_PASSES / sigma**2:
+                parent, last, unaveraged, average = None, 1 + _RESTART_PASSES, 2, None
+        spent = [total.lines.drop, basis.blocks[0].drop, *([average.lines.drop] if average else [])]
+        average = average if parent or number > unaveraged + 1 else None
+        average = _blended(rows, number, average, product, caps * sigma, sigma, parent is not None)
+        deviations = (caps * math.sqrt(average.variance)).astype(np.float32)
+        new, capped, turn = await _iterated(rows, number, w, average.lines, deviations, not parent)
+        average = average._replace(lines=_mixed(average.lines, turn))
         basis, ritz, trail = await measured(rows, guard, trail, number, new, sigma)
-        for drop in [lines.drop, old.blocks[0].drop, *spent]:
+        for drop in spent:
             drop()
-        spent = [product.drop]
-        mix = ritz.mix if warm else np.eye(new.width)
+        mix, values = np.eye(new.width), capped.clip(capped[:k].min())
         history.append(float(ritz.values[:k].sum()))
         source.converging(None, [each / rows.columns.trace for each in history])
+        if number == 1 and last > pace.passes and job.layout.inherited:
+            sigma = _sigma(left, _RESTART_PASSES)
 
-    async def constant(strip: int) -> Deferred:
-        error = _DOUBT * (variances / np.square(values) * ritz.values * n)[:k].mean()
-        return partial(np.full, (rows.layout.items(strip), 1), error)
+    assert average is not None
+    error = _DOUBT * (np.square(deviations / values) * ritz.values * n)[:k].mean()
+    unit = _STORED_NOISE / np.sqrt(np.square(deviations[:k], dtype=np.float64).mean())
+    stored = [average.lines, _constant(rows, average.variance * _STORED_NOISE)]
+    scales = np.pad(ritz.mix[:, :k] * unit, ((0, 1), (0, 1)))
+    scales[-1, -1] = 1
+    spares = cached(site, "average", rows.split.holders, mixed(stored, scales))
+    history, errors = history[pace.opening :], _constant(rows, error)
+    return State(basis, ritz, errors, trail, history, None, sigma, last, spares)
 
-    errors = errors if warm else Block(1, constant)
-    return State(basis, ritz, errors, trail, history[pace.opening :], None, sigma, count)
+
+def _sigma(exposure: float, passes: int) -> float:
+    return max(math.sqrt(passes / exposure) * 1.0001, LEAST_SIGMA)
+
+
+def _constant(rows: Rows, value: float) -> Block:
+    async def part(strip: int) -> Deferred:
+        return partial(np.full, (rows.layout.items(strip), 1), value)
+
+    return Block(1, part)
+
+
+def _mixed(block: Block, mix: Array) -> Block:
+    return mixed([block], mix)._replace(drop=block.drop)
 
 
 async def _unchanged(_: int) -> Callable[[Array, Array], tuple[Array, Array, Array]]:
@@ -85,72 +113,93 @@ async def _unchanged(_: int) -> Callable[[Array, Array], tuple[Array, Array, Arr
     return finish
 
 
-async def _summed(
-    rows: Rows, number: int, w: Block, product: Block, term: Callable[[Array, Array], Array]
-) -> Array:
-    async def of_strip(strip: int) -> Deferred:
-        old, make = await w.part(strip), await product.part(strip)
-        return lambda: term(old(), make())
+async def _inherited(
+    rows: Rows, parent: Inherited, w: Block, product: Block, caps: Array
+) -> tuple[_Average, bool]:
+    """The parent's average, turned as `w` is, and whether the product no longer bears it out.
 
-    async def make() -> bytes:
-        return pack(await sums(), compress=False)
+    Its spares end in a column that holds its variance, and so has no negative value.
+    """
+    k = rows.layout.k
 
-    sums = total(rows.site, f"measures {number}", rows.own_strips, of_strip)
-    return (await note(rows.site, "whitening", number, make)).arrays(("f8", range(4096), w.width))[
-        0
-    ]
+    async def stored(strip: int) -> Deferred:
+        spares = (await parent(rows.layout.span(strip))).spares
+        fits = spares.shape[1] == k + 1
+        return lambda: spares.astype("f4") if fits else np.zeros((len(spares), k + 1), "f4")
+
+    def term(old: Array, lines: Array, spares: Array) -> Array:
+        marks = spares[:, -1].astype(np.float64)
+        sums = np.square(marks).sum(), marks.sum(), (marks < 0).sum()
+        along = (old * lines).sum(axis=0, dtype=np.float64)[:k]
+        return np.concatenate([inner(spares[:, :k], old[:, :k]).ravel(), along, sums])
+
+    sums = await noted(rows, "average", 0, [w, product, Block(k + 1, stored)], term, k * k + k + 3)
+    overlap, along, (squares, marks, negative) = np.split(sums, [k * k, k * k + k])
+    wider = (0, 1), (0, w.width - k)
+    if negative or not marks:
+        return _Average(mixed([w], np.diag(np.pad(along.clip(0), wider[1]))), _EXACT), False
+    variance = squares / marks / _STORED_NOISE
+    left, lengths, right = np.linalg.svd(overlap.reshape(k, k))
+    unit = np.sqrt(np.square(caps[:k]).mean() * variance) / _STORED_NOISE
+    lines = mixed([Block(k + 1, stored)], np.pad(left @ right * unit, wider))
+    return _Average(lines, variance), bool(along.sum() < _CHANGED * lengths.sum() * unit)
+
+
+def _blended(
+    rows: Rows,
+    number: int,
+    old: _Average | None,
+    product: Block,
+    noise: Array,
+    sigma: float,
+    night: bool,
+) -> _Average:
+    """With one more product. What stands out of a night's noise gets through at once."""
+
+    def blend(earlier: Deferred, make: Deferred) -> Array:
+        lines = earlier()
+        news = make() - lines
+        standing = shrink.standing_out(np.square(news / noise.astype("f4"))) if night else 0
+        return np.asarray(lines + news * (np.float32(share) + np.float32(1 - share) * standing))
+
+    async def part(strip: int) -> Deferred:
+        make = await product.part(strip)
+        return partial(blend, await old.lines.part(strip), make) if old else make
+
+    share, variance = 1.0, sigma * sigma
+    if old:
+        share = 1 / (1 + variance * min(1 / old.variance, _MEMORY if night else math.inf))
+        variance = (1 - share) ** 2 * old.variance + share * share * variance
+    lines = cached(rows.site, f"average {number}", rows.split.holders, Block(product.width, part))
+    return _Average(lines, variance)
 
 
 async def _iterated(
-    rows: Rows, number: int, w: Block, product: Block, deviations: Array
+    rows: Rows, number: int, w: Block, product: Block, deviations: Array, turning: bool
 ) -> tuple[Block, Array, Array]:
     """The shrunk product made orthonormal, its values, and the nearest rotation to it from `w`."""
+    m = w.width
 
     def shrunk(lines: Array) -> Array:
-        return np.asarray(lines * shrink.mild_gains(np.square(lines / deviations), _TAKEN[0]))
+        return np.asarray(lines * shrink.mild_gains(np.square(lines / deviations)))
 
     def term(old: Array, lines: Array) -> Array:
         new = shrunk(lines)
-        return np.vstack([inner(old, lines), inner(old, new), inner(new, new, precise=True)])
+        return np.ravel([inner(old, lines), inner(old, new), inner(new, new, precise=True)])
 
     async def part(strip: int) -> Deferred:
         make = await product.part(strip)
         return lambda: shrunk(make())
 
     def solve(sums: Array) -> tuple[Array, Array, Array]:
-        capped, along, gram = np.split(sums, 3)
-        axes = np.linalg.eigh(capped + capped.T)[1][:, ::-1]
+        capped, along, gram = sums.reshape(3, m, m)
+        axes = np.linalg.eigh(capped + capped.T)[1][:, ::-1] if turning else np.eye(m)
         gram = axes.T @ gram @ axes
         root = np.linalg.cholesky(gram + np.diag(1e-10 * gram.diagonal() + 1e-14 * gram.max()))
         mix = axes @ np.linalg.inv(root).T
         left, _, right = np.linalg.svd(along @ mix)
-        return mix, root.diagonal(), left @ right
+        return mix, root.diagonal(), left @ right if turning else np.eye(m)
 
-    mix, values, turn = await rows.site.compute(
-        solve, await _summed(rows, number, w, product, term)
-    )
-    return mixed([Block(w.width, part)], mix), values, turn
-
-
-async def _blended(
-    rows: Rows, number: int, w: Block, product: Block, deviations: Array, exposure: float
-) -> Block:
-    """The directions, moved a little towards the product, and fully where that stands out."""
-
-    def term(old: Array, lines: Array) -> Array:
-        return np.asarray((old * lines).sum(axis=0, keepdims=True, dtype=np.float64))
-
-    def blend(old: Deferred, make: Deferred) -> Array:
-        lines, expected = make(), old() * values
-        target = lines * shrink.mild_gains(np.square(lines / deviations), _TAKEN[1])
-        news = lines - expected
-        standing = shrink.standing_out(np.square(news / deviations))
-        step = np.float32(exposure / (exposure + _MEMORY)) * (target - expected)
-        return np.asarray((expected + step + standing * (news - step)) / values)
-
-    async def part(strip: int) -> Deferred:
-        return partial(blend, await w.part(strip), await product.part(strip))
-
-    (along,) = await _summed(rows, number, w, product, term)
-    values = np.maximum(along, np.maximum(np.median(along) / 2, 3 * deviations)).astype(np.float32)
-    return Block(w.width, part)
+    sums = await noted(rows, "average", number, [w, product], term, 3 * m * m)
+    mix, values, turn = await rows.site.compute(solve, sums)
+    return mixed([Block(m, part)], mix), values, turn

@@ -13,7 +13,7 @@ import numpy as np
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.privacy import dose, passes, shrink
 from farspan.algorithm.privacy.basis import best, extended
-from farspan.algorithm.privacy.lines import State, power_of, sum_of
+from farspan.algorithm.privacy.lines import Inherited, State, power_of, sum_of
 from farspan.algorithm.privacy.pace import Pace
 from farspan.algorithm.privacy.sizes import Guard
 from farspan.algorithm.rows import Directions, Rows
@@ -26,11 +26,11 @@ _DEPTH = 3  # blocks that the basis may reach
 
 
 async def refine(
-    rows: Rows, guard: Guard, job: Job, source: Source, first: State, pace: Pace
+    rows: Rows, guard: Guard, job: Job, source: Source, first: State, parent: Inherited | None
 ) -> State:
     """Make passes until they no longer pay, or the job's allowance is spent."""
     site, k, (basis, ritz, errors, trail, history, *_) = rows.site, job.model.k, first
-    m, spent = len(ritz.values), list[Directions]()
+    m, spent, pace = len(ritz.values), list[Directions](), Pace(job, rows.columns)
     moved = np.full(m, _DRIFT)
     for number in count(1):
         turn = pace.next(ritz, moved, trail.spent)
@@ -48,7 +48,7 @@ async def refine(
             rows, guard, trail, plan, partial(_stepper, rows, plan, errors, aging)
         )
         lines = rows.directions(f"step {number}", steps.width, steps.part)
-        blur = sum_of(rows, f"errors {number}", errors)
+        blur = sum_of(rows, f"errors {number}", [errors], lambda a: a.sum(axis=0))
         basis, digest, blurred = await extended(
             rows, guard, number, basis, lines, ritz.values, blur
         )
@@ -58,7 +58,7 @@ async def refine(
         before = np.pad(ritz.mix, ((0, len(values)), (0, 0)))
         guess, trail, old = before.copy(), trail.after(digest), ritz
         guess[len(ritz.mix) :, turn.wanted] = np.diag(1 / np.sqrt(rows.columns.rows * values))
-        ritz = await best(rows, guard, trail, number, basis, guess, before, turn.sigma)
+        ritz = await best(rows, guard, trail, number, basis, guess, before, pace.sigma)
         overlap = np.square(before.T @ basis.overlap @ ritz.mix)
         moved = 1 - overlap.sum(axis=0)
         history.append(float(ritz.values[:k].sum()))

@@ -13,7 +13,9 @@ from farspan.algorithm.privacy.sizes import Guard
 from farspan.algorithm.probes import random_bytes
 from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array, reciprocal
-from farspan.dataflow.blocks import Block, Deferred, cached
+from farspan.codec.exact import pack
+from farspan.dataflow.blocks import Block, Deferred, cached, parts_of
+from farspan.dataflow.messages import note
 from farspan.dataflow.parts import Parts, total
 from farspan.dataflow.site import Arrays
 from farspan.kernels.products import Narrow, narrow
@@ -37,6 +39,7 @@ class State(NamedTuple):
     missed: float | None  # what more passes would gain
     sigma: float
     round: int  # of the last Gram matrix
+    spares: Block | None = None  # to publish, in place of the weaker Ritz vectors
 
 
 async def measured(
@@ -67,12 +70,8 @@ async def resolve(rows: Rows, guard: Guard, state: State) -> tuple[State, Block]
         make, known = await w.part(strip), await reliability.part(strip)
         return lambda: make() * (known() > 0)
 
-    async def unresolved(strip: int) -> Deferred:
-        known = await reliability.part(strip)
-        return lambda: (known() == 0).astype(np.float64)
-
     reliability = cached(site, "reliability", rows.split.holders, Block(1, reliability_part))
-    if not (await sum_of(rows, "unresolved", Block(1, unresolved))()).any():
+    if await noted(rows, "unresolved", 0, [reliability], lambda a: (a == 0).sum(axis=0), 1) == 0:
         return state, reliability
     for block in basis.blocks:
         block.scores.drop()
@@ -175,12 +174,28 @@ def inherited_errors(rows: Rows, basis: Basis, ritz: Ritz, parent: Inherited | N
     return Block(1, part)
 
 
-def sum_of(rows: Rows, name: str, block: Block) -> Callable[[], Awaitable[Array]]:
-    async def term(strip: int) -> Deferred:
-        make = await block.part(strip)
-        return lambda: make().sum(axis=0)
+def sum_of(
+    rows: Rows, name: str, blocks: list[Block], term: Callable[..., Array]
+) -> Callable[[], Awaitable[Array]]:
+    """The sum over strips of `term(each block's part)`."""
 
-    return total(rows.site, name, rows.own_strips, term)
+    async def of_strip(strip: int) -> Deferred:
+        parts = await parts_of(blocks, strip)
+        return lambda: term(*(make() for make in parts))
+
+    return total(rows.site, name, rows.own_strips, of_strip)
+
+
+async def noted(
+    rows: Rows, kind: str, round: int, blocks: list[Block], term: Callable[..., Array], size: int
+) -> Array:
+    """`sum_of` some numbers, kept for later attempts."""
+
+    async def make() -> bytes:
+        return pack(await sums(), compress=False)
+
+    sums = sum_of(rows, f"{kind} sums {round}", blocks, term)
+    return (await note(rows.site, kind, round, make)).arrays(("f8", size))[0]
 
 
 async def nothing() -> Array:

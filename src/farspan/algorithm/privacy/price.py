@@ -37,15 +37,18 @@ _LOUD = 2  # times the usual amplitude
 _COMPANY = 8  # a loud row's scores count in full only if that many rows' are as long
 _TIERS = 0.9, 0.99, 0.999  # quantiles of length, above which the rows are searched
 _SPIKES, _MARK_BITS, _ALIKE = 32, 32, 0.6  # for each tier; signs in a mark; the share that agree
+_STANDING, _MOST_NOISE = 1.0, 0.5  # noise on the probes: over a row's part, and over a residual's
 _GROUP = 1.5  # times the longest row's square
-_GAP, _LEAST_HEADROOM = 0.5, 0.15
+# A residual is taken to lie some way from eigenvalue k down to chance: less far, the more evenly
+# the items share the variance.
+_GAPS, _LEAST_HEADROOM = ((0.3, 0.9), (0.75, 0.45)), 0.15
 
 
 class Price(NamedTuple):
     """In the scaled matrix's units."""
 
     values: Array  # each component's sum of squares
-    residuals: Array  # relative to those; none if a site has too few rows to show them
+    residuals: Array  # relative to those; none if too few rows are there to hide among
     trace: float
     cost: float  # the share of exact PCA's variance that is missed
 
@@ -111,8 +114,10 @@ async def price(
     _, answers = exchange(
         site, ("variance", "price"), 0, whole(site, rows.coordinator), send, answer
     )
-    values, residuals, scalars = (await answers.read(0)).arrays(("f8", k), ("f8", k), ("f8", 2))
-    return Price(values, residuals[: k * (shown == p)], *scalars.tolist())
+    values, residuals, scalars = (await answers.read(0)).arrays(
+        ("f8", k), ("f8", range(0, k + 1, k)), ("f8", 2)
+    )
+    return Price(values, residuals, *scalars.tolist())
 
 
 def _reporter(
@@ -167,8 +172,11 @@ def _reporter(
         usual = sizes.quantile(counts, _USUAL) * shares
         squares = trail.noised("squares", squares, 2 * np.square(usual))
         spread = abs(squares) * reciprocal(np.array(abs(squares).sum()))
-        # Under this noise no row's part of the probed residuals stands out.
-        units = sizes.quantile(parts, 1) * shares * np.sqrt(shown * k) / np.sqrt([shown, k]).sum()
+        # No row's part of the probed residuals may stand out of the others' and the noise.
+        cover = np.square(_STANDING * sizes.quantile(parts, 1)) * shown / (shown + k)
+        cover -= parts @ np.square(sizes.height(np.arange(sizes.RUNGS))) / k
+        units = np.sqrt(max(cover * k, np.square(sizes.quantile(parts, _USUAL)))) * shares
+        units = sizes.rounded_up(units)
         length = sizes.quantile(survey.lengths, _USUAL)
         trace = trail.noised("trace", np.array([trace]), length * length)
         spikes, marks = map(np.array, zip(*(_spikes(gram, means) for gram in grams), strict=True))
@@ -221,15 +229,19 @@ def _appraised(
     probed = pooled.probed * float(n) - along * values
     squares = (np.square(probed).mean(axis=0) - pooled.variances).clip(0) + pooled.loud
     least = max(values.min(), 1e-6 * values.max())
-    chance = (trace - values.sum()) * (1 / max(columns.effective_count(len(values)), 1) + 1 / n)
+    effective = max(columns.effective_count(len(values)), 1)
+    chance = (trace - values.sum()) * (1 / effective + 1 / n)
     headroom = max(least - chance, _LEAST_HEADROOM * least)
-    gaps = np.maximum(values - least, 0) + _GAP * headroom
+    gaps = np.maximum(values - least, 0) + headroom * np.interp(
+        effective / columns.used_count, *_GAPS
+    )
     gain = (2 * squares * reciprocal(gaps + np.sqrt(gaps * gaps + 4 * squares))).sum()
     hidden = max(_hidden(values, reports, tier) for tier in range(len(_TIERS)))
     doubt = 2 * np.sqrt(pooled.scalars[1])
     captured, gain = values.sum() - doubt, min(gain + hidden, trace - values.sum() + doubt)
     cost = gain / (captured + gain) if captured > 0 else float(trace > 0 or doubt > 0)
-    return values, np.sqrt(squares) * reciprocal(values), trace, cost
+    clear = (pooled.variances <= _MOST_NOISE * squares).all() and len(along) > _FEW_PROBES
+    return values, (np.sqrt(squares) * reciprocal(values))[: len(values) * clear], trace, cost
 
 
 def _hidden(values: Array, reports: list[_Report], tier: int) -> float:

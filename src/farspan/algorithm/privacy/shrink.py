@@ -7,6 +7,7 @@ from farspan.arrays import Array
 _SURE = 2.5  # standard errors
 _OUTSTANDING = 9  # a value's square over its variance, from which it is evidence for itself
 _OWN_EVIDENCE = 0.4
+_TAKEN = 0.6  # of a line's share of noise
 _LEAST = 1e-6
 
 
@@ -56,11 +57,11 @@ def symmetric(gram: Array, variances: Array, m: int) -> Array:
     return shrunk
 
 
-def mild_gains(squares: Array, taken: float) -> Array:
+def mild_gains(squares: Array) -> Array:
     """As `gains`, for whole lines. Taking all of the noise's share would blur the rare items."""
     power = squares.mean(axis=1, keepdims=True) + np.float32(1e-9)
     own = 1 - 1 / (power + _OWN_EVIDENCE * (squares - 2).clip(0))
-    kept: Array = np.maximum(own, (1 - taken / power).clip(0.02))
+    kept: Array = np.maximum(own, (1 - _TAKEN / power).clip(0.02))
     return kept
 
 

@@ -17,7 +17,7 @@ from farspan.arrays import Array
 from farspan.codec.exact import pack
 from farspan.dataflow.blocks import Block, Deferred, cached
 from farspan.dataflow.messages import note
-from farspan.dataflow.parts import Parts, total
+from farspan.dataflow.parts import Parts
 from farspan.dataflow.site import Arrays
 from farspan.errors import Refused
 from farspan.specs import MIN_RELIABILITY, Quality
@@ -42,7 +42,7 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source) -> Componen
     parents = Parts(site, "parent", rows.split.holders, lambda s: inherited(rows.layout.span(s)))
     items = [chosen.items] if chosen else []
     known = await site.compute(sizes.digest, whole.columns.level, whole.columns.counts, *items)
-    trail = Trail.of(job, guard.survey, source.arithmetic, known, *site.sites)
+    trail = Trail.of(job, guard.survey, source.arithmetic.partition("-")[0], known, *site.sites)
     warm = job.layout.inherited > 0
     state = await _refine(rows, guard, own_job, source, trail, parent if warm else None)
     parents.drop()
@@ -51,8 +51,13 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source) -> Componen
     (basis, ritz, *_), reliability = await lines.resolve(rows, guard, state)
     w = cached(site, "unsorted components", rows.split.holders, basis.strips(ritz.mix))
     scores = cached(site, "final scores", rows.shard_holders, basis.scores(ritz.mix[:, :k]))
+    spares = state.spares or (_columns(w, np.arange(k, w.width)) if w.width > k else None)
     if chosen:
-        w, reliability = chosen.scattered("all w", w), chosen.scattered("all known", reliability)
+        spares = spares and chosen.scattered("all spares", spares)
+        w, reliability = (
+            chosen.scattered("all w", _columns(w, np.arange(k))),
+            chosen.scattered("all known", reliability),
+        )
     found = Directions(_columns(w, np.arange(k)), scores)
     measured = await price(whole, guard, state.trail, found, ritz.centre[:k], probes)
     for block in scores, probes.scores, *(block.scores for block in basis.blocks):
@@ -75,7 +80,7 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source) -> Componen
         measured.values[order],
         quality,
         trace=measured.trace,
-        spares=_columns(w, np.arange(k, w.width)) if w.width > k else None,
+        spares=spares,
         reliability=reliability,
         mean=_blended_mean(whole, source) if warm else None,
     )
@@ -91,7 +96,7 @@ async def _refine(
     errors, values = lines.inherited_errors(rows, basis, ritz, parent), ritz.values[: job.model.k]
     state = lines.State(basis, ritz, errors, trail, [float(values.sum())], None, pace.sigma, 0)
     refine = averaging.refine if dose.is_loud(rows.columns, values) else davidson.refine
-    return await refine(rows, guard, job, source, state, pace)
+    return await refine(rows, guard, job, source, state, parent)
 
 
 async def _choose(rows: Rows, job: Job, source: Source, probes: Directions) -> Selection | None:
@@ -117,7 +122,7 @@ async def _choose(rows: Rows, job: Job, source: Source, probes: Directions) -> S
     if counts @ (spreads >= least) > _WORTH_SELECTING * job.columns or not least:
         return None
     strips = Parts(site, "crossing", rows.split.holders, of_strip)
-    (crossing,) = (await note(site, "cap", 0, gather)).arrays(("b1", job.columns))
+    (crossing,) = (await note(site, "crossing", 0, gather)).arrays(("b1", job.columns))
     await site.each(rows.tiles.units, probes.scores.part)  # while all items' entries are at hand
     return await select(rows, job, np.flatnonzero(crossing))
 
@@ -141,20 +146,13 @@ def _blended_mean(rows: Rows, source: Source) -> Block:
 async def _resolved(rows: Rows, reliability: Block) -> tuple[float, float]:
     """The shares of the items, and of the entries, that are published."""
 
-    def shares(strip: int, make: Deferred) -> Array:
-        counts = rows.columns.counts[rows.layout.span(strip)]
-        resolved = make()[:, 0] >= np.float32(MIN_RELIABILITY)
-        return np.array([resolved.sum(), counts[~resolved].sum(dtype=np.float64)])
+    async def counts(strip: int) -> Deferred:
+        return lambda: rows.columns.counts[rows.layout.span(strip)]
 
-    async def term(strip: int) -> Deferred:
-        make = await reliability.part(strip)
-        return lambda: shares(strip, make)
+    def term(known: Array, counts: Array) -> Array:
+        return np.array([np.count_nonzero(known), counts[known[:, 0] == 0].sum(dtype=np.float64)])
 
-    async def make() -> bytes:
-        return pack(await summed())
-
-    summed = total(rows.site, "resolved", rows.own_strips, term)
-    ((items, lost),) = (await note(rows.site, "cap", 1, make)).arrays(("f8", 2))
+    items, lost = await lines.noted(rows, "resolved", 0, [reliability, Block(1, counts)], term, 2)
     entries = 1 - lost / max(rows.columns.entries, 1)
     return float(items / rows.layout.columns), float(np.clip(entries, 0, 1))
 
