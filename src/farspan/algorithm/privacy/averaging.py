@@ -56,7 +56,7 @@ async def refine(
         trail = await trail.after(mix, values).paid(source, sigma)
         w, centre = basis.strips(mix), ritz.centre @ ritz.mix.T @ basis.overlap @ mix
         masked = dose.wants_masks(rows.columns, job, values, sigma)
-        plan = passes.Plan(number, w, basis.scores(mix), values, centre, False, sigma, masked)
+        plan = passes.Plan(number, w, basis.scores(mix, centre), values, False, sigma, masked)
         total = await passes.summed(rows, guard, trail, plan, _unchanged)
         scores = np.sqrt(values / n)
         product, caps = mixed([total.lines], np.diag(scores)), total.noise * scores / sigma

@@ -11,6 +11,7 @@ import numpy as np
 
 from farspan.algorithm.privacy import shrink, sizes
 from farspan.algorithm.privacy.noise import Trail
+from farspan.algorithm.privacy.scores import Scores
 from farspan.algorithm.privacy.sizes import Guard
 from farspan.algorithm.ritz import orthonormal
 from farspan.algorithm.rows import Directions, Rows
@@ -26,6 +27,7 @@ from farspan.dataflow.parts import total
 _STEPS = 4  # of rounding, in one deviation of the noise
 _FEW_ROWS = 64  # whose own squares would show in the noise's level
 _DILUTION = 2  # an average item shows this many times less in a Gram matrix than in a pass
+_NEGLIGIBLE = 1e-6  # in a mix; a diagonal one needs no product
 _FLOAT32_RANGE = 1e3  # of eigenvalues
 
 
@@ -51,9 +53,11 @@ class Basis(NamedTuple):
         """B @ mix."""
         return mixed([block.strips for block in self.blocks], mix)
 
-    def scores(self, mix: Array) -> Block:
-        """Z @ mix."""
-        return mixed([block.scores for block in self.blocks], mix)
+    def scores(self, mix: Array, centre: Array) -> Scores:
+        """Z @ mix - centre."""
+        both = np.vstack([-centre, mix])
+        squares = abs((self.scatter @ both * both).sum(axis=0))
+        return Scores([block.scores for block in self.blocks], mix, centre, squares)
 
     def restarted(self, rows: Rows, name: str, kept: Array) -> tuple["Basis", Array]:
         """One orthonormal block that spans B @ kept, and `kept` as a mix of it."""
@@ -62,7 +66,8 @@ class Basis(NamedTuple):
         both[0, 0] = 1
         block = rows.mixed_directions(name, self.blocks, axes, precise=False)
         basis = Basis([block], axes.T @ self.overlap @ axes, both.T @ self.scatter @ both)
-        return basis, axes.T @ self.overlap @ kept
+        mix = axes.T @ self.overlap @ kept
+        return basis, mix * (abs(mix) > _NEGLIGIBLE)
 
     def axes(self, first: Array) -> Array:
         """An orthonormal mix of all of B that begins with the span of `first`, in its order."""

@@ -13,7 +13,7 @@ import numpy as np
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.privacy import dose, passes, shrink
 from farspan.algorithm.privacy.basis import best, extended
-from farspan.algorithm.privacy.lines import Inherited, State, power_of, sum_of
+from farspan.algorithm.privacy.lines import SCOUTS, Inherited, State, power_of, sum_of
 from farspan.algorithm.privacy.pace import Pace
 from farspan.algorithm.privacy.sizes import Guard
 from farspan.algorithm.rows import Directions, Rows
@@ -22,7 +22,8 @@ from farspan.dataflow.blocks import Block, cached
 
 _DRIFT = 0.01  # of a line's square, in a night
 _MOST_BOOST = 4  # of a heavy item's step
-_DEPTH = 3  # blocks that the basis may reach
+_DEPTHS = 3, 5  # blocks that the basis may reach, in a large job and a small one
+_STEEP = 0.85  # the last spare's value over the kth, below which earlier steps are of no use
 
 
 async def refine(
@@ -31,18 +32,27 @@ async def refine(
     """Make passes until they no longer pay, or the job's allowance is spent."""
     site, k, (basis, ritz, errors, trail, history, *_) = rows.site, job.model.k, first
     m, spent, pace = len(ritz.values), list[Directions](), Pace(job, rows.columns)
-    moved = np.full(m, _DRIFT)
+    moved, before = np.full(m, _DRIFT), ritz.mix
+    cheap_start = not (parent or rows.layout.small or rows.columns.masking_sites)
     for number in count(1):
         turn = pace.next(ritz, moved, trail.spent)
         if turn is None:
             break
         source.begin("round", number)
+        steep = ritz.values[-1 - SCOUTS] < _STEEP * ritz.values[k - 1] if m > SCOUTS else False
+        depth = 2 if steep and not rows.layout.small else _DEPTHS[rows.layout.small]
+        spent = []
+        if len(basis.overlap) + len(turn.wanted) > depth * m + 2 * pace.SEARCHED:
+            spent, kept = list(basis.blocks), np.hstack([ritz.mix, before][: depth - 1])
+            basis, kept = await site.compute(basis.restarted, rows, f"restart {number}", kept)
+            ritz = ritz._replace(mix=kept[:, :m])
         trail = await trail.after(ritz.mix, turn.wanted).paid(source, turn.sigma)
         mix, values = ritz.mix[:, turn.wanted], ritz.values[turn.wanted]
         w = cached(site, f"asked {number}", rows.split.holders, basis.strips(mix))
         masked = dose.wants_masks(rows.columns, job, values, turn.sigma)
-        centre = ritz.centre[turn.wanted]
-        plan = passes.Plan(number, w, basis.scores(mix), values, centre, True, turn.sigma, masked)
+        masked &= number > pace.opening or not cheap_start
+        scores = basis.scores(mix, ritz.centre[turn.wanted])
+        plan = passes.Plan(number, w, scores, values, True, turn.sigma, masked)
         aging = moved[:k].mean() if len(values) == m else None
         steps, errors, _ = await passes.summed(
             rows, guard, trail, plan, partial(_stepper, rows, plan, errors, aging)
@@ -64,11 +74,6 @@ async def refine(
         history.append(float(ritz.values[:k].sum()))
         pace.note(old, ritz, float(blurred[0]) * k / rows.columns.rows / history[-1])
         source.converging(pace.missed, [each / rows.columns.trace for each in history])
-        spent = []
-        if len(basis.overlap) + m > _DEPTH * m + 2 * pace.SEARCHED:
-            spent, kept = list(basis.blocks), np.hstack([ritz.mix, before])
-            basis, kept = await site.compute(basis.restarted, rows, f"restart {number}", kept)
-            ritz = ritz._replace(mix=kept[:, :m])
     return State(
         basis, ritz, errors, trail, history[pace.opening :], pace.missed, pace.sigma, number
     )

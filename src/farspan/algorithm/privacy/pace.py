@@ -17,7 +17,7 @@ _SEARCHES, _SEARCH_SHARE = 2, 0.1  # a night's narrow passes, and each one's par
 _TOO_LOUD = 3  # noise before shrinking, at which a search would find nothing
 _FURTHER_SHARE = 0.15  # of what is left, for a pass beyond the usual exposure
 _RATES = 0.3, 0.8  # the least and most that a pass gains of what the last one did
-_WORTH = 0.03, 0.25  # of the noise's cost: a gain within the usual exposure, and beyond it
+_WORTH = 0.03, 0.25  # of the noise's cost: a gain in a small job's usual exposure, and else
 _REACH = 3  # a spare may rise by this many times its last rise
 _MOST_PASSES = 40
 
@@ -79,7 +79,7 @@ class Pace:
         within = spent + planned <= job.allowance.usual
         further = (job.allowance.most - spent) * _FURTHER_SHARE
         exposure = planned if within else min(further, max(planned, further * self._surprised()))
-        worth = max(job.settings.loss / 2, _WORTH[not within] * self._blur)
+        worth = max(job.settings.loss / 2, _WORTH[not (within and job.layout.small)] * self._blur)
         opening = self._passes <= self.opening and not self._warm
         if self._passes >= _MOST_PASSES or exposure < planned / 4:
             return None

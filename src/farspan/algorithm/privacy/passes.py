@@ -14,14 +14,17 @@ import numpy as np
 
 from farspan.algorithm.privacy import dose, sizes
 from farspan.algorithm.privacy.noise import Trail
-from farspan.algorithm.privacy.sizes import Guard, RowSizes, over_shards
+from farspan.algorithm.privacy.scores import Chunks, Scores
+from farspan.algorithm.privacy.sizes import Guard, RowSizes
 from farspan.algorithm.rounding import COARSE, EXACT, Precision
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array, reciprocal
 from farspan.codec import lossy
 from farspan.codec.exact import pack
-from farspan.dataflow.blocks import Block, Deferred, cached, inner, mixed
+from farspan.codec.matrices import mirrored
+from farspan.dataflow.blocks import Block, Deferred, inner, mixed
 from farspan.dataflow.messages import Channel, Message, exchange, note, whole
+from farspan.dataflow.parts import total
 from farspan.kernels.dense import column_squares
 from farspan.kernels.gaussian import add_gaussian
 from farspan.keystream import KEY_BYTES
@@ -30,7 +33,7 @@ from farspan.sums.masked import MOST_BITS, Masks, masked_exchange, public_key
 # A low cap makes the most of each row against the noise, and a high one biases less.
 _UNCAPPED = 0.25, 0.8, 0.999  # the least share of rows to leave whole, in a residual, and the most
 _AFFORDABLE = 0.01, 0.1  # noise before shrinking: in all directions, and in one with heavy tails
-_LONG = 0.99  # the quantile of a row's entries, above which more entries count as more exposure
+_NARROW = 64
 _FINE = Precision("int8", 12)  # capped scores may be far shorter than their bound
 _COARSE_COST = 0.06  # ten times its share of what chance gives a product
 _GRID, _CODING = 0.8, 0.4  # of a site's noise: a masked part's step, and a coded part's error
@@ -44,9 +47,8 @@ class Plan(NamedTuple):
 
     number: int
     w: Block
-    scores: Block
+    scores: Scores
     values: Array
-    centre: Array
     residual: bool  # whether to sum only what lies outside the directions, as if no row were capped
     sigma: float
     masked: bool
@@ -81,34 +83,39 @@ Refine = Callable[[int], Awaitable[Callable[[Array, Array], tuple[Array, Array, 
 async def summed(rows: Rows, guard: Guard, trail: Trail, plan: Plan, refine: Refine) -> Total:
     """The sum of the sites' products with the directions. The pass must have been paid for."""
     site, columns, name, width = rows.site, rows.columns, f"pass {plan.number}", plan.w.width
-    deviations = np.sqrt(plan.values / columns.rows).astype(np.float32)
-    long = sizes.quantile(guard.survey.entries, _LONG) or 1
-
-    def standardise(make: Deferred) -> Array:
-        white: Array = (make() - plan.centre.astype(np.float32)) / deviations
-        return white
-
-    async def white_part(shard: int) -> Deferred:
-        return partial(standardise, await plan.scores.part(shard))
-
-    def exposures(own: RowSizes, scores: Array) -> Array:
-        """The length of the line that each row would add to an item. Long rows count more."""
-        entries = (own.entries / long).clip(1)
-        return np.asarray(sizes.row_lengths(scores) * own.amplitudes * np.sqrt(entries))
-
-    white = cached(site, f"scores of {name}", rows.shard_holders, Block(width, white_part))
-    agreed, longest = await _agree(rows, guard, trail, plan, white, exposures)
-    longest /= agreed.caps.min()
+    deviations = np.sqrt(plan.values / columns.rows)
+    chance = columns.trace / columns.rows / plan.values.min()
+    coarse = _COARSE_COST * chance < rows.layout.settings.loss and not rows.layout.small
+    precision = EXACT if rows.layout.textbook else COARSE if coarse else _FINE
+    white = plan.scores.over(deviations)
+    agreed = await _agree(rows, guard, trail, plan, white)
+    scores = white.over(agreed.caps)._replace(arithmetic="int16" if coarse else "plain")
+    longest, grams = float(np.sqrt(scores.squares.max())) or 1.0, dict[int, Array]()
     noise_key = trail.key.derive("lines", *map(np.asarray, agreed))
+    own_noise = plan.sigma * np.sqrt(dose.own_share(columns, plan.masked))
 
-    def cap(own: RowSizes, scores: Array) -> Array:
-        scores = scores / agreed.caps.astype(np.float32)
-        scores *= (sizes.weights(exposures(own, scores), 1) / longest).astype(np.float32)[:, None]
-        return scores
+    def cap(shard: int, count: int, chunks: Callable[[], Chunks]) -> Array:
+        """In the same sweep, the capped rows' Gram matrix."""
+        whole, gram = np.empty((count, width), rows.float_type), np.zeros((width, width))
+        for span, own, z in chunks():
+            weights = sizes.weights(_exposures(guard, own, z), 1)
+            roots, over = np.sqrt(weights).astype(z.dtype)[:, None], np.flatnonzero(weights < 1)
+            z[over] *= roots[over]
+            if plan.residual:
+                gram += inner(z, z)
+            np.multiply(z, roots / z.dtype.type(longest), out=whole[span])
+        grams[shard] = mirrored(gram)
+        return whole
 
     async def capped(shard: int) -> Deferred:
-        own, make = RowSizes(*await guard.sizes(shard)), await white.part(shard)
-        return lambda: cap(own, make())
+        count = len((await guard.sizes(shard))[0])
+        return partial(cap, shard, count, await scores.chunks(guard, shard))
+
+    async def gram_term(shard: int) -> Deferred:
+        await product.scores.part(shard)
+        if shard not in grams:
+            await site.compute(await capped(shard))
+        return partial(np.asarray, grams[shard])
 
     def noised(strip: int, product: Deferred, inside: Deferred | None) -> Array:
         lines = np.ascontiguousarray(product(), np.float32)
@@ -122,32 +129,25 @@ async def summed(rows: Rows, guard: Guard, trail: Trail, plan: Plan, refine: Ref
     async def own_part(strip: int) -> Deferred:
         inside = None
         if plan.residual:
-            mix = await along() * (deviations * longest)[:, None]
+            mix = await along() * (deviations * agreed.caps)[:, None]
             inside = await mixed([plan.w], mix).part(strip)
         return partial(noised, strip, await product.strips.part(strip), inside)
 
     def drop() -> None:
-        for each in white, product.scores, sent:
-            each.drop()
+        product.scores.drop()
+        sent.drop()
+        grams.clear()
 
-    chance = columns.trace / columns.rows / plan.values.min()
-    coarse = _COARSE_COST * chance < rows.layout.settings.loss and not rows.layout.small
-    precision = EXACT if rows.layout.textbook else COARSE if coarse else _FINE
-    factors, own_noise = (
-        np.full(width, longest),
-        plan.sigma * np.sqrt(dose.own_share(columns, plan.masked)),
-    )
+    factors = np.full(width, longest)
     product = rows.loadings(name, Block(width, capped), max(rows.count, 1), precision, factors)
-    along = over_shards(site, f"inside {name}", guard.sizes, white.part, product.scores.part)(
-        lambda _, scores, kept: inner(scores, kept)
-    )
+    along = total(site, f"inside {name}", guard.sizes.units, gram_term, limbs=2)
     rounding = (_GRID**2 / 12 if plan.masked else _CODING**2) * len(site.sites)
     deviation = own_noise * np.sqrt(columns.private_sites + rounding)
     units = (agreed.caps / (agreed.kept if plan.residual else 1)).astype(np.float32)
 
-    async def answer(strip: int, total: Array) -> bytes:
+    async def answer(strip: int, lines: Array) -> bytes:
         finish = await refine(strip)
-        return await site.compute(lambda: _encode(*finish(total * units, deviation * units)))
+        return await site.compute(lambda: _encode(*finish(lines * units, deviation * units)))
 
     def fields(message: Message) -> list[Array]:
         items = rows.layout.items(message.address.part)
@@ -170,6 +170,17 @@ async def summed(rows: Rows, guard: Guard, trail: Trail, plan: Plan, refine: Ref
     return Total(Block(width, lines, drop), Block(1, errors), deviation * units)
 
 
+def _exposures(guard: Guard, own: RowSizes, scores: Array) -> Array:
+    """The length of the line that each row would add to an item. Long rows count more."""
+    entries = (own.entries / guard.long).clip(1)
+    return np.asarray(sizes.row_lengths(scores) * own.amplitudes * np.sqrt(entries))
+
+
+def _is_wide(rows: Rows, plan: Plan) -> bool:
+    """Whether it is a residual of many directions. Narrow passes follow up any large lines."""
+    return plan.residual and plan.w.width > max(rows.layout.k, _NARROW)
+
+
 def _encode(lines: Array, usual: Array, errors: Array) -> bytes:
     """Each line is rounded in proportion to its usual size, so that rare items are not lost."""
     octaves = np.frexp(usual.clip(_FINEST, 1 / _FINEST))[1].astype(np.int8)
@@ -184,14 +195,10 @@ async def _agree(
     guard: Guard,
     trail: Trail,
     plan: Plan,
-    white: Block,
-    exposures: Callable[[RowSizes, Array], Array],
-) -> tuple[Caps, float]:
-    """The caps, which all sites need alike as each relies on the others' noise.
-
-    Also a length that no column of this site's scores has more than.
-    """
-    site, columns, width = rows.site, rows.columns, white.width
+    white: Scores,
+) -> Caps:
+    """The caps, which all sites need alike as each relies on the others' noise."""
+    site, columns, width = rows.site, rows.columns, plan.w.width
     sites = columns.private_sites * dose.own_share(columns, plan.masked)
     ample = columns.rows * plan.values / (columns.used_count * sites * plan.sigma**2)
 
@@ -203,7 +210,7 @@ async def _agree(
 
     def term(own: RowSizes, scores: Array) -> Array:
         squares = np.square(scores)
-        lengths = exposures(own, scores)
+        lengths = _exposures(guard, own, scores)
         counts, whole = sizes.histogram(lengths), squares.sum(axis=0, dtype=np.float64)
         kept = column_squares(scores, np.sqrt(sizes.weights(lengths, cap_for(counts))))
         return np.concatenate([counts, whole, kept, sizes.octaves(squares).ravel()])
@@ -214,15 +221,16 @@ async def _agree(
         tails = sizes.tails(octaves.reshape(width, -1)) * guard.survey.usual_amplitude
         caps = np.minimum(tails, np.sqrt(_AFFORDABLE[1] * ample)).clip(cap)
         kept = (left * reciprocal(squares) * caps / (cap or 1)).clip(1e-3, 1)
-        numbers = np.r_[caps, kept, min(1, (tails * reciprocal(caps)).max())]
-        return pack(sizes.rung(numbers), np.array([rows.count * counts.any(), squares.max()]))
+        reach = np.quantile(tails * reciprocal(caps), 0.5 if _is_wide(rows, plan) else 1)
+        numbers = np.r_[caps, kept, min(1, reach)]
+        return pack(sizes.rung(numbers), np.array(float(rows.count * counts.any())))
 
     async def make() -> bytes:
         return await site.compute(propose, await measured())
 
     async def send(_: int) -> bytes:
         key = np.frombuffer(public_key(trail.key.derive("masks")), np.uint8)
-        return pack(rungs, np.array(count), key)
+        return pack(rungs, count, key)
 
     async def answer(_: int, messages: list[Message]) -> bytes:
         forms = ("i8", 2 * width + 1), ("f8",), ("u1", KEY_BYTES)
@@ -232,16 +240,14 @@ async def _agree(
         median = np.quantile(each, 0.5, axis=0, weights=counts.clip(0), method="inverted_cdf")
         return pack(sizes.height(median.clip(0, sizes.RUNGS - 1)), keys)
 
-    measured = over_shards(site, f"exposures {plan.number}", guard.sizes, white.part)(term)
+    measured = white.sample(site, f"exposures {plan.number}", guard, term)
     proposal = await note(site, "sizes", plan.number, make)
-    rungs, (count, square) = proposal.arrays(("i8", 2 * width + 1), ("f8", 2))
+    rungs, count = proposal.arrays(("i8", 2 * width + 1), ("f8",))
     split = whole(site, rows.coordinator)
     _, answers = exchange(site, ("caps", "bound"), plan.number, split, send, answer)
     forms = ("f8", 2 * width + 1), ("u1", len(site.sites), KEY_BYTES)
     numbers, keys = (await answers.read(0)).arrays(*forms)
-    return Caps(numbers[:width], numbers[width:-1], numbers[-1], keys), float(
-        np.sqrt(square)
-    ) or 1.0
+    return Caps(numbers[:width], numbers[width:-1], numbers[-1], keys)
 
 
 Answer = Callable[[int, Array], Awaitable[bytes]]
@@ -259,11 +265,11 @@ def _coded(
         return lossy.encode(lines, np.ones(len(lines)), errors)
 
     def add_up(strip: int, messages: list[Message]) -> Array:
-        total = np.zeros((rows.layout.items(strip), own.width), np.float32)
+        lines = np.zeros((rows.layout.items(strip), own.width), np.float32)
         for message in messages:
             with message.decoding() as payload:
-                lossy.decode(payload, np.ones(len(total)), own.width, total, add=True)
-        return total
+                lossy.decode(payload, np.ones(len(lines)), own.width, lines, add=True)
+        return lines
 
     async def send(strip: int) -> bytes:
         return await site.compute(encode, await own.part(strip))
@@ -283,9 +289,7 @@ def _masked(
     def grid(strip: int) -> tuple[Array, Array]:
         counts = np.ldexp(1.0, columns.count_bits[rows.layout.span(strip)])
         most = np.minimum(
-            (counts + 2 * columns.count_noise)
-            * agreed.reach
-            / (2 if plan.residual and own.width > rows.layout.k else 1),
+            (counts + 2 * columns.count_noise) * agreed.reach / (1 + _is_wide(rows, plan)),
             2 * columns.length(strip) * np.sqrt(columns.rows) / agreed.caps.min(),
         )
         most += _NOISE_RANGE * noise * np.sqrt(len(site.sites))

@@ -18,13 +18,14 @@ import numpy as np
 from farspan.algorithm.columns import Columns
 from farspan.algorithm.privacy import sizes
 from farspan.algorithm.privacy.noise import Trail
-from farspan.algorithm.privacy.sizes import Guard, RowSizes, over_shards
+from farspan.algorithm.privacy.scores import Chunks, Scores
+from farspan.algorithm.privacy.sizes import Guard, RowSizes
 from farspan.algorithm.probes import random_bytes
 from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array, reciprocal
 from farspan.codec import matrices
 from farspan.codec.exact import pack
-from farspan.dataflow.blocks import Block, Deferred, combine, inner, parts_of
+from farspan.dataflow.blocks import Block, Deferred, combine, inner
 from farspan.dataflow.messages import Message, exchange, whole
 from farspan.dataflow.parts import total
 from farspan.kernels.dense import column_squares, weighted_sum
@@ -84,15 +85,15 @@ def probes_for(rows: Rows) -> Directions:
 
 
 async def price(
-    rows: Rows, guard: Guard, trail: Trail, found: Directions, centre: Array, probes: Directions
+    rows: Rows, guard: Guard, trail: Trail, w: Block, scores: Scores, probes: Directions
 ) -> Price:
-    """The same at every site. `centre` is about the mean score."""
-    site, columns, k, p = rows.site, rows.columns, found.strips.width, probes.strips.width
+    """The same at every site."""
+    site, columns, k, p = rows.site, rows.columns, w.width, probes.strips.width
     shown = p if columns.smallest_site_rows >= _ROWS_PER_PROBE * p else _FEW_PROBES
 
     async def along_term(strip: int) -> Deferred:
-        w, signs = await found.strips.part(strip), await probes.strips.part(strip)
-        return lambda: inner(signs(), w())
+        make, signs = await w.part(strip), await probes.strips.part(strip)
+        return lambda: inner(signs(), make())
 
     async def send(_: int) -> bytes:
         return pack(*await report())
@@ -110,7 +111,7 @@ async def price(
         return await site.compute(appraise, messages, (await along())[:shown])
 
     along = total(site, "probes along", rows.own_strips, along_term)
-    report = _reporter(rows, guard, trail, (found.scores, probes.scores), centre, along, shown)
+    report = _reporter(rows, guard, trail, scores, probes.scores, along, shown)
     _, answers = exchange(
         site, ("variance", "price"), 0, whole(site, rows.coordinator), send, answer
     )
@@ -124,43 +125,50 @@ def _reporter(
     rows: Rows,
     guard: Guard,
     trail: Trail,
-    blocks: tuple[Block, Block],
-    centre: Array,
+    scores: Scores,
+    probes: Block,
     along: Callable[[], Awaitable[Array]],
     shown: int,
 ) -> Callable[[], Awaitable[_Report]]:
-    """`blocks` are the scores of the components and of the probes."""
-    site, survey, (k, p) = rows.site, guard.survey, (block.width for block in blocks)
+    """`along` gives the probes' products with the components, and `shown` of them may leave."""
+    site, survey, k, p = rows.site, guard.survey, len(scores.centre), probes.width
     loud = _LOUD * sizes.quantile(survey.amplitudes, _USUAL) if trail.private else np.inf
     bounds = [sizes.quantile(survey.lengths, share) / 1.05 for share in _TIERS]
     shapes = (k,), (k,), (p, k), (k,), (2,), (p + 1,), (len(_TIERS), p + 1, p + 1), (2, sizes.RUNGS)
 
     def lengths(own: RowSizes, z: Array) -> Array:
-        return sizes.histogram(sizes.row_lengths(z - centre.astype(z.dtype)) / own.factors)
+        return sizes.histogram(sizes.row_lengths(z) / own.factors)
 
-    def term(most: float, along: Array, own: RowSizes, make: Deferred, probe: Deferred) -> Array:
-        z, probed, factors = make(), probe(), own.factors
+    def of_chunk(most: float, along: Array, own: RowSizes, z: Array, probed: Array) -> list[Array]:
+        factors = own.factors
         outside = probed - combine([lambda: z], along.T)
-        z = z - centre.astype(z.dtype)
         length, out = sizes.row_lengths(z) / factors, sizes.row_lengths(outside) / np.sqrt(p)
         kept = np.where(own.amplitudes / factors <= loud, 1, sizes.weights(length, most))
-        squares = column_squares(z, (kept / factors).astype(z.dtype))
-        sums = weighted_sum(z, np.minimum(kept / factors, 1).astype(z.dtype))
-        lost = column_squares(z, (out * (1 / np.square(factors) - 1)).astype(z.dtype))
+        squares, sums = (
+            column_squares(z, kept / factors),
+            weighted_sum(z, (kept / factors).clip(0, 1)),
+        )
+        over = factors < 1
+        lost = column_squares(z[over], out[over] * (1 / np.square(factors[over]) - 1))
         excess = (np.square(length) * (1 - np.square(kept))).sum()
-        scalars = np.square(own.lengths / factors).sum(), excess
+        scalars = np.array([np.square(own.lengths / factors).sum(), excess])
         tiers = (own.lengths / factors > bound for bound in bounds)
         long = (np.c_[outside[each] / factors[each, None], np.ones(each.sum())] for each in tiers)
-        grams = [inner(a, a, precise=True) for a in long]
-        means = np.r_[outside.sum(axis=0, dtype=np.float64), len(z)]
-        parts = sizes.histogram(out * length * factors), sizes.histogram(out / factors)
-        fields = squares, sums, inner(probed, z), lost, scalars, means, grams, parts
-        return np.concatenate([np.ravel(field) for field in fields])
+        grams = np.array([inner(a, a, precise=True) for a in long])
+        means = np.append(weighted_sum(outside, np.ones(len(z))), len(z))
+        parts = np.array([sizes.histogram(out * length * factors), sizes.histogram(out / factors)])
+        return [squares, sums, inner(probed, z), lost, scalars, means, grams, parts]
+
+    def term(most: float, along: Array, chunks: Callable[[], Chunks], probe: Deferred) -> Array:
+        probed, flat = probe(), np.zeros(sum(map(math.prod, shapes)))
+        for span, own, z in chunks():
+            flat += np.concatenate([a.ravel() for a in of_chunk(most, along, own, z, probed[span])])
+        return flat
 
     async def of_shard(shard: int) -> Deferred:
-        counts, own = await counted(), RowSizes(*await guard.sizes(shard))
+        counts, chunks = await counted(), await scores.chunks(guard, shard)
         most = sizes.quantile(counts, max(_USUAL, 1 - (_COMPANY - 0.5) / max(counts.sum(), 1)))
-        return partial(term, most, await along(), own, *await parts_of(blocks, shard))
+        return partial(term, most, await along(), chunks, await probes.part(shard))
 
     def summarise(flat: Array, counts: Array) -> _Report:
         ends = np.cumsum([math.prod(shape) for shape in shapes[:-1]])
@@ -195,7 +203,7 @@ def _reporter(
     async def report() -> _Report:
         return await site.compute(summarise, await summed(), await counted())
 
-    counted = over_shards(site, "final lengths", guard.sizes, blocks[0].part)(lengths)
+    counted = scores.sample(site, "final lengths", guard, lengths)
     summed = total(site, "appraisal", guard.sizes.units, of_shard)
     return report
 

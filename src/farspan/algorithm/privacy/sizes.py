@@ -22,10 +22,10 @@ _ROOTS = np.cumprod(np.r_[0.5, np.full(_STEPS - 1, np.sqrt(np.sqrt(np.sqrt(2.0))
 
 _USUAL_VALUES = 0.99  # the quantile of the rows' amplitudes that the moments' noise covers
 _MOST_AMPLITUDE = 2  # times that; a row above it is scaled down
+_LONG = 0.99
 DIGEST_WORDS = 16
 _TAIL_OCTAVES = 24  # of squared scores, from 1 up
 _TAIL_SHARE, _TAIL_ROWS = 0.3, 8  # of a direction's variance, and the fewest rows that may hold it
-_SAMPLED_VALUES = 2**21
 
 
 def rung(size: Array | float) -> Array:
@@ -60,8 +60,7 @@ def quantile(counts: Array, share: float) -> float:
 
 def octaves(squares: Array) -> Array:
     """For each column of a shard's squared scores, how many lie in each octave."""
-    stride, width = squares.size // _SAMPLED_VALUES + 1, squares.shape[1]
-    flat = squares[::stride].ravel()
+    flat, width = squares.ravel(), squares.shape[1]
     large = np.flatnonzero(flat >= 2)
     places = large % width * _TAIL_OCTAVES + np.frexp(flat[large])[1].clip(0, _TAIL_OCTAVES - 1)
     counts = np.bincount(places, minlength=width * _TAIL_OCTAVES).reshape(width, -1)
@@ -96,7 +95,7 @@ def weights(sizes: Array, most: float) -> Array:
 
 def row_lengths(a: Array) -> Array:
     """The float64 length of each row."""
-    lengths: Array = np.sqrt(np.square(a).sum(axis=1, dtype=np.float64))
+    lengths: Array = np.sqrt(np.einsum("ij,ij->i", a, a), dtype=np.float64)
     return lengths
 
 
@@ -113,6 +112,10 @@ class RowSizes(NamedTuple):
         """The root mean square of each row's entries."""
         amplitudes: Array = self.lengths * reciprocal(np.sqrt(self.entries.astype(np.float64)))
         return amplitudes
+
+    def of_rows(self, span: slice) -> "RowSizes":
+        """Those of some rows."""
+        return RowSizes(self.lengths[span], self.entries[span], self.factors[span], self.digest)
 
     @staticmethod
     def of(indptr: Array, indices: Array, values: Array, factors: Array | None) -> "RowSizes":
@@ -158,25 +161,19 @@ class Guard(NamedTuple):
     sizes: Parts  # each shard's `RowSizes`
     survey: Survey
 
-
-def over_shards(
-    site: Site, name: str, sizes: Parts, *blocks: Callable[[int], Awaitable[Deferred]]
-) -> Callable[[Callable[..., Array]], Callable[[], Awaitable[Array]]]:
-    """Makes the site's sum of `term(a shard's RowSizes, its part of each block)`."""
-
-    def summed(term: Callable[..., Array]) -> Callable[[], Awaitable[Array]]:
-        async def fetch(shard: int) -> Deferred:
-            own, parts = RowSizes(*await sizes(shard)), [await part(shard) for part in blocks]
-            return lambda: term(own, *(make() for make in parts))
-
-        return total(site, name, sizes.units, fetch)
-
-    return summed
+    @property
+    def long(self) -> float:
+        """The entries in a row, above which more count as more exposure."""
+        return quantile(self.survey.entries, _LONG) or 1
 
 
 async def survey(site: Site, number: int, sizes: Parts) -> Survey:
     """The job's survey of that number."""
-    sums = over_shards(site, f"survey {number}", sizes)(_surveyed)
+
+    async def term(shard: int) -> Deferred:
+        return partial(_surveyed, RowSizes(*await sizes(shard)))
+
+    sums = total(site, f"survey {number}", sizes.units, term)
     message = await note(site, "survey", number, partial(_packed, sums))
     (numbers,) = message.arrays(("f8", 3 * RUNGS + DIGEST_WORDS))
     return Survey(*np.split(numbers, [RUNGS, 2 * RUNGS, 3 * RUNGS]))

@@ -50,7 +50,7 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source) -> Componen
     source.begin("price")
     (basis, ritz, *_), reliability = await lines.resolve(rows, guard, state)
     w = cached(site, "unsorted components", rows.split.holders, basis.strips(ritz.mix))
-    scores = cached(site, "final scores", rows.shard_holders, basis.scores(ritz.mix[:, :k]))
+    scores = basis.scores(ritz.mix[:, :k], ritz.centre[:k])
     spares = state.spares or (_columns(w, np.arange(k, w.width)) if w.width > k else None)
     if chosen:
         spares = spares and chosen.scattered("all spares", spares)
@@ -58,9 +58,8 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source) -> Componen
             chosen.scattered("all w", _columns(w, np.arange(k))),
             chosen.scattered("all known", reliability),
         )
-    found = Directions(_columns(w, np.arange(k)), scores)
-    measured = await price(whole, guard, state.trail, found, ritz.centre[:k], probes)
-    for block in scores, probes.scores, *(block.scores for block in basis.blocks):
+    measured = await price(whole, guard, state.trail, _columns(w, np.arange(k)), scores, probes)
+    for block in probes.scores, *scores.blocks:
         block.drop()
     _check(job, measured.cost)
 
