@@ -8,7 +8,7 @@ from farspan.errors import Refused
 from farspan.inputs.generate import Recipe, matrix
 from farspan.report.accuracy import check
 from farspan.sim.inprocess import fit
-from farspan.specs import SolverSettings, Weighting
+from farspan.specs import Allowance, SolverSettings, Weighting
 
 ANY_COST = SolverSettings(max_privacy_cost=1)
 
@@ -150,7 +150,8 @@ def test_a_warm_night_of_small_data_makes_one_pass_unless_the_rows_have_changed_
         assert {a.round for a in night.mail.payloads if a.kind == "masked"} == {1}
     assert assert_honest(SMALL, night).missed < assert_honest(SMALL, cold).missed + 0.03
     other = generated(1500, 2000, 20, seed=1, shuffled=False)
-    moved = fit(other, 32, ANY_COST, policy="private", parent=night, warm=True)
+    ample = Allowance(0.037, 4.5)
+    moved = fit(other, 32, ANY_COST, policy="private", parent=night, warm=True, allowance=ample)
     assert assert_honest(other, moved).missed < assert_honest(SMALL, cold).missed + 0.05
 
 

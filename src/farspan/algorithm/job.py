@@ -40,7 +40,8 @@ class Job:
     def layout(self) -> Layout:
         """The widths of its matrices."""
         warm = self.warm and self.has_parent and self.settings.method != "textbook"
-        return Layout(self.columns, self.model.k, self.settings, self.model.k * warm)
+        k = self.model.k
+        return Layout(self.columns, k, self.settings, k * warm, self.parent_version)
 
     def split(self, site: Site, parts: int) -> Split:
         """Each part's holder and owner. A site's own parts cost more, so they are dealt first."""

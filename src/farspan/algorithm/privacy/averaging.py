@@ -21,6 +21,7 @@ from farspan.algorithm.privacy.sizes import Guard
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array
 from farspan.dataflow.blocks import Block, Deferred, cached, inner, mixed
+from farspan.specs import COLD_ALLOWANCE
 
 _FIRST_JOB = 4 / 3  # times its usual exposure: the nights will long rest on it
 _UNAVERAGED = 0.4  # of a first job's passes
@@ -38,6 +39,14 @@ class _Average(NamedTuple):
     variance: float  # of its noise, in squared caps
 
 
+class _Kept(NamedTuple):
+    """A parent's average, in units of its noise, with the capped values that it shows."""
+
+    lines: Block
+    variance: float
+    values: Array
+
+
 async def refine(
     rows: Rows, guard: Guard, job: Job, source: Source, state: State, parent: Inherited | None
 ) -> State:
@@ -50,6 +59,9 @@ async def refine(
         sigma = _sigma(left, last)
     places = np.union1d(np.arange(k), [len(ritz.values) - 1] if parent else []).astype(int)
     mix, values = np.eye(len(ritz.values))[:, places], ritz.values[places.clip(0, k - 1)]
+    kept = await _inherited(rows, parent, basis.strips(mix)) if parent else None
+    values[:k] = kept.values * values[:k].sum() / kept.values.sum() if kept else values[:k]
+    values[k:] = values[:k].min()
     unaveraged, average, number = int(last * _UNAVERAGED), None, 0
     while number < last:
         source.begin("round", number := number + 1)
@@ -61,24 +73,30 @@ async def refine(
         scores = np.sqrt(values / n)
         product, caps = mixed([total.lines], np.diag(scores)), total.noise * scores / sigma
         if parent and number == 1:
-            average, changed = await _inherited(rows, parent, w, product, caps)
-            left = job.allowance.most - trail.spent
+            average, changed = await _compared(rows, kept, w, product, caps)
+            left = min(job.allowance.most, COLD_ALLOWANCE.usual) - trail.spent
             if changed and job.settings.rounds is None and left > _RESTART_PASSES / sigma**2:
-                parent, last, unaveraged, average = None, 1 + _RESTART_PASSES, 2, None
+                more = max(int(left * LEAST_SIGMA**2), _RESTART_PASSES)
+                parent, last, unaveraged, average = (
+                    None,
+                    1 + more,
+                    int(more * _UNAVERAGED) + 1,
+                    None,
+                )
         spent = [total.lines.drop, basis.blocks[0].drop, *([average.lines.drop] if average else [])]
         average = average if parent or number > unaveraged + 1 else None
         average = _blended(rows, number, average, product, caps * sigma, sigma, parent is not None)
         deviations = (caps * math.sqrt(average.variance)).astype(np.float32)
         new, capped, turn = await _iterated(rows, number, w, average.lines, deviations, not parent)
         average = average._replace(lines=_mixed(average.lines, turn))
-        basis, ritz, trail = await measured(rows, guard, trail, number, new, sigma)
+        basis, ritz, trail = await measured(rows, guard, trail, number, new, sigma, False)
         for drop in spent:
             drop()
         mix, values = np.eye(new.width), capped.clip(capped[:k].min())
         history.append(float(ritz.values[:k].sum()))
         source.converging(None, [each / rows.columns.trace for each in history])
         if number == 1 and last > pace.passes and job.layout.inherited:
-            sigma = _sigma(left, _RESTART_PASSES)
+            sigma = _sigma(left, more)
 
     assert average is not None
     error = _DOUBT * (np.square(deviations / values) * ritz.values * n)[:k].mean()
@@ -113,36 +131,53 @@ async def _unchanged(_: int) -> Callable[[Array, Array], tuple[Array, Array, Arr
     return finish
 
 
-async def _inherited(
-    rows: Rows, parent: Inherited, w: Block, product: Block, caps: Array
-) -> tuple[_Average, bool]:
-    """The parent's average, turned as `w` is, and whether the product no longer bears it out.
+async def _inherited(rows: Rows, parent: Inherited, w: Block) -> _Kept | None:
+    """The parent's average, if it has one, with the order and signs of `w`.
 
-    Its spares end in a column that holds its variance, and so has no negative value.
+    Its spares then end in a column that holds its variance, and so has no negative value.
     """
     k = rows.layout.k
 
-    async def stored(strip: int) -> Deferred:
+    async def part(strip: int) -> Deferred:
         spares = (await parent(rows.layout.span(strip))).spares
         fits = spares.shape[1] == k + 1
         return lambda: spares.astype("f4") if fits else np.zeros((len(spares), k + 1), "f4")
 
-    def term(old: Array, lines: Array, spares: Array) -> Array:
+    def term(old: Array, spares: Array) -> Array:
         marks = spares[:, -1].astype(np.float64)
         sums = np.square(marks).sum(), marks.sum(), (marks < 0).sum()
-        along = (old * lines).sum(axis=0, dtype=np.float64)[:k]
-        return np.concatenate([inner(spares[:, :k], old[:, :k]).ravel(), along, sums])
+        return np.append(inner(spares[:, :k], old[:, :k]), sums)
 
-    sums = await noted(rows, "average", 0, [w, product, Block(k + 1, stored)], term, k * k + k + 3)
-    overlap, along, (squares, marks, negative) = np.split(sums, [k * k, k * k + k])
-    wider = (0, 1), (0, w.width - k)
-    if negative or not marks:
-        return _Average(mixed([w], np.diag(np.pad(along.clip(0), wider[1]))), _EXACT), False
-    variance = squares / marks / _STORED_NOISE
-    left, lengths, right = np.linalg.svd(overlap.reshape(k, k))
-    unit = np.sqrt(np.square(caps[:k]).mean() * variance) / _STORED_NOISE
-    lines = mixed([Block(k + 1, stored)], np.pad(left @ right * unit, wider))
-    return _Average(lines, variance), bool(along.sum() < _CHANGED * lengths.sum() * unit)
+    stored = Block(k + 1, part)
+    sums = await noted(rows, "kept", 0, [w, stored], term, k * k + 3)
+    overlap, (squares, marks, negative) = sums[:-3].reshape(k, k), sums[-3:]
+    if negative or not marks or not overlap.any():
+        return None
+    left, _, right = np.linalg.svd(overlap)
+    values = np.diag(right.T @ left.T @ overlap) / _STORED_NOISE
+    lines = mixed([stored], np.pad(left @ right / _STORED_NOISE, ((0, 1), (0, w.width - k))))
+    return _Kept(lines, squares / marks / _STORED_NOISE, values.clip(np.median(values) / 4 + 1e-9))
+
+
+async def _compared(
+    rows: Rows, kept: _Kept | None, w: Block, product: Block, caps: Array
+) -> tuple[_Average, bool]:
+    """The average so far, and whether the product no longer bears it out."""
+
+    def term(old: Array, lines: Array) -> Array:
+        return np.asarray((old * lines).sum(axis=0, dtype=np.float64))
+
+    k = rows.layout.k
+    along = await noted(rows, "kept", 1, [w, product], term, w.width)
+    if kept is None:
+        return _Average(
+            mixed([w], np.diag(along.clip(0) * (np.arange(w.width) < k))), _EXACT
+        ), False
+    unit = np.sqrt(np.square(caps[:k]).mean() * kept.variance)
+    lines = mixed([kept.lines], unit * np.eye(w.width))
+    return _Average(lines, kept.variance), bool(
+        along[:k].sum() < _CHANGED * kept.values.sum() * unit
+    )
 
 
 def _blended(

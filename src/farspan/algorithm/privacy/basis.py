@@ -137,10 +137,11 @@ async def best(
     guess: Array,
     before: Array,
     sigma: float,
+    turning: bool = True,
 ) -> Ritz:
     """The best directions in the basis. Only what stands above the noise moves them from `guess`.
 
-    They are never measurably worse than those `before`.
+    They are never measurably worse than those `before`. Without `turning`, they are only sorted.
     """
     site, k, m, count = rows.site, rows.layout.k, guess.shape[1], max(rows.count, 1)
     axes = await site.compute(basis.axes, np.hstack([guess, before]))
@@ -167,6 +168,7 @@ async def best(
             variances += np.square(deviations) * (private + 1 / (12 * _STEPS**2))
             sums += own * rows.layout.settings.centre
         gram += np.tril(gram, -1).T - np.outer(sums, sums) / rows.columns.rows
+        gram = gram if turning else np.diag(np.diag(gram))
         values, turn, gain = _decide(gram, variances, axes.T @ basis.overlap @ before, k)
         centre = sums @ turn / rows.columns.rows
         return pack(values, turn.astype(np.float32), centre, gain)

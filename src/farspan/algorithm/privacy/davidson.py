@@ -33,7 +33,6 @@ async def refine(
     site, k, (basis, ritz, errors, trail, history, *_) = rows.site, job.model.k, first
     m, spent, pace = len(ritz.values), list[Directions](), Pace(job, rows.columns)
     moved, before = np.full(m, _DRIFT), ritz.mix
-    cheap_start = not (parent or rows.layout.small or rows.columns.masking_sites)
     for number in count(1):
         turn = pace.next(ritz, moved, trail.spent)
         if turn is None:
@@ -50,7 +49,6 @@ async def refine(
         mix, values = ritz.mix[:, turn.wanted], ritz.values[turn.wanted]
         w = cached(site, f"asked {number}", rows.split.holders, basis.strips(mix))
         masked = dose.wants_masks(rows.columns, job, values, turn.sigma)
-        masked &= number > pace.opening or not cheap_start
         scores = basis.scores(mix, ritz.centre[turn.wanted])
         plan = passes.Plan(number, w, scores, values, True, turn.sigma, masked)
         aging = moved[:k].mean() if len(values) == m else None

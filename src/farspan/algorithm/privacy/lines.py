@@ -22,6 +22,7 @@ from farspan.kernels.products import Narrow, narrow
 from farspan.specs import MIN_RELIABILITY
 
 SCOUTS = 3  # directions that each night starts anew
+_LOW_CAPS = 0.72  # the cosine that the averaging loop's caps leave to a line without noise
 _CHURN = 0.04  # of an item's spread: the variance of its sum's move in a night
 _OUTSTANDING = 30  # a move's square over its noise, which one item in 20 million has by chance
 
@@ -43,13 +44,13 @@ class State(NamedTuple):
 
 
 async def measured(
-    rows: Rows, guard: Guard, trail: Trail, round: int, w: Block, sigma: float
+    rows: Rows, guard: Guard, trail: Trail, round: int, w: Block, sigma: float, turning: bool
 ) -> tuple[Basis, Ritz, Trail]:
     """Rayleigh-Ritz within some directions that only their holders have."""
     block, mix = _spread_out(rows, f"directions {round}", w), np.eye(w.width)
     basis, digest, _ = await extended(rows, guard, round, Basis(), block, np.ones(1), nothing)
     trail = trail.after(digest)
-    return basis, await best(rows, guard, trail, round, basis, mix, mix, sigma), trail
+    return basis, await best(rows, guard, trail, round, basis, mix, mix, sigma, turning), trail
 
 
 async def resolve(rows: Rows, guard: Guard, state: State) -> tuple[State, Block]:
@@ -60,7 +61,7 @@ async def resolve(rows: Rows, guard: Guard, state: State) -> tuple[State, Block]
     def cosines(make: Deferred, error: Deferred) -> Array:
         power = power_of(rows, make(), ritz.values[:k])
         share = power * reciprocal(power + error())
-        cosines = (share * np.sqrt(share)).astype(np.float32)
+        cosines = (share * (_LOW_CAPS if state.spares else np.sqrt(share))).astype(np.float32)
         return np.where(cosines >= np.float32(MIN_RELIABILITY), cosines, np.float32(0))
 
     async def reliability_part(strip: int) -> Deferred:
@@ -76,7 +77,9 @@ async def resolve(rows: Rows, guard: Guard, state: State) -> tuple[State, Block]
     for block in basis.blocks:
         block.scores.drop()
     last = Block(w.width, resolved)
-    basis, ritz, _ = await measured(rows, guard, trail, state.round + 1, last, state.sigma)
+    basis, ritz, _ = await measured(
+        rows, guard, trail, state.round + 1, last, state.sigma, not state.spares
+    )
     return state._replace(basis=basis, ritz=ritz), reliability
 
 

@@ -42,7 +42,9 @@ def tally_exposure(job: Job, kind: str) -> float:
 
 
 def _tally_key(job: Job, survey: Survey, kind: str) -> Key:
-    return job.secret.derive(kind, survey.digest, count_noise(job))
+    """Nights average their means, so a site whose rows stand still must draw anew too."""
+    night = job.parent_version if job.layout.inherited else 0
+    return job.secret.derive(kind, survey.digest, count_noise(job), night)
 
 
 async def pay_for_tally(job: Job, source: Source, survey: Survey, kind: str) -> None:

@@ -11,13 +11,15 @@ from farspan.algorithm.privacy import dose
 from farspan.algorithm.privacy.basis import Ritz
 from farspan.algorithm.privacy.noise import tally_exposure
 from farspan.arrays import Array
+from farspan.specs import MAX_PRIVACY_COST
 
 _COLD_PASSES, _OPENING = 8, 2  # that a first job plans for, and of those, before round 0
 _SEARCHES, _SEARCH_SHARE = 2, 0.1  # a night's narrow passes, and each one's part of its exposure
 _TOO_LOUD = 3  # noise before shrinking, at which a search would find nothing
 _FURTHER_SHARE = 0.15  # of what is left, for a pass beyond the usual exposure
 _RATES = 0.3, 0.8  # the least and most that a pass gains of what the last one did
-_WORTH = 0.03, 0.25  # of the noise's cost: a gain in a small job's usual exposure, and else
+_WORTH = 0.03, 0.4  # of the noise's cost: the gain for which a pass is made, if thorough or not
+_NEAR_THE_LIMIT = 0.35 * MAX_PRIVACY_COST  # a cost of noise, at which all costs come near that
 _REACH = 3  # a spare may rise by this many times its last rise
 _MOST_PASSES = 40
 
@@ -79,7 +81,9 @@ class Pace:
         within = spent + planned <= job.allowance.usual
         further = (job.allowance.most - spent) * _FURTHER_SHARE
         exposure = planned if within else min(further, max(planned, further * self._surprised()))
-        worth = max(job.settings.loss / 2, _WORTH[not (within and job.layout.small)] * self._blur)
+        thorough = within and (job.layout.small or self._blur > _NEAR_THE_LIMIT)
+        share = _WORTH[not thorough]
+        worth = max(job.settings.loss / 2, share * self._blur)
         opening = self._passes <= self.opening and not self._warm
         if self._passes >= _MOST_PASSES or exposure < planned / 4:
             return None

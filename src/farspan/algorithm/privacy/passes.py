@@ -33,7 +33,7 @@ from farspan.sums.masked import MOST_BITS, Masks, masked_exchange, public_key
 # A low cap makes the most of each row against the noise, and a high one biases less.
 _UNCAPPED = 0.25, 0.8, 0.999  # the least share of rows to leave whole, in a residual, and the most
 _AFFORDABLE = 0.01, 0.1  # noise before shrinking: in all directions, and in one with heavy tails
-_NARROW = 64
+_NARROW = 64  # directions
 _FINE = Precision("int8", 12)  # capped scores may be far shorter than their bound
 _COARSE_COST = 0.06  # ten times its share of what chance gives a product
 _GRID, _CODING = 0.8, 0.4  # of a site's noise: a masked part's step, and a coded part's error

@@ -37,7 +37,9 @@ _USUAL = 0.9  # the quantile of the rows whose parts these sums' noise covers
 _LOUD = 2  # times the usual amplitude
 _COMPANY = 8  # a loud row's scores count in full only if that many rows' are as long
 _TIERS = 0.9, 0.99, 0.999  # quantiles of length, above which the rows are searched
-_SPIKES, _MARK_BITS, _ALIKE = 32, 32, 0.6  # for each tier; signs in a mark; the share that agree
+_SPIKES = 32  # for each tier
+_MARK, _ROW_MARK = 120, 32  # signs: of a group of rows, and of what may be one row
+_ALIKE = 2.0, 3.4  # deviations, by which two such marks must agree
 _STANDING, _MOST_NOISE = 1.0, 0.5  # noise on the probes: over a row's part, and over a residual's
 _GROUP = 1.5  # times the longest row's square
 # A residual is taken to lie some way from eigenvalue k down to chance: less far, the more evenly
@@ -64,7 +66,6 @@ class _Report(NamedTuple):
     loud: Array  # the squared residuals of the loud rows' own parts
     scalars: Array  # the rows' squares, and the variance of the noise on the sum of `squares`
     spikes: Array  # (tiers, _SPIKES): the long rows' eigenvalues outside the components
-    grouped: Array  # whether each is more than any one row could make
     marks: Array  # a few signs of each one's vector, by which like ones of other sites are known
 
 
@@ -100,8 +101,8 @@ async def price(
 
     def appraise(messages: list[Message], along: Array) -> bytes:
         each, tiers = ("f8", k), (len(_TIERS), _SPIKES)
-        forms = each, each, ("f4", shown, k), each, each, ("f8", 2), ("f8", *tiers), ("b1", *tiers)
-        reports = [_Report(*m.arrays(*forms, ("b1", *tiers, _MARK_BITS))) for m in messages]
+        forms = each, each, ("f4", shown, k), each, each, ("f8", 2), ("f8", *tiers)
+        reports = [_Report(*m.arrays(*forms, ("i1", *tiers, _MARK))) for m in messages]
         values, residuals, *scalars = _appraised(
             reports, columns, rows.layout.settings.centre, along
         )
@@ -187,7 +188,8 @@ def _reporter(
         units = sizes.rounded_up(units)
         length = sizes.quantile(survey.lengths, _USUAL)
         trace = trail.noised("trace", np.array([trace]), length * length)
-        spikes, marks = map(np.array, zip(*(_spikes(gram, means) for gram in grams), strict=True))
+        row = _GROUP * np.square(sizes.quantile(outside, 1))
+        spikes, marks = map(np.array, zip(*(_spikes(g, means, row) for g in grams), strict=True))
         return _Report(
             squares + excess * spread,
             trail.noised("sums", sums, usual * np.sqrt(k)),
@@ -196,7 +198,6 @@ def _reporter(
             sizes.rounded_up(np.array(lost.sum())) * spread,
             np.r_[trace, 4 * np.square(np.square(usual)).sum() * trail.private],
             sizes.rounded_up(spikes) / 1.04,
-            spikes > _GROUP * np.square(sizes.quantile(outside, 1)),
             marks,
         )
 
@@ -208,17 +209,18 @@ def _reporter(
     return report
 
 
-def _spikes(gram: Array, means: Array) -> tuple[Array, Array]:
+def _spikes(gram: Array, means: Array, row: float) -> tuple[Array, Array]:
     """The eigenvalues that stand out of some rows' probes, and their marks.
 
     `gram` is that of the probes beside a column of ones, and `means` has all rows' sums of those.
+    An eigenvalue above `row` is that of several rows.
     """
     centring = np.vstack([np.eye(len(gram) - 1), -means[:-1] / max(means[-1], 1)])
     values, vectors = np.linalg.eigh(centring.T @ matrices.mirrored(gram) @ centring)
-    middle, spikes = np.median(values), values[::-1][:_SPIKES]
-    standing = spikes > middle + 2 * (middle - values[0])
-    marks = (vectors[:_MARK_BITS, ::-1][:, :_SPIKES] > 0).T & standing[:, None]
-    return (spikes - middle) * standing / len(values), marks
+    middle, top = np.median(values), values[::-1][:_SPIKES]
+    spikes = (top - middle) * (top > middle + 2 * (middle - values[0])) / len(values)
+    shown = np.arange(_MARK) < np.where(spikes > row, _MARK, _ROW_MARK * (spikes > 0))[:, None]
+    return spikes, (np.sign(vectors[:_MARK, ::-1][:, :_SPIKES]).T * shown).astype(np.int8)
 
 
 def _appraised(
@@ -254,17 +256,11 @@ def _appraised(
 
 def _hidden(values: Array, reports: list[_Report], tier: int) -> float:
     """What a tier's spikes would add to the values, where like ones of several sites add up."""
-    spikes = np.concatenate([report.spikes[tier] for report in reports])
-    signs = 2.0 * np.concatenate([report.marks[tier] for report in reports]) - 1
-    agreement, site = signs @ signs.T / _MARK_BITS, np.arange(len(spikes)) // _SPIKES
-    cosines = np.sign(agreement) * (abs(agreement) > _ALIKE) * (site != site[:, None])
-    lengths = np.sqrt(spikes.clip(0))
+    lengths = np.sqrt(np.concatenate([report.spikes[tier] for report in reports]).clip(0))
+    signs = np.concatenate([report.marks[tier] for report in reports]).astype(np.float64)
+    common, site = (abs(signs) @ abs(signs).T).clip(1), np.arange(len(signs)) // _SPIKES
+    agreement = signs @ signs.T / common
+    alike = np.square(agreement) * common > np.square(np.where(common > _ROW_MARK, *_ALIKE))
+    cosines = agreement * (3 - np.square(agreement)) / 2 * alike * (site != site[:, None])
     others = np.linalg.eigvalsh((cosines + np.eye(len(site))) * lengths * lengths[:, None])
-    # Groups of like strength mix in each site's vectors, so take the worst: that all are alike.
-    groups = np.sum([report.spikes[tier] * report.grouped[tier] for report in reports], axis=0)
-    return max(_gain(values, others), _gain(values, groups))
-
-
-def _gain(values: Array, others: Array) -> float:
-    """What the largest of both add up to, beyond the values."""
     return float((np.sort(np.r_[values, others])[len(others) :] - np.sort(values)).sum())

@@ -91,7 +91,7 @@ async def _refine(
     """The first Ritz values tell which loop the noise calls for."""
     source.begin("local SVD")
     pace, first = Pace(job, rows.columns), lines.first_block(rows, dose.width(job), parent)
-    basis, ritz, trail = await lines.measured(rows, guard, trail, 0, first, pace.sigma)
+    basis, ritz, trail = await lines.measured(rows, guard, trail, 0, first, pace.sigma, True)
     errors, values = lines.inherited_errors(rows, basis, ritz, parent), ritz.values[: job.model.k]
     state = lines.State(basis, ritz, errors, trail, [float(values.sum())], None, pace.sigma, 0)
     refine = averaging.refine if dose.is_loud(rows.columns, values) else davidson.refine
