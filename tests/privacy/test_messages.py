@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from farspan.algorithm.privacy.price import Appraisal
+from farspan.algorithm.privacy.noise import Trail
 from farspan.codec.exact import unpack
 from farspan.sim.inprocess import fit
 from tests.privacy.test_price import ANY_COST, MIDDLING, SMALL, assert_honest
@@ -14,7 +14,7 @@ SITE = "site02"
 def sent(result, kind, round):
     payloads = sorted(result.mail.payloads.items())
     (first, *_) = (p for a, p in payloads if (a.kind, a.round, a.author) == (kind, round, SITE))
-    return unpack(first, 2**30)[0]
+    return unpack(first, 2**30)
 
 
 @pytest.mark.parametrize("matrices", [SMALL, MIDDLING], ids=["small", "middling"])
@@ -23,29 +23,30 @@ def test_a_row_with_large_values_does_not_show_in_the_price(matrices, monkeypatc
     k, matrices, exact = 32, [rows.astype(np.float32) for rows in matrices], {}
     loud = matrices[2]
     loud.data[: loud.indptr[1]] *= 1e5
-    noised = Appraisal._noised
+    noised = Trail.noised
 
     def spy(self, name, values, units):
-        exact[self._rows.site.name, name] = values
+        exact.setdefault(name, []).append(values)
         return noised(self, name, values, units)
 
-    monkeypatch.setattr(Appraisal, "_noised", spy)
+    monkeypatch.setattr(Trail, "noised", spy)
     result = fit(matrices, k, ANY_COST, policy="private")
     assert_honest(matrices, result)
-    sums, squares = sent(result, "variance", 0)[: 2 * k].reshape(2, k)
+    squares, sums, probed, *_ = sent(result, "variance", 0)
     scores = (loud[[0]] @ result.components.T.astype(float)).ravel()
     assert np.square(sums).sum() < 1e-4 * squares.sum()
     variances = np.array(result.solution.explained_variance) * (result.solution.rows - 1)
     assert variances.sum() == pytest.approx(np.square(scores).sum(), rel=0.2)
     assert np.linalg.norm(variances - np.square(scores)) > 0.3 * np.linalg.norm(np.square(scores))
-    folded = exact[SITE, "residuals"]
-    assert np.std(sent(result, "variance", 1)[: len(folded)] - folded) > 0.5 * np.std(folded)
+    probed = probed.astype(float) * result.solution.rows
+    assert all(not np.allclose(probed, own, rtol=1e-4) for own in exact["probed"])
+    assert np.square(probed).sum() < 1e-6 * squares.sum() ** 2
 
 
 def test_directions_that_differ_only_in_sign_get_other_masks():
     parent = fit(SMALL, 8, ANY_COST, policy="masked")
     first, second = (
-        sent(fit(SMALL, 8, ANY_COST, policy="masked", parent=each, warm=True), "masked", 0)
+        sent(fit(SMALL, 8, ANY_COST, policy="masked", parent=each, warm=True), "masked", 1)[0]
         for each in (parent, parent._replace(components=-parent.components))
     )
-    assert np.std(first - second) == pytest.approx(2**16 / 12**0.5, rel=0.05)
+    assert np.std(first - second) == pytest.approx(2**8 / 12**0.5, rel=0.05)

@@ -1,6 +1,7 @@
 """What every node knows about all columns, and the scales that follow from that."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import wraps
 
 import numpy as np
 
@@ -9,7 +10,9 @@ from farspan.algorithm.moments import UNUSED, unpack_mean
 from farspan.arrays import Array
 from farspan.dataflow.messages import Message
 from farspan.errors import Refused
+from farspan.kernels.jit import frozen
 
+_MOST_KEPT_COLUMNS = 2**20
 _BELOW_ALL_LEVELS = -2200  # that a float64 spread can have
 _EVENNESS_16THS = 3  # rounding steps follow spread ** (3 / 8), so rare items get finer ones
 _HIGHEST_LEVEL = 24  # relative to the median, above which steps get no coarser
@@ -34,6 +37,20 @@ def decode_band(message: Message, layout: Layout) -> list[Array]:
     return [sizes, spread, mean, level, full, count_bits, count.astype(np.float32), levels, counts]
 
 
+def _kept(method: Callable[["Columns", int], Array]) -> Callable[["Columns", int], Array]:
+    """Every message needs these again, which in a small job is a sixth of all numpy's calls."""
+
+    @wraps(method)
+    def get(self: "Columns", strip: int) -> Array:
+        if len(self.level) > _MOST_KEPT_COLUMNS:
+            return method(self, strip)
+        if (method, strip) not in self._kept:
+            self._kept[method, strip] = frozen(method(self, strip))
+        return self._kept[method, strip]
+
+    return get
+
+
 class Columns:
     """The rounds see the values times 2 ** `exponent`, so that no column's spread is over 1.
 
@@ -46,6 +63,7 @@ class Columns:
         spreads, self.mean, self.level, full, *counted = map(np.concatenate, fields)
         self.count_bits, self.counts = counted  # under noise, a count may be negative
         self._layout = layout
+        self._kept: dict[object, Array] = {}
         self.rows, self.entries, self.smallest_site_rows = map(int, sizes[0][:3])
         self.private_sites, self.masking_sites = map(int, sizes[0][3:5])
         self.site_rows: list[int] = sizes[0][5:].tolist()
@@ -94,6 +112,7 @@ class Columns:
         """Unused columns get the table's first entry."""
         return table.take(np.subtract(levels, _BELOW_ALL_LEVELS, dtype=np.intp), mode="clip")
 
+    @_kept
     def centre(self, strip: int) -> Array:
         """The part of the scaled mean that the stored entries leave implicit."""
         span = self._layout.span(strip)
@@ -103,6 +122,7 @@ class Columns:
         ] = 0
         return centre
 
+    @_kept
     def item_scale(self, strip: int) -> Array:
         """The float32 size of each column's rounding steps, relative to the others'."""
         return self._by_level(self._item_scales, self.level[self._layout.span(strip)])

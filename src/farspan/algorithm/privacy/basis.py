@@ -25,6 +25,7 @@ from farspan.dataflow.messages import Message, exchange, note, whole
 from farspan.dataflow.parts import total
 
 _STEPS = 4  # of rounding, in one deviation of the noise
+_SURE = 4  # deviations
 _FEW_ROWS = 64  # whose own squares would show in the noise's level
 _DILUTION = 2  # an average item shows this many times less in a Gram matrix than in a pass
 _NEGLIGIBLE = 1e-6  # in a mix; a diagonal one needs no product
@@ -59,9 +60,9 @@ class Basis(NamedTuple):
         squares = abs((self.scatter @ both * both).sum(axis=0))
         return Scores([block.scores for block in self.blocks], mix, centre, squares)
 
-    def restarted(self, rows: Rows, name: str, kept: Array) -> tuple["Basis", Array]:
+    async def restarted(self, rows: Rows, name: str, kept: Array) -> tuple["Basis", Array]:
         """One orthonormal block that spans B @ kept, and `kept` as a mix of it."""
-        axes = self.axes(kept)[:, : kept.shape[1]]
+        axes = (await rows.site.compute(self.axes, kept))[:, : kept.shape[1]]
         both = np.pad(axes, ((1, 0), (1, 0)))
         both[0, 0] = 1
         block = rows.mixed_directions(name, self.blocks, axes, precise=False)
@@ -168,7 +169,9 @@ async def best(
             variances += np.square(deviations) * (private + 1 / (12 * _STEPS**2))
             sums += own * rows.layout.settings.centre
         gram += np.tril(gram, -1).T - np.outer(sums, sums) / rows.columns.rows
-        gram = gram if turning else np.diag(np.diag(gram))
+        if not turning:  # and a spare must beat a component by more than noise
+            margins = _SURE * np.sqrt(np.diag(variances)) * (np.arange(rank) >= k)
+            gram = np.diag(np.diag(gram) - margins)
         values, turn, gain = _decide(gram, variances, axes.T @ basis.overlap @ before, k)
         centre = sums @ turn / rows.columns.rows
         return pack(values, turn.astype(np.float32), centre, gain)

@@ -43,7 +43,7 @@ async def refine(
         spent = []
         if len(basis.overlap) + len(turn.wanted) > depth * m + 2 * pace.SEARCHED:
             spent, kept = list(basis.blocks), np.hstack([ritz.mix, before][: depth - 1])
-            basis, kept = await site.compute(basis.restarted, rows, f"restart {number}", kept)
+            basis, kept = await basis.restarted(rows, f"restart {number}", kept)
             ritz = ritz._replace(mix=kept[:, :m])
         trail = await trail.after(ritz.mix, turn.wanted).paid(source, turn.sigma)
         mix, values = ritz.mix[:, turn.wanted], ritz.values[turn.wanted]

@@ -77,10 +77,10 @@ async def resolve(rows: Rows, guard: Guard, state: State) -> tuple[State, Block]
     for block in basis.blocks:
         block.scores.drop()
     last = Block(w.width, resolved)
-    basis, ritz, _ = await measured(
-        rows, guard, trail, state.round + 1, last, state.sigma, not state.spares
-    )
-    return state._replace(basis=basis, ritz=ritz), reliability
+    # A lost part of `reliability` is made again later, so `ritz` must stay what it is.
+    round, turning = state.round + 1, not state.spares
+    kept, again, _ = await measured(rows, guard, trail, round, last, state.sigma, turning)
+    return state._replace(basis=kept, ritz=again), reliability
 
 
 def mean_move(rows: Rows, strip: int, old: Array) -> tuple[Array, Array]:
