@@ -139,6 +139,10 @@ def test_loads_from_before_the_site_recorded_them_count_once(at_a_site):
         with pytest.raises(Conflict):
             site.load([("u", "b", 2)], op="add", load_id="night")
         site.check([("u", "a", 4)])
+        site.client.put("d", "plain:0", Batch(["v"], [0, 1], [0], [1]))
+        assert not site.load([("v", "a", 1)], load_id="plain", correct=True).corrected
+        assert site.load([("w", "a", 1)], load_id="plain", correct=True).corrected
+        site.check([("u", "a", 4), ("w", "a", 1)])
 
 
 def test_waiting_entries_share_the_fate_of_their_rows(at_a_site):

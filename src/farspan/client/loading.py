@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from farspan.client.connection import Connection
 from farspan.client.rows import RowsClient
-from farspan.errors import BadInput
+from farspan.errors import BadInput, Conflict
 from farspan.inputs.columns import Columns
 from farspan.inputs.options import ReadOptions, UnknownItems
 from farspan.inputs.partitions import check_day
@@ -107,7 +107,13 @@ def ingest(
     columns = Columns(count, items, options.index_base, unknown_items)
     staged = Staged(sources, columns, op, key_prefix, partial(on_progress, "reading"))
     added = _add_unknown(client, dataset, staged) if unknown_items == "add" else 0
-    loaded = save(client, dataset, staged, load_id, on_progress, day, full, correct)
+    send = partial(save, client, dataset, staged, load_id, on_progress, day, full)
+    try:
+        loaded = send()
+    except Conflict:  # a site without a record of the load can only tell by its batches
+        if not correct:
+            raise
+        loaded = send(correct=True)
     names = dict(enumerate(columns.new.texts.to_pylist(), columns.count))
     skipped = staged.unknown.most_common()
     entries = max(0, loaded.entries - staged.count_unknown()) if skipped else loaded.entries
@@ -147,9 +153,8 @@ def save(
     """Send the batches that have no receipt yet. The last one goes last, and so marks the end."""
     if full and not len(staged):
         raise BadInput("a full load without a single row would remove every row")
-    if (
-        new := staged.columns.new.texts.to_pylist()
-    ):  # before the load begins, so that every run finds the same numbers
+    # Before the load begins, so that every run finds the same numbers.
+    if new := staged.columns.new.texts.to_pylist():
         client.await_items(dataset, new)
     request = LoadRequest(
         op=staged.op,

@@ -85,7 +85,7 @@ class Begin(Change):
         if before.day != new.day:
             raise Conflict(f"{taken} a load of {before.day}")
         if not self.request.correct:
-            if last:
+            if last or len(new.bounds) == 1:
                 raise Conflict(f"{taken} other content; to put this in its place, pass --correct")
             return replace(new, unchecked=True)
         if (before.op, new.op) != ("replace", "replace"):
