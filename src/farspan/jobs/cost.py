@@ -13,12 +13,11 @@ from farspan.algorithm.layout import Layout, shard_count
 from farspan.jobs.network import Network, steadied
 from farspan.jobs.protocol import Capacity
 from farspan.jobs.weights import WEIGHTS
-from farspan.runtime.estimate import Estimate, estimate
+from farspan.runtime.estimate import Estimate, estimate, searched_share
 from farspan.specs import SolverSettings
 
-OTHER_PHASES = 3  # the moments, the first directions and publishing
+OTHER_PHASES = 3  # beside the pairs of an exchange and a consultation
 OTHER_TRIPS = 3.5  # the directive, the moments, the variances and the commit
-SEARCHED = 28  # the directions of a private night's further rounds
 
 Shares: TypeAlias = Mapping[str, float]
 """Each site's part in the ownership of strips. They sum to 1."""
@@ -54,7 +53,7 @@ class CostModel:
         if self.estimate.private:  # each exchange also agrees on caps, and the price takes a pass
             self._exchanges = rounds + (1 if warm else 2)
             self._consultations, self._stack = 2 * self._exchanges + 2, 0
-            wide = min(1, SEARCHED / self.width) if warm else 1
+            wide = searched_share(self.layout) if warm else 1
             self.passes = self._exchanges + 1 - rounds * (1 - wide)
         else:  # the merged start is an exchange too, and asks the coordinator twice
             layout = Layout(columns, k, settings, k * warm)
@@ -134,7 +133,8 @@ class CostModel:
         )
 
     def compute_s(self, coordinator: str, shares: Shares) -> float:
-        fixed_s = self._weighed({"phase": self._exchanges + OTHER_PHASES})
+        phases = (self._exchanges + self._consultations - 1) / 2 + OTHER_PHASES
+        fixed_s = self._weighed({"phase": phases})
         return self.slowest_site_s(shares) + self.solve_s(coordinator) + fixed_s
 
     def waits_s(self, coordinator: str, shares: Shares) -> float:

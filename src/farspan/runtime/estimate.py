@@ -17,17 +17,19 @@ _MASKED_BYTES, _MOST_MASKED = 3, 32  # per value, up and down; and passes
 # Of an open job. Bits are for each value and exchange, up and down.
 _EXACT_BITS = {"float32": 64.0, "textbook": 128.0}
 _TEXTBOOK_ROUNDS = 30
-_COLD_ROUNDS = 3.2, 5.0  # where some items stand out, and where all are alike
-_WARM_ROUNDS = 1.6  # the second steps only some directions
+_COLD_ROUNDS = (0.7, 1.0), (3.2, 5.0)  # some evennesses, and the rounds at each
+_WARM_ROUNDS = 1.65  # the second steps only some directions
 _FAINT = 0.01  # of the mean square, below which an item takes no bits
-_CODED_BITS = {True: 2.2, False: 1.2}  # for each bit above that, by `Layout.small`
+_CODED_BITS = {True: 1.95, False: 1.25}  # for each bit above that, by `Layout.small`
 
 # Of a private job. Its loudness is the noise at a sigma of 1, over what the components hold.
-_QUIET, _AUDIBLE, _LOUD = 0.005, 0.03, 1.0
+_QUIET, _AUDIBLE, _LOUD = 0.005, 0.005, 0.05
+_PRIVATE_ROUNDS, _LOUD_ROUNDS = ((0.55, 0.68, 1.0), (2.6, 5.7, 9.5)), 6.4
+_SEARCHED = 28  # the most directions in a night's further rounds
 _OPENING = 2, 1  # passes before its rounds, cold and warm
 _CHEAP = 1e-5  # a loudness that needs no masks
-_MASK_BITS = 3.2, 0.7  # and for each doubling of an item's entries
-_NOISED_BITS, _ANSWER_BITS = 1.9, 1.8
+_MASK_BITS = 2.7, 0.8  # and for each doubling of an item's entries
+_NOISED_BITS, _ANSWER_BITS = 1.9, (1.8, 0.9)
 _LEAST_PICKS = 0.7  # for each direction, that an item needs to cross where the noise is quiet
 
 
@@ -72,8 +74,7 @@ def _open(layout: Layout, sites: int, data: Data) -> tuple[float, float]:
     """The rounds, and the bytes for each other site."""
     settings, width, warm = layout.settings, min(layout.columns, layout.width), layout.inherited
     items, picks = data.popularity.picked(data.entries)
-    evenness = (items @ np.sqrt(picks)) ** 2 / (items.sum() * (items @ picks))
-    rounds = _WARM_ROUNDS if warm else float(np.interp(evenness, (0.7, 1), _COLD_ROUNDS))
+    rounds = _WARM_ROUNDS if warm else float(np.interp(_evenness(items, picks), *_COLD_ROUNDS))
     rounds = _TEXTBOOK_ROUNDS if layout.textbook else rounds
     rounds = rounds if settings.rounds is None else settings.rounds
     if settings.method in _EXACT_BITS:
@@ -82,6 +83,11 @@ def _open(layout: Layout, sites: int, data: Data) -> tuple[float, float]:
         bits = _CODED_BITS[layout.small] * _bits_above(items, picks, _FAINT) * max(rounds, 1)
     small = width * width * (24 * rounds + (0 if warm else 0.8 * sites * sites))
     return rounds, 4 * items.sum() + width * bits / 8 + small
+
+
+def _evenness(items: Array, picks: Array) -> float:
+    """1 if all items are alike, which tends to flatten the spectrum. About 0.55 for Zipf's law."""
+    return float((items @ np.sqrt(picks)) ** 2 / (items.sum() * (items @ picks)))
 
 
 def _bits_above(items: Array, squares: Array, share: float) -> float:
@@ -99,12 +105,13 @@ def _private(layout: Layout, warm: bool, data: Data) -> tuple[float, float]:
     order = np.argsort(-picks)
     leading = np.diff(np.cumsum(items[order]).clip(max=width), prepend=0) @ picks[order]
     loudness = 5 * width * width * items.sum() / (max(data.rows, 1) * leading)
-    opening = _OPENING[warm]
+    opening, searched = _OPENING[warm], searched_share(layout)
     if warm:
-        rounds, passes = (2, 1.7) if loudness < _AUDIBLE else (0, 1.0)
+        rounds = 2.0 * (loudness * searched < _AUDIBLE)
     else:
-        rounds = 2 if loudness < _QUIET else 7 if loudness < _LOUD else 6
-        passes = opening + rounds
+        converging = float(np.interp(_evenness(items, picks), *_PRIVATE_ROUNDS))
+        rounds = _LOUD_ROUNDS if loudness > _LOUD else converging
+    passes = opening + rounds * (searched if warm else 1)
     if fixed is not None:
         rounds, passes = fixed, opening + fixed
     if (
@@ -114,8 +121,13 @@ def _private(layout: Layout, warm: bool, data: Data) -> tuple[float, float]:
         items = items * crossing
     masked = data.masked or (data.private_sites > 2 and loudness > _CHEAP)
     up = _MASK_BITS[0] + _MASK_BITS[1] * np.log2(picks + 8) if masked else _NOISED_BITS
-    bits = np.sum(items * (up + _ANSWER_BITS))
+    bits = np.sum(items * (up + _ANSWER_BITS[warm]))
     return rounds, 5.5 * layout.columns + passes * width * (bits / 8 + 20 * width)
+
+
+def searched_share(layout: Layout) -> float:
+    """Of the directions, those that a private night's further rounds refine."""
+    return min(_SEARCHED, layout.width - layout.k + 2, layout.width) / layout.width
 
 
 def usual_rounds(settings: SolverSettings, warm: bool, private: bool) -> int:
@@ -123,7 +135,7 @@ def usual_rounds(settings: SolverSettings, warm: bool, private: bool) -> int:
     if settings.rounds is not None:
         return settings.rounds + private * _OPENING[warm]
     if private:
-        return _OPENING[warm] + (2 if warm else 6)
+        return _OPENING[warm] + (2 if warm else 5)
     return _TEXTBOOK_ROUNDS if settings.method == "textbook" else 2 if warm else 4
 
 
