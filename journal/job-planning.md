@@ -108,3 +108,28 @@ so its error of 4% is partly luck.
 
 The model does not know the items' popularity. So it is too high for wide Zipf rows, which touch few
 columns and send few bytes, and too low for equal ones. A second job is planned from the first.
+
+## First jobs, and private ones
+
+That model took every job to be open and every item to be equally popular. It said 1.7 MB for a private job that sent 14.7.
+A dry run now reads about two entries a column of its own site's rows, and fits the rare items' rates as a Poisson mixture.
+Asking every site for such a sample was rejected: it would send exact counts. The bytes then follow from the classes of items:
+
+| job | bits for each value and pass | passes |
+| --- | --- | --- |
+| open | Reverse water-filling over the items' counts, at 1% of their squares. | 3.2 rounds for Zipf's law, 5 for equal items; 1.65 if warm. |
+| private | 2.7 + 0.8 log2(count + 8) if masked, else 1.9; and the answer. | 2 and then 2.6 to 9.5 by evenness, or 6.4 where the noise is loud; 1 and two narrow searches if warm. |
+
+The constants were set by hand on 72 jobs in one process: 20 shapes under `private` and 16 under `open`, each cold and warm,
+with both real sets. 65 were within 30%, which is not a held-out figure. The others ran from -55% to +122%, and nearly all of that is
+the number of rounds. It follows the spectrum's gap at k, which popularity only hints at: two Zipf sets with the same noise took 2 and 8.
+Predicting private passes from the noise alone missed by -75% and +101%. A rehearsal on the sample would see the gap,
+but costs 10 to 40 s of CPU, and one site's spectrum is flatter than the pooled one.
+
+A submission reads the sample only if it has a cap of its own. Otherwise a plan's figure could be refused as a cap.
+
+## Equal shares, unless a site is far slower
+
+On six real sites of 24 to 12 nodes with equal links, a modelled gain of 3% was enough to deal 23, 10 and 3 parts to three of
+them, from noisy link speeds. The links were the bound, and uneven shares load the busiest one more. The gain must now be 20%,
+and a site must have under half the usual speed to own nothing.

@@ -1,4 +1,5 @@
 import itertools
+import random
 
 import pytest
 from msgspec.structs import replace
@@ -33,6 +34,16 @@ def place(capacities, forced=None, shape=(10**6, 200), **settings):
 def test_alike_sites_get_equal_shares_despite_noise():
     noisy = federation(lambda a, b: RATE * (1 + 0.05 * SITES.index(a)), speeds={"c": 0.8})
     assert set(place(noisy)[1].values()) == {1}
+
+
+def test_uneven_sites_and_links_that_are_measured_roughly_get_equal_shares():
+    rng = random.Random(0)
+    for _ in range(10):
+        speeds = {site: rng.uniform(0.6, 1.1) for site in SITES}
+        sites = federation(lambda a, b: RATE * rng.uniform(0.5, 1.2), speeds=speeds, entries=10**10)
+        for site, nodes in zip(SITES, [24, 20, 17, 15, 13, 12], strict=True):
+            sites[site] = replace(sites[site], nodes=nodes, threads=4 * nodes)
+        assert set(place(sites, shape=(8 * 10**6, 200))[1].values()) == {1}
 
 
 def test_nothing_measured_still_gives_a_plan():

@@ -18,7 +18,9 @@ from farspan.runtime.estimate import Estimate
 
 MEASURE_ABOVE_BYTES = 150 * 10**6  # for each other site
 UNITS_PER_SITE = 8  # shares are dealt out in units
-LEAST_GAIN = 0.03  # over equal shares, which do not rest on any measurement
+LEAST_GAIN = 0.2  # over equal shares, which do not rest on any measurement
+SLOW_SITE = 0.5  # of the usual speed
+NEGLIGIBLE = 0.03  # of a job's time
 SLOW_SITE_RISK = 0.1  # a slow site also answers late, which the model does not count
 COMMIT_TRIPS = 2  # that no site's timeline shows
 
@@ -60,10 +62,10 @@ def place(model: CostModel, forced: str | None = None) -> tuple[str, dict[str, i
         return dealt if seconds(dealt) < (1 - LEAST_GAIN) * seconds(equal) else equal
 
     shares = best(model.sites)
-    if fast != model.sites and seconds(spared := best(fast)) < (1 + SLOW_SITE_RISK) * seconds(
-        shares
-    ):
-        shares = spared
+    able = [site for site in model.sites if model.speed[site] >= SLOW_SITE * usual]
+    if able != model.sites:
+        spared = best(able)
+        shares = spared if seconds(spared) < (1 + SLOW_SITE_RISK) * seconds(shares) else shares
     return coordinator, shares
 
 
@@ -115,7 +117,7 @@ def worth_asking(request: JobRequest, k: int, columns: int, old: dict[str, Capac
     model = CostModel(old, columns, k, request.settings)
     anyone, equal = model.sites[0], parts_of(dict.fromkeys(model.sites, 1))
     seconds = model.compute_s(anyone, equal) + model.waits_s(anyone, equal)
-    return model.network.longest_trip_s() < LEAST_GAIN * seconds
+    return model.network.longest_trip_s() < NEGLIGIBLE * seconds
 
 
 def _scratch_bytes(site: Capacity, columns: int, width: int) -> int:
