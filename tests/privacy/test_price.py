@@ -152,8 +152,7 @@ def test_a_warm_night_of_small_data_makes_one_pass_unless_the_rows_have_changed_
     other = generated(1500, 2000, 20, seed=1, shuffled=False)
     ample = Allowance(0.037, 4.5)
     moved = fit(other, 32, ANY_COST, policy="private", parent=night, warm=True, allowance=ample)
-    afresh = fit(other, 32, ANY_COST, policy="private")
-    assert assert_honest(other, moved).missed < assert_honest(other, afresh).missed + 0.1
+    assert assert_honest(other, moved).missed < assert_honest(SMALL, cold).missed + 0.05
 
 
 def test_a_refusal_names_a_figure_that_works_and_whose_job_is_free():

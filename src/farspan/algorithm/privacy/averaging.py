@@ -14,7 +14,7 @@ import numpy as np
 
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.privacy import dose, passes, shrink
-from farspan.algorithm.privacy.lines import Inherited, State, measured, noted
+from farspan.algorithm.privacy.lines import Inherited, State, first_block, measured, noted
 from farspan.algorithm.privacy.noise import LEAST_SIGMA
 from farspan.algorithm.privacy.pace import Pace
 from farspan.algorithm.privacy.sizes import Guard
@@ -74,15 +74,15 @@ async def refine(
         product, caps = mixed([total.lines], np.diag(scores)), total.noise * scores / sigma
         if parent and number == 1:
             average, changed = await _compared(rows, kept, w, product, caps)
-            left = min(job.allowance.most, COLD_ALLOWANCE.usual) - trail.spent
+            left = min(job.allowance.most, _FIRST_JOB * COLD_ALLOWANCE.usual) - trail.spent
             if changed and job.settings.rounds is None and left > _RESTART_PASSES / sigma**2:
                 more = max(int(left * LEAST_SIGMA**2), _RESTART_PASSES)
-                parent, last, unaveraged, average = (
-                    None,
-                    1 + more,
-                    int(more * _UNAVERAGED) + 1,
-                    None,
-                )
+                parent, last, unaveraged = None, 1 + more, 1 + int(more * _UNAVERAGED)
+                new, sigma, average = first_block(rows, k, None), _sigma(left, more), None
+                basis, ritz, trail = await measured(rows, guard, trail, number, new, sigma, False)
+                mix, values = np.eye(k), ritz.values
+                history.append(float(values.sum()))
+                continue
         spent = [total.lines.drop, basis.blocks[0].drop, *([average.lines.drop] if average else [])]
         average = average if parent or number > unaveraged + 1 else None
         average = _blended(rows, number, average, product, caps * sigma, sigma, parent is not None)
@@ -95,8 +95,6 @@ async def refine(
         mix, values = np.eye(new.width), capped.clip(capped[:k].min())
         history.append(float(ritz.values[:k].sum()))
         source.converging(None, [each / rows.columns.trace for each in history])
-        if number == 1 and last > pace.passes and job.layout.inherited:
-            sigma = _sigma(left, more)
 
     assert average is not None
     error = _DOUBT * (np.square(deviations / values) * ritz.values * n)[:k].mean()

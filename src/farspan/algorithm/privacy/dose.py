@@ -19,12 +19,18 @@ _FAINTEST = 0.05  # of its noise: an item's signal, at which its reliability is 
 _AVERAGED = 3  # passes, in effect
 _LONG_ROW = 10  # times the mean
 _LOUD = 1.0  # the noise's share before shrinking, from which averaging does better
+_BULKY, _DEAR = 2**26, 0.004  # values in a product, and the cost that is worth masks even then
 _CHEAP = 0.5  # of the job's loss: noise that is worth the bytes of masks
 
 
 def width(job: Job) -> int:
     """The components and their spares."""
     return min(Layout(job.columns, job.model.k, SolverSettings()).width, job.columns)
+
+
+def _is_bulky(columns: Columns, job: Job) -> bool:
+    """Whether a masked pass would keep the links busy for many seconds."""
+    return columns.used_count * width(job) > _BULKY
 
 
 def own_share(columns: Columns, masked: bool) -> float:
@@ -49,7 +55,8 @@ def least_sigma(columns: Columns, job: Job) -> float:
 
 def least_spread(columns: Columns, job: Job) -> float:
     """That an item needs to cross. The others are also too rare to add up to a component."""
-    noise = _line_noise(columns, width(job), True) * least_sigma(columns, job) ** 2
+    masked = not _is_bulky(columns, job) or columns.masking_sites > 0
+    noise = _line_noise(columns, width(job), masked) * least_sigma(columns, job) ** 2
     harmless = columns.kth_spread() * columns.rows / (_LONG_ROW * max(columns.entries, 1))
     least = min(_FAINTEST * noise / _AVERAGED, harmless, columns.kth_spread(width(job)))
     return least if least > 2 * columns.spread_noise else 0.0
@@ -77,6 +84,10 @@ def wants_masks(columns: Columns, job: Job, values: Array, sigma: float) -> bool
     if columns.masking_sites or columns.private_sites < 3:
         return columns.masking_sites > 0
     spreads, counts = columns.spreads()
+    if _is_bulky(columns, job):
+        noise = _line_noise(columns, len(values), False) * sigma * sigma / _AVERAGED
+        lost = counts @ (noise / (1 + noise / (_AVERAGED * spreads)))
+        return bool(lost / (columns.rows * values.mean()) > _DEAR)
     coded, masked = (
         counts @ (spreads > _line_noise(columns, len(values), masks) * sigma * sigma)
         for masks in (False, True)

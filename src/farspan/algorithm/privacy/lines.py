@@ -146,7 +146,8 @@ def first_block(rows: Rows, m: int, parent: Inherited | None) -> Block:
         old, length = await parent(layout.span(strip)), np.sqrt(await square())
         return lambda: continued(strip, random(strip, np.zeros(0, int)), old, length)
 
-    square = total(site, "mean's move", rows.own_strips, term)
+    if parent is not None:
+        square = total(site, "mean's move", rows.own_strips, term)
     return Block(m, part)
 
 

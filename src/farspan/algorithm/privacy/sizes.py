@@ -81,10 +81,18 @@ def digest(*arrays: Array) -> Array:
     """SHA-256, as words that can be added up over shards or strips."""
     hashed = hashlib.sha256()
     for array in arrays:
-        own = array[:1] if array.strides == (0,) else array
-        hashed.update(f"{array.dtype} {array.shape} {own.shape}".encode())
-        hashed.update(np.ascontiguousarray(own).data)
+        hashed.update(f"{array.dtype} {array.shape}".encode())
+        hashed.update(np.ascontiguousarray(array).data)
     return np.frombuffer(hashed.digest(), np.uint16).astype(np.int64)
+
+
+def _shortest(values: Array) -> Array:
+    """One form for equal values, however they are held."""
+    if values.strides == (0,) or (values == values[:1]).all():
+        return values[:1].astype(np.float64)
+    with np.errstate(over="ignore"):
+        short = values.astype(np.float32, copy=False)
+    return short if np.array_equal(short, values) else values.astype(np.float64, copy=False)
 
 
 def weights(sizes: Array, most: float) -> Array:
@@ -122,7 +130,9 @@ class RowSizes(NamedTuple):
         """Those of CSR rows."""
         lengths = np.sqrt(squared_lengths(indptr, values))
         factors = np.ones(len(lengths)) if factors is None else factors
-        return RowSizes(lengths, np.diff(indptr), factors, digest(indptr, indices, values, factors))
+        entries = np.diff(indptr).astype(np.int64)
+        fields = entries, indices.astype(np.int32, copy=False), _shortest(values), factors
+        return RowSizes(lengths, entries, factors, digest(*fields))
 
 
 def bounded(rows: Shard, most_amplitude: float | None) -> tuple[Shard, Array | None]:
