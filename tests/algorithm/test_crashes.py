@@ -10,7 +10,7 @@ from farspan.algorithm.job import Job
 from farspan.keystream import Key
 from farspan.sim.inprocess import NIGHTLY_ALLOWANCE, _Source, fit
 from farspan.specs import COLD_ALLOWANCE, ModelSpec, SolverSettings, Weighting
-from tests.algorithm.crashes import LostMessages, Storm
+from tests.algorithm.crashes import LateLoss, LostMessages, Storm
 from tests.privacy.test_price import generated, with_bots
 
 K = 8
@@ -70,8 +70,14 @@ def endure(kind, case, warm, seed=0, idf=False, crashes=5):
     assert storm.run(jobs, sources) == [expected.solution] * len(jobs)
     assert storm.crashes < crashes
     for source in sources.values():
-        components = np.concatenate([block for _, (block, *_) in sorted(source.blocks.items())])
+        fields = zip(*(block for _, block in sorted(source.blocks.items())), strict=True)
+        components, mean, _, reliability, spares = (
+            None if parts[0] is None else np.concatenate(parts) for parts in fields
+        )
         assert components.T.tobytes() == expected.components.tobytes()
+        assert np.array_equal(mean, expected.mean)
+        assert np.array_equal(reliability, expected.reliability)
+        assert np.array_equal(spares, expected.spares)
     return crashes - storm.crashes
 
 
@@ -83,3 +89,8 @@ def test_a_job_that_resumes_has_the_same_bits(place, case):
 def test_the_coordinator_makes_several_lost_decisions_again_at_once():
     """Its cache lets it run ahead of the first one."""
     endure(LostMessages, "restarts", warm=True)
+
+
+def test_parts_that_are_lost_after_the_last_sum_come_out_the_same():
+    """The leader still has that sum, so nothing asks for them until the program has moved on."""
+    assert endure(LateLoss, "averaged", warm=False, crashes=2) == 1

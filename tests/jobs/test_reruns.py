@@ -15,6 +15,7 @@ async def run(stage, at="a", job="night", renew=False, **fields):
     job = (await stage.jobs[at].submit(JobRequest(model="m", **fields), job, renew)).job
     number = (await stage.wait(job, at)).version
     await eventually(lambda: not any(stage.table(site).open for site in SITES))
+    await stage.services(at).rows.host.log.sync()  # as a node does before it answers a reader
     assert stage.services(at).versions.latest("m") == number
     return job, stage.manifest(at, number).solution.rows
 

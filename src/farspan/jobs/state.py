@@ -99,7 +99,8 @@ class Jobs(Struct):
     def lacks_version(self, job: Job) -> bool:
         """Whether the job's version is on its way back to this site, after a loss."""
         wanted = self.wanted.get(job.definition.model.spec.name)
-        return bool(wanted and wanted.job == job.definition.job)
+        recollected = self.unasked and not job.allowances  # its version is not yet asked for
+        return bool(recollected or (wanted and wanted.job == job.definition.job))
 
     def undecided(self, home: str | None = None) -> list[Job]:
         """Oldest first."""
