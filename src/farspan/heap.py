@@ -10,7 +10,6 @@ import platform
 from pathlib import Path
 
 _M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8
-_HUGE_BYTES = 2**30
 
 _glibc = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
 
@@ -20,23 +19,12 @@ def keep_freed_memory() -> None:
     if _glibc:
         for option, value in ((_M_ARENA_MAX, 1), (_M_MMAP_MAX, 0), (_M_TRIM_THRESHOLD, -1)):
             _glibc.mallopt(option, value)
-        _ask_for_huge_pages(_glibc)
-
-
-def _ask_for_huge_pages(glibc: ctypes.CDLL) -> None:
-    """Grow the heap by untouched addresses, each 2 MiB of which will take one fault for 512."""
-    glibc.malloc.restype = ctypes.c_void_p
-    if start := glibc.malloc(_HUGE_BYTES):
-        first = ctypes.c_void_p(start - start % mmap.PAGESIZE)
-        glibc.madvise(first, _HUGE_BYTES, mmap.MADV_HUGEPAGE)
-        glibc.free(ctypes.c_void_p(start))
 
 
 def release_freed_memory() -> None:
     """Give the heap's free pages back to the kernel."""
     if _glibc:
         _glibc.malloc_trim(0)
-        _ask_for_huge_pages(_glibc)
 
 
 def release_above(limit_bytes: int) -> None:
