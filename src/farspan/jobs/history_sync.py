@@ -89,7 +89,7 @@ class HistorySync:
         datasets = [(d, site.rows.last_change_us(d.name)) for d in site.rows.datasets()]
         state = site.state
         paid_job = site.engine.budget.enforced and next(reversed(state.closed), None)
-        return datasets, list(state.models), paid_job, state.history.losses, self._view_for(peer)
+        return datasets, dict(state.models), paid_job, state.history.losses, self._view_for(peer)
 
     def _view_for(self, peer: str) -> object:
         return self._membership.view(), self._site.state.history.heard_from(peer).mark.epoch
