@@ -113,6 +113,17 @@ def test_partitions_must_agree_with_the_day(tmp_path, same, other):
             check(path)
 
 
+def test_folders_of_several_days_are_not_one_day(tmp_path):
+    def days(path):
+        return [source.partitions[0].get("date") for source in open_sources(path, ReadOptions())]
+
+    for day in "2027-01-05", "20270106":
+        put(tmp_path / day / "00/0.parquet")
+    assert days(tmp_path) == days(sorted(tmp_path.rglob("*.parquet"))) == ["2027-01-05", "20270106"]
+    assert days(sorted(tmp_path.iterdir())) == ["2027-01-05", "20270106"]
+    assert days(tmp_path / "2027-01-05") == [None]  # it may be named after the night of its export
+
+
 def test_a_partition_that_may_have_a_role_needs_an_option(tmp_path):
     put(tmp_path / "a/grade=5/0.parquet", pa.table({"user": ["u"], "item": ["a"]}))
     with pytest.raises(BadInput, match="'grade' may or may not be the value"):
@@ -150,6 +161,19 @@ def test_an_empty_part_needs_its_writer_s_word(tmp_path):
         read(tmp_path)
     put(tmp_path / "_SUCCESS", "")
     assert read(tmp_path) == {"u": {"a": 1}}
+
+
+def test_no_file_counts_twice(tmp_path):
+    put(file := tmp_path / "t/day=5/0.parquet")
+    write_deltalake(tmp_path / "delta", LINES, partition_by=["stars"])
+    assert len(read([tmp_path / "delta/stars=5", tmp_path / "delta/stars=4"])) == 2
+    (tmp_path / "t/latest").symlink_to("day=5")
+    for paths in [file, file], tmp_path / "t", [tmp_path / "delta", tmp_path / "delta/stars=5"]:
+        with pytest.raises(BadInput, match="would count twice"):
+            read(paths)
+    put(tmp_path / "u/item=a/0.csv", "user,rating\nu,1\n")
+    (tmp_path / "u/item=b").symlink_to("item=a")
+    assert read(tmp_path / "u") == {"u": {"a": 1, "b": 1}}
 
 
 def test_a_link_that_leads_nowhere_is_not_skipped(tmp_path):

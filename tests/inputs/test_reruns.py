@@ -1,6 +1,7 @@
 """Loading something again gives the right rows, or says why not."""
 
 import asyncio
+from contextlib import nullcontext
 from datetime import UTC, datetime, timedelta
 from itertools import count
 
@@ -118,14 +119,20 @@ def test_an_addition_that_has_grown_is_refused(at_a_site, tmp_path):
         with pytest.raises(Conflict, match="name only what is new"):
             add("night")
         add("night/1.csv")
+        for lines in range(3, 6):
+            (tmp_path / "log.csv").write_text("user,item\n" + "log,a\n" * lines)
+            with pytest.raises(Conflict) if lines > 3 else nullcontext():
+                add("log.csv")
         commit("u", "append"), commit("v", "append"), add("t")
         DeltaTable(tmp_path / "t").optimize.compact()
         assert add("t").batches_found == 1
         commit("w", "append")
-        with pytest.raises(Conflict, match="an earlier version of this table"):
+        with pytest.raises(Conflict, match="an earlier version of one"):
             add("t")
         commit("x", "overwrite"), add("t")
-        site.check([(user, "a", 1) for user in ("early", "late", "u", "v", "x")])
+        site.check(
+            [(user, "a", 1) for user in ("early", "late", "log", "log", "log", "u", "v", "x")]
+        )
 
 
 def test_loads_from_before_the_site_recorded_them_count_once(at_a_site):

@@ -165,6 +165,7 @@ def save(
         name=name,
         correct=correct,
         parts=staged.parts[:MAX_PARTS],
+        heads=staged.heads[:MAX_PARTS],
         former_id=staged.digest and f"{staged.digest[:32]}{f'.{day}' if day else ''}.0",
     )
     load = client.begin_load(dataset, request)

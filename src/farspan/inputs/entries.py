@@ -46,6 +46,7 @@ class Source:
     roles: tuple[str, ...] = ()  # a table's columns for the user, the item and perhaps the value
     partitions: Sequence[Mapping[str, str | None]] = ()  # the values of each that it spans
     lineage: str = ""  # the same for versions of a table that may share lines
+    identity: object = None  # of its file or table, and of the ids or value that folders add
     small: bool = False  # it has a few chunks at most, and is worth a thread of its own
 
 

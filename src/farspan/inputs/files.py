@@ -24,6 +24,7 @@ class File:
     name: str  # as the user wrote it, but without a URL's keys and settings
     url_has_settings: bool = False
     partitions: Mapping[str, Partition] = field(default_factory=dict)  # from folders' names
+    dated: str | None = None  # the name of a folder of the load that it is in, if that is a date
     finished: bool = False  # its writer left a marker that says so
 
     def __str__(self) -> str:
@@ -43,6 +44,13 @@ class File:
     @property
     def url(self) -> str:
         return Path(self.path).as_uri() if self.is_local else _escape(self.name)
+
+    def identity(self) -> object:
+        """The same under each of its names and links."""
+        if not self.is_local:
+            return self.system.type_name, self.path
+        status = os.stat(self.path)
+        return status.st_dev, status.st_ino or os.path.realpath(self.path)
 
     def type(self) -> pyarrow.fs.FileType:
         """In a store, an empty object may mark a folder of the same name."""

@@ -9,7 +9,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from farspan.inputs.ids import scramble
+from farspan.inputs.entries import Entries
+from farspan.inputs.ids import as_texts, hash_texts, scramble
+
+HEAD_LINES = 2**12
 
 _ODD = np.uint64(1)  # an even factor would lose bits
 _ONE = scramble(np.ones(1).view(np.uint64))[0]
@@ -24,6 +27,15 @@ class Fingerprint(NamedTuple):
 
     def __str__(self) -> str:
         return f"{self.total:016x}{self.lines:x}"
+
+
+def heads(first: Entries) -> list[int]:
+    """Hashes of a file's first 1, 2, 4 ... lines. If it grows, the last one is still among them."""
+    lines = scramble(first.values[:HEAD_LINES].astype(np.float64).view(np.uint64))
+    for ids in first.keys, first.items:
+        lines = scramble(lines ^ hash_texts(as_texts(ids[:HEAD_LINES])))
+    sums = np.cumsum(lines)
+    return [int(sums[2**power - 1]) for power in range(len(lines).bit_length())]
 
 
 def fingerprint(

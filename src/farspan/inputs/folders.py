@@ -18,7 +18,7 @@ from pyarrow.fs import FileType
 from farspan.errors import BadInput
 from farspan.inputs import partitions
 from farspan.inputs.files import File, locate
-from farspan.inputs.partitions import Partition, is_partition
+from farspan.inputs.partitions import Partition, is_date, is_partition
 from farspan.inputs.roles import is_time, role_of
 
 DELTA_LOG = "_delta_log"
@@ -58,8 +58,9 @@ class Walker:
     """Finds one load's files. It looks only once into each folder above those that are named."""
 
     def __init__(self, named: Iterable[str]) -> None:
-        folders = {part for path in named for part in path.split("/") if is_partition(part)}
-        values = Counter(folder.partition("=")[0] for folder in folders)
+        folders = {part for path in named for part in path.split("/")}
+        values = Counter(folder.partition("=")[0] for folder in filter(is_partition, folders))
+        self._several_days = sum(map(is_date, folders)) > 1
         self._varied = {name for name, count in values.items() if count > 1}  # so, of the table
         self._markers: dict[str, dict[str, FileType]] = {}
 
@@ -99,11 +100,15 @@ class Walker:
         for parent in place.path.parents:
             name = parent.name.partition("=")[0]
             adjacent &= is_partition(parent.name)
-            if name not in place.partitions and (adjacent or role_of(name) or is_time(name)):
+            if name not in place.partitions and (
+                adjacent or role_of(name) or is_time(name) or is_date(name)
+            ):
                 place = self._with_partition(place, parent.name, named=True)
         return place
 
     def _with_partition(self, place: File, folder: str, named: bool) -> File:
+        if is_date(folder) and (not named or (self._several_days and not place.dated)):
+            return replace(place, dated=folder)
         if not (found := partitions.parse(folder)):
             return place
         name, value = found

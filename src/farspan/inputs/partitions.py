@@ -32,6 +32,10 @@ def is_partition(folder: str) -> bool:
     return folder.find("=") > 0
 
 
+def is_date(folder: str) -> bool:
+    return re.fullmatch(r"20\d\d(-?)[01]\d\1[0-3]\d", folder) is not None
+
+
 def check_id(file: str, role: str, name: str, value: str | None) -> None:
     """Raise BadInput if a folder's value stands for a gap, or may not be the id as it was."""
     if value is None or re.fullmatch(GAP, value):
@@ -60,6 +64,6 @@ def check_day(source: str, values: Mapping[str, str | None], day: date) -> None:
             stated = {name.lower(): value}
         if any(number and int(number) != parts[part] for part, number in stated.items()):
             raise BadInput(
-                f"{source} has the partition {name}={value}, but the load's day is {day}; name "
+                f"{source} is filed under the {name} {value}, but the load's day is {day}; name "
                 "that day's folder, or if these lines do belong to it, pass --any-day"
             )

@@ -62,6 +62,7 @@ def open_sources(data: Any, options: ReadOptions) -> list[Source]:
     parts = list(_flattened(data))
     walker = Walker(shown(part) for part in parts if isinstance(part, str | os.PathLike))
     sources = [source for part in parts for source in _open(part, options, walker)]
+    _check_each_once(sources)
     check_same_roles(sources)
     check_all_or_no_values(sources)
     return sources
@@ -76,6 +77,19 @@ def readings(sources: Sequence[Source]) -> list[str]:
         f"{first}{f' and {len(more):,} more' if more else ''}: {reading}"
         for reading, (first, *more) in alike.items()
     ]
+
+
+def _check_each_once(sources: Sequence[Source]) -> None:
+    seen: dict[object, Source] = {}
+    for source in filter(lambda each: each.identity and each.reading, sources):
+        for partition in source.partitions[1:] or [{}]:  # those of a Delta table
+            if (
+                other := seen.setdefault((source.identity, *partition.items()), source)
+            ) is not source:
+                raise BadInput(
+                    f"{other.name} and {source.name} are the same file or table, whose lines would "
+                    "count twice; name it once, or remove the link"
+                )
 
 
 def _flattened(data: Any) -> Iterator[Any]:
@@ -104,7 +118,9 @@ def _open_found(options: ReadOptions, found: Found) -> Source:
     else:
         source = _opened(file.name, "a Delta table", partial(open_delta, file, options, delta))
     above = {name: partition.value for name, partition in file.partitions.items()}
-    return replace(source, partitions=[above, *source.partitions])
+    identity = file.identity(), *(above.get(column) for column in source.roles)
+    above = ({"date": file.dated} if file.dated else {}) | above
+    return replace(source, partitions=[above, *source.partitions], identity=identity)
 
 
 def _open_file(file: File, options: ReadOptions) -> Source:

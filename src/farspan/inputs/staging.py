@@ -23,7 +23,7 @@ from farspan.config import machine_memory_bytes
 from farspan.errors import BadInput, TooLarge, Unavailable
 from farspan.inputs.columns import Columns
 from farspan.inputs.entries import CHUNK_ENTRIES, Entries, Source, joined, reject, split
-from farspan.inputs.fingerprint import Fingerprint, fingerprint
+from farspan.inputs.fingerprint import Fingerprint, fingerprint, heads
 from farspan.inputs.ids import as_texts, check_ids, distinct, hash_texts, scramble
 from farspan.inputs.threads import map_ahead
 from farspan.rows.api import BUCKETS
@@ -62,7 +62,8 @@ class Staged:
     If `columns` skips unknown items, `unknown` counts the lines of each, by its number.
 
     An addition also has a `digest` of its lines in their order, by which a site that has no record
-    of the load may still find its batches. Its `parts` are hashes of its files and tables.
+    of the load may still find its batches. Its `parts` are hashes of its files and tables, and of
+    how they begin. A later load that holds one of them has its hash among its `parts` or `heads`.
     """
 
     def __init__(
@@ -82,13 +83,16 @@ class Staged:
         self._numbers: NDArray[np.int32] | None = None
         content, digest = Fingerprint(), hashlib.sha256(op.encode())
         by_source: defaultdict[int, Fingerprint] = defaultdict(Fingerprint)
+        starts: dict[int, list[int]] = {}
         sizes = np.zeros(BUCKETS, np.int64)
         layouts, room_bytes = [], HELD_BYTES
         self._runs: list[_Run] = []
         try:
             with tempfile.TemporaryFile() as file:  # it has no name, so a crash leaves no rows
                 chunks = _numbered_on(sources, on_progress)
-                for chunk in map_ahead(self._sort, (_even if op == "add" else _filled)(chunks)):
+                for chunk in map_ahead(
+                    self._sort, _even(chunks, starts) if op == "add" else _filled(chunks)
+                ):
                     if (room_bytes := room_bytes - sum(array.nbytes for array in chunk.run)) > 0:
                         self._runs.append(chunk.run)
                     else:
@@ -110,16 +114,10 @@ class Staged:
         self._runs += [_Run(*(np.frombuffer(view, *at) for at in layout)) for layout in layouts]
         self.content = str(content)
         self.digest = digest.hexdigest() if op == "add" else None
-        marks = [
-            f"{key_prefix} {each.lineage or by_source[id(each)]}"
-            for each in sources
-            if by_source[id(each)].lines
-        ]
-        self.parts = (
-            sorted(set((hash_texts(Texts.of(marks)) >> np.uint64(1)).tolist()))
-            if op == "add"
-            else []
-        )
+        filled = [each for each in sources if op == "add" and by_source[id(each)].lines]
+        wholes = [each.lineage or by_source[id(each)] for each in filled]
+        self.parts = _hashed(key_prefix, [*wholes, *(each[-1] for each in starts.values())])
+        self.heads = _hashed(key_prefix, chain(*starts.values()))
         used = np.flatnonzero(sizes)
         batch_of = (np.cumsum(sizes[used]) - sizes[used]) // BATCH_BYTES
         self._sizes = sizes
@@ -293,9 +291,18 @@ def _numbered_on(
             yield source, entries
 
 
-def _even(chunks: Iterable[tuple[Source, Entries]]) -> Iterator[tuple[Source, Entries]]:
-    """The chunks that an addition's digest is made of."""
+def _hashed(key_prefix: str, marks: Iterable[object]) -> list[int]:
+    hashes = hash_texts(Texts.of([f"{key_prefix} {mark}" for mark in marks]))
+    return sorted(set((hashes >> np.uint64(1)).tolist()))
+
+
+def _even(
+    chunks: Iterable[tuple[Source, Entries]], starts: dict[int, list[int]]
+) -> Iterator[tuple[Source, Entries]]:
+    """The chunks that an addition's digest is made of. `starts` gets each table's `heads`."""
     for source, entries in chunks:
+        if source.kind == "table" and id(source) not in starts:
+            starts[id(source)] = heads(entries)
         is_large = source.kind == "matrix" and len(entries.values) > CHUNK_ENTRIES
         yield from ((source, part) for part in (split(entries) if is_large else [entries]))
 

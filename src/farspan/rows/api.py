@@ -93,6 +93,7 @@ class LoadRequest(Spec, frozen=True, kw_only=True):
     correct: bool = False  # it may take the place of other content of that name
     former_id: LoadName | None = None  # that its batches have if the site has no record of it
     parts: Annotated[list[PartHash], Meta(max_length=MAX_PARTS)] = field(default_factory=list)
+    heads: Annotated[list[PartHash], Meta(max_length=MAX_PARTS)] = field(default_factory=list)
 
 
 class Load(Struct, frozen=True, kw_only=True):

@@ -145,7 +145,7 @@ def add_routes(rows: "RowService") -> None:
 
     @route("POST", "/loads", "loader")
     async def begin_load(request: web.Request, dataset: str) -> object:
-        return await rows.begin(dataset, await read_json(request, LoadRequest, 16 * BUCKETS))
+        return await rows.begin(dataset, await read_json(request, LoadRequest, 20 * BUCKETS))
 
     @route("POST", "/loads/{load}/undo", "loader")
     async def undo(request: web.Request, dataset: str) -> object:

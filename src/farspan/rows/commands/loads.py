@@ -58,7 +58,7 @@ class Begin(Change):
         former_id = self.request.former_id
         if former_id and any(each.load_id == former_id for each in ledger.receipts.values()):
             return replace(new, id=former_id)
-        parts = set(self.request.parts)
+        parts = {*self.request.parts, *self.request.heads}
         sharing = {
             e.id
             for e in ledger.loads.values()
@@ -68,7 +68,7 @@ class Begin(Change):
             if each.load_id in sharing:
                 raise Conflict(
                     f"load {each.load_id} of dataset {self.dataset} has added some of these files, "
-                    "or an earlier version of this table; name only what is new, or to add all of "
+                    "or an earlier version of one; name only what is new, or to add all of "
                     "it again, give the load an --id"
                 )
         return new
