@@ -27,6 +27,7 @@ class Demand:
     def __init__(self, meter_of: Callable[[str | None], Meter]) -> None:
         self.wanted: dict[Receiver, dict[MessageName, Requester | None]] = {}
         """Each message, and the connection on which it has been asked for."""
+        self.most_wanted: dict[Receiver, int] = {}  # at one time
         self.moved_at = monotonic()  # when a message was last wanted or received
         self._meter_of = meter_of
         self._callers: list[_Caller] = []

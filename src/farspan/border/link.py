@@ -49,8 +49,14 @@ MAX_RELAYS = 4
 THIN_SHARE = 1 / 4  # of the other links' speed
 RELAY_SHARE = 1 / 2  # of a relay's speed, since its links have their own traffic too
 GATHER_S = 1.0  # how long a relay that is still connecting keeps its share of the requests
-FIRST_HOLD_S = 120.0  # how long a direct link that is thin, or keeps failing, is gone round
-LONGEST_HOLD_S = 3600.0
+FIRST_HOLD_S = 10.0  # how long a direct link that is thin, or keeps failing, is gone round
+LONGEST_HOLD_S = 30.0
+FEW_REQUESTS = 4  # a relay may finish these, once the direct link is back
+
+# A large job loads the gateways so that they answer late. It also loses little by a longer wait.
+PATIENCE_A_MESSAGE_S = 0.06  # for each that a job has wanted at once
+LONGEST_PATIENCE_S = 15.0
+LATE_HALF_LIFE_S = 10.0  # of the memory of this process's own delays
 
 logger = logging.getLogger(__name__)
 
@@ -90,6 +96,7 @@ class Link:
         self._given_up_at = -math.inf
         self._hold = Backoff(FIRST_HOLD_S, LONGEST_HOLD_S)
         self._found_thin: float | None = None  # at this speed, while relays take most requests
+        self._late_s = 0.0  # the longest that a tick was late by, fading
         self._wake = asyncio.Event()
         self._stepped = Wakeup()
 
@@ -165,6 +172,8 @@ class Link:
         if not names:
             self.wake()
         names[name] = None
+        most = self._demand.most_wanted
+        most[receiver] = max(len(names), most.get(receiver, 0))
         self._demand.moved_at = monotonic()
         if direct := self._sound_direct():
             self._ask(direct, receiver, name)
@@ -182,6 +191,7 @@ class Link:
         if self._demand.wanted.pop(receiver, None):
             for connection in self._connections.values():
                 connection.forget(receiver)
+        self._demand.most_wanted.pop(receiver, None)
         self._demand.cool(receiver.job)
         self._dealer.reset()
 
@@ -196,13 +206,25 @@ class Link:
                 self._widen()
                 self._dial()
                 self._stepped.fire()
-                await wait_at_most(self._wake.wait(), TICK_S if self._demand.expected() else None)
+                await self._rest()
         finally:
             self._dialler.close()
             self._relays.close()
             self._widening.cancel()
             for connection in self._connections.values():
                 connection.close()
+
+    async def _rest(self) -> None:
+        ticking, since = self._demand.expected(), monotonic()
+        await wait_at_most(self._wake.wait(), TICK_S if ticking else None)
+        rested_s = monotonic() - since
+        faded_s = self._late_s * 0.5 ** (rested_s / LATE_HALF_LIFE_S)
+        self._late_s = max(faded_s, ticking * (rested_s - TICK_S))
+
+    def _patience_s(self) -> float:
+        """How much longer than usual the link may be silent or slow."""
+        by_size_s = PATIENCE_A_MESSAGE_S * max(self._demand.most_wanted.values(), default=0)
+        return min(by_size_s + 2 * self._late_s, LONGEST_PATIENCE_S)
 
     # What the diallers use
 
@@ -238,7 +260,8 @@ class Link:
     def _works(self, connection: Requester) -> bool:
         if connection.channel.closed or connection.node != self._gateway:
             return False
-        return connection.silent_s() < SUSPECT_AFTER_S + 2 * connection.round_trip_s
+        silent_s = connection.silent_s() - self._patience_s()
+        return silent_s < SUSPECT_AFTER_S + 2 * connection.round_trip_s
 
     def _working(self) -> list[Requester]:
         return [each for each in self._connections.values() if self._works(each)]
@@ -275,7 +298,7 @@ class Link:
 
     def _thin_bytes_per_s(self) -> float | None:
         """The direct link's speed, if it has lately been far below that of the others."""
-        lately = self.rate.sustained_bytes_per_s
+        lately = self.rate.best_bytes_per_s(self._patience_s())
         thin = lately and lately < THIN_SHARE * self._usual_bytes_per_s()
         return lately if thin else self._found_thin
 
@@ -285,6 +308,8 @@ class Link:
             lately = max(self.rate.bytes_per_s or 0, self.rate.sustained_bytes_per_s or 0)
             fast = lately >= THIN_SHARE * self._usual_bytes_per_s()
             self._found_thin = None if fast or self._hold.due else lately or self._found_thin
+            if not self._found_thin:
+                self.rate.restart()
 
     def _silent_gateway(self) -> str | None:
         """The gateway, if the direct connection to it is open but no longer answers."""
@@ -295,8 +320,9 @@ class Link:
 
     def _seems_cut(self) -> bool:
         if direct := self._direct():
-            overdue = direct.silent_s() > OVERDUE_AFTER_S + 1.5 * direct.round_trip_s
-            return overdue or direct.channel.heard_at < self._doubted_at
+            silent_s = direct.silent_s() - self._patience_s()
+            overdue = silent_s > OVERDUE_AFTER_S + 1.5 * direct.round_trip_s
+            return overdue or (silent_s > 0 and direct.channel.heard_at < self._doubted_at)
         if self._silent_gateway() or self._relayed():
             return True
         since, answered_at = self._down_since or monotonic(), self._dialler.answered_at
@@ -322,8 +348,9 @@ class Link:
                 self.rate.forget()
                 self.rate.restart()
         elif not self._found_thin:
-            for connection in filter(Requester.idle, relayed):
-                self._drop(connection)
+            for connection in relayed:
+                if connection.idle() or connection.requests() > FEW_REQUESTS:
+                    self._drop(connection)
 
     def _drop(self, connection: Requester) -> None:
         connection.close()

@@ -9,6 +9,7 @@ RISING = 1.4  # from their first half to their second
 LONG_TRIP_S = 0.04  # on a shorter link, slow start is over at once
 RAMP_TRIPS = 8  # at the start of a burst, TCP may be slow on any link
 WINDOW_S, WINDOW_TRIPS = 0.4, 4  # lost packets hold a stream up for some round trips
+MOST_WINDOWS = 128
 WINDOWS = 3  # one stall of either process spoils only one
 
 
@@ -28,8 +29,8 @@ class Rate:
 
     def restart(self) -> None:
         """Forget the sustained speed, which was that of an earlier connection."""
-        self._windows: deque[float] = deque(maxlen=WINDOWS)
         self._window_bytes, self._window_s = 0, 0.0
+        self._recent: deque[tuple[float, float]] = deque(maxlen=MOST_WINDOWS)  # speed and seconds
 
     def add(self, size_bytes: int, seconds: float, burst_s: float) -> None:
         """A frame has taken this long, after its burst had gone on for `burst_s`."""
@@ -46,13 +47,22 @@ class Rate:
         self._window_bytes += size_bytes
         self._window_s += seconds
         if self._window_s >= max(WINDOW_S, WINDOW_TRIPS * self.round_trip_s):
-            self._windows.append(self._window_bytes / self._window_s)
+            self._recent.append((self._window_bytes / self._window_s, self._window_s))
             self._window_bytes, self._window_s = 0, 0.0
 
     @property
     def sustained_bytes_per_s(self) -> float | None:
         """The best speed of the last few windows."""
-        return max(self._windows) if len(self._windows) == WINDOWS else None
+        return self.best_bytes_per_s(0.0)
+
+    def best_bytes_per_s(self, seconds: float) -> float | None:
+        """The same, with enough windows to cover this long."""
+        best = 0.0
+        for count, (bytes_per_s, window_s) in enumerate(reversed(self._recent), 1):
+            best, seconds = max(best, bytes_per_s), seconds - window_s
+            if count >= WINDOWS and seconds <= 0:
+                return best
+        return None
 
     @property
     def bytes_per_s(self) -> float | None:

@@ -114,6 +114,10 @@ class Requester:
         """Whether no reply is due."""
         return not (self._calls or self._wants or self._unasked or self._storing)
 
+    def requests(self) -> int:
+        """The messages that are due."""
+        return len(self._wants)
+
     def silent_s(self) -> float:
         """How long a ping has gone without any sign of life."""
         if self.pinged_at is None or self._held_up:

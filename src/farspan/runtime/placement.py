@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from farspan.algorithm.layout import deal
 
 _GATEWAY_THREADS, _MANY_NODES = 2, 5
+_AMPLE_NODES = 10  # the gateway then keeps its network, too, for the links
 
 
 def place(units: Sequence[int], threads: Mapping[str, int], pace: Mapping[str, float]) -> list[str]:
@@ -23,8 +24,8 @@ def place(units: Sequence[int], threads: Mapping[str, int], pace: Mapping[str, f
             placed[unit] = node
         else:
             moved.append(unit)
-    best = max(pace.values())
-    takers = deal(len(moved), [threads[node] * (pace[node] == best) for node in up])
+    best = max(pace[node] * bool(threads[node]) for node in up)
+    takers = deal(len(moved), [(threads[n] if best else 1) * (pace[n] >= best) for n in up])
     placed |= {unit: up[taker] for unit, taker in zip(moved, takers, strict=True)}
     return [placed[unit] for unit in sorted(units)]
 
@@ -37,4 +38,6 @@ def spare_gateway(threads: Mapping[str, int], gateway: str) -> dict[str, int]:
     spared = dict(threads)
     if gateway in threads and len(threads) >= _MANY_NODES:
         spared[gateway] = max(1, threads[gateway] - _GATEWAY_THREADS)
+    if gateway in threads and len(threads) >= _AMPLE_NODES:
+        spared[gateway] = 0
     return spared
