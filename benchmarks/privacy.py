@@ -18,7 +18,7 @@ import scipy.sparse as sp
 from farspan.inputs.generate import Recipe, matrix
 from farspan.report.accuracy import check, exact_pca
 from farspan.sim.inprocess import fit
-from farspan.specs import SolverSettings
+from farspan.specs import Allowance, SolverSettings
 
 SHARES = 0.30, 0.22, 0.17, 0.14, 0.10, 0.07
 HELD_OUT, HIDDEN, LISTED = 0.1, 0.2, 20  # of the rows, of their items, and items recommended
@@ -42,7 +42,7 @@ def hold_out(matrices):
     return [rows[~out] for rows, out in pairs], sp.vstack([rows[out] for rows, out in pairs], "csr")
 
 
-def recall(rows, components, mean):
+def recall(rows, components, mean, listable=1):
     """The mean share of a row's hidden items that its other items bring into its list."""
     w, mean, shares = components.astype(np.float32), mean.astype(np.float32), []
     for seed in range(3):
@@ -52,28 +52,60 @@ def recall(rows, components, mean):
         known, hidden = (rows - hidden)[tested], (hidden != 0)[tested].toarray()
         scores = (known @ w.T - w @ mean) @ w + mean
         scores[known.nonzero()] = -np.inf
+        scores[:, ~np.broadcast_to(listable, len(mean)).astype(bool)] = -np.inf
         listed = np.argpartition(-scores, LISTED, axis=1)[:, :LISTED]
         shares.append(np.take_along_axis(hidden, listed, 1).sum(axis=1) / hidden.sum(axis=1))
     return np.concatenate(shares).mean()
 
 
-def measure(matrices, held, truth, k, seed, options):
-    settings, result = SolverSettings(seed=seed, max_privacy_cost=1), None
-    for night in range(options.nights):
-        result = fit(
-            matrices, k, settings, policy=options.policy, secret=seed, parent=result, warm=night > 0
-        )
-    solution, kinds = result.solution, result.mail.bytes_by_kind()
-    accuracy = check(matrices, result.components, solution.explained_variance, result.mean, truth)
-    loop = "averaged" if "total" in kinds else "masked" if "masked" in kinds else "coded"
-    words = (
-        f"true cost {accuracy.missed:.3%}, reported {solution.quality.privacy_cost:.3%}; {loop}, "
-        f"{solution.rounds} rounds, {result.bits_per_entry:.0f} bits per entry; worst variance "
-        f"{accuracy.variance_error:.1%} off, worst angle {accuracy.angle_degrees:.1f} degrees"
+def by_popularity(rows, result, exact):
+    """In each tenth of the items, the median cosine with the exact loadings, and as reported."""
+    w, exact = result.components.T.astype(float), exact.T
+    left, _, right = np.linalg.svd(w.T @ exact)
+    lengths = np.linalg.norm(w, axis=1) * np.linalg.norm(exact, axis=1)
+    cosines = (w @ left @ right * exact).sum(axis=1) / np.maximum(lengths, 1e-300)
+    tenths = np.array_split(np.argsort(-(rows != 0).sum(axis=0), kind="stable"), 10)
+    return " ".join(
+        f"{np.median(cosines[t]):.2f}/{np.median(result.reliability[t]):.2f}" for t in tenths
     )
+
+
+def nights(matrices, k, seed, options):
+    """The last night's rows and result. With a window, each night replaces one day's rows."""
+    settings, result, days = SolverSettings(seed=seed, max_privacy_cost=1), None, options.window
+    pace = 13.5 / (days + 1 if days else 365)
+    for night in range(options.nights):
+        own = matrices
+        if days:
+            day = [rows.shape[0] // (days + options.nights) for rows in matrices]
+            own = [x[night * n :][: days * n] for x, n in zip(matrices, day, strict=True)]
+        allowance = Allowance(pace, pace + 0.4) if night else None
+        how = {"parent": result, "warm": night > 0, "allowance": allowance}
+        result = fit(own, k, settings, policy=options.policy, secret=seed, **how)
+        quality = result.solution.quality
+        print(
+            f"  night {night}: reported {quality.privacy_cost:.3%}, exposure {quality.exposure}, "
+            f"{result.solution.rounds} rounds, {result.bits_per_entry:.1f} bits per entry",
+            flush=True,
+        )
+    return own, result
+
+
+def measure(matrices, held, k, seed, options):
+    matrices, result = nights(matrices, k, seed, options)
+    solution, truth = result.solution, exact_pca(matrices, k)
+    accuracy = check(matrices, result.components, solution.explained_variance, result.mean, truth)
+    words = f"true cost {accuracy.missed:.3%}, reported {solution.quality.privacy_cost:.3%}"
     if held is not None:
-        exact = recall(held, truth.components[:k], truth.mean)
-        words += f"; recall {recall(held, result.components, result.mean) / exact:.3f} of exact"
+        popularity = sum((rows != 0).sum(axis=0) for rows in matrices)
+        rare = popularity < np.quantile(popularity, 0.9)
+        for name, sought in ("recall", 1), ("outside the top tenth", rare):
+            exact = recall(held, truth.components[:k], truth.mean, sought)
+            found = recall(held, result.components, result.mean, sought * result.components.any(0))
+            words += f"; {name} {found / exact:.3f} of exact"
+    if result.reliability is not None:
+        cosines = by_popularity(sp.vstack(matrices), result, truth.components[:k])
+        words += f"; {solution.quality.resolved_items:.0%} resolved; cosines {cosines}"
     return words
 
 
@@ -85,13 +117,13 @@ def main():
     parser.add_argument("--seeds", type=int, default=1)
     parser.add_argument("--nights", type=int, default=1, help="each starts from the last")
     parser.add_argument("--recall", action="store_true", help="on a tenth of the rows, held out")
+    parser.add_argument("--window", type=int, help="in days; the rows also cover the later nights")
     options = parser.parse_args()
     for name in options.data:
         matrices, held = hold_out(load(name)) if options.recall else (load(name), None)
-        truth = exact_pca(matrices, max(options.k))
         for k in options.k:
             for seed in range(options.seeds):
-                words = measure(matrices, held, truth, k, seed, options)
+                words = measure(matrices, held, k, seed, options)
                 print(f"{name}, k = {k}: {words}", flush=True)
 
 

@@ -100,7 +100,7 @@ class Quality(Struct, frozen=True, kw_only=True):
     """A version's own account of its accuracy. What was not measured is None."""
 
     missed_estimate: float | None  # share of the best possible captured variance, if known
-    residuals: list[float]  # per component, |Cw - theta w| / theta when last measured
+    residuals: list[float]  # per component, |Cw - theta w| / theta; empty if not measured
     history: list[float]  # captured share of the total variance after each round
     privacy_cost: float = 0.0  # the share that bounding and noise cost on top, estimated high
     exposure: float | None = None  # that a private job's messages add, if none is a repeat
@@ -111,9 +111,9 @@ class Quality(Struct, frozen=True, kw_only=True):
 
     @property
     def missed_in_all(self) -> float | None:
-        """The estimate with privacy's cost on top."""
+        """The estimate with privacy's cost on top. That cost's check sees all that is missed."""
         cost = self.privacy_cost + self.shield_cost
-        return None if self.missed_estimate is None else self.missed_estimate + cost
+        return (cost or None) if self.missed_estimate is None else self.missed_estimate + cost
 
 
 class Solution(Struct, frozen=True, kw_only=True):

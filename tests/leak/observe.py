@@ -85,15 +85,21 @@ class Watcher:
         if site.name == OBSERVER:
             self.private[round].update(masks=masks, grid=grid)
 
-    def _on_coded_round(self, sums, request, finish):
+    def _on_coded_round(self, sums, before, request, finish):
         site, strips = sums._site, len(sums._split.owners)
         forecast = request.forecast._replace(known=request.forecast.known + request.expected)
         how = "int16" if request.rough else "plain"
-        forecast = sums._forecast(list(sums._sent), request.basis, forecast, how)
-        count = len(sums._sent)
+        forecast = sums._forecast(before.sent, request.basis, forecast, how)
+
+        async def news(strip):
+            address = Address("residual", request.round, strip, site.name)
+            message = Message(address, (await site.read(address)).tobytes())
+            return partial(sums._code.decode, message, forecast.width)
 
         async def note():
-            lines = await whole(forecast, strips) + await whole(sums._sent[count], strips)
+            lines = await whole(forecast, strips) + await whole(
+                forecast._replace(part=news), strips
+            )
             w = await whole(mixed(request.basis, request.expected), strips)
             self.coded[request.round] = Seen(w, lines)
 

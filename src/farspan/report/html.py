@@ -61,6 +61,12 @@ def render(model: Model, top: int = 8) -> str:
 """
 
 
+_SHARES = (
+    "What is still to gain, and privacy's cost, are estimated shares of the variance that exact "
+    "PCA would capture with as many components. They are not shares of the rows or the items."
+)
+
+
 def _moment(time_us: int) -> str:
     return f"{datetime.fromtimestamp(time_us / 1e6, UTC):%Y-%m-%d %H:%M:%S} UTC"
 
@@ -80,24 +86,32 @@ def _facts(model: Model) -> str:
         "Entries": f"{solution.entries:,}",
         "Components": f"{solution.k}",
         "Variance captured": f"{model.explained_variance_ratio_.sum():.2%}",
-        "Missed (estimated)": "unknown"
-        if quality.missed_estimate is None
-        else f"{quality.missed_estimate:.3%}",
-        "Privacy's cost": f"{quality.privacy_cost + quality.shield_cost:.3%}",
+        "Still to gain by more rounds": _share(quality.missed_estimate),
+        "Privacy's cost": _share(quality.privacy_cost + quality.shield_cost),
         "Rounds": f"{solution.rounds}",
         "Submit to readable": unknown if manifest.seconds is None else f"{manifest.seconds:,.1f} s",
         "Between sites": unknown if manifest.wan_bytes is None else decimal(manifest.wan_bytes),
     }
+    if quality.resolved_items is not None:
+        facts["Items above the noise"] = f"{quality.resolved_items:.1%}"
+        facts["Their share of entries"] = f"{quality.resolved_entries:.1%}"
     cells = (f"<div><dt>{name}</dt><dd>{value}</dd></div>" for name, value in facts.items())
-    return f"<dl>{''.join(cells)}</dl>"
+    return f"<dl>{''.join(cells)}</dl><p>{_SHARES}</p>"
+
+
+def _share(share: float | None) -> str:
+    return "not measured" if share is None else f"{share:.3%}"
 
 
 def _convergence(manifest: Manifest) -> str:
     quality = manifest.solution.quality
-    if len(quality.history) < 2 or quality.missed_estimate is None:
-        return "<p>This job ran too few rounds to show its progress.</p>"
-    chart = charts.convergence(quality.history, quality.missed_estimate, manifest.settings.loss)
-    return _figures({"Progress by round": chart, "Residuals": charts.residuals(manifest.solution)})
+    figures, missed = {}, quality.missed_in_all
+    if len(quality.history) > 1 and missed is not None:
+        chart = charts.convergence(quality.history, missed, manifest.settings.loss)
+        figures["Progress by round"] = chart
+    if quality.residuals:
+        figures["Residuals"] = charts.residuals(manifest.solution)
+    return _figures(figures) if figures else "<p>This job measured no progress or residuals.</p>"
 
 
 def _drift(manifest: Manifest) -> str:
