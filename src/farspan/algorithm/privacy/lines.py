@@ -60,8 +60,9 @@ async def resolve(rows: Rows, guard: Guard, state: State) -> tuple[State, Block]
 
     def cosines(make: Deferred, error: Deferred) -> Array:
         power = power_of(rows, make(), ritz.values[:k])
+        """The share of a line that is signal is fitted to cosines in journal/privacy-noise.md."""
         share = power * reciprocal(power + error())
-        cosines = (share * (_LOW_CAPS if state.spares else np.sqrt(share))).astype(np.float32)
+        cosines = (share * (_LOW_CAPS if state.spares else share)).astype(np.float32)
         return np.where(cosines >= np.float32(MIN_RELIABILITY), cosines, np.float32(0))
 
     async def reliability_part(strip: int) -> Deferred:
@@ -164,7 +165,7 @@ def inherited_errors(rows: Rows, basis: Basis, ritz: Ritz, parent: Inherited | N
     w, values = basis.strips(ritz.mix[:, : rows.layout.k]), ritz.values[: rows.layout.k]
 
     def implied(strip: int, make: Deferred, cosines: Array) -> Array:
-        power, squares = power_of(rows, make(), values), _share(cosines)[:, None]
+        power, squares = power_of(rows, make(), values), np.sqrt(cosines, dtype=np.float64)[:, None]
         chance = np.square(rows.columns.length(strip))[:, None]
         return np.where(power * squares > 0, power * (reciprocal(squares) - 1), chance)
 
@@ -204,12 +205,3 @@ async def noted(
 
 async def nothing() -> Array:
     return np.zeros(1)
-
-
-def _share(cosines: Array) -> Array:
-    """Their power of 2 / 3, by Newton's method, which has the same bits on every CPU."""
-    squares = np.square(cosines, dtype=np.float64)
-    root = np.sqrt(np.sqrt(squares))
-    for _ in range(5):
-        root = (2 * root + squares * reciprocal(root * root)) / 3
-    return root
