@@ -189,14 +189,14 @@ def _by_column(
         top, target = high * SLAB, 0
         rows = min(SLAB, lengths.shape[1] - top)
         for wide in range(len(lengths)):
+            if not blocks[wide].any():
+                continue
             count = 0
             for part in range(blocks.shape[1]):
                 for column in range(block):
                     slots[part * block + column] = count + column if blocks[wide, part] else SLAB
                 count += block * blocks[wide, part]
             count, slots[SLAB] = min(count, own_lengths.shape[1] - target), SLAB
-            if not count:
-                continue
 
             runs[:] = 0  # each column's last row, above the length of its run so far
             entry = first = starts[wide, high]
