@@ -1,9 +1,13 @@
 """The budget at real sites: jobs, crashes, losses and renewals."""
 
+from datetime import UTC, datetime, timedelta
+
 import pytest
+import scipy.sparse
 
 from farspan.errors import Refused
 from farspan.jobs.api import JobRequest, Resume
+from farspan.rows.batch import Batch
 from farspan.specs import COLD_ALLOWANCE, ModelSpec, SolverSettings
 from tests.jobs.stage import COLUMNS, SITES, on_stage
 from tests.support.site import eventually
@@ -80,3 +84,20 @@ async def test_one_site_that_has_used_its_budget_up_refuses_the_job(stage):
             await stage.wait(job)
     await stage.operator["c"].renew_exposure("d")
     await stage.commit("renewed")
+
+
+@on_stage()
+async def test_a_window_paces_the_nights_and_a_load_dated_ahead_keeps_its_exposure(stage):
+    stage.script.pays, today = True, datetime.now(UTC).date()
+    await stage.rows["a"].create_dataset("w", columns=COLUMNS, window_days=89)
+    await stage.jobs["a"].create_model(ModelSpec(name="w", dataset="w", k=2))
+    await stage.jobs["a"].wait_declared("w")
+    batch = Batch.from_matrix(["key"], scipy.sparse.eye_array(1, COLUMNS).tocsr())
+    await stage.rows["a"].put("w", "ahead", batch, day=today + timedelta(1))
+    for job in ("first", "night"):
+        await stage.jobs["a"].submit(JobRequest(model="w"), job)
+        status = await stage.wait(job)
+    assert status.plan.allowance.usual == 13.5 / 90
+    seen = (await stage.services("a").jobs.site.engine.budget.testify())["w"]
+    assert seen.exposure == {today + timedelta(1): pytest.approx(3.15)}
+    assert stage.spent("a", "w") == pytest.approx(3.15)

@@ -1,0 +1,74 @@
+"""How grave status calls what it finds. test_status.py injects the faults for real."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from farspan.exposure.api import Standing
+from farspan.jobs.checkup import Checkup
+from farspan.node.status_api import DatasetStatus, NodeStatus, SiteStatus
+from farspan.node.status_problems import find_problems
+from farspan.runtime.order import Progress
+
+HEALTH = SimpleNamespace(
+    leader="n0",
+    release="1",
+    trouble=None,
+    free_disk_bytes=2**40,
+    certificate_expires_s=1e10,
+    now_us=0,
+)
+WELL = {"write_error": None, "write_wait_s": 0, "unreached": [], "log": None}
+
+
+def severities(progress=None, datasets=(), **n1):
+    nodes = [
+        NodeStatus(
+            node=node,
+            address="",
+            state="up",
+            role="keeper",
+            threads=1,
+            health=HEALTH,
+            checkup=Checkup(running_share=1, idle=True, **WELL | (n1 if node == "n1" else {})),
+        )
+        for node in ("n0", "n1", "n2")
+    ]
+    job = SimpleNamespace(job="j", ended=False, progress=progress, waiting_for={})
+    status = SiteStatus(
+        site="a",
+        node="n0",
+        now_us=0,
+        leader="n0",
+        nodes=nodes,
+        links={},
+        datasets=list(datasets),
+        models={},
+        jobs=[job] if progress else [],
+    )
+    return [problem.severity for problem in find_problems(status)]
+
+
+@pytest.mark.parametrize("fault", [{"unreached": ["n2"]}, {"write_wait_s": 9}])
+def test_a_cut_or_a_hung_disk_is_critical_until_the_job_goes_round_it(fault):
+    assert severities(Progress()) == []
+    assert severities(**fault) == ["warning"]
+    assert severities(Progress(), **fault) == ["critical"]
+    assert severities(Progress(left_out=["n1"]), **fault) == ["warning"]
+
+
+def test_a_job_that_keeps_resuming_is_critical():
+    assert severities(Progress(resumed=1)) == []
+    assert severities(Progress(resumed=3, trouble="no copy")) == ["critical"]
+
+
+@pytest.mark.parametrize(
+    ("nights", "expected"), [(None, []), (31, []), (30, ["warning"]), (0, ["critical"])]
+)
+def test_a_budget_gives_a_month_of_notice(nights, expected):
+    budget = Standing(dataset="d", limit=18, spent=17, nightly=0.03, nights_left=nights)
+    sizes = dict.fromkeys(
+        ["columns", "batches", "stored_bytes", "short_of_copies", "unreadable"], 0
+    )
+    dataset = DatasetStatus(name="d", owner="a", exposure=budget, **sizes)
+    assert severities(datasets=[dataset]) == expected
