@@ -47,3 +47,13 @@ slow start or a few losses give that. The first of the two runs took 41 s.
 - A thin link keeps a share of the requests, and gets all back once it is faster. That run took 37 s, between runs of 33 and 34.
 - A speed that still rises from the first frames to the next is not reported. A probe within slow start only measures the round trip, and
   the plan would give strips to the nearest sites.
+
+## Wrong guesses that a link is cut
+
+On 101 machines at six sites, links were called cut 44 times with no fault. Each node was moving 4 GB inside its site, the gateways
+too, and they answered pings seconds late. A link that failed twice was left alone for two minutes, so a third of the links stayed on relays,
+and one exchange took 2.5 times its bytes.
+
+A wrong guess costs a large job far more than a late right one. So the patience is now 0.06 s for each message that a job wants at once,
+plus twice the loop's own recent delay, up to 15 s. The hold is 10 to 30 s, and a link that is back takes its requests from the relays. At a site of
+ten nodes or more, the gateway gets no shards or strips.

@@ -130,6 +130,27 @@ def test_a_link_that_was_only_slow_for_a_moment_soon_carries_everything_again(tm
     uvloop.run(scenario())
 
 
+def test_a_large_job_waits_out_a_silence_that_sends_a_small_one_to_the_relays(tmp_path):
+    async def scenario():
+        async with world(tmp_path, "abc", WAN) as w:
+            a, b, _ = [await w.exchange(site) for site in "abc"]
+            await trade(a, b, 1, 10)
+            many = names("a", 250, round_=2)
+            collecting = asyncio.create_task(collect(b, many, 1000))
+            await eventually(b.waiting_for)
+            w.links.change(BOTH_WAYS, cut=True)
+            await publish(a, many, 1000, "b")
+            small = await w.border("a")
+            waiting = asyncio.create_task(collect(a, names("b", 1, round_=2), 10))
+            await eventually(lambda: small.links()["b"].via)
+            await asyncio.sleep(1)
+            assert not (await w.border("b")).links()["a"].via
+            w.links.restore(BOTH_WAYS)
+            await asyncio.gather(collecting, waiting, publish(b, names("b", 1, round_=2), 10, "a"))
+
+    uvloop.run(scenario())
+
+
 def test_a_relay_can_neither_read_nor_change_a_message(tmp_path, monkeypatch):
     seen, changed = bytearray(), []
 

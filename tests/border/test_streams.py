@@ -18,6 +18,7 @@ def test_bulk_is_spread_over_streams_and_survives_the_loss_of_one(tmp_path, monk
     monkeypatch.setattr(widening.sockets, "has_bbr", lambda: has_bbr)
     monkeypatch.setattr(widening, "WINDOW_BYTES", 0)
     monkeypatch.setattr(rate, "WINDOW_S", 0.05)
+    monkeypatch.setattr("farspan.border.streams.LOOK_S", 0.2)
 
     async def scenario():
         async with world(tmp_path, wan=WAN) as w:
@@ -31,7 +32,7 @@ def test_bulk_is_spread_over_streams_and_survives_the_loss_of_one(tmp_path, monk
 
             await trade(1)
             streams = link._direct().channel.streams
-            await eventually(lambda: len(streams) == (4 if has_bbr else 16))
+            await eventually(lambda: len(streams) >= (2 if has_bbr else 16))
             carried = await w.quiet()
             assert carried <= await w.metered() < 1.01 * carried
 

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from time import monotonic
 from typing import Any, Generic
 
-from farspan.border.frames import BULK, MORE, Assembler, Frame, Head, Packet, split
+from farspan.border.frames import BULK, MORE, NARROW, Assembler, Frame, Head, Packet, split
 from farspan.border.rate import Rate
 from farspan.border.streams import Streams
 
@@ -35,6 +35,7 @@ class Channel(Generic[Head]):
         self._bulk: deque[tuple[Frame, Refund | None]] = deque()
         self._queued_bytes = 0
         self._room = asyncio.Event()
+        self.narrow = False  # as the other end last said
         self.ended = asyncio.Event()
         self.streams = Streams(self._take, self.close)
         self.streams.add(reader, writer)
@@ -81,6 +82,7 @@ class Channel(Generic[Head]):
             if self._burst_at is not None:
                 self._rate.add(len(body), now - self.heard_at, self.heard_at - self._burst_at)
             self.heard_at, self._burst_at = now, (self._burst_at or now) if flags & MORE else None
+            self.narrow = bool(flags & NARROW)
             self.on_frame()
             whole = self._assembler.add(flags, head_bytes, body)
         head, chunks = whole
@@ -113,4 +115,4 @@ class Channel(Generic[Head]):
         self._queued_bytes -= len(frame.payload)
         if self._queued_bytes <= QUEUED_BYTES:
             self._room.set()
-        return frame.encode(number, more=bool(self._urgent or self._bulk))
+        return frame.encode(number, bool(self._urgent or self._bulk), self.streams.narrow())

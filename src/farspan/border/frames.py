@@ -23,6 +23,7 @@ NUMBERS = 2**16  # frames are counted in each direction, modulo this
 BULK = 1  # the lane
 LAST = 2  # the packet ends with this frame
 MORE = 4  # the next frame was already queued, so its arrival time measures the link
+NARROW = 8  # the sender is held up by TCP's buffers, and not by the link
 
 TLS_RECORD_BYTES = 2**14
 TLS_RECORD_OVERHEAD_BYTES = 22  # TLS 1.3: header, content type and tag
@@ -107,9 +108,11 @@ class Frame(NamedTuple):
     head: bytes
     payload: memoryview
 
-    def encode(self, number: int, more: bool) -> bytes:
+    def encode(self, number: int, more: bool, narrow: bool = False) -> bytes:
         size = len(self.head) + len(self.payload)
-        header = HEADER.pack(self.flags | (MORE if more else 0), number, len(self.head), size)
+        header = HEADER.pack(
+            self.flags | MORE * more | NARROW * narrow, number, len(self.head), size
+        )
         return b"".join((header, self.head, self.payload))
 
     @property
@@ -167,7 +170,7 @@ class Assembler(Generic[Head]):
 
     def add(self, flags: int, head_bytes: int, body: bytes) -> tuple[Head, list[memoryview]] | None:
         """Take one frame, and return the packet that it completes, with its payload in pieces."""
-        if flags & ~(BULK | LAST | MORE) or not flags & (BULK | LAST):
+        if flags & ~(BULK | LAST | MORE | NARROW) or not flags & (BULK | LAST):
             raise BadInput(f"a frame has the flags {flags:#x}")
         if head_bytes > len(body) or len(body) > BODY_BYTES:
             raise BadInput(

@@ -294,7 +294,7 @@ class Link:
     def _usual_bytes_per_s(self) -> float:
         """The speed of the site's other links, or 0 if none is measured."""
         others = [link.rate.bytes_per_s for link in self._links.values() if link is not self]
-        return statistics.median_high(list(filter(None, others)) or [0])
+        return statistics.median_low(list(filter(None, others)) or [0])
 
     def _thin_bytes_per_s(self) -> float | None:
         """The direct link's speed, if it has lately been far below that of the others."""
@@ -337,13 +337,17 @@ class Link:
                 self._drop(connection)
         if not (direct and (relayed := self._relayed())):
             return
-        if (thin := not self._found_thin and self._thin_bytes_per_s()) or self._seems_cut():
+        thin = None if self._found_thin else self._thin_bytes_per_s()
+        far = [self._relays.far_bytes_per_s[cast(str, each.sender.via)] or 0 for each in relayed]
+        if thin and thin >= THIN_SHARE * max(far):  # the other gateway is slow on every link
+            thin = None
+        if thin or self._seems_cut():
             if thin or monotonic() < self._given_up_at + FIRST_HOLD_S:
                 self._hold.note_try()
             self._given_up_at = monotonic()
             logger.warning("the link to site %s is %s", self.sender.peer, "thin" if thin else "cut")
             self._drop(direct)  # which takes back its requests
-            self._found_thin = thin or None
+            self._found_thin = thin
             if thin:
                 self.rate.forget()
                 self.rate.restart()
@@ -420,7 +424,7 @@ class Link:
 
     def _widen(self) -> None:
         direct, addresses = self._direct(), self._host.config.peers[self.sender.peer]
-        wanted = streams_wanted(self.rate)
+        wanted = streams_wanted(direct, self.rate) if direct else 0
         while direct and direct.streams_tried < wanted:
             if direct.node not in addresses or not (payer := self.payer(HANDSHAKE_BYTES)):
                 return

@@ -7,7 +7,9 @@ Each frame goes on whichever stream has room first, and its number puts it back 
 import asyncio
 import contextlib
 import socket
+import struct
 from collections.abc import Callable
+from time import monotonic
 from typing import NamedTuple, cast
 
 from farspan.border.frames import HEADER, NUMBERS
@@ -20,6 +22,11 @@ READ_BUFFER_BYTES = 2**20
 UNSENT_BYTES = 256 * 2**10  # in each layer of all streams, where an urgent frame cannot overtake
 LEAST_UNSENT_BYTES = 32 * 2**10  # of one stream
 AHEAD_FRAMES = 48  # for each stream; one that is further ahead of the reader waits
+LOOK_S = 1.0
+NARROW_SHARE, LOSSY_SHARE = 0.3, 0.01  # of the time spent sending, and of the bytes
+
+# Linux's tcpi_busy_time, rwnd_limited and sndbuf_limited, then bytes_sent and bytes_retrans
+_TCP_INFO = struct.Struct("=168xQQQ8xQQ")
 
 
 class Arrival(NamedTuple):
@@ -37,6 +44,7 @@ class Streams:
         self._writers: list[asyncio.StreamWriter] = []
         self._tasks = Tasks(on_failure=on_close)
         self._sent = self._received = 0  # frames
+        self._looked_at, self._counts, self._narrow = monotonic(), [0] * 5, False
         self._arrived: dict[int, Arrival] = {}
         self._problem: BadInput | Unavailable | None = None
         self._work, self._moved, self._came = Wakeup(), Wakeup(), Wakeup()
@@ -59,6 +67,17 @@ class Streams:
         self._tasks.start(self._read_all(reader))
         if sends:
             self._tasks.start(self._write_all(writer))
+
+    def narrow(self) -> bool:
+        """Whether buffers have lately held the streams up, on a link that lost few packets."""
+        if monotonic() > self._looked_at + LOOK_S:
+            counts = [sum(each) for each in zip(*map(_tcp_counts, self._writers), strict=True)]
+            lately = (now - before for now, before in zip(counts, self._counts, strict=True))
+            busy, no_window, no_buffer, sent, resent = lately
+            held = no_window + no_buffer > NARROW_SHARE * busy
+            self._looked_at, self._counts = monotonic(), counts
+            self._narrow = held and resent < LOSSY_SHARE * sent
+        return self._narrow
 
     def wake(self) -> None:
         """There are frames to take."""
@@ -117,3 +136,12 @@ class Streams:
                 await self._work.wait()
         except (OSError, RuntimeError):  # uvloop raises the latter on a closed transport
             self._on_close()
+
+
+def _tcp_counts(writer: asyncio.StreamWriter) -> tuple[int, ...]:
+    with contextlib.suppress(OSError, AttributeError, struct.error):  # it may be closed
+        sock = writer.get_extra_info("socket")
+        return _TCP_INFO.unpack(
+            sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        )
+    return (0,) * 5

@@ -10,18 +10,21 @@ from farspan.border.streams import MAX_STREAMS
 from farspan.transport import sockets
 
 BBR_STREAMS = 4
-WINDOW_BYTES = 800_000  # in flight, from which a stock host's buffers may be what limits a stream
+WINDOW_BYTES = 1_200_000  # in flight, from which a stock host's buffers may be what limits a stream
 
 logger = logging.getLogger(__name__)
 
 
-def streams_wanted(rate: Rate) -> int:
+def streams_wanted(connection: Requester, rate: Rate) -> int:
     """Short bursts do best on one stream. The other site's hosts are taken to be like this one."""
     if (bytes_per_s := rate.sustained_bytes_per_s) is None or rate.round_trip_s < LONG_TRIP_S:
         return 1
     if not sockets.has_bbr():
         return MAX_STREAMS
-    return BBR_STREAMS if bytes_per_s * rate.round_trip_s > WINDOW_BYTES else 1
+    # Several BBR streams overrun a link that one fills, so each needs evidence from both ends.
+    count = len(connection.channel.streams)
+    narrow = connection.channel.narrow and bytes_per_s * rate.round_trip_s > count * WINDOW_BYTES
+    return min(count + narrow, BBR_STREAMS)
 
 
 async def widen(connection: Requester, address: str, handshake: Handshake, payer: Payer) -> None:

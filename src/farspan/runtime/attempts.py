@@ -32,6 +32,10 @@ _TICK_S = 0.5
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.05, 2.0
 _OPEN_TIMEOUT_S = 30.0
 _TRIES_FOR_EACH_END = 3  # of a cut. The end that stays may lack rows that only the other has.
+_UNMOVED_PHASES = ("starting", "snapshot", "publish")  # moving work would repeat all of them
+_FIRST_REST_S, _LONGEST_REST_S = 1.0, 15.0  # after a trial that finds nothing
+_LONGEST_EVIDENCE_S = 15.0  # that a node is slow, in a job so large that a replay takes as long
+_RESULT_ENTRIES_PER_S, _ROW_ENTRIES_PER_S = 5e7, 5e7  # of a replay; the latter at each node
 _SPARING_NODES = 6  # a site with this many does better without a slow node than with its share
 
 logger = logging.getLogger(__name__)
@@ -139,14 +143,20 @@ class Attempts:
                 timeline.tick(clocks)
                 computed_s = {n: c.compute_s for n, c in zip(site.nodes, clocks, strict=True)}
                 suspect = self._lags.suspect({n: computed_s[n] for n in sound})
-                if suspect and suspects.empty():
+                if suspect and suspects.empty() and timeline.progress.phase not in _UNMOVED_PHASES:
                     suspects.put_nowait(suspect)
 
         async def examine() -> None:
+            rest_s, order, (_, entries) = _FIRST_REST_S, self._order, site.assignment.size_bound
+            replay_s = order.columns * order.model.k / _RESULT_ENTRIES_PER_S
+            replay_s += entries / len(site.nodes) / _ROW_ENTRIES_PER_S
             while True:
-                node = await suspects.get()
-                if pace := await self._stragglers.slow_pace(node, sound):
+                node, over_s = await suspects.get(), min(replay_s, _LONGEST_EVIDENCE_S)
+                pace = await self._stragglers.slow_pace(node, sound, over_s)
+                if pace and timeline.progress.phase not in _UNMOVED_PHASES:
                     self._slow[node] = pace
                     raise Unavailable(f"node {node} is slow, so others take over most of its work")
+                await asyncio.sleep(rest_s)
+                rest_s = min(2 * rest_s, _LONGEST_REST_S)
 
         await together([follow(), examine(), *map(self._host.fail_when_down, site.nodes)])

@@ -4,7 +4,9 @@ A node that falls behind may only have more work, or wait for its own transfers.
 tried against some of its peers on one fixed task, which costs far less than moving its work.
 """
 
+import asyncio
 import contextlib
+import random
 import time
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
@@ -20,7 +22,7 @@ from farspan.sitelog.host import Host
 _USUAL_RATIO = 1.5  # of a node's computing to the median, beyond which it falls behind
 _BEHIND_S = 2.0  # a trial is due, and after each that finds nothing, at twice as much
 _SLOW_PACE = 0.45  # the processors of one site may differ by a factor of two
-_TRIALS, _TRIED_PEERS = 2, 3
+_TRIALS, _TRIED_PEERS = 3, 3
 _TRIAL_S, _TRIAL_SIDE = 0.3, 640
 _REACH_S = 1.5
 
@@ -61,11 +63,12 @@ class Stragglers:
         host.rpc.serve(PACE, self._own_pace)
         host.rpc.serve(UNREACHED, self._unreached)
 
-    async def slow_pace(self, node: str, nodes: Sequence[str]) -> float | None:
-        """A node's pace against that of its peers, if it is slow in every trial."""
-        tried = [node, *[peer for peer in nodes if peer != node][:_TRIED_PEERS]]
-        pace = 0.0
-        for _ in range(_TRIALS):
+    async def slow_pace(self, node: str, nodes: Sequence[str], over_s: float) -> float | None:
+        """A node's pace against that of its peers, if it is slow in every trial for this long."""
+        others, pace = [peer for peer in nodes if peer != node], 0.0
+        for trial in range(_TRIALS):
+            await asyncio.sleep(bool(trial) * over_s / (_TRIALS - 1))
+            tried = [node, *random.sample(others, min(_TRIED_PEERS, len(others)))]
             own, *peers = await together(self._host.rpc.call(n, PACE, None, None) for n in tried)
             if (pace := max(pace, own / median(peers))) > _SLOW_PACE:
                 return None
@@ -85,14 +88,11 @@ class Stragglers:
         return [node for node in nodes if node not in left_out]
 
     async def _own_pace(self, _request: None) -> float:
-        """Products a second on each thread, had the node's other threads taken no core."""
-        before_s = time.process_time()
-        trials = await together(
-            self._host.timed(_multiply) for _ in range(self._host.config.threads)
-        )
-        products, cpu_s, wall_s = map(sum, zip(*trials, strict=True))
-        others_s = min(time.process_time() - before_s - cpu_s, cpu_s)
-        return float(products / max(cpu_s, wall_s - others_s))
+        """Products a second on one thread, had the event loop taken no core."""
+        loop_s = time.thread_time()
+        products, cpu_s, wall_s = await self._host.timed(_multiply)
+        loop_s = min((time.thread_time() - loop_s) / self._host.config.threads, cpu_s)
+        return products / max(cpu_s, wall_s - loop_s)
 
     async def _unreached(self, nodes: list[str]) -> list[str]:
         rpc = self._host.rpc
