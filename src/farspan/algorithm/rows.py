@@ -49,13 +49,6 @@ class Product(NamedTuple):
     scores: Block
 
 
-class Origin(NamedTuple):
-    """The directions [basis] @ mix, whose scores a product multiplies by."""
-
-    basis: Sequence[Block]
-    mix: Array
-
-
 class Rows:
     """X is `tiles` times `scale`, less the centre. `count` is the number of the site's rows."""
 
@@ -220,17 +213,6 @@ class Rows:
         key = "item sizes", self.tiles.name
         return await self.site.shared.run(key, lambda: self.site.compute(of_all))
 
-    def reported_gram(
-        self, name: str, old: Sequence[Block], new: Sequence[Block], precise: bool
-    ) -> Callable[[], Awaitable[tuple[Array, float]]]:
-        """`gram` as it may leave the site, and the variance of any noise on the site's products."""
-        gram = self.gram(name, old, new, precise)
-
-        async def report() -> tuple[Array, float]:
-            return await gram(), 0.0
-
-        return report
-
     def loadings(
         self,
         name: str,
@@ -238,12 +220,8 @@ class Rows:
         rows: int,
         precision: Precision,
         factors: Array | None = None,
-        origin: Origin | None = None,
     ) -> Product:
-        """X'Z times each column's factor. Over `rows` rows, Z's columns have length 1 or less.
-
-        A product that will leave the site needs its `origin`.
-        """
+        """X'Z times each column's factor. Over `rows` rows, Z's columns have length 1 or less."""
         site, columns = self.site, self.columns
         integer = np.dtype(np.int64 if np.dtype(precision.dtype).kind == "f" else np.int32)
         factors = np.ones(z.width) if factors is None else factors

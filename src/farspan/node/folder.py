@@ -12,8 +12,8 @@ from farspan.config import NodeConfig
 from farspan.disk import make_folder, remove_leftovers, sync_path, write_durably
 from farspan.errors import BadInput, Unavailable
 
-# A folder of version 1 needs only its label changed, which keeps 0.1.0 out of it.
-FORMAT_VERSION = 2
+# An older folder needs only its label changed, which keeps older releases out of it.
+FORMAT_VERSION = 3
 LABEL_FILE = "node.json"
 
 
