@@ -38,6 +38,11 @@ the host's limits, so a connection takes more streams.
 was 44% full with one stream, and 88% with four, including the time until they were added. The first try metered up to 130 kB too much: frames
 came on a new stream before its dialler had read the handshake's cost from the kernel. The dialler now says when it has.
 
+On real TCP four streams took that link from 8.5 to 12 to 13 MB/s. But they were first added whenever 0.8 MB was in flight, which
+a full link of 50 Mbit/s has too. There four BBR streams overran the queue together: 40 to 50% of their bytes were sent again, against 6 to 10% with one.
+A stream is now added only if the sender's kernel says that buffers hold it up and under 1% is lost, and 1.2 MB is in flight on each.
+The simulator's 88% is from before that.
+
 ## Wrong guesses that a link is thin
 
 The 250 ms link was called thin in two of those runs, and then left alone for two minutes. Three slow windows of 0.4 s sufficed, and
@@ -45,7 +50,7 @@ slow start or a few losses give that. The first of the two runs took 41 s.
 
 - A burst's first 8 round trips no longer count, and a window lasts 4. With windows of 2 the second wrong guess happened.
 - A thin link keeps a share of the requests, and gets all back once it is faster. That run took 37 s, between runs of 33 and 34.
-- A speed that still rises from the first frames to the next is not reported. A probe within slow start only measures the round trip, and
+- A speed that still rises from the first frames to the next is not reported to the plan. A probe within slow start only measures the round trip, and
   the plan would give strips to the nearest sites.
 
 ## Wrong guesses that a link is cut

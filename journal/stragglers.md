@@ -6,9 +6,12 @@ Four large jobs without faults called a node slow five times, and each call cost
 core since the attempt began. That also falls when they wait for the interpreter, for pages or for the node's own transfers. And it is slow
 to move: after 60 s of work at full speed, a node at a third needed three more minutes to fall under a half.
 
-Falling behind now only starts a trial. The node and three peers repeat one matrix product for 0.3 s on each thread, and the node
-is slow if it reaches under 0.45 of their pace twice. Time that its own other threads took is not held against it. A wrong suspicion
-costs 0.3 s, and the next needs twice the lag. The price is that a node which only pages slowly keeps its work.
+Falling behind now only starts a trial. The node and three peers repeat one matrix product for 0.3 s on one thread, and the node
+is slow if it reaches under 0.45 of their pace three times. The price is that a node which only pages slowly keeps its work.
+
+Two trials in a row, on all threads, failed on 101 machines. They took 46 core-seconds of a 220 s job on one node, and called sound nodes slow
+while the snapshot saturated their cores and networks. So the three are spread over about what a replay would take, up to 15 s. Trials that find nothing come
+more and more rarely, and no work moves during the snapshot or the publishing.
 
 Running the slow node's tasks twice was not tried: a task needs its node's tiles and scores, so a second copy costs the same replay.
 

@@ -293,7 +293,7 @@ class Link:
 
     def _usual_bytes_per_s(self) -> float:
         """The speed of the site's other links, or 0 if none is measured."""
-        others = [link.rate.bytes_per_s for link in self._links.values() if link is not self]
+        others = [link.rate.least_bytes_per_s for link in self._links.values() if link is not self]
         return statistics.median_low(list(filter(None, others)) or [0])
 
     def _thin_bytes_per_s(self) -> float | None:
@@ -305,7 +305,7 @@ class Link:
     def _judge_again(self) -> None:
         """A link that was found thin gets all requests back once it is faster, or after a while."""
         if self._found_thin:
-            lately = max(self.rate.bytes_per_s or 0, self.rate.sustained_bytes_per_s or 0)
+            lately = max(self.rate.least_bytes_per_s or 0, self.rate.sustained_bytes_per_s or 0)
             fast = lately >= THIN_SHARE * self._usual_bytes_per_s()
             self._found_thin = None if fast or self._hold.due else lately or self._found_thin
             if not self._found_thin:

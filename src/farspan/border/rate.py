@@ -67,8 +67,13 @@ class Rate:
     @property
     def bytes_per_s(self) -> float | None:
         """None until it is known. A speed that is still rising says more of TCP than the link."""
+        return None if self._rising() else self.least_bytes_per_s
+
+    @property
+    def least_bytes_per_s(self) -> float | None:
+        """What the link has carried, even if it can do more."""
         enough = self._bytes >= RATE_MIN_BYTES and self._seconds > 0
-        return self._bytes / self._seconds if enough and not self._rising() else None
+        return self._bytes / self._seconds if enough else None
 
     def _rising(self) -> bool:
         half = len(self._first_s) // 2

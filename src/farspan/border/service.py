@@ -301,7 +301,9 @@ class Border:
         node = await link.confirm(request.job)
         if node not in self._host.config.peers[request.target]:
             raise Unavailable(f"site {self._host.config.site} has no address of node {node}")
-        return RelayOffer(self._relay.issue(source, request.target, node), link.rate.bytes_per_s)
+        return RelayOffer(
+            self._relay.issue(source, request.target, node), link.rate.least_bytes_per_s
+        )
 
 
 async def _probe(site: str, request: None) -> bytes:
