@@ -79,6 +79,7 @@ class Watcher:
             known = self.private.setdefault(plan.number, {})
             gains = rows.columns.scale**2 / (np.sqrt(plan.values / rows.columns.rows) * agreed.caps)
             known.update(rows=rows, plan=plan, gains=gains.astype(np.float32))
+            known["errors"] = partial(passes.coding_errors, rows, plan, agreed, noise)
             rows.site.spawn(note())
 
     def _on_masks(self, site, kinds, round, split, own, masks, grid, answer):
@@ -106,7 +107,7 @@ class Watcher:
         if site.name == site.sites[min(CODED_VICTIM, len(site.sites) - 1)]:
             site.spawn(note())
 
-    def _decode(self, result, round, rows, plan, w, gains, masks=None, grid=None):
+    def _decode(self, result, round, rows, plan, w, gains, errors, masks=None, grid=None):
         """The others' masks cancel, but for those that they share with the observer."""
         others, width = rows.site.sites[1:], plan.w.width
 
@@ -117,7 +118,7 @@ class Watcher:
         def of_strip(strip):
             if masks is None:
                 message = sent("residual", strip, others[min(CODED_VICTIM, len(others)) - 1])
-                return lossy.decode(message.payload, np.ones(rows.layout.items(strip)), width)
+                return lossy.decode(message.payload, errors(strip), width)
             steps, bits = grid(strip)
             total = sum(unpacked(sent("masked", strip, other), bits, width) for other in others)
             spare = (MOST_BITS - bits).astype(np.int16)[:, None]

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.algorithm.job import Parent
+from farspan.algorithm.privacy import shrink
 from farspan.algorithm.privacy.basis import Basis, Ritz, best, extended
 from farspan.algorithm.privacy.noise import Trail
 from farspan.algorithm.privacy.sizes import Guard
@@ -85,12 +86,19 @@ async def resolve(rows: Rows, guard: Guard, state: State) -> tuple[State, Block]
 
 
 def mean_move(rows: Rows, strip: int, old: Array) -> tuple[Array, Array]:
-    """From the parent's mean: the move as far as noise allows, and the part that stands out."""
+    """From the parent's mean: the move as far as noise allows, and the part that stands out.
+
+    Where like items have moved by more than a night explains, the parent counts for less.
+    """
     columns, span = rows.columns, rows.layout.span(strip)
     move, noise = columns.mean[span] - old, columns.sum_noise * columns.scale
     churn = _CHURN * np.square(columns.length(strip) / noise)
     squares = np.square(move * (columns.rows * columns.scale / noise))
-    errors = np.sqrt(churn) + churn + np.maximum(squares - _OUTSTANDING, 0)
+    groups = np.unique(columns.level[span] // 4 * 2 + (old == 0), return_inverse=True)[1]
+    errors = np.maximum(
+        np.sqrt(churn) + churn, shrink.excess(squares.clip(0, _OUTSTANDING), groups)
+    )
+    errors += np.maximum(squares - _OUTSTANDING, 0)
     standing = np.maximum(1 - 4 * (1 + churn) * reciprocal(squares), 0) * (squares > 0)
     return move * errors / (1 + errors), move * standing * columns.scale
 
@@ -115,17 +123,20 @@ def _spread_out(rows: Rows, name: str, w: Block) -> Directions:
 def first_block(rows: Rows, m: int, parent: Inherited | None) -> Block:
     """Random directions that favour the widest items, or else the parent's and some scouts.
 
+    One of the first is the mean, near which the strongest component lies if rows differ in length.
     One scout follows the mean's move, which shows a trend that is too thin for any one site.
     """
     site, layout, columns = rows.site, rows.layout, rows.columns
     most, (spreads, counts) = np.sqrt(columns.kth_spread(m)), columns.spreads()
     size = 0.5 / np.sqrt(np.minimum(spreads, most * most) @ counts or 1)
 
-    def random(strip: int, widest: Array) -> Array:
+    def random(strip: int, widest: Array, length: Array) -> Array:
         signs = random_bytes((layout.items(strip), m), strip, layout.inherited) >> 7 | 1
         w: Array = signs * (size * np.minimum(columns.length(strip), most)).astype("f4")[:, None]
         own = np.flatnonzero(widest // layout.strip_width == strip)
         w[widest[own] % layout.strip_width, own] += 1
+        if len(widest) > layout.k and m < layout.columns:
+            w[:, -1] = w[:, -1] / 64 + columns.centre(strip) * reciprocal(length)
         return w
 
     def continued(strip: int, w: Array, old: Parent, length: Array) -> Array:
@@ -135,6 +146,10 @@ def first_block(rows: Rows, m: int, parent: Inherited | None) -> Block:
             w[:, -1] = w[:, -1] / 8 + mean_move(rows, strip, old.mean)[1] * reciprocal(length)
         return w
 
+    async def survey() -> tuple[Array, Array]:
+        length = await site.compute(lambda: np.sqrt(np.square(columns.implicit_mean()).sum()))
+        return await site.compute(columns.widest, m), length
+
     async def term(strip: int) -> Deferred:
         assert parent is not None
         old = await parent(layout.span(strip))
@@ -142,10 +157,9 @@ def first_block(rows: Rows, m: int, parent: Inherited | None) -> Block:
 
     async def part(strip: int) -> Deferred:
         if parent is None:
-            widest = await site.shared.run("widest", lambda: site.compute(columns.widest, m))
-            return partial(random, strip, widest)
+            return partial(random, strip, *await site.shared.run(f"widest {m}", survey))
         old, length = await parent(layout.span(strip)), np.sqrt(await square())
-        return lambda: continued(strip, random(strip, np.zeros(0, int)), old, length)
+        return lambda: continued(strip, random(strip, np.zeros(0, int), length), old, length)
 
     if parent is not None:
         square = total(site, "mean's move", rows.own_strips, term)

@@ -37,6 +37,8 @@ _NARROW = 64  # directions
 _FINE = Precision("int8", 12)  # capped scores may be far shorter than their bound
 _COARSE_COST = 0.06  # ten times its share of what chance gives a product
 _GRID, _CODING = 0.8, 0.4  # of a site's noise: a masked part's step, and a coded part's error
+_MOST_CODING, _CODING_COST = 0.4, 0.25  # of an item's chance size, and of the job's loss
+_OPENING_ERROR = 0.3  # of a site's part in a large job's first pass
 _ANSWER_ERROR = 0.3
 _NOISE_RANGE = 4.5  # deviations, in a masked total
 _FINEST = 2.0**-40
@@ -253,26 +255,38 @@ async def _agree(
 Answer = Callable[[int, Array], Awaitable[bytes]]
 
 
+def coding_errors(rows: Rows, plan: Plan, agreed: Caps, noise: float, strip: int) -> Array:
+    """Of each line of a site's part: under its noise, or a part of what chance gives the item."""
+    columns = rows.columns
+    chance = columns.trace / (columns.rows * plan.values.mean())
+    share = min(_MOST_CODING, np.sqrt(_CODING_COST * rows.layout.settings.loss / (chance or 1)))
+    own = columns.length(strip) / (np.median(agreed.caps) * np.sqrt(len(rows.site.sites)))
+    errors: Array = np.maximum(_CODING * noise, share * own * (not rows.layout.small))
+    return errors
+
+
 def _coded(
     rows: Rows, trail: Trail, plan: Plan, agreed: Caps, noise: float, own: Block, answer: Answer
 ) -> tuple[Channel, Channel]:
-    """Each site's part crosses by itself, rounded a little below its noise."""
-    site = rows.site
+    """Each site's part crosses by itself."""
+    site, errors = rows.site, partial(coding_errors, rows, plan, agreed, noise)
 
-    def encode(make: Deferred) -> bytes:
-        lines = make()
-        errors = np.full(own.width, _CODING * noise * np.sqrt(len(lines)))
-        return lossy.encode(lines, np.ones(len(lines)), errors)
+    rough = _OPENING_ERROR / plan.number**2 * (not rows.layout.small and not rows.layout.inherited)
+
+    def encode(strip: int, make: Deferred) -> bytes:
+        lines, scale = make(), errors(strip)
+        lengths = np.sqrt(column_squares(lines, 1 / scale))
+        return lossy.encode(lines, scale, np.maximum(np.sqrt(len(lines)), rough * lengths))
 
     def add_up(strip: int, messages: list[Message]) -> Array:
-        lines = np.zeros((rows.layout.items(strip), own.width), np.float32)
+        lines, scale = np.zeros((rows.layout.items(strip), own.width), np.float32), errors(strip)
         for message in messages:
             with message.decoding() as payload:
-                lossy.decode(payload, np.ones(len(lines)), own.width, lines, add=True)
+                lossy.decode(payload, scale, own.width, lines, add=True)
         return lines
 
     async def send(strip: int) -> bytes:
-        return await site.compute(encode, await own.part(strip))
+        return await site.compute(encode, strip, await own.part(strip))
 
     async def combine(strip: int, messages: list[Message]) -> bytes:
         return await answer(strip, await site.compute(add_up, strip, messages))

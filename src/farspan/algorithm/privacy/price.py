@@ -197,7 +197,7 @@ def _reporter(
             np.square(units) * trail.private,
             sizes.rounded_up(np.array(lost.sum())) * spread,
             np.r_[trace, 4 * np.square(np.square(usual)).sum() * trail.private],
-            sizes.rounded_up(spikes) / 1.04,
+            sizes.rounded_up(spikes),
             marks,
         )
 

@@ -72,3 +72,10 @@ def standing_out(squares: Array) -> Array:
     errors = errors + _OWN_EVIDENCE * (squares - 3 * _OUTSTANDING).clip(0)
     kept: Array = errors / (1 + errors)
     return kept
+
+
+def excess(squares: Array, groups: Array) -> Array:
+    """How far the mean of each square's group is surely above the 1 that noise gives it."""
+    sizes = np.bincount(groups)
+    above: Array = np.bincount(groups, squares) / sizes - 1 - _SURE * np.sqrt(2 / sizes) - 8 / sizes
+    return np.asarray(above[groups])

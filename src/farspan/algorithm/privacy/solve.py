@@ -81,7 +81,7 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source) -> Componen
         trace=measured.trace,
         spares=spares,
         reliability=reliability,
-        mean=_blended_mean(whole, source) if warm else None,
+        mean=_blended_mean(whole, source) if warm and job.settings.centre else None,
     )
 
 
