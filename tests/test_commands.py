@@ -65,3 +65,17 @@ def test_a_warm_job_is_planned_from_the_last_warm_one(farspan, federation):
         farspan("job", "submit", "taste", "--warm", "--wait")
     assert "modelled on version 2" in farspan("job", "plan", "taste", "--warm")
     assert "modelled on a typical job" in farspan("job", "plan", "taste", "--cold")
+
+
+def test_a_changed_limit_holds_the_next_version_back_and_the_answer_says_so(farspan, federation):
+    farspan("dataset", "create", "gated", "--columns", RECIPE.columns)
+    farspan("model", "create", "gated", "--dataset", "gated", "-k", 3, "--max-drift", 9)
+    assert "not a number" in farspan("model", "set", "gated", "--max-drift", "nan", code=2)
+    listed = farspan("model", "set", "gated", "--max-drift", "none", "--max-row-change", 0.2)
+    assert "max_row_change 0.2" in listed and "max_drift" not in listed
+    client, night = Client(federation.connect(federation.sites[0])), ("--id", "night", "--renew")
+    client.ingest("gated", matrix(RECIPE, 0)[:500])
+    assert "held back" not in farspan("job", "submit", "gated", *night, "--wait")
+    client.ingest("gated", matrix(RECIPE, 0))
+    answer = farspan("job", "submit", "gated", *night, "--wait")
+    assert answer.startswith("job night.2: committed as version 2") and "held back" in answer

@@ -76,8 +76,21 @@ def rollbacks_reach_every_site(facts: Facts) -> Findings:
             latest = manifest.version
 
 
+def _published_exposure(facts: Facts, site: str, reading: Exposure) -> float:
+    """Since the last renewal. Jobs on the same rows may share passes, so one of them counts."""
+    renewals = (each.end_s for each in facts.record.of(Renew) if each.start_s < reading.end_s)
+    since_s = max(renewals, default=0)
+    by_cut = {
+        content.manifest.cuts[site].index: content.manifest.solution.quality.exposure
+        for content in facts.versions.values()
+        if site in content.manifest.cuts and content.end_s < reading.start_s
+        if facts.submissions[content.manifest.job][0] > since_s
+    }
+    return sum(filter(None, by_cut.values()))
+
+
 def exposure_is_kept(facts: Facts) -> Findings:
-    """No site passes its limit, and only its admin's word gives back what it has spent.
+    """A site pays for every version, within its limit, and only its admin gives any of it back.
 
     A site that lost its books has at least what every site had seen.
     """
@@ -87,6 +100,10 @@ def exposure_is_kept(facts: Facts) -> Findings:
             if standing.spent > standing.limit * SLACK:
                 yield f"{site} has spent {standing.spent} of {standing.limit}"
     settled = [each for each in readings if not facts.disturbed(each.start_s, each.end_s)]
+    for reading in settled:
+        for site, standing in reading.standings.items():
+            if standing.spent * SLACK < (shown := _published_exposure(facts, site, reading)):
+                yield f"{site} has spent {standing.spent}, but its versions have shown {shown}"
     for before, after in pairwise(settled):
         if any(before.start_s < each.end_s < after.end_s for each in facts.record.of(Renew)):
             continue

@@ -34,7 +34,7 @@ def run_twins(facts: Facts, folder: Path) -> None:
     ) as twin:
         for candidate in facts.setup.candidates:
             configure(twin, candidate)
-        numbers: dict[str, dict[int, int]] = {model.name: {} for model in facts.setup.models}
+        numbers = {model.name: 0 for model in facts.setup.models}
         for members, change in zip(
             [founders, *later], [None, *facts.record.of(Change)], strict=True
         ):
@@ -58,11 +58,11 @@ def configure(federation: Federation, site: str) -> None:
 def _repeat(
     facts: Facts,
     clients: dict[str, Client],
-    renumbered: dict[str, dict[int, int]],
+    numbers: dict[str, int],
     model: ModelSpec,
 ) -> None:
-    """The model's versions that had exactly these sites. The twin's numbers have fewer gaps."""
-    name, home, numbers = model.name, clients[min(clients)], renumbered[model.name]
+    """The model's versions that had exactly these sites. `numbers` are the last ones used."""
+    name, home = model.name, clients[min(clients)]
     if all(known.model.spec.name != name for known in home.jobs.models()):
         home.rows.create_dataset(name, columns=COLUMNS)
         home.jobs.create_model(replace(model, dataset=name))
@@ -80,12 +80,15 @@ def _repeat(
                 erasure = Rows("erase", absent, sparse.csr_array((len(absent), COLUMNS)))
                 for change in (each for each in (rows, erasure) if len(each.keys)):
                     clients[site].rows.put(name, f"{change.op}{version}", change.batch(site))
-            parent = numbers[manifest.parent] if manifest.parent else "none"
+            while numbers[name] < version - 1:  # a warm job's bits depend on its parent's number
+                skipped = home.jobs.submit(JobRequest(model=name, wait_for_seal="never"))
+                numbers[name] = home.jobs.cancel(skipped.job).version
+            parent = manifest.parent or "none"
             request = JobRequest(
                 model=name, settings=manifest.settings, parent=parent, warm=manifest.warm
             )
             if facts.setup.policy != "open":
                 request = replace(request, allowance=facts.plans[manifest.job].allowance)
-            numbers[version] = home.jobs.wait(home.jobs.submit(request).job, HEAL_S).version
-            with home.model(name, numbers[version]) as result:
+            numbers[name] = home.jobs.wait(home.jobs.submit(request).job, HEAL_S).version
+            with home.model(name, version) as result:
                 twin.digest = digest_of(table_of(result))

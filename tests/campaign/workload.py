@@ -268,14 +268,15 @@ class Workload:
 
     def _capped(self, times: float) -> JobRequest:
         """A job with this many times the least cap that admits it."""
-        self._plan()
+        self._plan(self.clients[self.members[-1]])
         least_bytes = self._estimate_bytes + RESERVE_BYTES * len(self.members)
         return replace(self._greedy, cap_bytes=int(times * least_bytes))
 
-    def _plan(self) -> None:
+    def _plan(self, client: Client) -> bool:
         with self._record.during(Exposure()) as exposure:
-            prediction = self.clients[self.members[-1]].jobs.plan(self._greedy)
+            prediction = client.jobs.plan(self._greedy)
             self._estimate_bytes, exposure.standings = prediction.wan_bytes, prediction.exposure
+        return not exposure.error
 
     def _renew_budgets(self) -> None:
         for site in self.members:
@@ -441,7 +442,8 @@ class Workload:
             number = self.next_batch(site)
             self._insist(site, "a receipt", lambda s=site, n=number: self.put(s, n).receipt)
         self.wave([(self.members[-1], JobRequest(model=m.name), None) for m in self.setup.models])
-        self._plan()
+        patient = Client(Connection(self.clients[self.members[-1]].connection.profile))
+        self._insist(self.members[-1], "a dry run", partial(self._plan, patient))
         with ThreadPoolExecutor(RECALLS_AT_ONCE) as pool:
             list(pool.map(self._settle_site, self.members))
             batches = sorted({(put.number, put.site) for put in self._record.of(Put)})

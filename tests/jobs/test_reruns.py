@@ -1,9 +1,12 @@
 """Running a job again under its id gives a version of the present model, or says why not."""
 
+import asyncio
+
 import pytest
 
 from farspan.errors import BadInput, Refused, Unavailable
 from farspan.jobs.api import JobRequest, Resume
+from farspan.jobs.history_sync import TELL_EVERY_S
 from farspan.jobs.renewal import RENEW
 from farspan.specs import ModelSpec
 from tests.jobs.stage import SITES, on_stage
@@ -74,3 +77,17 @@ async def test_a_job_is_renewed_just_when_it_no_longer_stands(stage):
     await stage.stop("c")
     with pytest.raises(Unavailable, match="site c cannot say whether its rows have changed"):
         await stage.services("a").jobs._ask_leader(RENEW, ("n" * 64, JobRequest(model="m")))
+
+
+@on_stage()
+async def test_a_restored_home_gets_back_the_limits_that_were_all_it_lost(stage):
+    await stage.back_up("a")
+    await asyncio.sleep(2 * TELL_EVERY_S)  # for the marks of the new leader
+    since_us = stage.services("a").rows.host.log.applied_time_us
+    await stage.jobs["a"].set_limits("m", max_row_change=0.2)
+    await stage.jobs["a"].wait_declared("m")
+    await eventually(lambda: stage.table("b").history.heard_from("a").mark.time_us > since_us, 20)
+    await stage.lose("a")
+    await eventually(stage.services("a").jobs.sites.losses)
+    await stage.operator["a"].resume(Resume(rows="reloaded"))
+    assert (await stage.commit("j")).model.max_row_change == 0.2

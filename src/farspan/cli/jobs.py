@@ -177,8 +177,9 @@ def submit(
     status = client.submit(request, job, renew)
     if wait:
         note(f"job {status.job} is submitted")
-        status = _wait(profile, status.job, timeout_s)
-    show(status, as_json, _headline(status))
+        _wait(profile, status.job, timeout_s, as_json)
+    else:
+        show(status, as_json, _headline(status))
 
 
 @job_app.command("wait")
@@ -186,8 +187,7 @@ def wait_for(
     job: str, timeout: Timeout = None, profile: ProfileOption = None, as_json: JsonOption = False
 ) -> None:
     """Wait for a job. Exit code 0: committed; 3: refused or cancelled; 75: not yet."""
-    status = _wait(profile, job, parse_seconds(timeout) if timeout else None)
-    show(status, as_json, _headline(status))
+    _wait(profile, job, parse_seconds(timeout) if timeout else None, as_json)
 
 
 @job_app.command("status")
@@ -312,15 +312,18 @@ def _headline(status: JobStatus) -> str:
     return printable(text)
 
 
-def _wait(profile: Path | None, job: str, timeout_s: float | None) -> JobStatus:
-    """Also note if readers do not get the version by default."""
+def _wait(profile: Path | None, job: str, timeout_s: float | None, as_json: bool) -> None:
+    """The answer also says if readers do not get the version by default."""
     connection = connect(profile)
     status = JobsClient(connection).wait(job, timeout_s, _narrator())
+    text = _headline(status)
     for each in VersionsClient(connection).history(status.request.model):
         if each.version == status.version and each.held_back:
-            advice = "is held back until an admin runs `farspan version promote`"
-            note(printable(f"version {each.version} {advice}: {'; '.join(each.held_back)}"))
-    return status
+            advice = "it is held back until an admin runs `farspan version promote`"
+            text += printable(f"; {advice}: {'; '.join(each.held_back)}")
+            if as_json:
+                note(text)
+    show(status, as_json, text)
 
 
 def _narrator() -> Callable[[JobStatus], None]:
