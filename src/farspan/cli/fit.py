@@ -52,7 +52,7 @@ def fit_files(
     settings: SolverOptions,
     weighting: WeightingOptions,
     coordinator: Annotated[
-        str | None, Option(help="A site's name, or a file's position from 1. Default: measured.")
+        str | None, Option(help="A site's name, or a file's position from 1.")
     ] = None,
     cap: Annotated[
         str | None, Option(metavar="SIZE", help="Refuse to send more between sites, as in 500MB.")

@@ -4,10 +4,13 @@
 """
 
 import multiprocessing
+import os
+import signal
 import subprocess
 import sys
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
 from functools import cache
 from operator import call
 
@@ -46,7 +49,12 @@ def cache_is_filled() -> bool:
 def compile_for_job(width: int, crowded: bool) -> None:
     """Have other processes compile what most jobs of this kind need."""
     command = [sys.executable, "-P", "-m", __name__, str(width), "crowded" if crowded else "thin"]
-    subprocess.run(command, stdin=subprocess.DEVNULL, check=True)
+    with subprocess.Popen(command, stdin=subprocess.DEVNULL, process_group=0) as child:
+        try:
+            child.wait()  # if it fails, the job compiles what it needs
+        finally:
+            with suppress(ProcessLookupError):
+                os.killpg(child.pid, signal.SIGKILL)
 
 
 def _fill_cache(tasks: Sequence[Task]) -> None:

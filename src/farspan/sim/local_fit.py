@@ -263,9 +263,9 @@ class _Outcome(NamedTuple):
 def _run_in(workers: int, run: _Run, show: Show) -> _Outcome:
     """Deal the sites to this process and to forks of it.
 
-    There is one worker by default, so that the command stays one process. One for each site is
-    two to three times as fast, as sites that share an interpreter mostly wait for its lock. See
-    journal/fit-without-nodes.md.
+    There is one worker by default, so that the command stays one process. With many cores, one
+    for each site halves a job's time, as sites that share an interpreter mostly wait for its lock.
+    See journal/fit-without-nodes.md.
     """
     names = list(run.jobs)
     groups = [names[first::workers] for first in range(min(workers, len(names)))]
