@@ -1,17 +1,18 @@
-"""A warm night against a cold job on the same rows, over capped links.
+"""Warm nights against a cold job, on real processes over capped links.
 
-    python benchmarks/warm.py [-k 64] [--data FILE.npz] [--changed 0.02] [--trend 1.5]
+    python benchmarks/warm.py [-k 64] [--data FILE.npz] [--changed 0 0.02] [--trend 1.5]
 
-After a first version, a share of each site's rows is replaced by rows not seen before. With
---trend, half of those also take up some rare items, a direction with about that many times the
-kth variance. Both jobs are checked against exact PCA, under the open policy so that it can be.
+After a first version, ever larger shares of each site's rows are replaced by rows not seen before,
+and a job starts from that version each time. With --trend, half of the rows that first change
+also take up some rare items, a direction with about that many times the kth variance. Every answer
+is checked against exact PCA.
 """
 
 import numpy as np
 import scipy.sparse
 from tail import data_options, loaded, site_rows
 
-from farspan.report.accuracy import check, exact_pca
+from farspan.report.accuracy import check
 from farspan.sim.wan import Wan
 
 TREND_ITEMS = 100
@@ -33,34 +34,38 @@ def with_trend(fresh, matrices, variance, rng):
     ]
 
 
+def checked(sites, label, matrices, **request):
+    model = sites.fit(label, **request)[1]
+    answer = model.components_, model.explained_variance_, model.mean_
+    print(
+        "   ", check(matrices, *answer, privacy_cost=model.manifest.solution.quality.privacy_cost)
+    )
+    return model
+
+
 def main():
     parser = data_options(__doc__)
-    parser.add_argument("--changed", type=float, default=0.02)
+    parser.add_argument("--changed", type=float, nargs="+", default=[0, 0.002, 0.02, 0.2])
     parser.add_argument("--trend", type=float, default=0)
+    parser.add_argument("--policy", choices=["open", "private"], default="private")
     options, rng = parser.parse_args(), np.random.default_rng(0)
     shuffled = [x[rng.permutation(x.shape[0])] for x in site_rows(options)]
-    counts = [round(x.shape[0] * options.changed / (1 + options.changed)) for x in shuffled]
-    fresh = [x[:count] for x, count in zip(shuffled, counts, strict=True)]
-    old = [x[count:] for x, count in zip(shuffled, counts, strict=True)]
+    sizes = [int(x.shape[0] / (1 + max(options.changed))) for x in shuffled]
+    rows = [x[:size] for x, size in zip(shuffled, sizes, strict=True)]
 
-    with loaded(old, options.k, Wan()) as sites:
-        first, parent = sites.fit("the night before")
-        if options.trend:
-            fresh = with_trend(fresh, old, options.trend * parent.explained_variance_[-1], rng)
-        for site, rows in enumerate(fresh):
-            sites.put(site, np.arange(rows.shape[0]), rows)
-        warm, *answers = sites.fit("warm", parent=first.version, warm=True)
-        cold, model = sites.fit("cold", parent=first.version, warm=False)
-        answers = [(m.components_, m.explained_variance_, m.mean_) for m in (*answers, model)]
-
-    matrices = [*fresh, *(x[count:] for x, count in zip(old, counts, strict=True))]
-    truth = exact_pca(matrices, options.k)
-    for label, answer in zip(("warm", "cold"), answers, strict=True):
-        print(label, check(matrices, *answer, truth))
-    print(
-        f"warm takes {warm.seconds / cold.seconds:.0%} of the time "
-        f"and {warm.wan_bytes / cold.wan_bytes:.0%} of the bytes"
-    )
+    with loaded(rows, options.k, Wan(), options.policy) as sites:
+        parent, done = checked(sites, "cold", rows), np.zeros(len(rows), int)
+        for share in sorted(options.changed):
+            ends = np.round(share * np.array(sizes)).astype(int)
+            spans = zip(shuffled, sizes, done, ends, strict=True)
+            fresh = [x[size + start : size + end] for x, size, start, end in spans]
+            if options.trend and ends.any() and not done.any():
+                fresh = with_trend(fresh, rows, options.trend * parent.explained_variance_[-1], rng)
+            for site, (x, new, start, end) in enumerate(zip(rows, fresh, done, ends, strict=True)):
+                sites.put(site, np.arange(start, end), new)
+                rows[site] = scipy.sparse.vstack([x[:start], new, x[end:]], "csr")
+            checked(sites, f"{share:.1%} changed", rows, parent=parent.manifest.version)
+            done = ends
 
 
 if __name__ == "__main__":

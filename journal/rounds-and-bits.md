@@ -109,3 +109,34 @@ from the sketch's smallest eigenvalue. It helps Gowalla and Zipf data a little t
 | A partial eigensolver for the merge | 0.37 s against 0.60 s at 1,500, but nodes would have to load scipy. |
 
 [The algorithm](../docs/algorithm.md) has the current figures.
+
+## Rounding to land on the limit
+
+A prototype with error feedback and ideal code lengths took a cold job from 18.5 to 10.5 bits on Zipf rows, and from
+31 to 20 on equal ones. The forecast here is error feedback already. We took over its other idea, to size errors by
+what the job still needs, but kept the rule for rare items, which sets the pace on Zipf rows.
+
+On 200,000 x 40,000 at k = 100, without the small matrices:
+
+| errors up, down | Zipf: rounds, bits, median item | equal: rounds, bits |
+| --- | --- | --- |
+| 25%, 30% | 3, 16.0, 8.6% | 4, 18.4 |
+| 13%, 30% | 3, 17.1, 6.7% | 4, 22.7 |
+| 25%, 15% | 3, 18.8, 5.4% | 3, 20.3 |
+| 13%, 15% | 3, 21.0, 3.6% | 3, 22.3 |
+
+A step leaves 0.2 of a squared residual at 35% error, and under 0.1 at 13%. For each bit that is about what a further
+round gives, so bits hardly depend on the number of rounds, and time does. `effort.py` picks the coarsest errors that
+should end in the fewest rounds. On 300,000 x 200,000 at k = 200, equal popularity and three sites, in one process:
+
+| rule | rounds | bits | CPU s |
+| --- | --- | --- | --- |
+| fixed errors, and a last round of only the components that the estimate needs | 6 | 27.1 | 124 |
+| planned errors, and that choice made from the estimate's cautious end | 4 | 24.5 | 83 |
+| with four planted directions, and a stricter aim | 4 | 28.8 | 143 |
+| **the same, in float32 while a variance cancels under 300-fold, not 30** | 3 | 24.8 | 68 |
+
+The first row was a wrong guess: once the bulk of the error is gone, the estimate's correction by the rate rises,
+so a partial step fell short three times. Letting spares rest for good was another. A job at k = 1 then ran out of
+rounds, since their residuals count in the last components' gain. They now rest only in the first four rounds and
+during a search. That takes a flat spectrum's unchanged night from 34 bits to 13.

@@ -83,3 +83,28 @@ times eigenvalue k. The inputs are small, with at most about 45,000 items.
 Both now pass. After those fixes, the 3,000 cases from seed 700000 on gave no result outside the contract.
 Nine were refused, all with `textbook`.
 
+## Misses found later
+
+Those trials had no chains of nights, and treated every input as a small job. Both were added.
+
+**A direction spread over near-ties.** On night 5 of a chain with a fading trend, component 16 stopped 2.5% low.
+Three spares at 0.98, 0.97 and 0.92 of it had residuals of 0.06 to 0.11. None could pass it alone, but they lacked
+the same direction. The probes show the angles between residuals, so the last six components and six spares are now
+judged by one small eigenproblem. With all directions in it, 32 probes would make up angles. Taking the first six
+spares missed a trend that came up among the last ones, so the six are those that can rise highest.
+
+**Scouts that could not see rare items.** We planted a trend of 1.03 to 1.25 times eigenvalue k on rare items, evenly
+over 3 to 8 sites, mostly in samples of the real sets. Of 150 such inputs, 9 cold jobs and 5 warm ones left it out, one
+at an evidence of 2,452. The scouts' noise followed the items' rounding scales, so its overlap with rare items was far
+below 1/D. And a step with 10% error rounded a faint signal to zero where nothing else was on those items.
+
+| on the 12 hardest inputs, cold and warm | false stops | highest evidence with the trend unseen |
+| --- | --- | --- |
+| as it was | 13 | 2,452 |
+| even noise | 1 | 4,500 |
+| 2.5% error | 7 | 49 |
+| **both** | 0 | 5 |
+| both, with twice the scouts (**kept for small cold jobs**) | 0 | 1 |
+
+Even noise also raises the evidence on skewed data, since the bulk that it starts in is weaker. A warm night on
+Gowalla takes 3 rounds for 4. The finer scouts cost 0.6 bits per entry at k = 100.

@@ -49,9 +49,40 @@ Twelve one-round nights in a row, at k = 50 and a slightly coarser first residua
 0.008% missed on Zipf and 0.05% at equal popularity, with the median item 5% and 3% off. They took 35% and
 33% of a cold job's bits. Most of those go up: the sites' residuals are large and nearly cancel.
 
-## What is left
+## Keeping the spares
 
-One round took 43% of a cold job's time on Zipf 40,000 x 100,000, and two took 66% on Gowalla (one run
-each, on a busy machine). Two rounds cannot halve it, since the moments, the merge, publishing and the
-commit cost the same as in a cold job. A direction that overtakes component k must be found again from
-the local SVDs, which took three rounds on one Zipf night. Keeping the parent's spares would avoid that.
+Up to here, a night rebuilt its spares from local SVDs and stepped every component. Now a version keeps its spares in
+float16, an eighth more on disk. The version is already copied, hashed, repaired and pinned, so this needed no new
+store, and a night's bits still follow from its snapshot, its seed and its parent.
+
+**Stepping only what is needed.** The sites' parts of a residual are large and nearly cancel, so a component costs about
+3.3 bits up however little it has to gain. Stepping half of them well is therefore cheaper than stepping all coarsely.
+The probes are drawn afresh for each parent, or a chain would keep the components whose residuals they understate.
+
+200,000 x 40,000 at k = 100, with a large job's rules. Bits per entry without the small matrices and moments:
+
+| changed | Zipf: before | after | equal: before | after |
+| --- | --- | --- | --- | --- |
+| none | 6.9 | 1.3 | 8.3 | 5.6 |
+| 2% | 6.1 | 4.2 | 6.3 | 6.9 |
+
+Equal popularity needs every component every night, and pays for more spares and scouts. Its unchanged night steps
+two fifths of them, because rounding the parent to bytes adds a residual of 0.015. Two bytes would double the first pass.
+
+**The search.** With the spares known, the local SVDs look deeper, and the room fell from 1.3 to 0.9 on Gowalla. Nights
+took two rounds for four, but one planted trend in ten was left out: the merge keeps 8 directions of summaries of 28,
+so the room must be taken at the eighth. Keeping 20, or making another local pass, missed about as often.
+
+## What was not built
+
+A prototype kept the contract for 100 nights at 1.6 to 2 bits before the commit, and a tenth of a pass. It keeps each
+site's products with the basis, corrects them from the changed rows, and looks for trends only in recent rows.
+
+| idea | why not |
+| --- | --- |
+| Keep what each site has told the owners | It would save about 2 bits up. But it differs by site, so it needs its own copied store, erasure, a pinned owner for each strip, and a directive for its loss. |
+| Send only the changed rows' part | Without that state, rounding errors pile up from night to night. |
+| Sum modulo a small range, with no state | For six sites, 3.6 bits a value on paper, which is no gain. |
+| Skip the search unless the moments moved | A trend of 10 rows on 270 items moves each count by about its usual nightly noise. |
+| Search only the recent rows | Which rows are recent depends on how they were loaded, and not on the snapshot alone. |
+| Search while the components step | The scouts then need a round of their own, which takes back most of the gain. |
