@@ -158,3 +158,25 @@ good. It now asks the next site after 5 s, and drops such a version.
 
 With only losses of two disks (`--faults 20 --disasters 6 --seed 1`, one run each on a busy machine), a site was whole again
 after 56, 71, 90, 95 and 137 s before, when the run was stopped, and after 6, 6, 13, 14, 24 and 27 s now.
+
+## Windows, leaps and the exposure budget
+
+Before these were added, five runs had no findings:
+
+| run | faults | loop errors | sites lost | batches | jobs committed, of all | findings |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--seed 13 --faults 150 --disasters 6 --change-sites` | 153 | 254, in 29 loops | 6 | 4,056 | 17 of 45 | none |
+| `--seed 14 --faults 200 --disasters 9 --change-sites` | 204 | 395, in 29 loops | 9 | 6,449 | 31 of 67 | none |
+| `--seed 15 --faults 120 --disasters 6 --change-sites --sites 4` | 171, with 6 at relays | 312, in 29 loops | 6 | 5,498 | 6 of 29 | none |
+| `--seed 41 --faults 110 --disasters 3 --change-sites` | 119 | 237, in 29 loops | 3 | 3,261 | 20 of 31 | none |
+| `--seed 42 --faults 110 --disasters 3 --policy private` | 120 | 157, in 29 loops | 3 | 2,945 | 11 of 20 | none |
+
+The first private runs with them found three things.
+
+- **A real fault.** One job of 30 failed because a site that had lost nodes computed other blocks. Its solution was identical,
+  and 6 of its 8 blocks were not. A closure that makes the items' reliabilities read a variable that was assigned again later, so
+  a part that was remade after a loss used other values. 35 jobs with random kills and wipes did not repeat it, and the crash
+  tests compared only the components. It took the two manifests, dug out of the sites' logs, to see where to look.
+- **The bound on a mean's noise** assumed a sigma of 1. Thin nights were off by up to 747 on a column's sum, against a bound of 150.
+  It now follows the job's allowance.
+- **Twins differed** in 4 of 11 versions, since a warm job's draws follow its parent's number. Twins now get the same numbers.
