@@ -78,6 +78,7 @@ class Run(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     threads: int  # of a node
     speed: float  # of a thread, by `farspan.node.arithmetic.peak_speed`
     shared_cores: int = 0  # of the one machine, if the sites were simulated
+    mbit_s: float = 50
     warm: bool = False
     private: bool = False
     rounds: int
@@ -104,7 +105,7 @@ FLAT_TARGET = replace(TARGET, name="flat target", rounds=7, bits_per_entry=91.2)
 
 
 def model_of(run, weights, uplink=False):
-    sites, wan = SITE_NAMES[: len(run.nodes)], Wan()
+    sites, wan = SITE_NAMES[: len(run.nodes)], Wan(mbit_s=run.mbit_s)
     recipe = Recipe(int(run.rows), run.columns, 1, sites=len(sites), unevenness=run.unevenness)
     bytes_per_s = wan.mbit_s * 1e6 / 8 / (len(sites) - 1 if uplink else 1)
     trips_s = {pair: 2e-3 * link.delay_ms for pair, link in wan.conditions(sites).items()}

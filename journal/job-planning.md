@@ -133,3 +133,13 @@ A submission reads the sample only if it has a cap of its own. Otherwise a plan'
 On six real sites of 24 to 12 nodes with equal links, a modelled gain of 3% was enough to deal 23, 10 and 3 parts to three of
 them, from noisy link speeds. The links were the bound, and uneven shares load the busiest one more. The gain must now be 20%,
 and a site must have under half the usual speed to own nothing.
+
+## The refit for the grid
+
+The last weights planned 958 s for 4M x 8M at 1% fill, which took 364. The three deployed runs were replaced by two of the
+present engine: that one, and a private job of 13.3M x 8M at two sites, which took 115 s. Each is within 10% when held out, given its
+rounds and bytes. The estimate gave 13.4 and 3.0 bits an entry for their 13.9 and 3.3, the second after it was used to place
+the least count with which an item crosses.
+
+The eight simulated runs are still those of the earlier engine, as no idle machine was at hand. At a load of 35 to 50 on
+32 cores, 20 first cold and first warm jobs took up to 2.6 times their plan, and 8 were within 30%. Of ten later nights, 9 were.

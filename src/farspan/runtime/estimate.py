@@ -23,14 +23,17 @@ _FAINT = 0.01  # of the mean square, below which an item takes no bits
 _CODED_BITS = {True: 1.95, False: 1.25}  # for each bit above that, by `Layout.small`
 
 # Of a private job. Its loudness is the noise at a sigma of 1, over what the components hold.
-_QUIET, _AUDIBLE, _LOUD = 0.005, 0.005, 0.05
+_AUDIBLE, _LOUD = 0.005, 0.05
 _PRIVATE_ROUNDS, _LOUD_ROUNDS = ((0.55, 0.68, 1.0), (2.6, 5.7, 9.5)), 6.4
 _SEARCHED = 28  # the most directions in a night's further rounds
 _OPENING = 2, 1  # passes before its rounds, cold and warm
-_CHEAP = 1e-5  # a loudness that needs no masks
+_BULKY = 2**26  # values in a product
+_CHEAP, _BULKY_CHEAP = 1e-5, (0.03, 0.002)  # loudnesses that need no masks; cold and warm
 _MASK_BITS = 2.7, 0.8  # and for each doubling of an item's entries
-_NOISED_BITS, _ANSWER_BITS = 1.9, (1.8, 0.9)
-_LEAST_PICKS = 0.7  # for each direction, that an item needs to cross where the noise is quiet
+_NOISED_BITS, _ANSWER_BITS = 0.8, (1.8, 0.9)
+_LEAST_PICKS = 0.15  # for each direction and each site's noise, that an item needs to cross
+_COUNTS_BLUR = 45, 300  # for one site: fewer picks are lost in the noise of the moments
+_WORTH_SELECTING = 0.8  # of the items
 
 
 class Data(NamedTuple):
@@ -114,12 +117,14 @@ def _private(layout: Layout, warm: bool, data: Data) -> tuple[float, float]:
     passes = opening + rounds * (searched if warm else 1)
     if fixed is not None:
         rounds, passes = fixed, opening + fixed
-    if (
-        loudness < _QUIET
-        and items @ (crossing := picks >= _LEAST_PICKS * width) < 0.8 * items.sum()
-    ):
-        items = items * crossing
-    masked = data.masked or (data.private_sites > 2 and loudness > _CHEAP)
+    items, picks = data.popularity.items, data.popularity.shares * data.entries  # unused ones too
+    bulky = layout.columns * width > _BULKY and not data.masked
+    least = _LEAST_PICKS * width * (data.private_sites if bulky else 1)
+    telling = least > _COUNTS_BLUR[warm] * np.sqrt(data.private_sites)
+    if telling and items @ (picks >= least) < _WORTH_SELECTING * layout.columns:
+        items = items * (picks >= least)
+    cheap = _BULKY_CHEAP[warm] if items.sum() * width > _BULKY else _CHEAP
+    masked = data.masked or (data.private_sites > 2 and loudness > cheap)
     up = _MASK_BITS[0] + _MASK_BITS[1] * np.log2(picks + 8) if masked else _NOISED_BITS
     bits = np.sum(items * (up + _ANSWER_BITS[warm]))
     return rounds, 5.5 * layout.columns + passes * width * (bits / 8 + 20 * width)
