@@ -20,7 +20,7 @@ def test_many_noisy_rounds_leave_no_false_component():
     matrices, result = generated(40_000, 800, 40, values="binary", planted=4), None
     c = trials.covariance(matrices)
     for rounds in (None, 9):
-        settings = SolverSettings(rounds=rounds)
+        settings = SolverSettings(rounds=rounds, max_privacy_cost=1)
         result = fit(matrices, 40, settings, policy="private", parent=result, warm=bool(result))
         along = np.diag(result.components @ c @ result.components.T)
         np.testing.assert_allclose(along, trials.top(c, 40)[::-1], rtol=0.05)

@@ -21,6 +21,7 @@ from farspan.arrays import Array
 from farspan.dataflow.blocks import Block, cached
 
 _DRIFT = 0.01  # of a line's square, in a night
+_MOST_LEARNED = 100  # passes' worth: no line is taken to be known better, whatever rounding hides
 _MOST_BOOST = 4  # of a heavy item's step
 _DEPTHS = 3, 5  # blocks that the basis may reach, in a large job and a small one
 _STEEP = 0.85  # the last spare's value over the kth, below which earlier steps are of no use
@@ -96,6 +97,10 @@ async def _stepper(
         squares, variance = np.square(lines / noise), np.square(noise[:judged], dtype="f8").mean()
         power = squares[:, :judged].mean(axis=1, dtype=np.float64)
         seen = shrink.line_errors(power, before / variance, judged)
+        chance = np.square(rows.columns.length(strip)) / variance
+        seen = np.maximum(
+            seen, np.minimum(before / variance, chance / (2 + _MOST_LEARNED * chance))
+        )
         lines *= shrink.gains(squares, seen.astype(np.float32)[:, None])
         spread = rows.columns.excess_spread(strip)
         heavy = np.flatnonzero(spread > 0.03 * plan.values.min())

@@ -39,6 +39,7 @@ _COARSE_COST = 0.06  # ten times its share of what chance gives a product
 _GRID, _CODING = 0.8, 0.4  # of a site's noise: a masked part's step, and a coded part's error
 _MOST_CODING, _CODING_COST = 0.4, 0.25  # of an item's chance size, and of the job's loss
 _OPENING_ERROR = 0.3  # of a site's part in a large job's first pass
+_CODED_AWAY = 0.29  # of the noise's variance: the codec rounds towards zero
 _ANSWER_ERROR = 0.3
 _NOISE_RANGE = 4.5  # deviations, in a masked total
 _FINEST = 2.0**-40
@@ -143,7 +144,9 @@ async def summed(rows: Rows, guard: Guard, trail: Trail, plan: Plan, refine: Ref
     factors = np.full(width, longest)
     product = rows.loadings(name, Block(width, capped), max(rows.count, 1), precision, factors)
     along = total(site, f"inside {name}", guard.sizes.units, gram_term, limbs=2)
-    rounding = (_GRID**2 / 12 if plan.masked else _CODING**2) * len(site.sites)
+    rounding = _GRID**2 / 12 * len(site.sites)
+    if not plan.masked:
+        rounding = _CODING**2 * len(site.sites) - _CODED_AWAY * columns.private_sites
     deviation = own_noise * np.sqrt(columns.private_sites + rounding)
     units = (agreed.caps / (agreed.kept if plan.residual else 1)).astype(np.float32)
 
