@@ -28,20 +28,15 @@ def small_run(federation):
     return run, run.fit()
 
 
-def test_work_goes_round_a_cut_between_workers_and_the_trace_adds_up(sites):
+def test_work_goes_round_a_cut_between_workers(sites):
     run, usual = small_run(sites)
     sites.isolate(SITE, workers(sites)[0])
     sites.isolate(SITE, sites.leader(SITE), False)
-    model = run.fit()
-    assert same_bits(model, usual)
-    phases = model.manifest.timeline[SITE]
-    assert any("replay" in phase.critical_path_s for phase in phases)
-    for phase in [*phases, *usual.manifest.timeline[SITE]]:
-        assert sum(phase.critical_path_s.values()) == pytest.approx(phase.wall_s, rel=0.1, abs=0.1)
+    assert same_bits(run.fit(), usual)
 
 
 @pytest.mark.parametrize("role", ["worker", "leader"])
-def test_work_goes_round_a_disk_that_hangs(sites, role):
+def test_work_goes_round_a_disk_that_hangs_and_the_trace_adds_up(sites, role):
     run, usual = small_run(sites)
     node = sites.leader(SITE) if role == "leader" else workers(sites)[0]
     hang = Trap("sleep", times=None, sleep_s=3600)
@@ -50,6 +45,10 @@ def test_work_goes_round_a_disk_that_hangs(sites, role):
     model = run.fit()
     assert same_bits(model, usual) and sites.leader(SITE) != node
     sites.kill(SITE, node)
+    phases = model.manifest.timeline[SITE]
+    assert role == "leader" or any("replay" in phase.critical_path_s for phase in phases)
+    for phase in [*phases, *usual.manifest.timeline[SITE]]:
+        assert sum(phase.critical_path_s.values()) == pytest.approx(phase.wall_s, rel=0.1, abs=0.1)
 
 
 def test_a_slow_node_is_relieved(sites):
