@@ -41,7 +41,7 @@ came on a new stream before its dialler had read the handshake's cost from the k
 On real TCP four streams took that link from 8.5 to 12 to 13 MB/s. But they were first added whenever 0.8 MB was in flight, which
 a full link of 50 Mbit/s has too. There four BBR streams overran the queue together: 40 to 50% of their bytes were sent again, against 6 to 10% with one.
 A stream is now added only if the sender's kernel says that buffers hold it up and under 1% is lost, and 1.2 MB is in flight on each.
-The simulator's 88% is from before that.
+The simulated link above is then 78% full.
 
 ## Wrong guesses that a link is thin
 

@@ -31,14 +31,15 @@ would wait for a timeout. Inside a site, TCP gives up after 7 s instead of 20.
 ## Measured
 
 `python benchmarks/stragglers.py`: 300k x 100k, k = 100, open, two simulated sites of three nodes, on a busy machine. The job takes
-9.6 to 11.6 s. Each fault strikes in round 1, in one run, and the bits were the same.
+12.6 to 14.6 s. Each fault strikes in round 1, in one run, and the bits were the same.
 
 | fault | seconds more |
 | --- | --- |
-| a cut between the workers | 7.2 |
-| a worker's disk hangs | 3.8 |
-| the leader's disk hangs | 7.5 |
-| a worker at a third of its speed | 5.6 |
-| the leader at a third of its speed | 9.0 |
+| a cut between the workers | 3.7 |
+| a worker's disk hangs | 0.6 |
+| the leader's disk hangs | 9.5 |
+| a worker at a third of its speed | 10.1 |
+| the leader at a third of its speed | 10.4 |
 
-The simulator's cut ends a connection after 2 s, so a real one costs about 5 s more.
+The simulator's cut ends a connection after 2 s, so a real one costs about 5 s more. A large job waits up to 15 s for
+evidence that a node is slow, and then replays, so it may lose over 20 s. That has not been measured.
