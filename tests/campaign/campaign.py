@@ -76,6 +76,7 @@ def simulate(
         if sites > 2:
             workload.while_a_link_is_cut(saboteur.link_cut(names[0], names[-1]))
         workload.while_one_site_cannot_hold(saboteur.unable_to_hold(names[-1]))
+        workload.overrun_a_cap()
         workload.run_nights([("next", nullcontext())])
         with workload.running():
             saboteur.run(faults, disasters)

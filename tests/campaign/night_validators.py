@@ -1,5 +1,6 @@
 """The validators of windows, reruns, rollbacks and the exposure budget."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 from datetime import timedelta
 from itertools import pairwise
@@ -77,16 +78,15 @@ def rollbacks_reach_every_site(facts: Facts) -> Findings:
 
 
 def _published_exposure(facts: Facts, site: str, reading: Exposure) -> float:
-    """Since the last renewal. Jobs on the same rows may share passes, so one of them counts."""
+    """Since the last renewal. Jobs on the same rows may share passes, so only the dearest counts."""
     renewals = (each.end_s for each in facts.record.of(Renew) if each.start_s < reading.end_s)
     since_s = max(renewals, default=0)
-    by_cut = {
-        content.manifest.cuts[site].index: content.manifest.solution.quality.exposure
-        for content in facts.versions.values()
-        if site in content.manifest.cuts and content.end_s < reading.start_s
-        if facts.submissions[content.manifest.job][0] > since_s
-    }
-    return sum(filter(None, by_cut.values()))
+    by_cut: defaultdict[int, float] = defaultdict(float)
+    for content in facts.versions.values():
+        manifest, cut = content.manifest, content.manifest.cuts.get(site)
+        if cut and since_s < facts.submissions[manifest.job][0] and content.end_s < reading.start_s:
+            by_cut[cut.index] = max(by_cut[cut.index], manifest.solution.quality.exposure or 0)
+    return sum(by_cut.values())
 
 
 def exposure_is_kept(facts: Facts) -> Findings:

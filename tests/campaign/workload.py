@@ -194,6 +194,10 @@ class Workload:
             self._insist(home, "a cancellation", lambda: not self._cancel(home, job).error)
         self._follow(home, job)
 
+    def overrun_a_cap(self) -> None:
+        """While no rows come in, so that the dry run's estimate is the one that admits the job."""
+        self.wave([(self.members[-1], self._capped(1), None)])
+
     def while_cut_off(self, site: str, fault: AbstractContextManager[None]) -> None:
         """Submit two jobs while `site` is cut off: one must wait, and one time out."""
         home, plain = self.sites[0], self._plain
