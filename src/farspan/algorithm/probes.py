@@ -8,7 +8,7 @@ from farspan.algorithm.layout import Layout
 from farspan.algorithm.ritz import PLAIN_PROBES
 from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array, reciprocal
-from farspan.kernels.products import Narrow
+from farspan.kernels.products import Narrow, narrow
 
 
 def random_bytes(shape: tuple[int, int], *seed: int) -> Array:
@@ -32,8 +32,9 @@ def random_directions(
     def make(strip: int) -> Narrow:
         scale = rows.columns.item_scale(strip)
         signs = job_bytes(rows.layout, width, key, strip) >> 7 | 1
-        scale = reciprocal(scale) if weighted else np.sign(scale)
-        return Narrow(signs.astype(dtype, copy=False), scale)
+        if weighted:  # `narrow` gives scales that crowded tiles can multiply in integers
+            return narrow(signs * reciprocal(scale)[:, None], dtype)
+        return Narrow(signs.astype(dtype, copy=False), np.sign(scale))
 
     async def part(strip: int) -> partial[Narrow]:
         return partial(make, strip)
