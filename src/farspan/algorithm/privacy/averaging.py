@@ -59,6 +59,9 @@ async def refine(
         sigma = _sigma(left, last)
     places = np.union1d(np.arange(k), [len(ritz.values) - 1] if parent else []).astype(int)
     mix, values = np.eye(len(ritz.values))[:, places], ritz.values[places.clip(0, k - 1)]
+    if parent:  # or the scout would take in the strongest component's product as news
+        axes = (await site.compute(basis.axes, mix))[:, : len(places)]
+        mix = np.pad(axes, ((0, 0), (0, len(places) - axes.shape[1])))
     kept = await _inherited(rows, parent, basis.strips(mix)) if parent else None
     values[:k] = kept.values * values[:k].sum() / kept.values.sum() if kept else values[:k]
     values[k:] = values[:k].min()
@@ -210,8 +213,11 @@ def _blended(
 async def _iterated(
     rows: Rows, number: int, w: Block, product: Block, deviations: Array, turning: bool
 ) -> tuple[Block, Array, Array]:
-    """The shrunk product made orthonormal, its values, and the nearest rotation to it from `w`."""
-    m = w.width
+    """The shrunk product made orthonormal, its values, and the nearest rotation to it from `w`.
+
+    Without `turning`, that only takes the components' part out of a scout.
+    """
+    m, k = w.width, rows.layout.k
 
     def shrunk(lines: Array) -> Array:
         return np.asarray(lines * shrink.mild_gains(np.square(lines / deviations)))
@@ -231,7 +237,8 @@ async def _iterated(
         root = np.linalg.cholesky(gram + np.diag(1e-10 * gram.diagonal() + 1e-14 * gram.max()))
         mix = axes @ np.linalg.inv(root).T
         left, _, right = np.linalg.svd(along @ mix)
-        return mix, root.diagonal(), left @ right if turning else np.eye(m)
+        unturned = np.c_[np.eye(m, k), mix[:, k:] / mix.diagonal()[k:]]
+        return mix, root.diagonal(), left @ right if turning else unturned
 
     sums = await noted(rows, "average", number, [w, product], term, 3 * m * m)
     mix, values, turn = await rows.site.compute(solve, sums)

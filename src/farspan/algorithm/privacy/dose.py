@@ -59,6 +59,8 @@ def least_spread(columns: Columns, job: Job) -> float:
     noise = _line_noise(columns, width(job), masked) * least_sigma(columns, job) ** 2
     harmless = columns.kth_spread() * columns.rows / (_LONG_ROW * max(columns.entries, 1))
     least = min(_FAINTEST * noise / _AVERAGED, harmless, columns.kth_spread(width(job)))
+    if job.layout.inherited and _is_bulky(columns, job):  # the parent names the fainter ones
+        return min(max(least, 2 * columns.spread_noise), columns.kth_spread(width(job)))
     return least if least > 2 * columns.spread_noise else 0.0
 
 
