@@ -78,7 +78,7 @@ def rollbacks_reach_every_site(facts: Facts) -> Findings:
 
 
 def _published_exposure(facts: Facts, site: str, reading: Exposure) -> float:
-    """Since the last renewal. Jobs on the same rows may share passes, so only the dearest counts."""
+    """Since the last renewal. Jobs on the same rows may share passes, so the dearest counts."""
     renewals = (each.end_s for each in facts.record.of(Renew) if each.start_s < reading.end_s)
     since_s = max(renewals, default=0)
     by_cut: defaultdict[int, float] = defaultdict(float)
