@@ -141,5 +141,13 @@ present engine: that one, and a private job of 13.3M x 8M at two sites, which to
 rounds and bytes. The estimate gave 13.4 and 3.0 bits an entry for their 13.9 and 3.3, the second after it was used to place
 the least count with which an item crosses.
 
-The eight simulated runs are still those of the earlier engine, as no idle machine was at hand. At a load of 35 to 50 on
-32 cores, 20 first cold and first warm jobs took up to 2.6 times their plan, and 8 were within 30%. Of ten later nights, 9 were.
+The eight simulated runs are still those of the earlier engine, as no idle machine was at hand. `--measure 5` on new rows, at a
+load of 50 to 80 on 32 cores, gave:
+
+| jobs | bytes within 30% | time within 30% |
+| --- | --- | --- |
+| 20 first cold and first warm ones | 17; the others -55%, -52% and +33% | 5; all were planned too short, by 14 to 67% |
+| 10 later nights | 9 | 9 |
+
+How much of that is the load is not known. Private jobs were shorter still, so two consultations that the model had left out were
+added afterwards.

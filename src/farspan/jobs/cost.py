@@ -17,6 +17,7 @@ from farspan.runtime.estimate import Estimate, estimate, searched_share
 from farspan.specs import SolverSettings
 
 OTHER_PHASES = 3  # beside the pairs of an exchange and a consultation
+PRIVATE_CONSULTATIONS = 4  # the first and last Gram matrices, and two for the price
 OTHER_TRIPS = 3.5  # the directive, the moments, the variances and the commit
 
 Shares: TypeAlias = Mapping[str, float]
@@ -52,7 +53,7 @@ class CostModel:
         rounds, warm = self.estimate.rounds, self.estimate.warm
         if self.estimate.private:  # each exchange also agrees on caps, and the price takes a pass
             self._exchanges = rounds + (1 if warm else 2)
-            self._consultations, self._stack = 2 * self._exchanges + 2, 0
+            self._consultations, self._stack = 2 * self._exchanges + PRIVATE_CONSULTATIONS, 0
             wide = searched_share(self.layout) if warm else 1
             self.passes = self._exchanges + 1 - rounds * (1 - wide)
         else:  # the merged start is an exchange too, and asks the coordinator twice
