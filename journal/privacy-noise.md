@@ -25,38 +25,7 @@ Gowalla's recall had to pass 0.9. In a numpy model, from 0.85: a cap at the lowe
 gave 0.91, letting one outstanding value speak for itself in the shrinkage gave 0.90, and both 0.94 to 0.97. A wider
 block, more rounds and less noise on the mean each gave under 0.03.
 
-## Three forms
-
-| form | when the noise's share is | why |
-| --- | --- | --- |
-| the main loop, coded | under 0.15% | no more bytes or rounds than `open` |
-| the main loop, masked | under 2%, with masks | a fifth of the noise, and shrinkage after the sum |
-| averaged subspace iteration, masked | more | low caps change the matrix in each pass, which Rayleigh-Ritz cannot follow |
-
-We first had only the outer two. True costs:
-
-| rows | coded | masked | averaged |
-| --- | --- | --- | --- |
-| Zipf, 400,000 x 80,000, k = 64 | 0.82% (longest tenth shortened) | 0.17% | not run |
-| Zipf, 100,000 x 20,000, k = 64 | 1.7% | 0.79% | 0.54% |
-| equal, 100,000 x 5,000, k = 16 | 4.2% | 0.59% | 3.1% |
-| Zipf, 40,000 x 12,000, k = 32 | 2.9% | 0.67% | 0.72% |
-
-In the main loop, shortening the longest 1% of rows beat the longest 10%: 1.2% against 1.8% at k = 8.
-Narrow data and the textbook method take the averaging loop, so they need no noise of their own.
-
-## Keys
-
-Noise keyed by the site's snapshot and the settings would be reused whenever only another site changed, and the
-difference of two products would then be exact. So it is keyed by the values that it covers: a digest of the rows,
-and sums over the scores. One of those is signed, since two warm jobs' parents may differ in nothing but signs.
-The same key makes each sum's X25519 pair, so no mask covers two values.
-
-The lasting noise must be linear in W, or it would not follow the directions as they turn. A map within a strip fails
-where a strip of W is nearly zero. A map of the scores would show a one-row site's scores. So W is folded into 4,096
-lines, and each run of items draws from those. With the cipher, noise takes 1.9 ns a value.
-
-## Nights
+## Lasting noise, which is gone
 
 Lasting noise protects only the directions that are asked again. The noise in W asks new ones in every pass, and most
 so of the rows of rare items. Solo rows over half rebuilt after 30 nights, at k = 64:
@@ -72,24 +41,67 @@ The second was a wrong guess. It steadied W, but the noise along what still vari
 takes a warm night from 140 bits per entry to 24, with a recall of 0.98 after twelve nights. For a while, products that
 were rounded too coarsely cost 0.1 of recall, and we blamed the shrinkage.
 
-## The price
+Nothing added up what a site had shown, though. With fresh noise alone, and E the sum of 1 / sigma^2, the search rebuilt no solo row in 16
+runs up to E = 18 at a sigma of 1.5 or more, one in each of 3 cold runs at sigma = 1, one in 2 of 8 runs at E = 30 to 36, and 2 to 14 beyond 72.
+So [a budget](exposure-budget.md) replaced the layers. Gaussian noise is a table of 65,536 quantiles over AES, at 1.3 to 2.0 ns a value.
 
-Summing each site's own top k would bound exact PCA, but is far too high wherever sites differ by chance. So the
-price is measured: true variances, probed residuals, and the heaviest rows outside the components.
+## One loop on true Gram matrices
 
-- A residual's square over its eigenvalue was 3 to 8 times too low on flat spectra. The gap is now a share of the way
-  down to the eigenvalues that chance gives. The shares are fitted, on about 60 cases.
-- A bot leaves no residual, since W does not touch it. Each site groups its 128 heaviest rows by their probes.
-- One copy of a long row at each site still hides. Matching those would need a fingerprint of a row to leave.
-- A crowd of heavy rows with items of its own leaves no residual either: 13.5% true, 0.23% reported. Each site sends
-  three rounded norms of such rows' Gram matrix, which give its eigenvalues. Of 36 such cases, 2 are still too low.
-- The price pass sends unbounded sums, or it could not see what bounding cost. At first one loud row was nearly all
-  of its site's sum of scores, and at k = 200 that gave four of five such rows whole. Now only its length counts.
+Private jobs used to take the open loop, on rows whose longest were shortened. Its Ritz values and residuals were then those of another
+matrix: a trend in long rows was left out (4.3% missed, 0.05% reported), and true residuals reached three times the reported ones. Noise on
+the Gram rows of a basis that was not orthonormal also made false components, 11 to 67% low.
+
+Now only the products are capped. They give steps, and Gram matrices of the true rows, noised after the basis is made orthonormal, choose
+among them. The trend then costs 0.09% (0.19% reported), and the worst component is 1.8% low. True costs of what we tried:
+
+| trial | Zipf, 40,000 x 12,000, k = 32 | equal, 100,000 x 5,000, k = 16 |
+| --- | --- | --- |
+| caps at which unshrunk noise is 50%, 10%, 2%, 1% or 0.2% of the variance | 1.14, 1.06, 0.44, 0.41, 1.05% | 1.00, 1.00, 0.98% |
+| at 10%: no Rayleigh-Ritz, only the shrunk step | 1.22% | 4.4% |
+| at 10%: five blocks in the basis, for three | 1.06% | 0.88% |
+| at 10%: no noise on Gram matrices beyond one row's cover | 1.07% | 1.05% |
+
+- The first shrinkage of Gram matrices judged each row as a whole. Dense signal among the steps then let noise through beside the components, and a
+  warm night ran 18 passes while its cost rose from 0.18% to 0.96%. Each block is now judged by itself.
+- Opening passes without masks saved nothing: the job needed one pass more.
+- A lower gain in opening passes, and shrinking the final lines by their reliability, both cost a little (0.50% for 0.43%; 0.75% for 0.69%).
+- The codec rounds towards zero, so coded noise arrives with 0.87 of its variance and not 1.16. The filter then took faint lines to be known: 4.9% lost for 0.83%,
+  and every item called resolved.
+- A start without the mean's direction left the strongest component in every column of the first residual, which cost a pass.
+- Masks at 8M columns and 1% fill took 15 bits a value, which is 500 s a pass. Bulky jobs now mask only to save 0.4%.
+
+## Small data
+
+The same loop kept more variance on Gowalla (20% lost), but only 0.5 of exact PCA's recall: true Gram matrices chase long rows. So where noise
+drowns most items, subspace iteration on an average of products with low caps remains. In a numpy model at k = 64 and E = 3.6, as
+CiteULike-a / Gowalla, with recalls good to about 0.03:
+
+| trial | variance lost | recall@20 over exact PCA's |
+| --- | --- | --- |
+| a quarter more directions, strict shrinkage, E = 2.75 | 44 / 31% | 0.91 / 0.78 |
+| no spares, mild shrinkage, a start on the widest items (chosen) | 38 / 27% | 1.04 / 0.91 |
+| shrinking in a varimax basis (not built) | 36 / 26% | 1.04 / 0.95 |
+| a prior from the counts | 37 / 20% | 1.03 / 0.84 |
+| only the longest 30% of the lines kept | 42 / 22% | 1.00 / 0.86 |
+| 100 nights blended into W, shrunk | 35 / 23% | 1.02 / 0.84 |
+| the same, unshrunk | 48 / 49% | 0.93 / 0.98 |
+
+So a version keeps the unshrunk average in its spares, and 40 nights take CiteULike-a from 39% to 33%. Three faults each cost 0.1 or more of Gowalla's
+recall on warm nights. A mean's move counted as real from 3.5 deviations, which 20 items reach by chance. A site whose rows stood still repeated its
+moments' noise, so the blended mean converged to that one draw. And turning the components by their true Gram matrix left the basis in which lines are sparse.
+
+The average also once started a night's basis beside the components. Both shared one byte-wide line, so heavy items' loadings were rounded away, and the
+strongest component split in two (8.5% missed, for 1.3%). We first blamed the scout, the means' noise and wrapping masks.
+
+## Reliability
+
+The filter's own error gives each line a share s of signal. The cosine should be its root, but caps and the noise's feedback add error that it does not
+know: it said 0.72 for a true 0.38. s^1.5 still said 0.47 for 0.27 at k = 200, so the fit is s^2. Under low caps even a line without noise is only
+about 0.7 like exact PCA's, and the fit is 0.72 s.
 
 ## Not solved
 
-- Masked values take 16 bits. Narrower ones need a check for wrapping, and a second try.
-- Cold nights of small data still give rows away. Starting them from the parent would stop that, but a cold
-  job's bits would then depend on its parent, and a repeat would differ.
-- The slow map is renewed by a warm job's parent. Cold nights that each change a few rows have no such layer.
-- The `masked` policy always takes the averaging loop, which is less exact on flat spectra: 1.4% against 0.1% of noise.
+- Gram matrices and the price are not booked. Over many nights their steps are a random sketch of the product, which no search of ours reads.
+- Gowalla's recall is near 0.89 once lines under 0.3 are zeroed, and does not rise with the nights.
+- A job whose check fails is refused. It could go on where the check names a trend in long rows.
+- On 50,000 rows at k = 100, a night's pass does not keep up with 2% of new rows, and the cost creeps up.

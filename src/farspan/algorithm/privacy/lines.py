@@ -140,7 +140,10 @@ def first_block(rows: Rows, m: int, parent: Inherited | None) -> Block:
         return w
 
     def continued(strip: int, w: Array, old: Parent, length: Array) -> Array:
-        known = np.hstack([old.components, old.spares[:, : max(m - layout.k - SCOUTS, 0)]])
+        # An average of products is far longer than directions, which would be rounded away.
+        averaged = old.spares.shape[1] == layout.k + 1
+        spares = old.spares[:, : 0 if averaged else max(m - layout.k - SCOUTS, 0)]
+        known = np.hstack([old.components, spares])
         w[:, : known.shape[1]] = known + (w[:, : known.shape[1]] if m == layout.columns else 0)
         if m > known.shape[1]:
             w[:, -1] = w[:, -1] / 8 + mean_move(rows, strip, old.mean)[1] * reciprocal(length)
