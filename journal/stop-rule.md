@@ -108,3 +108,8 @@ below 1/D. And a step with 10% error rounded a faint signal to zero where nothin
 
 Even noise also raises the evidence on skewed data, since the bulk that it starts in is weaker. A warm night on
 Gowalla takes 3 rounds for 4. The finer scouts cost 0.6 bits per entry at k = 100.
+
+After these, 3,000 new cases from seed 1000000 on gave one result outside the contract, and nine refusals, eight of
+them with `textbook`. The miss was a night on rows of rank below k, 0.18% short with an estimate of 0.08%: there the
+gap is 1, so its estimate has no slack for the rate to take off. The estimate now stays above what a gap of 1 gives.
+The 3,000 were not run again after that.

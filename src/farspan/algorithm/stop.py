@@ -127,6 +127,8 @@ def _missed(history: Sequence[Spectrum], gain: Array) -> tuple[float, float]:
             gained = (values - before.values[:k]) * reciprocal(values) @ even / even.sum()
             by_rate = _MARGIN * gained * left / (was - left)
     least, most = np.multiply(_SHARES, by_gap * (1 + _FEW / k))
+    surely = to_gain(now.residuals[:k], np.ones(k)) @ values / values.sum()  # no gap is wider
+    least = max(least, surely * (1 + _FEW / k))
     return float(np.clip(by_rate * (1 + _FEW / k), least, most)), float(most)
 
 
