@@ -37,6 +37,10 @@ class _Failures(NamedTuple):
         return self.last_at + min(2.0 ** min(self.in_a_row, 16), FORGET_AFTER_S)
 
 
+class _InjectedError(Exception):
+    """Ends a loop whose failure is already noted."""
+
+
 class Supervisor:
     """`on_give_up` is called when the node cannot go on, and should end its process."""
 
@@ -56,10 +60,12 @@ class Supervisor:
         """
         while True:
             try:
-                return await race(loop(), _inject_failures(name))
+                return await race(loop(), self._inject_failure(name, essential))
             except* Unavailable as errors:
                 logger.warning("loop %s starts again: %s", name, errors.exceptions[0])
                 pause_s = UNAVAILABLE_PAUSE_S
+            except* _InjectedError:
+                pause_s = self._failures[name].pause_s
             except* Exception as errors:
                 pause_s = self._note_failure(name, errors, essential)
             await asyncio.sleep(pause_s)
@@ -86,9 +92,10 @@ class Supervisor:
             self.on_give_up()
         return failures.pause_s
 
-
-async def _inject_failures(name: str) -> None:
-    try:
-        await pass_when_armed(f"loop.{name}")
-    except Unavailable as error:
-        raise RuntimeError(str(error)) from None
+    async def _inject_failure(self, name: str, essential: bool) -> None:
+        """It counts at once, as a real one does, however long the loop then takes to end."""
+        try:
+            await pass_when_armed(f"loop.{name}")
+        except Unavailable as error:
+            self._note_failure(name, RuntimeError(str(error)), essential)
+            raise _InjectedError from None

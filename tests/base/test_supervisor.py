@@ -69,3 +69,27 @@ def test_the_fail_point_reaches_an_idle_loop():
         assert "loop x failed" in watcher.trouble() and not running.done()
 
     uvloop.run(scenario())
+
+
+def test_a_fail_point_is_trouble_before_its_loop_has_ended():
+    watcher = Supervisor()
+
+    async def scenario():
+        ending, may_end = asyncio.Event(), asyncio.Event()
+
+        async def slow_to_end():
+            try:
+                await asyncio.Event().wait()
+            finally:
+                ending.set()
+                await may_end.wait()
+
+        failpoints.arm(Faults({"loop.x": Trap("raise")}))
+        running = asyncio.create_task(watcher.run("x", slow_to_end))
+        await ending.wait()
+        trouble = watcher.trouble()
+        may_end.set()
+        running.cancel()
+        return trouble
+
+    assert uvloop.run(scenario()) == "its loop x failed with RuntimeError (1 in a row)"
