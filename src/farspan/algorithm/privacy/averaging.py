@@ -28,6 +28,7 @@ _UNAVERAGED = 0.4  # of a first job's passes
 _MEMORY = 3.0  # the most exposure that a parent counts for, lest it lag too far
 _EXACT = 0.02  # the variance, in squared caps, that a parent without an average is given
 _CHANGED, _RESTART_PASSES = 0.35, 3  # the share of the average that a night must find again
+_DWARFING = 4  # a line's news over what was known of it, squared
 _STORED_NOISE = 2.0**-8  # like a rare item's loadings, and within float16's range
 _DOUBT = 0.4  # a line's expected error, over the variance of its noise
 
@@ -195,7 +196,10 @@ def _blended(
     def blend(earlier: Deferred, make: Deferred) -> Array:
         lines = earlier()
         news = make() - lines
-        standing = shrink.standing_out(np.square(news / noise.astype("f4"))) if night else 0
+        squares, known = (np.square(a / noise.astype("f4")) for a in (news, lines))
+        # A known line moves with tonight's caps too, so only news that dwarfs it counts.
+        fresh = (squares.sum(axis=1) > _DWARFING * known.sum(axis=1))[:, None]
+        standing = shrink.standing_out(squares) * fresh if night else 0
         return np.asarray(lines + news * (np.float32(share) + np.float32(1 - share) * standing))
 
     async def part(strip: int) -> Deferred:

@@ -8,6 +8,7 @@ _SURE = 2.5  # standard errors
 _OUTSTANDING = 9  # a value's square over its variance, from which it is evidence for itself
 _OWN_EVIDENCE = 0.4
 _TAKEN = 0.6  # of a line's share of noise
+_MEDIAN_SQUARE = 0.455  # of a standard normal value
 _LEAST = 1e-6
 
 
@@ -66,7 +67,11 @@ def mild_gains(squares: Array) -> Array:
 
 
 def standing_out(squares: Array) -> Array:
-    """The share of each value that noise cannot explain, among very many that it can."""
+    """The share of each value that noise cannot explain, among very many that it can.
+
+    A column is judged by its own median, since the noise on the means adds to some.
+    """
+    squares = squares / np.maximum(np.median(squares, axis=0) / np.float32(_MEDIAN_SQUARE), 1)
     chance = 1 + 2 * _SURE * np.sqrt(2 / squares.shape[1]) + 10 / squares.shape[1]
     errors = (squares.mean(axis=1, keepdims=True) - np.float32(chance)).clip(0)
     errors = errors + _OWN_EVIDENCE * (squares - 3 * _OUTSTANDING).clip(0)
