@@ -19,7 +19,7 @@ from farspan.algorithm.layout import Layout
 from farspan.arrays import Array
 from farspan.kernels.runs import suits
 
-_COLD_PASSES, _WARM_PASSES = 5, 1
+_COLD_PASSES, _WARM_PASSES = 5, 2
 _SLACK = 1.05  # over its share of the entries, up to which a node keeps the strips that it holds
 _TILE_BYTES = {True: 1.3, False: 5.0}  # of an entry by column, if crowded or not
 _SUM_BYTES = 1.3  # of a partial sum's value
