@@ -13,12 +13,13 @@ import json
 import sys
 import tempfile
 from contextlib import ExitStack
+from datetime import date, timedelta
 
 import numpy as np
 import scipy.sparse as sp
 
 from farspan.errors import Refused
-from farspan.exposure.books import Bill, Books, Purpose
+from farspan.exposure.books import Bill, Books, Purpose, Window
 from farspan.exposure.pacing import offer
 from farspan.inputs.generate import Recipe, matrix
 from farspan.sim.federation import Federation
@@ -27,12 +28,16 @@ from tests.engine.harness import Run
 from tests.leak.evidence import Collection, of_model, stack_of
 from tests.leak.marks import mark
 from tests.leak.observe import CODED_VICTIM, Watcher, check_taps, sums_sent
-from tests.leak.search import search, standing_out
+from tests.leak.sensing import Sensed
+from tests.leak.search import as_matrix, search, standing_out
 
 SHARES = 0.30, 0.22, 0.17, 0.14, 0.10, 0.07
 REPEATS = [{"seed": 1}, {"seed": 2, "loss": 1e-4}, {"method": "float32"}, {"rounds": 20}]
 REPEATS += [{"method": "textbook", "rounds": 30}, {"k": 16}]
 REPEATS += [{"loss": 1e-3 * 1.1**step} for step in range(1, 9)]
+MOST_VALUE = 2  # times the usual one: about what a site scales a loud row down to
+PLANTED = (10, 2), (10, 50), (30, 2), (100, 1), (100, 2), (300, 2), (1000, 1), (1000, 2), (2000, 2)
+"""The lengths and values of rows of random items. Each site has one more than the last."""
 
 
 def arguments():
@@ -42,9 +47,11 @@ def arguments():
     parser.add_argument("--policy", choices=["private", "masked", "open"], default="private")
     parser.add_argument("--sites", type=int, default=len(SHARES), help="the first of the six")
     parser.add_argument("--nights", type=int, default=1, help="the observer's rows change in each")
+    parser.add_argument("--window", type=int, help="days; the nights spend faster")
     parser.add_argument("--cold", action="store_true", help="no night starts from the last")
     parser.add_argument("--joining", type=int, default=0, help="seek rows that join half way")
     parser.add_argument("--repeats", action="store_true", help="then cold jobs, to the limit")
+    parser.add_argument("--planted", action="store_true", help="add unusual rows at five sites")
     parser.add_argument("--limit", type=float, default=18, help="of each site's exposure")
     parser.add_argument("--secret", type=int, default=0, help="the seed of the sites' secrets")
     parser.add_argument("--starts", type=int, default=1500, help="of each search")
@@ -69,6 +76,8 @@ class Trial:
         ends = np.cumsum(SHARES[: options.sites]) / sum(SHARES[: options.sites])
         self.site = np.searchsorted(ends, (np.arange(count) + 0.5) / count)
         self.held = rng.random(count) < 0.1
+        if options.planted:
+            self._plant(rng)
         self.members = [np.flatnonzero(~self.held & (self.site == s)) for s in range(len(ends))]
         self.victim = min(CODED_VICTIM, options.sites - 1)
         own = self.members[self.victim]
@@ -78,7 +87,22 @@ class Trial:
         self.members[0] = self.members[0][options.nights - 1 :]
         self.collection, self.last, self.sums, self.taps = Collection(), None, ([], []), 0
         self.books, self.sought, self.jobs, self.refused = Books(), None, 0, 0
+        self.today, self.sensed = date(2025, 1, 1), Sensed(self.victim)
         self.run = None if options.no_processes else self._start(stack)
+
+    @property
+    def window(self):
+        return Window(self.today, self.options.window) if self.options.window else None
+
+    def _plant(self, rng):
+        width, sites = self.rows.shape[1], range(1, self.options.sites)
+        kinds = [(site, *kind) for site in sites for kind in PLANTED[: len(PLANTED) + site - 5]]
+        kinds = [kind for kind in kinds if kind[1] <= width / 6]
+        sets = [rng.choice(width, length, replace=False) for _, length, _ in kinds]
+        site, _, values = np.array(kinds).T
+        new = as_matrix(list(map(np.sort, sets)), width) * values[:, None].astype(np.float32)
+        self.rows = sp.vstack([self.rows, new], format="csr")
+        self.site, self.held = np.r_[self.site, site], np.pad(self.held, (0, len(site)))
 
     def _start(self, stack):
         options, names = self.options, [f"site{s:02}" for s in range(self.options.sites)]
@@ -100,11 +124,12 @@ class Trial:
         start = self.last.version if warm else None
         purpose = Purpose.of(model, settings, start, sum(map(len, self.members)))
         try:
-            allowance = offer(self.books, options.limit, purpose)
+            allowance = offer(self.books, options.limit, purpose, self.window)
         except Refused:
             self.refused += 1
             return
-        result, products = Watcher().run(
+        watcher = Watcher()
+        result, products = watcher.run(
             *([self.rows[own] for own in self.members], model.k, settings),
             policy=options.policy,
             secret=options.secret,
@@ -115,9 +140,12 @@ class Trial:
         self.last, self.jobs = self.last if k else result, self.jobs + 1
         bill = Bill(str(self.jobs), purpose, allowance)
         for digest, exposure in result.paid[self.victim].items():
-            self.books.pay(bill, digest, exposure, options.limit)
+            self.books.pay(bill, digest, exposure, options.limit, self.window, self.today)
         if self.run and not k:
             self._on_processes(settings, warm)
+        if options.policy != "open":
+            own = watcher.sketcher
+            self.sensed.add([*own.grams(result, watcher.items)], own.probed(result), own.probes)
         self.sums[joined].append(sums_sent(result, self.victim))
         for product in products:
             seen = np.concatenate(
@@ -141,6 +169,7 @@ class Trial:
         options = self.options
         for night in range(options.nights):
             if night:
+                self.today += timedelta(1)
                 self.add_rows(0, [self.nightly.pop()])
             if options.joining and night == options.nights // 2:
                 self.add_rows(self.victim, self.joining)
@@ -157,6 +186,11 @@ class Trial:
         guesses += search(self.collection.evidence(counts), self.options.starts)
         numbers = np.arange(len(self.held))
         found = {"messages": mark(guesses, self.rows, np.isin(numbers, self.sought), self.held)}
+        if self.options.policy != "open":
+            most = MOST_VALUE * np.quantile(self.rows.data, 0.99)
+            sites = [self.rows[own].minimum(most) for own in self.members]
+            guesses = self.sensed.guesses(sites, self.options.starts)
+            found["sketches"] = mark(guesses, self.rows, ~self.held & (self.site > 0), self.held)
         if self.options.no_model:
             return found
         w, everyone = self.last.components, self.rows[~self.held]

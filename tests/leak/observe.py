@@ -23,9 +23,9 @@ from farspan.dataflow.site import Address
 from farspan.sim import inprocess
 from farspan.sums.coded import CodedSum
 from farspan.sums.masked import MOST_BITS, unpacked
+from tests.leak.sketches import OBSERVER, Sketcher, waiting, whole
 
-OBSERVER, CODED_VICTIM = "site00", 3
-ITEM_KINDS = "moments", "mean", "summary", "start", "residual", "step", "masked", "total"
+CODED_VICTIM = 3
 
 
 class Seen(NamedTuple):
@@ -43,15 +43,11 @@ class Seen(NamedTuple):
     items: np.ndarray | None = None  # that crossed, if not all
 
 
-async def whole(block, strips):
-    return np.vstack([(await block.part(strip))() for strip in range(strips)]).astype(np.float32)
-
-
 class Watcher:
     """Notes each product's directions and scales, which every site knows, and the first's masks."""
 
     def __init__(self):
-        self.private, self.coded, self.items = {}, {}, None
+        self.private, self.coded, self.items, self.sketcher = {}, {}, None, Sketcher()
 
     def run(self, *arguments, **options):
         """`inprocess.fit`'s result, and each product as it was seen."""
@@ -64,6 +60,8 @@ class Watcher:
                 (CodedSum, "residual", self._on_coded_round),
             ]:
                 stack.enter_context(patch.object(owner, name, spying(getattr(owner, name), spy)))
+            for owner, name, spy in self.sketcher.waits:
+                stack.enter_context(patch.object(owner, name, waiting(getattr(owner, name), spy)))
             result = inprocess.fit(*arguments, **options)
         decoded = [self._decode(result, round, **each) for round, each in self.private.items()]
         return result, [*self.coded.values(), *decoded]
@@ -145,13 +143,13 @@ def sums_sent(result, site):
 
 
 def check_taps(clients, job, result):
-    """Every large message that left a real site is one that the search was given."""
+    """Every message that left a real site is one that the search was given."""
     by_content = {(a.kind, a.round, a.part, payload) for a, payload in result.mail.payloads.items()}
     checked = 0
     for client in clients:
         lines = [line for line in client.audit.crossings(job) if line.direction == "out"]
         lines = {line.sha256: line for line in lines if line.kind in CROSSING_KINDS}
-        lines = [line for line in lines.values() if line.kind in ITEM_KINDS]
+        lines = list(lines.values())
         with ThreadPoolExecutor(4) as pool:
             payloads = pool.map(partial(payload_of, client), lines)
             for line, payload in zip(lines, payloads, strict=True):
