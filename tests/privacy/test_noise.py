@@ -6,7 +6,7 @@ import scipy.sparse as sp
 from scipy import stats
 
 from farspan.algorithm import moments
-from farspan.algorithm.privacy import noise, sizes
+from farspan.algorithm.privacy import noise, passes, sizes
 from farspan.codec.exact import pack
 from farspan.dataflow.local import LocalSite
 from farspan.dataflow.messages import Message
@@ -17,7 +17,8 @@ from farspan.keystream import Key
 from farspan.sim.inprocess import LocalSource, fit
 from farspan.specs import Allowance, SolverSettings, Weighting
 from farspan.sums.masked import Masks, packed, public_key, unpacked
-from tests.privacy.test_price import ANY_COST, MIDDLING, SMALL
+from tests.leak.observe import Watcher, spying
+from tests.privacy.test_price import ANY_COST, MIDDLING, SMALL, form, generated
 
 ITEMS, KEY = 20_000, Key.for_rehearsal(0, "a")
 
@@ -89,6 +90,30 @@ def test_a_change_at_one_site_gives_the_others_fresh_noise():
         fit(x, 8, ANY_COST, policy="private") for x in (SMALL, [SMALL[0][1:], *SMALL[1:]])
     )
     assert len(first.paid[1].keys() & second.paid[1].keys()) == 1  # its moments are a repeat
+
+
+def test_a_change_of_policy_gives_fresh_noise_that_is_paid_for(monkeypatch):
+    """The same draws at two scales would cancel."""
+    matrices, draws = generated(200_000, 300, 20, "equal", values="binary", tastes=400), []
+    monkeypatch.setattr(passes, "add_gaussian", spying(add_gaussian, lambda *a: draws.append(a[1])))
+    first, second = (
+        fit(matrices, 4, ANY_COST, policy=[own, *3 * ["private"]]) for own in ("private", "masked")
+    )
+    assert (form(first), form(second)) == ("coded", "masked")
+    assert len({each.tobytes() for each in draws}) == len(draws)
+    assert len(first.paid[1].keys() & second.paid[1].keys()) == 1  # its moments are a repeat
+
+
+def test_a_gram_matrix_shows_no_more_of_a_long_row_than_a_pass_may():
+    matrices, row = generated(20_000, 2000, 20, values="binary"), np.zeros((1, 2000), np.float32)
+    row[0, np.random.default_rng(0).permutation(2000)[:300]] = 2
+    matrices[3], watcher = sp.vstack([matrices[3], row], "csr"), Watcher()
+    parent = fit(matrices, 8, ANY_COST, policy="private")
+    night, seen = watcher.run(matrices, 8, ANY_COST, policy="private", parent=parent, warm=True)
+    w, _, deviations = [*watcher.sketcher.grams(night, watcher.items)][1]
+    steps, noise = w[:, (m := seen[0].w.shape[1]) :], deviations[3, m:, m:]
+    shown = np.square(2 * steps[row[0] > 0, :, None] * (row @ steps) / noise).sum(axis=(1, 2))
+    assert np.median(shown) < seen[0].sigma ** -2
 
 
 def test_a_quantile_covers_its_share_and_little_more():

@@ -87,12 +87,14 @@ async def extended(
     values: Array,
     extra: Callable[[], Awaitable[Array]],
 ) -> tuple[Basis, Array, Array]:
-    """With one more block. Also a digest of that, and a sum that rides along."""
+    """With one more block. Also a digest of it and the policies, and a sum that rides along."""
+    columns = rows.columns
     site, width, precise = rows.site, new.strips.width, values[0] > _FLOAT32_RANGE * values[-1]
 
     def of_strip(strip: int, old: list[Deferred], make: Deferred) -> Array:
         a = make()
-        digest = sizes.digest(np.array(strip), a, rows.columns.centre(strip))
+        numbers = np.array([strip, columns.rows, columns.private_sites, columns.masking_sites])
+        digest = sizes.digest(numbers, a, columns.centre(strip))
         return np.append(gram_rows(old, [lambda: a], precise), digest)
 
     async def term(strip: int) -> Deferred:
@@ -153,7 +155,7 @@ async def best(
         squares = abs(np.diag(gram)) / count
         squares = sizes.rounded_up(squares + squares.sum() / max(rank, 1) * (count < _FEW_ROWS))
         share = min(1, _DILUTION * rank / rows.columns.used_count)
-        line = sigma * guard.survey.usual_amplitude * np.sqrt(m * share)
+        line = sigma * guard.survey.uncapped_amplitude * np.sqrt(m * share)
         units = (gram * reciprocal(_deviations(squares, line, m)))[lower]
         steps = np.rint(_STEPS * trail.noised("gram", units, 1)).astype(np.int64)
         sums = trail.noised("sums", sums, sigma * np.sqrt(m * squares)).astype(np.float32)

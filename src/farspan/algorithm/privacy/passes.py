@@ -94,7 +94,7 @@ async def summed(rows: Rows, guard: Guard, trail: Trail, plan: Plan, refine: Ref
     agreed = await _agree(rows, guard, trail, plan, white)
     scores = white.over(agreed.caps)._replace(arithmetic="int16" if coarse else "plain")
     longest, grams = float(np.sqrt(scores.squares.max())) or 1.0, dict[int, Array]()
-    noise_key = trail.key.derive("lines", *map(np.asarray, agreed))
+    noise_key = trail.key.derive("lines", scores.mix, scores.centre, *map(np.asarray, agreed))
     own_noise = plan.sigma * np.sqrt(dose.own_share(columns, plan.masked))
 
     def cap(shard: int, count: int, chunks: Callable[[], Chunks]) -> Array:

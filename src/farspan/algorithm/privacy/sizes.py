@@ -1,6 +1,7 @@
 """How large a site's rows are. Bounds are quantiles on a ladder, which one row seldom moves."""
 
 import hashlib
+import math
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NamedTuple
@@ -23,6 +24,7 @@ _ROOTS = np.cumprod(np.r_[0.5, np.full(_STEPS - 1, np.sqrt(np.sqrt(np.sqrt(2.0))
 _USUAL_VALUES = 0.99  # the quantile of the rows' amplitudes that the moments' noise covers
 _MOST_AMPLITUDE = 2  # times that; a row above it is scaled down
 _LONG = 0.99
+_UNKNOWN_SCORES = 2  # times less noise hides a row whose scores must be guessed with its items
 DIGEST_WORDS = 16
 _TAIL_OCTAVES = 24  # of squared scores, from 1 up
 _TAIL_SHARE, _TAIL_ROWS = 0.3, 8  # of a direction's variance, and the fewest rows that may hold it
@@ -157,6 +159,17 @@ class Survey(NamedTuple):
     def usual_amplitude(self) -> float:
         """What the moments' noise must cover."""
         return quantile(self.amplitudes, _USUAL_VALUES)
+
+    @property
+    def uncapped_amplitude(self) -> float:
+        """What the noise must cover where rows have no caps, if it follows their mean scores.
+
+        A long row's scores on new directions are as far above those as its length is. Nights of
+        Gram matrices would add up to that row.
+        """
+        squares = self.lengths @ np.square(height(np.arange(RUNGS))) / max(self.lengths.sum(), 1)
+        longest = quantile(self.lengths, 1) / (math.sqrt(squares) or 1)
+        return max(self.usual_amplitude, quantile(self.amplitudes, 1) * longest / _UNKNOWN_SCORES)
 
     @property
     def amplitude_bound(self) -> float | None:
