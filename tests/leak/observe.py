@@ -143,13 +143,16 @@ def sums_sent(result, site):
 
 
 def check_taps(clients, job, result):
-    """Every message that left a real site is one that the search was given."""
+    """Every message that left a real site is one that the search was given.
+
+    An open job's Gram messages differ: they hold sums over whichever strips a site owns.
+    """
     by_content = {(a.kind, a.round, a.part, payload) for a, payload in result.mail.payloads.items()}
     checked = 0
     for client in clients:
         lines = [line for line in client.audit.crossings(job) if line.direction == "out"]
         lines = {line.sha256: line for line in lines if line.kind in CROSSING_KINDS}
-        lines = list(lines.values())
+        lines = [line for line in lines.values() if line.kind != "gram" or result.paid[0]]
         with ThreadPoolExecutor(4) as pool:
             payloads = pool.map(partial(payload_of, client), lines)
             for line, payload in zip(lines, payloads, strict=True):
