@@ -1,5 +1,7 @@
 """Takes noise back out of a sum, as a Kalman filter does. It sees only noised values."""
 
+from itertools import combinations_with_replacement
+
 import numpy as np
 
 from farspan.arrays import Array
@@ -43,15 +45,15 @@ def gains(squares: Array, errors: Array) -> Array:
 
 
 def symmetric(gram: Array, variances: Array, m: int) -> Array:
-    """A Gram matrix whose first m rows have lost what noise explains, off the diagonal."""
+    """A Gram matrix that has lost what noise explains, off the diagonal. It splits at m."""
     squares, kept = np.square(gram) / variances, np.ones(gram.shape)
     np.fill_diagonal(squares, 1)
-    for block in slice(0, m), slice(m, None):
-        own = squares[:m, block]
+    for block in combinations_with_replacement((slice(0, m), slice(m, None)), 2):
+        own = squares[block]
         power = np.minimum(own, _OUTSTANDING).sum(axis=1, keepdims=True) / max(own.shape[1], 1)
         errors = np.maximum(power - 1 - _SURE * np.sqrt(2 / max(own.shape[1], 1)), 0)
-        errors = errors + np.maximum(own - _OUTSTANDING, 0)
-        kept[:m, block] = errors / (1 + errors)
+        errors = errors + np.maximum(own - 2 * np.log(gram.size), 0)  # the universal threshold
+        kept[block] = errors / (1 + errors)
     kept = np.minimum(kept, kept.T)
     np.fill_diagonal(kept, 1)
     shrunk: Array = gram * kept
