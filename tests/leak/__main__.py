@@ -1,6 +1,6 @@
 """Splits a matrix among six sites, runs jobs, and tries to rebuild rows as the first site.
 
-    python -m tests.leak FILE.npz -k 64 [--policy open] [--nights 30 [--joining 10]] [--repeats]
+    python -m tests.leak FILE.npz -k 64 [--policy open] [--nights 365] [--repeats] [--planted]
 
 Each job spends what the sites' budgets would offer it. A tenth of the rows stay out of the jobs,
 to show what the search finds by chance. It exits with 1 if it rebuilds over half of a solo row.
@@ -166,6 +166,7 @@ class Trial:
             client.audit.tap(False)
 
     def run_jobs(self):
+        """Returns the last night's result: the repeats after it are far noisier."""
         options = self.options
         for night in range(options.nights):
             if night:
@@ -174,10 +175,12 @@ class Trial:
             if options.joining and night == options.nights // 2:
                 self.add_rows(self.victim, self.joining)
             self.job(night > 0 and not options.cold, night >= options.nights // 2)
+        best = self.last
         for fields in REPEATS * options.repeats:
             self.job(False, True, **fields)
+        return best
 
-    def findings(self):
+    def findings(self, result):
         """The marks of the sought rows and of the held-out ones, for each source."""
         counts, guesses = (self.rows[self.sought] != 0).sum(axis=0), []
         if self.options.joining:  # nobody is told which items those rows have
@@ -193,8 +196,8 @@ class Trial:
             found["sketches"] = mark(guesses, self.rows, ~self.held & (self.site > 0), self.held)
         if self.options.no_model:
             return found
-        w, everyone = self.last.components, self.rows[~self.held]
-        model = of_model(w, self.last.solution.explained_variance, everyone)
+        w, everyone = result.components, self.rows[~self.held]
+        model = of_model(w, result.solution.explained_variance, everyone)
         guesses = [*map(standing_out, abs(w)), *search(model, self.options.starts)]
         return found | {"model": mark(guesses, self.rows, ~self.held, self.held)}
 
@@ -202,14 +205,14 @@ class Trial:
 def main():
     with ExitStack() as stack:
         trial = Trial(arguments(), stack)
-        trial.run_jobs()
-    found = trial.findings()
+        result = trial.run_jobs()
+    found = trial.findings(result)
     for source, (own, chance) in found.items():
         print(f"From the {source}: {own}\n  held-out rows: {chance}", file=sys.stderr)
     summary = {source: own._asdict() for source, (own, _) in found.items()}
     summary |= {"sought": len(trial.sought), "tapped": trial.taps, "jobs": trial.jobs}
     summary |= {"refused": trial.refused, "exposure": trial.books.spent(None)}
-    print(json.dumps(summary | {"privacy_cost": trial.last.solution.quality.privacy_cost}))
+    print(json.dumps(summary | {"privacy_cost": result.solution.quality.privacy_cost}))
     return any(own.solo_half for own, _ in found.values())
 
 
