@@ -6,9 +6,9 @@ import scipy.sparse as sp
 
 from farspan.algorithm.privacy import solve
 from farspan.sim.inprocess import fit
-from farspan.specs import MIN_RELIABILITY, SolverSettings
+from farspan.specs import MIN_RELIABILITY, Allowance, SolverSettings
 from tests.privacy import trials
-from tests.privacy.test_price import generated
+from tests.privacy.test_price import ANY_COST, generated
 
 
 @pytest.mark.parametrize("seed", [2, 3], ids=trials.TRENDS[2:4])
@@ -48,3 +48,15 @@ def test_items_that_cannot_rise_above_the_noise_do_not_cross(monkeypatch):
         assert published[:500].mean() > 0.95 and quality.resolved_items == published.mean()
         assert quality.resolved_entries == pytest.approx(1, abs=0.02)
         assert not trials.outcome("", matrices, result).faults()
+
+
+def test_nights_bring_back_items_that_a_first_job_left_at_zero():
+    matrices, allowance = generated(60_000, 12_000, 30), Allowance(0.3, 0.3)
+    cold = night = fit(matrices, 4, ANY_COST, policy="private")
+    for secret in range(5):
+        how = {"parent": night, "warm": True, "allowance": allowance, "secret": secret}
+        night = fit(matrices, 4, ANY_COST, policy="private", **how)
+    zeroed, kept = cold.reliability == 0, night.reliability > 0
+    assert "step" in night.mail.bytes_by_kind() and zeroed.mean() > 0.05
+    assert kept[zeroed].mean() > 0.3 and kept[~zeroed].mean() > 0.9
+    assert np.array_equal(night.components.any(axis=0), kept)

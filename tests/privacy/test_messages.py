@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from farspan.algorithm.columns import Columns
 from farspan.algorithm.privacy.noise import Trail
 from farspan.codec.exact import unpack
 from farspan.sim.inprocess import fit
@@ -23,13 +24,18 @@ def test_a_row_with_large_values_does_not_show_in_the_price(matrices, monkeypatc
     k, matrices, exact = 32, [rows.astype(np.float32) for rows in matrices], {}
     loud = matrices[2]
     loud.data[: loud.indptr[1]] *= 1e5
-    noised = Trail.noised
+    noised, implicit_mean = Trail.noised, Columns.implicit_mean
 
     def spy(self, name, values, units):
-        exact.setdefault(name, []).append(values)
+        exact.setdefault(name, []).append((values, units))
         return noised(self, name, values, units)
 
+    def scale(columns):
+        exact["scale"] = columns.scale
+        return implicit_mean(columns)
+
     monkeypatch.setattr(Trail, "noised", spy)
+    monkeypatch.setattr(Columns, "implicit_mean", scale)
     result = fit(matrices, k, ANY_COST, policy="private")
     assert_honest(matrices, result)
     squares, sums, probed, *_ = sent(result, "variance", 0)
@@ -39,7 +45,15 @@ def test_a_row_with_large_values_does_not_show_in_the_price(matrices, monkeypatc
     assert variances.sum() == pytest.approx(np.square(scores).sum(), rel=0.2)
     assert np.linalg.norm(variances - np.square(scores)) > 0.3 * np.linalg.norm(np.square(scores))
     probed = probed.astype(float) * result.solution.rows
-    assert all(not np.allclose(probed, own, rtol=1e-4) for own in exact["probed"])
+    own, units = min(exact["probed"], key=lambda each: np.square(probed - each[0]).sum())
+    assert np.std((probed - own) / units) == pytest.approx(1, abs=0.1)
+    usual = np.delete(np.arange(loud.shape[0]), 0)
+    rows = loud[usual].toarray() - result.mean
+    inside = rows @ result.components.T
+    parts = np.square(inside).sum(axis=1) * (
+        np.square(rows).sum(axis=1) - np.square(inside).sum(axis=1)
+    )
+    assert np.square(units).sum() > 0.5 * np.quantile(parts, 0.9) * exact["scale"] ** 4
     assert np.square(probed).sum() < 1e-6 * squares.sum() ** 2
 
 

@@ -1,14 +1,18 @@
 """The reported cost is honest, and a job that accepts any cost is never refused for privacy."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 import scipy.sparse as sp
 
+from farspan.algorithm.privacy import lines
 from farspan.errors import Refused
 from farspan.inputs.generate import Recipe, matrix
 from farspan.report.accuracy import check
 from farspan.sim.inprocess import fit
 from farspan.specs import Allowance, SolverSettings, Weighting
+from tests.privacy import trials
 
 ANY_COST = SolverSettings(max_privacy_cost=1)
 
@@ -152,8 +156,51 @@ def test_a_warm_night_of_small_data_makes_one_pass_unless_the_rows_have_changed_
     other = generated(1500, 2000, 20, seed=1, shuffled=False)
     ample = Allowance(0.037, 4.5)
     moved = fit(other, 32, ANY_COST, policy="private", parent=night, warm=True, allowance=ample)
-    # Its means keep a night's noise, so it stays behind a first job. The parent misses 80%.
-    assert assert_honest(other, moved).missed < assert_honest(SMALL, cold).missed + 0.15
+    assert assert_honest(other, moved).missed < assert_honest(SMALL, cold).missed + 0.05
+
+
+@pytest.mark.parametrize("matrices", [SMALL, MIDDLING], ids=["small", "middling"])
+def test_after_an_unfit_parent_the_mean_is_counted_again_or_shows_in_the_cost(matrices):
+    rows = sp.vstack(matrices)
+    other = generated(*rows.shape, rows.nnz // rows.shape[0], seed=1, shuffled=False)
+    parent, cold = (fit(each, 8, ANY_COST, policy="private") for each in (other, matrices))
+    night = fit(matrices, 8, ANY_COST, policy="private", parent=parent, warm=True)
+    assert_honest(matrices, night)
+
+    def error(result):
+        return np.square(result.mean - rows.mean(axis=0)).sum()
+
+    assert error(night) < 2 * error(cold)
+    assert night.solution.quality.exposure == pytest.approx(sum(night.paid[0].values()))
+
+    # Fit components with a wrong mean, and no allowance to mend it
+    how = {"policy": "private", "warm": True, "allowance": Allowance(0.037, 0.037)}
+    usual, astray = (
+        fit(matrices, 8, ANY_COST, parent=each, **how)
+        for each in (cold, cold._replace(mean=parent.mean))
+    )
+    assert not any(a.round for a in usual.mail.payloads if a.kind == "moments")
+    added = astray.solution.quality.privacy_cost - usual.solution.quality.privacy_cost
+    best = trials.top(trials.covariance(matrices), 8).sum()
+    assert 0.4 < added / (error(astray) / best) < 2
+
+
+def test_a_parents_average_does_not_round_away_its_components():
+    """In one byte-wide line with it, heavy items' loadings were lost, and the first one split."""
+    cold = fit(SMALL, 8, ANY_COST, policy="private")
+    rows, start = [], lines.measured
+
+    async def spy(*arguments):
+        basis, *rest = await start(*arguments)
+        rows.append(basis.overlap)
+        return basis, *rest
+
+    with mock.patch.object(lines, "measured", spy):
+        night = fit(SMALL, 8, ANY_COST, policy="private", parent=cold, warm=True)
+    assert cold.spares.shape[1] == 9
+    np.testing.assert_allclose(rows[0][:8, :8], np.eye(8), atol=0.01)
+    assert rows[0].diagonal().max() < 2
+    assert abs(night.components[0] @ cold.components[0]) > 0.95
 
 
 def test_a_refusal_names_a_figure_that_works_and_whose_job_is_free():

@@ -9,7 +9,7 @@ from farspan.algorithm import moments
 from farspan.algorithm.columns import Columns, decode_band
 from farspan.algorithm.job import Job, Shard, Source
 from farspan.algorithm.layout import shard_count
-from farspan.algorithm.privacy import noise, sizes
+from farspan.algorithm.privacy import mean, noise, sizes
 from farspan.algorithm.privacy.sizes import Guard, RowSizes, Survey
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array
@@ -43,6 +43,7 @@ class Snapshot:
         self._split = job.split(site, job.layout.strips)
         self._bands = job.split(site, job.layout.bands)
         self.idf: Array | None = None
+        self.recounted = 0.0  # the exposure of the moments, if they were sent a second time
         self._private = job.policy != "open"
         self._most_amplitude: float | None = None
         self._sizes: Parts  # of the rows as last read
@@ -71,12 +72,20 @@ class Snapshot:
             self._most_amplitude = survey.amplitude_bound
             tallies, tiles = self._read(count, weighted=True)
 
-        if survey:
-            await noise.pay_for_tally(self._job, self._source, survey, "moments")
-        combine = partial(moments.pack_mean, centre=layout.settings.centre)
-        own, means = self._pool(("moments", "mean"), tallies, size, combine, survey)
-        bands = await self._all_bands(means, partial(decode_band, layout=layout))
-        columns = await site.compute(Columns, bands, layout)
+        async def pooled(job: Job, round: int) -> tuple[Channel, Channel, Columns]:
+            if survey:
+                await noise.pay_for_tally(job, self._source, survey, "moments")
+            combine = partial(moments.pack_mean, centre=layout.settings.centre)
+            own, means = self._pool(job, ("moments", "mean"), round, tallies, size, combine, survey)
+            bands = await self._all_bands(means, partial(decode_band, layout=layout))
+            return own, means, await site.compute(Columns, bands, layout)
+
+        own, means, columns = await pooled(self._job, 0)
+        if columns.rows >= 2 and (
+            finer := await mean.recount(site, self._job, self._source, columns)
+        ):
+            own, means, columns = await pooled(finer, 1)
+            self.recounted = noise.tally_exposure(finer, "moments")
         tallies.drop()
         if columns.rows < 2:
             raise Refused(f"the snapshot has {columns.rows} rows, and a variance needs 2 or more")
@@ -202,7 +211,9 @@ class Snapshot:
 
     def _pool(
         self,
+        job: Job,
         kinds: tuple[str, str],
+        round: int,
         tallies: Parts,
         size: Array,
         combine: Callable[[Array, Tally], bytes],
@@ -215,7 +226,7 @@ class Snapshot:
         def encode(band: int, parts: list[Arrays]) -> bytes:
             own = moments.site_tally(parts)
             if survey:
-                return noise.pack_tally(self._job, survey, kinds[0], own, layout.band(band), size)
+                return noise.pack_tally(job, survey, kinds[0], own, layout.band(band), size)
             return moments.pack_tally(own, size, kinds[0] == "fill")
 
         async def on_this_node(band: int) -> Arrays:
@@ -230,8 +241,8 @@ class Snapshot:
             items = self._band_items(band)
             return await site.compute(lambda: combine(*moments.pool(messages, items)))
 
-        by_node = on_every_node(site, f"{kinds[0]} by node", on_this_node)
-        return exchange(site, kinds, 0, self._bands, send, answer)
+        by_node = on_every_node(site, f"{kinds[0]} {round} by node", on_this_node)
+        return exchange(site, kinds, round, self._bands, send, answer)
 
     def _band_items(self, band: int) -> int:
         span = self._layout.band(band)
@@ -247,7 +258,7 @@ class Snapshot:
         survey = await sizes.survey(self._site, 0, self._sizes) if self._private else None
         if survey:
             await noise.pay_for_tally(self._job, self._source, survey, "fill")
-        _, answers = self._pool(("fill", "idf"), tallies, size, combine, survey)
+        _, answers = self._pool(self._job, ("fill", "idf"), 0, tallies, size, combine, survey)
         self.idf = np.concatenate([idf for (idf,) in await self._all_bands(answers, decode)])
 
     def _all_bands(

@@ -19,7 +19,9 @@ async def solve(site: Site, job: Job, source: Source) -> tuple[Solution, list[by
     snapshot = Snapshot(site, job, source)
     rows = await snapshot.load()
     if rows.columns.private_sites:
-        found = await privacy.solve(rows, await snapshot.guard(rows), job, source)
+        found = await privacy.solve(
+            rows, await snapshot.guard(rows), job, source, snapshot.recounted
+        )
         return await publish(rows, job, source, found, snapshot.idf)
     is_narrow = narrow.is_narrow(rows.columns, job.layout)
     rows.columns.check_range(_NARROW_OCTAVES if is_narrow else _WIDE_OCTAVES)

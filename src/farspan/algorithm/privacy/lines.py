@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.algorithm.job import Parent
-from farspan.algorithm.privacy import shrink
+from farspan.algorithm.privacy import mean
 from farspan.algorithm.privacy.basis import Basis, Ritz, best, extended
 from farspan.algorithm.privacy.noise import Trail
 from farspan.algorithm.privacy.sizes import Guard
@@ -24,8 +24,6 @@ from farspan.specs import MIN_RELIABILITY
 
 SCOUTS = 3  # directions that each night starts anew
 _LOW_CAPS = 0.72  # the cosine that the averaging loop's caps leave to a line without noise
-_CHURN = 0.04  # of an item's spread: the variance of its sum's move in a night
-_OUTSTANDING = 30  # a move's square over its noise, which one item in 20 million has by chance
 
 Inherited = Callable[[slice], Awaitable[Parent]]
 
@@ -54,20 +52,30 @@ async def measured(
     return basis, await best(rows, guard, trail, round, basis, mix, mix, sigma, turning), trail
 
 
-async def resolve(rows: Rows, guard: Guard, state: State) -> tuple[State, Block]:
-    """Without the lines that are mostly noise. Also each item's reliability."""
+async def resolve(rows: Rows, guard: Guard, state: State, keeping: bool) -> tuple[State, Block]:
+    """Without the lines that are mostly noise. Also each item's reliability.
+
+    With `keeping`, the spares hold all lines as they were, so that later nights can add to them.
+    """
     site, (basis, ritz, errors, trail, *_), k = rows.site, state, rows.layout.k
     w = cached(site, "last directions", rows.split.holders, basis.strips(ritz.mix))
 
     def cosines(make: Deferred, error: Deferred) -> Array:
-        power = power_of(rows, make(), ritz.values[:k])
         """The share of a line that is signal is fitted to cosines in journal/privacy-noise.md."""
+        power = power_of(rows, make(), ritz.values[:k])
         share = power * reciprocal(power + error())
-        cosines = (share * (_LOW_CAPS if state.spares else share)).astype(np.float32)
-        return np.where(cosines >= np.float32(MIN_RELIABILITY), cosines, np.float32(0))
+        return np.asarray(share * (_LOW_CAPS if state.spares else share), np.float32)
+
+    def published(make: Deferred, error: Deferred) -> Array:
+        own = cosines(make, error)
+        return np.where(own >= np.float32(MIN_RELIABILITY), own, np.float32(0))
 
     async def reliability_part(strip: int) -> Deferred:
-        return partial(cosines, await w.part(strip), await errors.part(strip))
+        return partial(published, await w.part(strip), await errors.part(strip))
+
+    async def whole(strip: int) -> Deferred:
+        make, error = await w.part(strip), await errors.part(strip)
+        return lambda: np.hstack([np.roll(make(), -k, axis=1), cosines(make, error)])
 
     async def resolved(strip: int) -> Deferred:
         make, known = await w.part(strip), await reliability.part(strip)
@@ -82,25 +90,17 @@ async def resolve(rows: Rows, guard: Guard, state: State) -> tuple[State, Block]
     # A lost part of `reliability` is made again later, so `ritz` must stay what it is.
     round, turning = state.round + 1, not state.spares
     kept, again, _ = await measured(rows, guard, trail, round, last, state.sigma, turning)
-    return state._replace(basis=kept, ritz=again), reliability
+    spares = state.spares or (Block(w.width + 1, whole) if keeping and w.width > k else None)
+    return state._replace(basis=kept, ritz=again, spares=spares), reliability
 
 
-def mean_move(rows: Rows, strip: int, old: Array) -> tuple[Array, Array]:
-    """From the parent's mean: the move as far as noise allows, and the part that stands out.
-
-    Where like items have moved by more than a night explains, the parent counts for less.
-    """
-    columns, span = rows.columns, rows.layout.span(strip)
-    move, noise = columns.mean[span] - old, columns.sum_noise * columns.scale
-    churn = _CHURN * np.square(columns.length(strip) / noise)
-    squares = np.square(move * (columns.rows * columns.scale / noise))
-    groups = np.unique(columns.level[span] // 4 * 2 + (old == 0), return_inverse=True)[1]
-    errors = np.maximum(
-        np.sqrt(churn) + churn, shrink.excess(squares.clip(0, _OUTSTANDING), groups)
-    )
-    errors += np.maximum(squares - _OUTSTANDING, 0)
-    standing = np.maximum(1 - 4 * (1 + churn) * reciprocal(squares), 0) * (squares > 0)
-    return move * errors / (1 + errors), move * standing * columns.scale
+def unresolved(old: Parent, m: int) -> Parent:
+    """The parent as it was before `resolve`, if it kept that: spares, components and cosines."""
+    spares, known, k = old.spares, old.reliability, old.components.shape[1]
+    if m == k or spares.shape[1] != m + 1 or (abs(spares[:, m] - known) * known > 1e-3).any():
+        return old
+    w, cosines = spares[:, m - k : m].astype(np.float32), spares[:, m].astype(np.float32)
+    return Parent(w, old.mean, cosines, spares[:, : m - k])
 
 
 def _spread_out(rows: Rows, name: str, w: Block) -> Directions:
@@ -139,6 +139,9 @@ def first_block(rows: Rows, m: int, parent: Inherited | None) -> Block:
             w[:, -1] = w[:, -1] / 64 + columns.centre(strip) * reciprocal(length)
         return w
 
+    def moved(strip: int, old: Parent) -> Array:
+        return mean.move(columns, layout.span(strip), strip, old.mean).standing
+
     def continued(strip: int, w: Array, old: Parent, length: Array) -> Array:
         # An average of products is far longer than directions, which would be rounded away.
         averaged = old.spares.shape[1] == layout.k + 1
@@ -146,7 +149,7 @@ def first_block(rows: Rows, m: int, parent: Inherited | None) -> Block:
         known = np.hstack([old.components, spares])
         w[:, : known.shape[1]] = known + (w[:, : known.shape[1]] if m == layout.columns else 0)
         if m > known.shape[1]:
-            w[:, -1] = w[:, -1] / 8 + mean_move(rows, strip, old.mean)[1] * reciprocal(length)
+            w[:, -1] = w[:, -1] / 8 + moved(strip, old) * reciprocal(length)
         return w
 
     async def survey() -> tuple[Array, Array]:
@@ -156,7 +159,7 @@ def first_block(rows: Rows, m: int, parent: Inherited | None) -> Block:
     async def term(strip: int) -> Deferred:
         assert parent is not None
         old = await parent(layout.span(strip))
-        return lambda: np.square(mean_move(rows, strip, old.mean)[1]).sum(keepdims=True)
+        return lambda: np.square(moved(strip, old)).sum(keepdims=True)
 
     async def part(strip: int) -> Deferred:
         if parent is None:

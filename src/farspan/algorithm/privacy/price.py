@@ -3,6 +3,7 @@
 The sites sum the components' true variances, and two things that exact PCA would add:
 - the residuals, of which random probes show the length without a pass;
 - long rows, and crowds of them, that the components do not touch, so that no residual shows them.
+A warm job's mean rests on its parent's, so the probes also show how far that is off.
 
 A row with large values would make up nearly all of such a sum, and k numbers can name its items.
 So what one row adds beyond the others leaves only as a length, or under noise of its own size.
@@ -10,14 +11,17 @@ So what one row adds beyond the others leaves only as a length, or under noise o
 
 import math
 from collections.abc import Awaitable, Callable
+from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
 from farspan.algorithm.columns import Columns
+from farspan.algorithm.job import Job
 from farspan.algorithm.privacy import sizes
-from farspan.algorithm.privacy.noise import Trail
+from farspan.algorithm.privacy.lines import State
+from farspan.algorithm.privacy.noise import Trail, count_noise
 from farspan.algorithm.privacy.scores import Chunks, Scores
 from farspan.algorithm.privacy.sizes import Guard, RowSizes
 from farspan.algorithm.probes import random_bytes
@@ -30,21 +34,30 @@ from farspan.dataflow.messages import Message, exchange, whole
 from farspan.dataflow.parts import total
 from farspan.kernels.dense import column_squares, weighted_sum
 from farspan.kernels.products import Narrow
+from farspan.specs import COLD_ALLOWANCE
 
 _PROBES = 124, 252  # in a large job and a small one; a length comes out within 6% and 4%
 _FEW_PROBES, _ROWS_PER_PROBE = 12, 8  # that may leave a site of few rows, where they could name one
+_MEAN_PROBES = 32  # the mean's squared error comes out within a quarter
 _USUAL = 0.9  # the quantile of the rows whose parts these sums' noise covers
 _LOUD = 2  # times the usual amplitude
 _COMPANY = 8  # a loud row's scores count in full only if that many rows' are as long
 _TIERS = 0.9, 0.99, 0.999  # quantiles of length, above which the rows are searched
+_MOST_ERROR = 1.5  # of a row's squared length in the probes; any more is rounding
 _SPIKES = 32  # for each tier
 _MARK, _ROW_MARK = 120, 32  # signs: of a group of rows, and of what may be one row
 _ALIKE = 2.0, 3.4  # deviations, by which two such marks must agree
 _STANDING, _MOST_NOISE = 1.0, 0.5  # noise on the probes: over a row's part, and over a residual's
 _GROUP = 1.5  # times the longest row's square
 # A residual is taken to lie some way from eigenvalue k down to chance: less far, the more evenly
-# the items share the variance.
-_GAPS, _LEAST_HEADROOM = ((0.3, 0.9), (0.75, 0.45)), 0.15
+# the items share the variance, unless many passes have drawn out what lies near that eigenvalue.
+_EVENNESS, _GAPS, _LEAST_HEADROOM = (0.3, 0.75), ((0.9, 0.45), (0.9, 0.75)), 0.15
+_MANY_PASSES = 6
+# Where further passes would gain about this much, residuals point above that eigenvalue.
+_UNSETTLED, _UNSETTLED_SHARE = 0.02, 0.6
+# Of a usual item's spread: the other rows add all of it to a spike on old items, and none on new.
+_BULK = 0.3
+_HIDDEN_MARGIN = 1.1  # for the probes' error, as understating is the worse fault
 
 
 class Price(NamedTuple):
@@ -54,6 +67,14 @@ class Price(NamedTuple):
     residuals: Array  # relative to those; none if too few rows are there to hide among
     trace: float
     cost: float  # the share of exact PCA's variance that is missed
+
+
+class Origin(NamedTuple):
+    """Of the components that are checked."""
+
+    job: Job
+    state: State
+    mean: Block | None  # to publish, if that is not the columns'
 
 
 class _Report(NamedTuple):
@@ -67,6 +88,8 @@ class _Report(NamedTuple):
     scalars: Array  # the rows' squares, and the variance of the noise on the sum of `squares`
     spikes: Array  # (tiers, _SPIKES): the long rows' eigenvalues outside the components
     marks: Array  # a few signs of each one's vector, by which like ones of other sites are known
+    offsets: Array  # the rows' sums along a few probes, if the mean is to be checked
+    offset_variance: Array
 
 
 def probes_for(rows: Rows) -> Directions:
@@ -86,33 +109,57 @@ def probes_for(rows: Rows) -> Directions:
 
 
 async def price(
-    rows: Rows, guard: Guard, trail: Trail, w: Block, scores: Scores, probes: Directions
+    rows: Rows, guard: Guard, origin: Origin, w: Block, scores: Scores, probes: Directions
 ) -> Price:
     """The same at every site."""
+    job, state, mean = origin
     site, columns, k, p = rows.site, rows.columns, w.width, probes.strips.width
     shown = p if columns.smallest_site_rows >= _ROWS_PER_PROBE * p else _FEW_PROBES
+    checked = min(shown, _MEAN_PROBES) if mean else 0
+    first_noise = count_noise(replace(job, allowance=COLD_ALLOWANCE))
 
     async def along_term(strip: int) -> Deferred:
         make, signs = await w.part(strip), await probes.strips.part(strip)
-        return lambda: inner(signs(), make())
+        centre = columns.centre(strip)[:, None]
+
+        def products() -> Array:
+            left, right = signs(), make()
+            left, right = (np.hstack([a, centre.astype(a.dtype)]) for a in (left, right))
+            return inner(left, right)
+
+        return products
+
+    async def moved_term(strip: int) -> Deferred:
+        assert mean is not None
+        make, signs = await mean.part(strip), await probes.strips.part(strip)
+        own, scale = columns.mean[rows.layout.span(strip), None], columns.scale * columns.rows
+        return lambda: inner(
+            signs()[:, :checked].astype("f8"), (make() - own) * scale, precise=True
+        )[:, 0]
 
     async def send(_: int) -> bytes:
         return pack(*await report())
 
-    def appraise(messages: list[Message], along: Array) -> bytes:
+    def appraise(messages: list[Message], along: Array, moved: Array) -> bytes:
         each, tiers = ("f8", k), (len(_TIERS), _SPIKES)
         forms = each, each, ("f4", shown, k), each, each, ("f8", 2), ("f8", *tiers)
-        reports = [_Report(*m.arrays(*forms, ("i1", *tiers, _MARK))) for m in messages]
+        rest = ("i1", *tiers, _MARK), ("f8", checked), ("f8", 1)
+        reports = [_Report(*m.arrays(*forms, *rest)) for m in messages]
+        astray = _astray(reports, columns, moved, first_noise) if checked else 0.0
         values, residuals, *scalars = _appraised(
-            reports, columns, rows.layout.settings.centre, along
+            reports, columns, rows.layout.settings.centre, along, astray, state
         )
         return pack(values, residuals, np.array(scalars))
 
     async def answer(_: int, messages: list[Message]) -> bytes:
-        return await site.compute(appraise, messages, (await along())[:shown])
+        offsets = await moved() if checked else np.zeros(0)
+        return await site.compute(appraise, messages, (await along())[:shown, :k], offsets)
 
     along = total(site, "probes along", rows.own_strips, along_term)
-    report = _reporter(rows, guard, trail, scores, probes.scores, along, shown)
+    moved = total(site, "probes along the mean", rows.own_strips, moved_term)
+    # All probes together show a row no more than one of its counts does in the moments.
+    cover = np.full(checked, count_noise(job) * guard.survey.usual_amplitude * math.sqrt(checked))
+    report = _reporter(rows, guard, state.trail, scores, probes.scores, along, shown, cover)
     _, answers = exchange(
         site, ("variance", "price"), 0, whole(site, rows.coordinator), send, answer
     )
@@ -130,19 +177,45 @@ def _reporter(
     probes: Block,
     along: Callable[[], Awaitable[Array]],
     shown: int,
+    cover: Array,
 ) -> Callable[[], Awaitable[_Report]]:
-    """`along` gives the probes' products with the components, and `shown` of them may leave."""
+    """`along` gives the probes' products with the components, and `shown` of them may leave.
+
+    Both have the mean as one more direction. `cover` is the noise on each of the `offsets`.
+    """
     site, survey, k, p = rows.site, guard.survey, len(scores.centre), probes.width
     loud = _LOUD * sizes.quantile(survey.amplitudes, _USUAL) if trail.private else np.inf
     bounds = [sizes.quantile(survey.lengths, share) / 1.05 for share in _TIERS]
-    shapes = (k,), (k,), (p, k), (k,), (2,), (p + 1,), (len(_TIERS), p + 1, p + 1), (2, sizes.RUNGS)
+    shapes = (
+        (k,),
+        (k,),
+        (p, k),
+        (k,),
+        (2,),
+        (p + 1,),
+        (len(_TIERS), p + 1, p + 1),
+        (2, sizes.RUNGS),
+        (p,),
+    )
+
+    columns = rows.columns
+    median = columns.kth_spread(columns.used_count // 2 + 1)
+    bulk = _BULK * min(median, columns.trace / max(columns.used_count, 1)) / columns.rows
 
     def lengths(own: RowSizes, z: Array) -> Array:
         return sizes.histogram(sizes.row_lengths(z) / own.factors)
 
+    def calibrated(along: Array, own: RowSizes, z: Array, outside: Array, some: Array) -> Array:
+        """Some rows' probes, at the rows' known lengths, as like rows share the probes' error."""
+        inside = along[p, :k] + scores.centre
+        true = np.square(own.lengths[some]) - np.square(sizes.row_lengths(z[some] + inside))
+        seen = np.square(outside[some] + (along[:p, k] - along[:p, :k] @ inside)).mean(axis=1)
+        ratios = (true * reciprocal(seen)).clip(1 / _MOST_ERROR, _MOST_ERROR)
+        return np.asarray(outside[some] * (np.sqrt(ratios) / own.factors[some])[:, None])
+
     def of_chunk(most: float, along: Array, own: RowSizes, z: Array, probed: Array) -> list[Array]:
         factors = own.factors
-        outside = probed - combine([lambda: z], along.T)
+        outside = probed - combine([lambda: z], along[:p, :k].T)
         length, out = sizes.row_lengths(z) / factors, sizes.row_lengths(outside) / np.sqrt(p)
         kept = np.where(own.amplitudes / factors <= loud, 1, sizes.weights(length, most))
         squares, sums = (
@@ -154,11 +227,14 @@ def _reporter(
         excess = (np.square(length) * (1 - np.square(kept))).sum()
         scalars = np.array([np.square(own.lengths / factors).sum(), excess])
         tiers = (own.lengths / factors > bound for bound in bounds)
-        long = (np.c_[outside[each] / factors[each, None], np.ones(each.sum())] for each in tiers)
+        long = (
+            np.c_[calibrated(along, own, z, outside, each), np.ones(each.sum())] for each in tiers
+        )
         grams = np.array([inner(a, a, precise=True) for a in long])
         means = np.append(weighted_sum(outside, np.ones(len(z))), len(z))
         parts = np.array([sizes.histogram(out * length * factors), sizes.histogram(out / factors)])
-        return [squares, sums, inner(probed, z), lost, scalars, means, grams, parts]
+        offsets = weighted_sum(probed, np.ones(len(z)))
+        return [squares, sums, inner(probed, z), lost, scalars, means, grams, parts, offsets]
 
     def term(most: float, along: Array, chunks: Callable[[], Chunks], probe: Deferred) -> Array:
         probed, flat = probe(), np.zeros(sum(map(math.prod, shapes)))
@@ -174,7 +250,9 @@ def _reporter(
     def summarise(flat: Array, counts: Array) -> _Report:
         ends = np.cumsum([math.prod(shape) for shape in shapes[:-1]])
         fields = (a.reshape(shape) for a, shape in zip(np.split(flat, ends), shapes, strict=True))
-        squares, sums, probed, lost, (trace, excess), means, grams, (parts, outside) = fields
+        squares, sums, probed, lost, (trace, excess), means, grams, (parts, outside), offsets = (
+            fields
+        )
         # A weak component's noise is only its share of a row's scores, lest it drown.
         shares = np.sqrt(squares * reciprocal(np.array(squares.sum())))
         shares = sizes.rounded_up(shares.clip(1 / max(rows.count, 1)))
@@ -182,14 +260,15 @@ def _reporter(
         squares = trail.noised("squares", squares, 2 * np.square(usual))
         spread = abs(squares) * reciprocal(np.array(abs(squares).sum()))
         # No row's part of the probed residuals may stand out of the others' and the noise.
-        cover = np.square(_STANDING * sizes.quantile(parts, 1)) * shown / (shown + k)
-        cover -= parts @ np.square(sizes.height(np.arange(sizes.RUNGS))) / k
-        units = np.sqrt(max(cover * k, np.square(sizes.quantile(parts, _USUAL)))) * shares
+        short = np.square(_STANDING * sizes.quantile(parts, 1)) * shown / (shown + k)
+        short -= parts @ np.square(sizes.height(np.arange(sizes.RUNGS))) / k
+        units = np.sqrt(max(short * k, np.square(sizes.quantile(parts, _USUAL)))) * shares
         units = sizes.rounded_up(units)
         length = sizes.quantile(survey.lengths, _USUAL)
         trace = trail.noised("trace", np.array([trace]), length * length)
         row = _GROUP * np.square(sizes.quantile(outside, 1))
         spikes, marks = map(np.array, zip(*(_spikes(g, means, row) for g in grams), strict=True))
+        spikes += (spikes > 0) * bulk * (rows.count - grams[:, -1, -1:])
         return _Report(
             squares + excess * spread,
             trail.noised("sums", sums, usual * np.sqrt(k)),
@@ -199,6 +278,8 @@ def _reporter(
             np.r_[trace, 4 * np.square(np.square(usual)).sum() * trail.private],
             sizes.rounded_up(spikes),
             marks,
+            trail.noised("offsets", offsets[: len(cover)], cover),
+            np.square(cover.max(initial=0, keepdims=True)) * trail.private,
         )
 
     async def report() -> _Report:
@@ -223,8 +304,23 @@ def _spikes(gram: Array, means: Array, row: float) -> tuple[Array, Array]:
     return spikes, (np.sign(vectors[:_MARK, ::-1][:, :_SPIKES]).T * shown).astype(np.int8)
 
 
+def _astray(reports: list[_Report], columns: Columns, moved: Array, first_noise: float) -> float:
+    """The mean's squared error, over all rows, beyond twice what a first job's noise leaves."""
+    variance = sum(float(report.offset_variance[0]) for report in reports)
+    square = np.square(sum((report.offsets for report in reports), -moved)).mean()
+    square -= variance * (1 + 2 * math.sqrt(2 / len(moved)))
+    first = first_noise * columns.sum_noise * columns.scale / columns.count_noise
+    usual = 2 * first * first * columns.private_sites * columns.used_count
+    return max(float(square) - usual, 0) / columns.rows
+
+
 def _appraised(
-    reports: list[_Report], columns: Columns, centre: bool, along: Array
+    reports: list[_Report],
+    columns: Columns,
+    centre: bool,
+    along: Array,
+    astray: float,
+    state: State,
 ) -> tuple[Array, Array, float, float]:
     """The fields of `Price`."""
     pooled, n = (
@@ -242,14 +338,19 @@ def _appraised(
     effective = max(columns.effective_count(len(values)), 1)
     chance = (trace - values.sum()) * (1 / effective + 1 / n)
     headroom = max(least - chance, _LEAST_HEADROOM * least)
-    gaps = np.maximum(values - least, 0) + headroom * np.interp(
-        effective / columns.used_count, *_GAPS
-    )
+    settled, missed = state.missed is not None and state.round >= _MANY_PASSES, state.missed or 0
+    way = np.interp(effective / columns.used_count, _EVENNESS, _GAPS[settled])
+    gaps = np.maximum(values - least, 0) + headroom * way
     gain = (2 * squares * reciprocal(gaps + np.sqrt(gaps * gaps + 4 * squares))).sum()
-    hidden = max(_hidden(values, reports, tier) for tier in range(len(_TIERS)))
+    gain += _UNSETTLED_SHARE * missed * missed / (missed + _UNSETTLED) * values.sum()
+    hidden = _HIDDEN_MARGIN * max(_hidden(values, reports, tier) for tier in range(len(_TIERS)))
     doubt = 2 * np.sqrt(pooled.scalars[1])
     captured, gain = values.sum() - doubt, min(gain + hidden, trace - values.sum() + doubt)
-    cost = gain / (captured + gain) if captured > 0 else float(trace > 0 or doubt > 0)
+    cost = (
+        min(1, (gain + astray) / (captured + gain))
+        if captured > 0
+        else float(trace > 0 or doubt > 0)
+    )
     clear = (pooled.variances <= _MOST_NOISE * squares).all() and len(along) > _FEW_PROBES
     return values, (np.sqrt(squares) * reciprocal(values))[: len(values) * clear], trace, cost
 

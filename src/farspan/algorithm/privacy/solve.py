@@ -1,14 +1,15 @@
 """A job that any site wants private: which items cross, and whether its result may be published."""
 
 import math
+from dataclasses import replace
 
 import numpy as np
 
 from farspan.algorithm.job import Job, Parent, Source
-from farspan.algorithm.privacy import averaging, davidson, dose, lines, sizes
+from farspan.algorithm.privacy import averaging, davidson, dose, lines, mean, sizes
 from farspan.algorithm.privacy.noise import Trail
 from farspan.algorithm.privacy.pace import Pace
-from farspan.algorithm.privacy.price import price, probes_for
+from farspan.algorithm.privacy.price import Origin, price, probes_for
 from farspan.algorithm.privacy.sizes import Guard
 from farspan.algorithm.publish import Components
 from farspan.algorithm.rows import Directions, Rows
@@ -23,10 +24,11 @@ from farspan.errors import Refused
 from farspan.specs import MIN_RELIABILITY, Quality
 
 _WORTH_SELECTING = 0.8  # the most of the items that may be left
+_MOST_KEPT = 2**26  # values, of which a version keeps a second copy for its unresolved items' sake
 
 
-async def solve(whole: Rows, guard: Guard, job: Job, source: Source) -> Components:
-    """Refuses the job if its measured cost is over the limit."""
+async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: float) -> Components:
+    """Refuses the job if its measured cost is over the limit. `spent` is that of a recount."""
     site, k, probes = whole.site, job.model.k, probes_for(whole)
 
     async def inherited(span: slice) -> Parent:
@@ -35,7 +37,8 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source) -> Componen
         return await source.inherited(span)
 
     async def parent(span: slice) -> Parent:
-        return Parent(*await parents(span.start // rows.layout.strip_width))
+        old = Parent(*await parents(span.start // rows.layout.strip_width))
+        return lines.unresolved(old, dose.width(own_job))
 
     chosen = await _choose(whole, job, source, probes)
     rows, own_job = (chosen.rows, chosen.job) if chosen else (whole, job)
@@ -43,12 +46,14 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source) -> Componen
     items = [chosen.items] if chosen else []
     known = await site.compute(sizes.digest, whole.columns.level, whole.columns.counts, *items)
     trail = Trail.of(job, guard.survey, source.arithmetic.partition("-")[0], known, *site.sites)
-    warm = job.layout.inherited > 0
+    trail, warm = replace(trail, spent=trail.spent + spent), job.layout.inherited > 0
     state = await _refine(rows, guard, own_job, source, trail, parent if warm else None)
     parents.drop()
 
     source.begin("price")
-    (basis, ritz, *_), reliability = await lines.resolve(rows, guard, state)
+    keeping = job.columns * dose.width(job) <= _MOST_KEPT
+    state, reliability = await lines.resolve(rows, guard, state, keeping)
+    basis, ritz = state.basis, state.ritz
     w = cached(site, "unsorted components", rows.split.holders, basis.strips(ritz.mix))
     scores = basis.scores(ritz.mix[:, :k], ritz.centre[:k])
     spares = state.spares or (_columns(w, np.arange(k, w.width)) if w.width > k else None)
@@ -58,7 +63,11 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source) -> Componen
             chosen.scattered("all w", _columns(w, np.arange(k))),
             chosen.scattered("all known", reliability),
         )
-    measured = await price(whole, guard, state.trail, _columns(w, np.arange(k)), scores, probes)
+    blend = (
+        mean.blended(job, source, whole.columns) if mean.is_blended(job, whole.columns) else None
+    )
+    components = _columns(w, np.arange(k))
+    measured = await price(whole, guard, Origin(job, state, blend), components, scores, probes)
     for block in probes.scores, *scores.blocks:
         block.drop()
     _check(job, measured.cost)
@@ -81,7 +90,7 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source) -> Componen
         trace=measured.trace,
         spares=spares,
         reliability=reliability,
-        mean=_blended_mean(whole, source) if warm and job.settings.centre else None,
+        mean=blend,
     )
 
 
@@ -132,14 +141,6 @@ def _columns(block: Block, places: Array) -> Block:
         return lambda: make().take(places, axis=1)
 
     return Block(len(places), part)
-
-
-def _blended_mean(rows: Rows, source: Source) -> Block:
-    async def part(strip: int) -> Deferred:
-        old = (await source.inherited(rows.layout.span(strip))).mean
-        return lambda: (old + lines.mean_move(rows, strip, old)[0])[:, None]
-
-    return Block(1, part)
 
 
 async def _resolved(rows: Rows, reliability: Block) -> tuple[float, float]:

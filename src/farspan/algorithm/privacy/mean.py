@@ -1,0 +1,106 @@
+"""A warm job's mean: its parent's, moved as far as a night's noisy moments bear out.
+
+A parent of quite other rows is no help, so the sites then send their moments again with less noise.
+"""
+
+from dataclasses import replace
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.algorithm.columns import Columns
+from farspan.algorithm.job import Job, Source
+from farspan.algorithm.privacy import noise, shrink
+from farspan.arrays import Array, reciprocal
+from farspan.codec.exact import pack
+from farspan.dataflow.blocks import Block, Deferred
+from farspan.dataflow.messages import note
+from farspan.dataflow.parts import total
+from farspan.dataflow.site import Site
+from farspan.specs import COLD_ALLOWANCE, Allowance
+
+_CHURN = 0.04  # of an item's spread: the variance of its sum's move in a night
+_OUTSTANDING = 30  # a move's square over its noise, which one item in 20 million has by chance
+_CLOSE_ENOUGH = 0.01  # the mean's error over its length
+_WORTH = 2  # times less squared error, for which the moments are sent again
+_SPARE_SHARE = 0.5  # of what a job may spend beyond the usual; the passes need the rest
+
+
+class Move(NamedTuple):
+    """From the parent's mean, for the items of one strip."""
+
+    taken: Array  # as far as noise allows
+    standing: Array  # the scaled part that stands out
+    doubt: Array  # the variance that is left beyond a usual night's, over that of the noise
+
+
+def move(columns: Columns, span: slice, strip: int, old: Array) -> Move:
+    """Where like items have moved by more than a night explains, the parent counts for less."""
+    seen, deviation = columns.mean[span] - old, columns.sum_noise * columns.scale
+    churn = _CHURN * np.square(columns.length(strip) / deviation)
+    squares = np.square(seen * (columns.rows * columns.scale / deviation))
+    groups = np.unique(columns.level[span] // 4 * 2 + (old == 0), return_inverse=True)[1]
+    usual = np.sqrt(churn) + churn
+    errors = np.maximum(usual, shrink.excess(squares.clip(0, _OUTSTANDING), groups))
+    errors += np.maximum(squares - _OUTSTANDING, 0)
+    standing = np.maximum(1 - 4 * (1 + churn) * reciprocal(squares), 0) * (squares > 0)
+    doubt = 1 / (1 + usual) - 1 / (1 + errors)
+    return Move(seen * errors / (1 + errors), seen * standing * columns.scale, doubt)
+
+
+def is_blended(job: Job, columns: Columns) -> bool:
+    """Whether the job's mean rests on its parent's."""
+    return bool(job.layout.inherited and job.settings.centre and columns.sum_noise)
+
+
+def blended(job: Job, source: Source, columns: Columns) -> Block:
+    """The mean to publish."""
+
+    async def part(strip: int) -> Deferred:
+        span = job.layout.span(strip)
+        old = (await source.inherited(span)).mean
+        return lambda: (old + move(columns, span, strip, old).taken)[:, None]
+
+    return Block(1, part)
+
+
+async def _misfit(site: Site, job: Job, source: Source, columns: Columns) -> tuple[float, float]:
+    """The squared error that an unfit parent leaves in the blend, and the blend's own square.
+
+    The unit is one item's noise. Where that hides each item's move, their sum along the parent's
+    mean may still show.
+    """
+
+    def sums(strip: int, old: Array) -> Array:
+        span, unit = job.layout.span(strip), columns.sum_noise / columns.rows
+        taken, _, doubt = move(columns, span, strip, old)
+        left, new, old = (a / unit for a in (columns.mean[span] - old - taken, old + taken, old))
+        return np.array([doubt.sum(), (new * new).sum(), (left * old).sum(), (old * old).sum()])
+
+    async def term(strip: int) -> Deferred:
+        old = (await source.inherited(job.layout.span(strip))).mean
+        return partial(sums, strip, old.astype(np.float64))
+
+    async def make() -> bytes:
+        return pack(await summed(), compress=False)
+
+    holders = job.split(site, job.layout.strips).holders
+    summed = total(site, "misfit", [s for s, node in enumerate(holders) if node == site.node], term)
+    doubt, square, along, old = (await note(site, "misfit", 0, make)).arrays(("f8", 4))[0].tolist()
+    along *= along / (old or 1)
+    return max(doubt, along * (along > _OUTSTANDING)), square
+
+
+async def recount(site: Site, job: Job, source: Source, columns: Columns) -> Job | None:
+    """The job under whose allowance to send the moments again, if the parent's mean is unfit."""
+    if not is_blended(job, columns):
+        return None
+    wrong, square = await _misfit(site, job, source, columns)
+    usual, most = job.allowance.usual, job.allowance.most
+    affordable = _SPARE_SHARE * (most - usual) * usual / noise.tally_exposure(job, "moments")
+    enough = usual * job.columns / (_CLOSE_ENOUGH**2 * square or 1)
+    finer = float(min(COLD_ALLOWANCE.usual, affordable, enough))
+    if finer < _WORTH * usual or wrong * finer <= _WORTH * job.columns * usual:
+        return None
+    return replace(job, allowance=Allowance(finer, finer))
