@@ -55,8 +55,6 @@ _EVENNESS, _GAPS, _LEAST_HEADROOM = (0.3, 0.75), ((0.9, 0.45), (0.9, 0.75)), 0.1
 _MANY_PASSES = 6
 # Where further passes would gain about this much, residuals point above that eigenvalue.
 _UNSETTLED, _UNSETTLED_SHARE = 0.02, 0.6
-# Of a usual item's spread: the other rows add all of it to a spike on old items, and none on new.
-_BULK = 0.3
 _HIDDEN_MARGIN = 1.1  # for the probes' error, as understating is the worse fault
 
 
@@ -198,10 +196,6 @@ def _reporter(
         (p,),
     )
 
-    columns = rows.columns
-    median = columns.kth_spread(columns.used_count // 2 + 1)
-    bulk = _BULK * min(median, columns.trace / max(columns.used_count, 1)) / columns.rows
-
     def lengths(own: RowSizes, z: Array) -> Array:
         return sizes.histogram(sizes.row_lengths(z) / own.factors)
 
@@ -268,7 +262,6 @@ def _reporter(
         trace = trail.noised("trace", np.array([trace]), length * length)
         row = _GROUP * np.square(sizes.quantile(outside, 1))
         spikes, marks = map(np.array, zip(*(_spikes(g, means, row) for g in grams), strict=True))
-        spikes += (spikes > 0) * bulk * (rows.count - grams[:, -1, -1:])
         return _Report(
             squares + excess * spread,
             trail.noised("sums", sums, usual * np.sqrt(k)),
