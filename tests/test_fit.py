@@ -196,6 +196,13 @@ class Dropping:
     def __del__(self): end()
 fit.fit = lambda *_: (Dropping() and None, time.sleep(1e6))
 """,
+    "in an event loop's callback": """
+import asyncio, uvloop
+async def idle():
+    asyncio.get_running_loop().call_soon(end)
+    await asyncio.Future()
+fit.fit = lambda *_: uvloop.run(idle())
+""",
     "while threads are loading": "fit.save = lambda *_: (end(), time.sleep(1e6))",
     "while cleaning up": """
 cleanup = tempfile.TemporaryDirectory.cleanup

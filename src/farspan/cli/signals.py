@@ -7,9 +7,12 @@ from contextlib import ExitStack, contextmanager
 AGAIN_S = 2.0
 
 
-class Signalled(BaseException):
+class Signalled(SystemExit):
+    """An event loop lets this kind through, where it would only log another `BaseException`."""
+
     def __init__(self, number: int) -> None:
         self.exit_code = 128 + number
+        super().__init__(self.exit_code)
 
 
 @contextmanager
