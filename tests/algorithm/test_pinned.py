@@ -7,22 +7,56 @@ After a change that is meant to alter them, raise `arithmetic.VERSION`, and past
 import farspan.node.pinning  # noqa: F401  # isort: skip
 
 import hashlib
+import json
 import platform
 import subprocess
 import sys
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import pytest
 
+from farspan.algorithm.layout import Layout, shard_count
 from farspan.inputs.generate import Recipe, matrix
+from farspan.kernels.runs import suits
 from farspan.sim.federation import Federation
 from farspan.sim.inprocess import fit
+from farspan.specs import SolverSettings
 from tests.engine.harness import Run
 
-PINNED = ["3ab5cd3963772953", "30ba0b9d16f39776"]
-RECIPE, K, NEW_ROWS = Recipe(9000, 5000, 30, sites=3), 16, 60
-SITES = [matrix(RECIPE, site) for site in range(RECIPE.sites)]
+PINNED = {  # cold, then warm
+    "crowded": ["0ebed339fd58932e", "e3e3ddc3ab60b56c"],
+    "crowded binary": ["00b5f16a5a331e18", "fcf16bd03d59b7a4"],
+    "crowded private": ["6568daa334f2f44f", "6206787d9be9cee0"],
+    "thin": ["a3bc50d3c83b9309", "20c799a1cc21e534"],
+    "thin private": ["fcf94976ece1c243", "33a1d15d0fa6771a"],
+    "thin wide": ["3621c01f78d9e8c3", "20f899de21db6960"],
+    "thin wide private": ["3caeab643f911f97", "c7b84dc183c989bd"],
+}
+NEW_ROWS = 60
+SETTINGS = SolverSettings(max_privacy_cost=1)
+
+
+class Case(NamedTuple):
+    recipe: Recipe
+    k: int
+    policy: str
+
+    def sites(self):
+        return [matrix(self.recipe, site) for site in range(self.recipe.sites)]
+
+
+CROWDED, THIN = Recipe(9000, 5000, 30, sites=3), Recipe(9000, 40_000, 30, sites=3)
+CASES = {
+    "crowded": Case(CROWDED, 16, "open"),
+    "crowded binary": Case(Recipe(9000, 5000, 50, sites=3, values="binary"), 16, "open"),
+    "crowded private": Case(CROWDED, 16, "private"),
+    "thin": Case(THIN, 16, "open"),
+    "thin private": Case(THIN, 16, "private"),
+    "thin wide": Case(Recipe(9000, 270_000, 30, sites=3), 32, "open"),
+    "thin wide private": Case(Recipe(9000, 270_000, 30, sites=3), 32, "private"),
+}
 
 
 def digest(*arrays):
@@ -34,25 +68,50 @@ def digest(*arrays):
 def in_process():
     """In a new process, since BLAS can only be pinned before numpy loads."""
     command, root = [sys.executable, "-m", "tests.algorithm.test_pinned"], Path(__file__).parents[2]
-    return subprocess.check_output(command, cwd=root, text=True).split()
+    return json.loads(subprocess.check_output(command, cwd=root))
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_a_case_takes_the_paths_that_it_names(name):
+    case = CASES[name]
+    columns = case.recipe.columns
+    assert Layout(columns, case.k, SETTINGS).small != ("wide" in name)
+    for x in case.sites():
+        shards = shard_count(x.shape[0], x.nnz, columns)
+        assert suits(x.shape[0] // shards, columns, x.nnz // shards) == ("crowded" in name)
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="other CPUs have other BLAS kernels")
-def test_a_cold_and_a_warm_job_keep_their_bits(in_process):
-    assert in_process == PINNED
+@pytest.mark.parametrize("name", CASES)
+def test_a_cold_and_a_warm_job_keep_their_bits(in_process, name):
+    assert in_process[name] == PINNED[name]
 
 
-def test_a_federation_gives_the_same_bits(tmp_path, in_process):
-    with Federation(tmp_path, RECIPE.sites, wan=None, policy="open") as federation:
-        run = Run(federation, [x[:-NEW_ROWS] for x in SITES], K)
-        models = [run.fit()]
-        for site, x in enumerate(SITES):
-            run.put(site, np.arange(x.shape[0])[-NEW_ROWS:], x[-NEW_ROWS:])
-        models.append(run.fit(parent="latest", warm=True))
-        assert [digest(m.components_, m.mean_, m.explained_variance_) for m in models] == in_process
+@pytest.fixture(scope="module")
+def federation(tmp_path_factory):
+    with Federation(tmp_path_factory.mktemp("pinned"), 3, wan=None, policy="open") as federation:
+        yield federation
+
+
+@pytest.mark.parametrize("name", ["crowded", "thin"])
+def test_a_federation_gives_the_same_bits(federation, in_process, name):
+    """Real sites draw their own secrets. tests/test_fit.py compares private jobs."""
+    sites = CASES[name].sites()
+    run = Run(federation, [x[:-NEW_ROWS] for x in sites], CASES[name].k)
+    models = [run.fit()]
+    for site, x in enumerate(sites):
+        run.put(site, np.arange(x.shape[0])[-NEW_ROWS:], x[-NEW_ROWS:])
+    models.append(run.fit(parent="latest", warm=True))
+    found = [digest(m.components_, m.mean_, m.explained_variance_) for m in models]
+    assert found == in_process[name]
+
+
+def cold_and_warm(case):
+    sites, options = case.sites(), {"policy": case.policy, "threads": 2}
+    cold = fit([x[:-NEW_ROWS] for x in sites], case.k, SETTINGS, **options)
+    warm = fit(sites, case.k, SETTINGS, parent=cold, warm=True, **options)
+    return [digest(r.components, r.mean, r.solution.explained_variance) for r in (cold, warm)]
 
 
 if __name__ == "__main__":
-    cold = fit([x[:-NEW_ROWS] for x in SITES], K)
-    for result in cold, fit(SITES, K, parent=cold, warm=True):
-        print(digest(result.components, result.mean, result.solution.explained_variance))
+    print(json.dumps({name: cold_and_warm(case) for name, case in CASES.items()}))
