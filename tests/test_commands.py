@@ -56,15 +56,16 @@ def test_a_model_is_listed_with_its_weighting(farspan):
     assert "log1p, idf, clip at 7" in farspan("model", "list")
 
 
-def test_a_warm_job_is_planned_from_the_last_warm_one(farspan, federation):
+def test_a_job_is_planned_from_the_last_one_that_started_as_it_does(farspan, federation):
     farspan("dataset", "create", "plays", "--columns", RECIPE.columns)
     farspan("model", "create", "taste", "--dataset", "plays", "-k", 3)
     for number, site in enumerate(federation.sites):
         Client(federation.connect(site)).ingest("plays", matrix(RECIPE, number))
-    for _ in range(2):
-        farspan("job", "submit", "taste", "--warm", "--wait")
+    farspan("job", "submit", "taste", "--warm", "--wait")  # which is cold, having no parent
+    assert "modelled on a typical job" in farspan("job", "plan", "taste", "--warm")
+    farspan("job", "submit", "taste", "--warm", "--wait")
     assert "modelled on version 2" in farspan("job", "plan", "taste", "--warm")
-    assert "modelled on a typical job" in farspan("job", "plan", "taste", "--cold")
+    assert "modelled on version 1" in farspan("job", "plan", "taste", "--cold")
 
 
 def test_a_changed_limit_holds_the_next_version_back_and_the_answer_says_so(farspan, federation):

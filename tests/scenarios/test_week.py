@@ -145,7 +145,7 @@ def test_seven_nights_each_match_exact_pca(federation, tmp_path):
         manifest = check(tmp_path / "out", shop)
         assert (manifest["job"], manifest["version"]) == (night, status["version"])
         assert manifest["parent"] == (published[-1] if published else None)
-        assert manifest["warm"] == ("--warm" in options)
+        assert manifest["warm"] == (bool(published) and "--cold" not in options)
         published.append(status["version"])
 
     # Monday: the first load. The same keys mean other people at each site.
@@ -171,7 +171,7 @@ def test_seven_nights_each_match_exact_pca(federation, tmp_path):
     assert f"line {len(lines) + 1}: the item 'bootleg'" in refusal["message"]
     for site in USERS:
         shop.load(site, shop.some_users(site, 40), "replace")
-    refresh("wed")
+    refresh("wed", "--cold")
 
     # Thursday: new items, which a site with a slow link loads at once.
     federation.slow(OWNER, "in", round_trip_ms=3000)
@@ -185,11 +185,11 @@ def test_seven_nights_each_match_exact_pca(federation, tmp_path):
     erased = shop.erase("eu", 60)
     shop.erase("us", 30, "--within-hours", 0, "--wait-s", 120)
     shop.erase("in", 1)
-    refresh("fri", "--warm")
+    refresh("fri")
 
     # Saturday: erased users come back with nothing of their past. The other sites are quiet.
     shop.load("eu", erased[:25], "add")
-    refresh("sat")
+    refresh("sat", "--cold")
 
     # Sunday: all of it at once.
     shop.loaders[OWNER]("dataset", "extend", "plays", "--items", shop.stock(150))
