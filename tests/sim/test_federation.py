@@ -124,6 +124,7 @@ def test_a_slowed_node_still_serves_and_a_new_one_joins(federation):
 def test_no_process_outlives_sim_up_and_its_folder_starts_again(tmp_path):
     for number in (signal.SIGINT, signal.SIGKILL):
         line = [*FARSPAN, "sim", "up", "--sites", "1", "--folder", tmp_path]
+        line = ["env", "--default-signal=INT", *line]  # a shell's background job ignores it
         with subprocess.Popen(line, stdout=subprocess.PIPE, text=True, process_group=0) as up:
             try:
                 assert any(text.startswith("Ready") for text in up.stdout)
