@@ -1,5 +1,6 @@
 """The validators of windows, reruns, rollbacks and the exposure budget."""
 
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 from datetime import timedelta
@@ -11,9 +12,11 @@ from farspan.rows.expiry import day_of
 from tests.campaign.data import DAY_ROWS
 from tests.campaign.facts import Facts
 from tests.campaign.nights import WINDOW_DAYS
-from tests.campaign.record import DayPut, Exposure, Night, Renew, Rollback
+from tests.campaign.record import Content, DayPut, Exposure, Night, Renew, Rollback
+from tests.campaign.workload import NO_ROOM
 
 Findings = Iterator[str]
+LEAST_USED_UP = 0.6  # of the limit; a cold job leaves a fifth to the nights, and some to others
 
 
 def windows_are_whole(facts: Facts) -> Findings:
@@ -87,6 +90,30 @@ def _published_exposure(facts: Facts, site: str, reading: Exposure) -> float:
         if cut and since_s < facts.submissions[manifest.job][0] and content.end_s < reading.start_s:
             by_cut[cut.index] = max(by_cut[cut.index], manifest.solution.quality.exposure or 0)
     return sum(by_cut.values())
+
+
+def budget_was_used_up(facts: Facts, job: str) -> bool:
+    """Whether a job's refusal names a nearly spent budget, which other jobs can account for."""
+    status, (start_s, end_s) = facts.endings[job], facts.job_spans[job]
+    stated = re.search(rf"{NO_ROOM} for this job: (\S+) of (\S+) is spent", status.reason or "")
+    if not stated or facts.setup.policy == "open":
+        return False
+    renewed_s = dict.fromkeys(facts.setup.sites, 0.0)
+    for renewal in facts.record.of(Renew):
+        if renewal.end_s < start_s and not renewal.error:
+            renewed_s[renewal.site] = renewal.start_s
+    since_s = min(renewed_s.values())
+    if facts.disturbed(since_s, end_s):  # a site that lost its books has lost its renewals too
+        since_s = 0.0
+    shown = {c.manifest.job: c.manifest.solution.quality.exposure for c in facts.record.of(Content)}
+    windowed, paid = status.request.model == facts.setup.windowed, 0.0
+    for other, plan in facts.plans.items():
+        first_s, last_s = facts.job_spans[other]
+        same_rows = windowed == (facts.endings[other].request.model == facts.setup.windowed)
+        if same_rows and since_s < last_s and first_s < end_s:
+            paid += shown.get(other) or plan.allowance.most
+    spent, limit = map(float, stated.groups())
+    return LEAST_USED_UP * limit <= spent <= 1.005 * paid  # it is stated to three digits
 
 
 def exposure_is_kept(facts: Facts) -> Findings:

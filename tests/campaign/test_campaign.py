@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from farspan.exposure.api import Standing
+from farspan.exposure.books import used_up
 from tests.campaign import broken, validators
 from tests.campaign.campaign import describe, judge, simulate
 from tests.campaign.facts import Facts
@@ -181,6 +182,26 @@ def test_a_falsified_record_is_caught(folder, tmp_path, validator, lie):
     record = Record(tmp_path)
     record.add(lie(record))
     assert list(validator(Facts(record)))
+
+
+@pytest.mark.parametrize(
+    ("policy", "spent", "limit", "excused"),
+    [
+        ("private", 3, 4, True),
+        ("open", 3, 4, False),
+        ("private", 3, 18, False),
+        ("private", 900, 1000, False),
+    ],
+)
+def test_only_a_budget_that_jobs_have_used_up_excuses_a_refusal(
+    folder, policy, spent, limit, excused
+):
+    facts = Facts(Record(folder))
+    facts.setup = replace(facts.setup, policy=policy)
+    job = max((c.manifest.job for c in facts.versions.values()), key=facts.job_spans.get)
+    reason = str(used_up(False, spent, limit, None))
+    facts.endings[job] = replace(facts.endings[job], state="refused", reason=reason)
+    assert excused != any("ended as refused" in finding for finding in validators.resumed(facts))
 
 
 def test_a_large_step_of_every_clock_excuses_no_late_cut(folder, tmp_path):

@@ -14,6 +14,7 @@ from farspan.versions.api import Manifest
 from tests.campaign.facts import Facts, Life
 from tests.campaign.night_validators import (
     Findings,
+    budget_was_used_up,
     exposure_is_kept,
     reruns_are_right,
     rollbacks_reach_every_site,
@@ -37,7 +38,6 @@ from tests.campaign.record import (
     Witness,
     digest_of,
 )
-from tests.campaign.workload import NO_ROOM
 
 VARIANCE_TOLERANCE = 1e-3  # float32 products against exact ones, along the same directions
 # Under noise these two miss a few rows. The twin, which has the same noise, does not.
@@ -200,7 +200,7 @@ def resumed(facts: Facts) -> Findings:
             or (status.state == "refused" and request.deadline_s < DAY_S and "deadline" in reason)
             or (status.state == "refused" and request.cap_bytes and "cap" in reason)
             or (status.state == "refused" and facts.job_disturbed(job) and _is_loss(reason))
-            or (status.state == "refused" and NO_ROOM in reason)
+            or (status.state == "refused" and budget_was_used_up(facts, job))
             or ("erasure that is due" in reason and _met_a_leap_of_a_site(facts, job))
         )
         if status.ended and status.state != "committed" and not asked_for:
