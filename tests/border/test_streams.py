@@ -13,8 +13,16 @@ from tests.support.site import eventually
 WAN = Wan(mbit_s=400, min_round_trip_ms=50, max_round_trip_ms=50)
 
 
-@pytest.mark.parametrize("has_bbr", [True, False])
-def test_bulk_is_spread_over_streams_and_survives_the_loss_of_one(tmp_path, monkeypatch, has_bbr):
+@pytest.mark.parametrize(
+    ("has_bbr", "narrow", "fewest", "most"),
+    [(False, None, 16, 16), (True, None, 2, 4), (True, True, 4, 4)],
+)
+def test_bulk_is_spread_over_streams_and_survives_the_loss_of_one(
+    tmp_path, monkeypatch, has_bbr, narrow, fewest, most
+):
+    """`narrow` says whether buffers hold the streams up. With None, the kernel's counts do."""
+    if narrow is not None:
+        monkeypatch.setattr("farspan.border.streams.Streams.narrow", lambda _: narrow)
     monkeypatch.setattr(widening.sockets, "has_bbr", lambda: has_bbr)
     monkeypatch.setattr(widening, "WINDOW_BYTES", 0)
     monkeypatch.setattr(rate, "WINDOW_S", 0.05)
@@ -32,11 +40,15 @@ def test_bulk_is_spread_over_streams_and_survives_the_loss_of_one(tmp_path, monk
 
             await trade(1)
             streams = link._direct().channel.streams
-            await eventually(lambda: len(streams) >= (2 if has_bbr else 16))
+            for round_ in range(2, 10):  # with BBR, each stream needs a new measure of the speed
+                if link._direct().streams_tried < fewest:
+                    await trade(round_)
+            await eventually(lambda: len(streams) >= fewest)
             carried = await w.quiet()
             assert carried <= await w.metered() < 1.01 * carried
+            assert len(streams) <= most
 
-            trading = trade(2)
+            trading = trade(10)
             await eventually(lambda: w.carried() > carried + 10**6)
             streams._writers[-1].transport.abort()
             await trading
