@@ -70,6 +70,18 @@ among them. The trend then costs 0.09% (0.19% reported), and the worst component
 - A start without the mean's direction left the strongest component in every column of the first residual, which cost a pass.
 - Masks at 8M columns and 1% fill took 15 bits a value, which is 500 s a pass. Bulky jobs now mask only to save 0.4%.
 
+Those Gram matrices are a sketch of the uncapped rows on directions that are new each night. With noise for the mean row, a nonnegative fit to
+317 nights of them found all 300 items of a planted row (20,000 x 3,000, k = 16). With noise for half the longest row, its precision at 311 nights fell from
+99% to 23%, where chance gives 10%. Capping the rows instead would lose trends in long rows again. Worst component, and true cost, after ten passes on a
+night's allowance (40,000 x 800, k = 40):
+
+| noise | shrinkage | worst component | cost |
+| --- | --- | --- | --- |
+| for the mean row | none among the steps; values stand out from 3 deviations | 1.8% low | 0.51% |
+| for the longest | the same | 33% low | |
+| for the longest | also among the steps | 3.4% low | 0.98% |
+| for the longest (chosen) | and values stand out from the universal threshold | 1.4% low | 0.35% |
+
 ## Small data
 
 The same loop kept more variance on Gowalla (20% lost), but only 0.5 of exact PCA's recall: true Gram matrices chase long rows. So where noise
@@ -101,7 +113,7 @@ about 0.7 like exact PCA's, and the fit is 0.72 s.
 
 ## Not solved
 
-- Gram matrices and the price are not booked. Over many nights their steps are a random sketch of the product, which no search of ours reads.
+- Gram matrices, caps and the price are not booked, and no search reads the caps.
 - Gowalla's recall is near 0.89 once lines under 0.3 are zeroed, and does not rise with the nights.
 - A job whose check fails is refused. It could go on where the check names a trend in long rows.
 - On 50,000 rows at k = 100, a night's pass does not keep up with 2% of new rows, and the cost creeps up.
