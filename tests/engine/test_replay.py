@@ -146,9 +146,14 @@ def test_a_node_of_each_site_dies(references, cramped, hits, victim, point, shar
     victims = [(site, victim(federation, site)) for site in federation.sites]
     for node, share in zip(victims, shares, strict=True):
         federation.arm(*node, {point: Trap("crash", at_hit=hits(point, share, warm))})
+    # Blocks go to nodes by a hash of the job's id, so a node's write may come only in a later job.
+    jobs = 4 if point == "versions.before_write" else 1
     try:
-        assert same_bits(refit(run, warm), references[warm])
-        assert not any(federation.state(*node).pid for node in victims)
+        for _ in range(jobs):
+            assert same_bits(refit(run, warm), references[warm])
+            if not (spared := [node for node in victims if federation.state(*node).pid]):
+                break
+        assert not spared
     finally:
         for node in victims:
             federation.restart(*node)
