@@ -97,11 +97,12 @@ TARGET = Run(
     nodes=[64] * 6,
     threads=8,
     speed=1.65,
-    rounds=4,
-    bits_per_entry=21.7,
+    rounds=3,
+    bits_per_entry=13.9,
 )
+PRIVATE_TARGET = replace(TARGET, name="private target", private=True, bits_per_entry=25.8)
 # As `fit.py` measured on long rows with slowly fading factors, at k = 50.
-FLAT_TARGET = replace(TARGET, name="flat target", rounds=7, bits_per_entry=91.2)
+FLAT_TARGET = replace(TARGET, name="flat target", rounds=7, bits_per_entry=85)
 
 
 def model_of(run, weights, uplink=False):
@@ -234,7 +235,7 @@ def main():
             f"{run.name:58} took {run.job_seconds:6.1f} s; modelled without it {held_out_s:6.1f} s "
             f"({held_out_s / run.job_seconds - 1:+.0%})"
         )
-    for target in (TARGET, FLAT_TARGET):
+    for target in (TARGET, PRIVATE_TARGET, FLAT_TARGET):
         project(target, weights)
     if options.write:
         write(weights)
