@@ -111,6 +111,16 @@ The filter's own error gives each line a share s of signal. The cosine should be
 know: it said 0.72 for a true 0.38. s^1.5 still said 0.47 for 0.27 at k = 200, so the fit is s^2. Under low caps even a line without noise is only
 about 0.7 like exact PCA's, and the fit is 0.72 s.
 
+Zeroed lines were once forgotten, and one night's pass is too weak to find a line again. On Zipf rows at 105,000 x 30,000, the resolved share fell from
+87% to 66% in 30 nights. With those lines kept in the spares it rose to 91%. Adding 2% or 4% of chance to each line's error every night zeroed more
+items, and made the faintest ones' reliability no truer. On the path of bulky jobs, keeping the lines did not help (44% for 43%).
+
+## The price of long rows
+
+Like rows share the fixed probes' error of 9%, which a spike near eigenvalue k magnifies: 2.0% was reported for a true 4.1%. Scaling each long row's
+probes to its known length gave 3.2%. Usual rows also add to a spike that lies on old items. A guess of 0.3 of a usual item's spread for that raised one cheap job's
+cost from 0.40% to 1.25% (true: 0.22%), and was dropped.
+
 ## Not solved
 
 - Gram matrices, caps and the price are not booked, and no search reads the caps.
