@@ -23,7 +23,8 @@ grids of tiles were reasoned out and not built. The price of the choice is that 
 5.5 core-seconds a pass and does not fall with more nodes.
 
 `grid.py` picks the number of groups from a model of bytes. It gives one group for 16 nodes at 1% fill, twelve for 64 nodes at
-the full target, two for 8 nodes of thin rows, and whole rows for a warm night's single pass at 1% fill.
+the full target, and two for 8 nodes of thin rows. It first chose whole rows for a warm night at 1% fill, whose backward product
+then took 63 s. A warm night is now planned for two passes, and gets one to three groups.
 
 ## What the runs taught
 
@@ -38,6 +39,13 @@ the full target, two for 8 nodes of thin rows, and whole rows for a warm night's
 
 At 4M x 8M, a round fell from between 65 and 117 s to between 29 and 40 s. It is now bound by the slowest node's two products:
 15 and 10 ns an entry there, which is twice what one quiet core takes. Moving the entries costs about 40 s, once.
+
+## An open failure
+
+An open job on 40M x 8M with equal popularity took 3 rounds at 040411f. At 539c70a it was stopped in round 5. Its captured variance
+had grown by 1.7e-5, 4.9e-6, 6.6e-9 and 3.7e-9, at about 2 bits a value each way, and its estimated miss stood at 0.23%. The largest
+variance is 20,000 times the last, so cancellation in float32 was suspected. On smaller matrices with that ratio, switching to float64
+ten times earlier changed nothing, and the solver needed no more rounds than 040411f. The cause is not known.
 
 ## Tiles that stay from night to night
 
