@@ -143,21 +143,21 @@ def test_these_rows_need_a_third_local_pass():
 )
 def test_a_node_of_each_site_dies(references, cramped, hits, victim, point, shares, warm):
     federation, run = cramped
-    victims = [(site, victim(federation, site)) for site in federation.sites]
-    for node, share in zip(victims, shares, strict=True):
-        federation.arm(*node, {point: Trap("crash", at_hit=hits(point, share, warm))})
-    # Blocks go to nodes by a hash of the job's id, so a node's write may come only in a later job.
-    jobs = 4 if point == "versions.before_write" else 1
-    try:
-        for _ in range(jobs):
+    # Blocks go to nodes by a hash of the job's id, so a node may get too few writes for its trap.
+    for _ in range(4 if point == "versions.before_write" else 1):
+        victims = [(site, victim(federation, site)) for site in federation.sites]
+        for node, share in zip(victims, shares, strict=True):
+            federation.arm(*node, {point: Trap("crash", at_hit=hits(point, share, warm))})
+        try:
             assert same_bits(refit(run, warm), references[warm])
-            if not (spared := [node for node in victims if federation.state(*node).pid]):
-                break
-        assert not spared
-    finally:
-        for node in victims:
-            federation.restart(*node)
-        federation.wait_ready()
+            spared = [node for node in victims if federation.state(*node).pid]
+        finally:
+            for node in victims:
+                federation.restart(*node)
+            federation.wait_ready()
+        if not spared:
+            break
+    assert not spared
 
 
 @pytest.mark.parametrize("losers", [[1], [0, 1], [2]], ids=["coordinator", "and home", "another"])
