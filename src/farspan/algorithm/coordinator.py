@@ -15,7 +15,7 @@ from farspan.errors import Refused
 
 MOST_ROUNDS = 60
 _FLOAT32_RANGE = 1e6  # of eigenvalues, beyond which Gram matrices need float64
-_CANCELLING_PER_LOSS = 3e5  # in a variance, before its Gram matrix needs float64 too
+_CANCELLING_PER_LOSS = 3e4  # in a variance, before its Gram matrix needs float64 too
 _PRECISE_BITS = 20  # more, in a mix
 _COMPONENT_BITS, _SPARE_BITS = 32, 16  # in the final mix
 _MOST_REWEIGHTING = 1.5  # or a few tiny items could take all of a message's bits
