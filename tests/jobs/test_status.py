@@ -37,6 +37,14 @@ async def test_a_refusal_shows_until_the_model_publishes_or_is_deleted(stage):
 
 
 @on_stage()
+async def test_a_final_status_gives_the_sites_part_of_the_account_and_not_its_running_meter(stage):
+    await stage.commit("j")
+    await eventually(lambda: not any(stage.table(site).open for site in stage.jobs))
+    statuses = [await jobs.status("j") for jobs in stage.jobs.values()]
+    assert sum(status.sent_bytes for status in statuses) == statuses[0].wan_bytes
+
+
+@on_stage()
 async def test_every_site_blames_the_one_that_is_away_and_not_the_home(stage):
     await stage.stop("c")
     await stage.submit()

@@ -110,7 +110,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     plan: Plan | None
     progress: Progress | None
     waiting_for: dict[str, float]  # by site, in seconds
-    sent_bytes: int  # by this site
+    sent_bytes: int  # by this site; in the end, its part of `wan_bytes`
     seconds: float | None  # these three are set once every site has acted on the ending
     wan_bytes: int | None
     link_bytes: dict[str, dict[str, int]] | None

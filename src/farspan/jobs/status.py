@@ -16,10 +16,12 @@ def status_of(
     site: Site, job: Job, participant: Participant | None = None, decider: Decider | None = None
 ) -> JobStatus:
     """Without `participant`, it lacks only the progress and whom the job waits for."""
-    definition, account = job.definition, _account(site, job)
+    definition, name, account = job.definition, job.definition.job, _account(site, job)
     state = _state(site, job, participant, decider)
+    # The meter runs on while the account itself is delivered, which the account has paid for.
+    sent = account.link_bytes.get(site.name, {}) if account else site.border.sent_bytes(name)
     return JobStatus(
-        job=definition.job,
+        job=name,
         request=definition.request,
         home=definition.home,
         submitter=definition.submitter,
@@ -33,7 +35,7 @@ def status_of(
         plan=job.plan,
         progress=participant.progress if participant else None,
         waiting_for=_waiting_for(site, job, participant, decider) if participant else {},
-        sent_bytes=sum(site.border.sent_bytes(definition.job).values()),
+        sent_bytes=sum(sent.values()),
         seconds=account.seconds if account else None,
         wan_bytes=account.wan_bytes if account else None,
         link_bytes=account.link_bytes if account else None,
