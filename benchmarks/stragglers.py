@@ -27,9 +27,7 @@ HANG = dict.fromkeys(
 def cut(federation, site):
     worker = victim(federation, site, "follower")
     other = next(n for n in federation.nodes(site) if n not in (worker, federation.leader(site)))
-    federation.isolate(site, worker)
-    for node in set(federation.nodes(site)) - {worker, other}:
-        federation.isolate(site, node, False)
+    federation.part(site, worker, other)
 
 
 FAULTS = {

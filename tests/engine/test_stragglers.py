@@ -30,8 +30,7 @@ def small_run(federation):
 
 def test_work_goes_round_a_cut_between_workers(sites):
     run, usual = small_run(sites)
-    sites.isolate(SITE, workers(sites)[0])
-    sites.isolate(SITE, sites.leader(SITE), False)
+    sites.part(SITE, *workers(sites))
     assert same_bits(run.fit(), usual)
 
 

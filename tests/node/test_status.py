@@ -119,13 +119,12 @@ def test_an_idle_site_is_not_healthy_with_full_disks_parted_nodes_or_no_link(fed
     federation.wait_ready()
     leader = federation.leader("home")
     first, second = (node for node in federation.nodes("home") if node != leader)
-    federation.isolate("home", first)
-    federation.isolate("home", leader, isolated=False)
+    federation.part("home", first, second)
     status = federation.connect("home").call(
         "GET", url("status"), address=federation.address("home", leader)
     )
     assert f"nodes {first} and {second} are up, but their link is cut" in str(status["problems"])
-    federation.isolate("home", first, isolated=False)
+    federation.part("home", first, second, parted=False)
 
     federation.cut("away")
     time.sleep(2)  # for which the last try of the link counts

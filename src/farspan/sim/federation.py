@@ -307,6 +307,11 @@ class Federation:
         for name in [] if one_way else others:
             self._set_levels(site, name, {f"rpc.cut.{node}": float(isolated)})
 
+    def part(self, site: str, node: str, other: str, parted: bool = True) -> None:
+        """Cut the link between two nodes of a site, and no other."""
+        for sender, receiver in ((node, other), (other, node)):
+            self._set_levels(site, sender, {f"rpc.cut.{receiver}": float(parted)})
+
     def _select(self, site: str, node: str | None) -> list[str]:
         nodes = self.nodes(site)
         if node is not None and node not in nodes:
