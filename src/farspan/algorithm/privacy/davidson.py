@@ -38,7 +38,7 @@ async def refine(
         turn = pace.next(ritz, moved, trail.spent)
         if turn is None:
             break
-        source.begin("round", number)
+        source.begin(*pace.phase(number))
         steep = ritz.values[-1 - SCOUTS] < _STEEP * ritz.values[k - 1] if m > SCOUTS else False
         depth = 2 if steep and not rows.layout.small else _DEPTHS[rows.layout.small]
         spent = []
@@ -59,7 +59,7 @@ async def refine(
         lines = rows.directions(f"step {number}", steps.width, steps.part)
         blur = sum_of(rows, f"errors {number}", [errors], lambda a: a.sum(axis=0))
         basis, digest, blurred = await extended(
-            rows, guard, number, basis, lines, ritz.values, blur
+            rows, guard, number, basis, lines, ritz.values[:k], blur
         )
         for drop in [w.drop, steps.drop, *(block.drop for block in spent)]:
             drop()

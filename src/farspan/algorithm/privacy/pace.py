@@ -54,6 +54,11 @@ class Pace:
         self._whole, self._rising = True, False
         self._gain = self._blur = 0.0
 
+    def phase(self, number: int) -> tuple[str, int | None]:
+        """Of a pass. As in the manifest, rounds are counted after the opening."""
+        round = number - self.opening
+        return ("round", round) if round > 0 else (f"opening pass {number}", None)
+
     def note(self, old: Ritz, new: Ritz, blur: float) -> None:
         """After a pass. `blur` is the share of the variance that its noise is expected to cost."""
         k, loss = self._job.model.k, self._job.settings.loss
