@@ -68,7 +68,7 @@ async def refine(
     values[k:] = values[:k].min()
     unaveraged, average, number = int(last * _UNAVERAGED), None, 0
     while number < last:
-        source.begin("round", number := number + 1)
+        source.begin(*pace.phase(number := number + 1))
         trail = await trail.after(mix, values).paid(source, sigma)
         w, centre = basis.strips(mix), ritz.centre @ ritz.mix.T @ basis.overlap @ mix
         masked = dose.wants_masks(rows.columns, job, values, sigma)
