@@ -2,8 +2,10 @@
 
 import numpy as np
 import pytest
+import scipy.sparse as sp
 
-from farspan.algorithm import coordinator, stop, textbook
+from farspan.algorithm import coordinator, loop, stop, textbook
+from farspan.algorithm.decision import columnwise
 from farspan.algorithm.layout import Layout
 from farspan.algorithm.ritz import Spectrum
 from farspan.errors import Refused
@@ -74,3 +76,26 @@ def test_near_ties_that_lack_the_same_direction_go_on():
     apart = np.eye(32, layout.width)
     assert unmet(apart) is None
     assert unmet(apart[:, [0] * layout.width]) is not None
+
+
+def test_dominant_directions_cost_no_rounds_and_stay_out_of_the_steps(monkeypatch):
+    """Four groups of heavy items, with 10,000 times the variance of the last component."""
+    recipe, random = Recipe(60_000, 12_000, 100, "equal", 3, tastes=64), np.random.default_rng(0)
+    plain = [matrix(recipe, site) for site in range(recipe.sites)]
+    heavy = [30.0 * (random.random((x.shape[0], 4)) < 0.04).repeat(16, 1) for x in plain]
+    sites = [sp.hstack([x, sp.csr_array(y)], "csr") for x, y in zip(plain, heavy, strict=True)]
+    strengths = []
+
+    class Watched(coordinator.Coordinator):
+        def decide(self, scatter_rows, overlap_rows):
+            decision = super().decide(scatter_rows, overlap_rows)
+            own = np.diag(scatter_rows[:, -len(scatter_rows) :])
+            strengths.append(np.median(own) / columnwise(decision).values[-1])
+            return decision
+
+    monkeypatch.setattr(Layout, "small", False)
+    monkeypatch.setattr(loop, "Coordinator", Watched)
+    result = fit(sites, 32)
+    assert passes(sites, result)
+    assert result.solution.rounds == 3
+    assert strengths[-1] < 100

@@ -15,6 +15,7 @@ from farspan.errors import Refused
 
 MOST_ROUNDS = 60
 _FLOAT32_RANGE = 1e6  # of eigenvalues, beyond which Gram matrices need float64
+_CANCELLING_RANGE = 2e3  # beyond which they will need it once the strongest directions have stepped
 _CANCELLING_PER_LOSS = 3e4  # in a variance, before its Gram matrix needs float64 too
 _PRECISE_BITS = 20  # more, in a mix
 _COMPONENT_BITS, _SPARE_BITS = 32, 16  # in the final mix
@@ -83,6 +84,7 @@ class Coordinator:
         if fragile:
             wanted = wanted & (bool(unmet) | (np.arange(layout.width) >= layout.m))
             self._precise, unmet = True, "the last round must be measured more precisely"
+        self._precise |= bool(values[0] > _CANCELLING_RANGE * values[layout.k - 1])
         if stops(len(self._history), unmet, layout, MOST_ROUNDS):
             return final(now, mix[:, : layout.m], layout.k, missed, self._columns)
 
@@ -161,14 +163,15 @@ class Coordinator:
         most = _MOST_REWEIGHTING / rms
         sizes = np.minimum(now.weighted_residuals, most * now.residuals)
         lengths, gaps = np.minimum(now.weighted_lengths, most), stop.gaps(now.values, layout)
-        errors = rounding.errors(shares, sizes, lengths, gaps, layout)
+        errors = rounding.errors(shares, sizes, lengths, gaps, layout, len(self._history))
         boosted = np.arange(layout.width) < layout.m
         return Columnwise(now.values, now.residuals, errors, boosted), errors * rms
 
     def _rounded(self, mix: Array, allowed: Array, of_basis: bool = True) -> Rounded:
         """A mix whose rounding moves each residual by well under its allowed error.
 
-        A stray bit of a strong basis vector leaves a large residual in a weak direction.
+        A stray bit of a basis vector b leaves Cb in a residual, which is long if b holds even a
+        little of a strong direction.
         """
         steps = np.ones(len(mix))
         if of_basis:
@@ -176,8 +179,8 @@ class Coordinator:
             weakest = values[: self._layout.m].min(
                 where=values[: self._layout.m] > 0, initial=np.inf
             )
-            strength = np.diag(self._scatter.basis) * reciprocal(squares) / weakest
-            steps = reciprocal(np.sqrt(squares.clip(1e-6)) * np.maximum(strength, 1))
+            images = ritz.lengths(self._scatter.probes)[0] / weakest
+            steps = reciprocal(np.maximum(np.sqrt(squares.clip(1e-6)), images))
         allowed = np.ldexp(allowed, -_PRECISE_BITS * self._precise)
         return rounded(mix, steps, allowed / np.sqrt(max(len(mix), 1)))
 

@@ -44,7 +44,7 @@ class Decision(Struct, frozen=True, array_like=True, kw_only=True):
     mix: bytes  # of the basis, after any restart; a final one ends with the spares
     forecast: list[bytes] = []  # for the residuals, as in `sums.coded.Forecast`
     restart: list[bytes] = []  # the mix that is the new basis, and the forecast that it keeps
-    precise: bool = True  # whether the next Gram matrices are measured whole, in float64
+    precise: bool = True  # whether Gram matrices are measured in float64 from now on
     rung: int = 0  # of `rounding.LADDER`
     rough: bool = False  # as in `sums.coded.Request`
 

@@ -70,7 +70,9 @@ def _step(rows: Rows, sums: CodedSum, round: int, state: State, decision: Decisi
     mix, numbers = matrix(decision.mix), columnwise(decision)
     unit = reciprocal(np.sqrt(numbers.values))
     precision = LADDER[decision.rung]
-    scores = mixed([block.scores for block in state.basis], mix * unit, precision.mixing)
+    # In int16, a trace of the strongest direction would stay in the scores, and swamp the step.
+    how: Arithmetic = "float64" if precision is EXACT else "plain"
+    scores = mixed([block.scores for block in state.basis], mix * unit, how)
     product = rows.loadings(f"round {round}", scores, rows.columns.rows, precision, unit)
     request = Request(
         round=round,
@@ -89,7 +91,8 @@ def _step(rows: Rows, sums: CodedSum, round: int, state: State, decision: Decisi
     step = rows.directions(f"step {round}", len(unit), decode, precision is EXACT)
     if state.scores:
         step = step._replace(scores=state.scores.ahead_of(step.scores))
-    state.measured, state.precise = len(state.basis) * (not decision.precise), decision.precise
+    anew = decision.precise and (not state.precise or bool(decision.restart))
+    state.measured, state.precise = len(state.basis) * (not anew), decision.precise
     state.basis = [*state.basis, step]
     state.spent.append(product.scores)
 

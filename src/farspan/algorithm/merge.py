@@ -20,6 +20,7 @@ from farspan.dataflow.parts import Parts, total
 from farspan.sums.strip_gram import StripGram
 
 _MERGE_BITS = {"fast": 11, "float32": 24, "textbook": FULL_BITS}
+_CHEAP, _MOST_CHEAP_BITS = 10, 12  # more of them, that add under 0.05 bits per entry
 _ERRORS, _SMALL_JOB_ERRORS = (0.5, 0.3), (0.3, 0.2)  # shares of a summary's and the start's lengths
 _FLOAT32_NULL = 1e-3  # of the largest singular value
 _MERGE_PASSES = 8  # which leave the top k within 0.1% of an exact merge's
@@ -68,6 +69,9 @@ async def merge(
     summaries.send_to_owners(send_summary)
     summaries.prefetch()
     exponent = rows.columns.kth_spread_exponent() - bits - len(site.sites).bit_length()
+    # Heavy items can make that spread far larger than eigenvalue k, the more so in a wide job.
+    cheap_bits = min(_MOST_CHEAP_BITS, layout.columns * layout.k // (_CHEAP * side * side))
+    exponent -= cheap_bits * (not layout.exact_type)
     gram = StripGram(site, "merge", split, term, (side, side), exponent)
     kinds, coordinator = ("merge", "mix"), whole(site, rows.coordinator)
     _, answer = exchange(

@@ -86,12 +86,13 @@ def eigenpairs(scatter: Array, unit: Array, count: int) -> tuple[Array, Array]:
     return np.pad(values, (0, count - len(values))), vectors
 
 
+def lengths(probed: Array) -> list[Array]:
+    """The plain and the weighted lengths of some vectors, from their products with the probes."""
+    return [np.sqrt(np.square(p).mean(axis=0)) for p in np.split(probed, [PLAIN_PROBES])]
+
+
 def spectrum(scatter: Gram, overlap: Gram, values: Array, mix: Array) -> Spectrum:
     """Measure the Ritz vectors B @ mix."""
-
-    def lengths(probed: Array) -> list[Array]:
-        return [np.sqrt(np.square(p).mean(axis=0)) for p in np.split(probed, [PLAIN_PROBES])]
-
     values = np.where(values > NULL * values[0], values, 0)
     vectors = overlap.probes @ mix
     residuals = (scatter.probes @ mix - vectors * values) * reciprocal(values)

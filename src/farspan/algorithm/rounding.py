@@ -36,9 +36,12 @@ _FINEST_ERROR = 0.02
 _USUAL_GAP = 0.05  # to the last spare; a smaller one lets a faint step correct a large error
 _MOST_EASING = 1.5  # of the error in a column that leads
 _FLOOR = 0.6  # residuals below this times sqrt(loss) need no refining
+_PATIENCE = 6  # rounds, after which that floor sinks, since it may be what holds the job up
 
 
-def errors(share: Array, residuals: Array, lengths: Array, gaps: Array, layout: Layout) -> Array:
+def errors(
+    share: Array, residuals: Array, lengths: Array, gaps: Array, layout: Layout, round: int
+) -> Array:
     """The error to allow in each relative residual, given its length and its Ritz vector's.
 
     Columns that lag get more bits than those that lead, since all must end at the same round.
@@ -52,7 +55,7 @@ def errors(share: Array, residuals: Array, lengths: Array, gaps: Array, layout: 
     crowding = np.maximum(1, _USUAL_GAP / gaps)
     shares = np.maximum(share / crowding, _FINEST_ERROR)
     shares[m + layout.found_scouts :] = min(_SCOUT_ERROR, shares[m - 1])
-    floor = _FLOOR * np.sqrt(loss / crowding) * lengths
+    floor = _FLOOR * np.sqrt(loss / crowding) * min(1, _PATIENCE / round) * lengths
     allowed: Array = shares * np.maximum(sizes, floor)
     return allowed
 
