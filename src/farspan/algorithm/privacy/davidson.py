@@ -4,25 +4,21 @@ A step is already as long as its noise allows, so where the Gram matrices are to
 better, it is simply added. Then passes, and nights, average each other's noise.
 """
 
-from collections.abc import Callable
 from functools import partial
 from itertools import count
 
 import numpy as np
 
 from farspan.algorithm.job import Job, Source
-from farspan.algorithm.privacy import dose, passes, shrink
+from farspan.algorithm.privacy import dose, passes
 from farspan.algorithm.privacy.basis import best, extended
-from farspan.algorithm.privacy.lines import SCOUTS, Inherited, State, power_of, sum_of
+from farspan.algorithm.privacy.lines import SCOUTS, Inherited, State, sum_of
 from farspan.algorithm.privacy.pace import Pace
 from farspan.algorithm.privacy.sizes import Guard
+from farspan.algorithm.privacy.steps import DRIFT, stepper
 from farspan.algorithm.rows import Directions, Rows
-from farspan.arrays import Array
-from farspan.dataflow.blocks import Block, cached
+from farspan.dataflow.blocks import cached
 
-_DRIFT = 0.01  # of a line's square, in a night
-_MOST_LEARNED = 100  # passes' worth: no line is taken to be known better, whatever rounding hides
-_MOST_BOOST = 4  # of a heavy item's step
 _DEPTHS = 3, 5  # blocks that the basis may reach, in a large job and a small one
 _STEEP = 0.85  # the last spare's value over the kth, below which earlier steps are of no use
 
@@ -33,7 +29,7 @@ async def refine(
     """Make passes until they no longer pay, or the job's allowance is spent."""
     site, k, (basis, ritz, errors, trail, history, *_) = rows.site, job.model.k, first
     m, spent, pace = len(ritz.values), list[Directions](), Pace(job, rows.columns)
-    moved, before = np.full(m, _DRIFT), ritz.mix
+    moved, before = np.full(m, DRIFT), ritz.mix
     for number in count(1):
         turn = pace.next(ritz, moved, trail.spent)
         if turn is None:
@@ -54,7 +50,7 @@ async def refine(
         plan = passes.Plan(number, w, scores, values, True, turn.sigma, masked)
         aging = moved[:k].mean() if len(values) == m else None
         steps, errors, _ = await passes.summed(
-            rows, guard, trail, plan, partial(_stepper, rows, plan, errors, aging)
+            rows, guard, trail, plan, partial(stepper, rows, plan, errors, aging)
         )
         lines = rows.directions(f"step {number}", steps.width, steps.part)
         blur = sum_of(rows, f"errors {number}", [errors], lambda a: a.sum(axis=0))
@@ -76,36 +72,3 @@ async def refine(
     return State(
         basis, ritz, errors, trail, history[pace.opening :], pace.missed, pace.sigma, number
     )
-
-
-async def _stepper(
-    rows: Rows, plan: passes.Plan, errors: Block, aging: float | None, strip: int
-) -> Callable[[Array, Array], tuple[Array, Array, Array]]:
-    """As an owner: as much of a residual as stands above its noise, and the errors that are left.
-
-    `aging` is the share of the components that has changed since `errors` were found, or None in a
-    pass over other directions. A heavy item's loadings feed back on themselves, so its step is
-    longer, as in Davidson's method.
-    """
-    old, w = await errors.part(strip), await plan.w.part(strip)
-    judged = plan.w.width if aging is None else rows.layout.k
-
-    def finish(lines: Array, noise: Array) -> tuple[Array, Array, Array]:
-        before = old()[:, 0]
-        if aging is not None:
-            before = before * (1 + aging) + aging * power_of(rows, w(), plan.values[:judged])[:, 0]
-        squares, variance = np.square(lines / noise), np.square(noise[:judged], dtype="f8").mean()
-        power = squares[:, :judged].mean(axis=1, dtype=np.float64)
-        seen = shrink.line_errors(power, before / variance, judged)
-        chance = np.square(rows.columns.length(strip)) / variance
-        seen = np.maximum(
-            seen, np.minimum(before / variance, chance / (2 + _MOST_LEARNED * chance))
-        )
-        lines *= shrink.gains(squares, seen.astype(np.float32)[:, None])
-        spread = rows.columns.excess_spread(strip)
-        heavy = np.flatnonzero(spread > 0.03 * plan.values.min())
-        lines[heavy] /= abs(1 - spread[heavy, None] / plan.values).clip(1 / _MOST_BOOST, 1)
-        left = variance * seen / (1 + seen)
-        return lines, np.sqrt(left * seen), before if aging is None else left
-
-    return finish
