@@ -22,12 +22,12 @@ import uvloop
 from farspan.concurrency import together_within
 from farspan.config import FederationConfig, NodeEntry, SiteEntry
 from farspan.node.tuning import tune_process
+from farspan.parameters import Parameters
 from farspan.sitelog.host import Host
 from farspan.specs import ModelSpec, Quality, Solution, SolverSettings
 from farspan.transport.authority import Authority
 from farspan.transport.server import Server
 from farspan.versions.api import Manifest
-from farspan.versions.block import Block
 from farspan.versions.service import VersionService
 
 WIDTH = 8192
@@ -73,7 +73,7 @@ async def run_node(config, listener, options, barrier, staged):
             print(f"{phase}: {wall_s / share_gb:.2f} s and {cpu_s / share_gb:.2f} CPU s a node-GB")
 
     async def stage(index):
-        return await versions.stage("j", index, Block(components, np.full(WIDTH, index, "f4")))
+        return await versions.stage("j", index, Parameters(components, np.full(WIDTH, index, "f4")))
 
     async def read(index):
         block = await versions.items("m", 1, index * WIDTH, (index + 1) * WIDTH)

@@ -8,6 +8,7 @@ import scipy.sparse as sp
 
 from farspan.algorithm.job import Job
 from farspan.keystream import Key
+from farspan.parameters import Parameters
 from farspan.sim.inprocess import NIGHTLY_ALLOWANCE, _Source, fit
 from farspan.specs import COLD_ALLOWANCE, ModelSpec, SolverSettings, Weighting
 from tests.algorithm.crashes import LateLoss, LostMessages, Storm
@@ -70,10 +71,8 @@ def endure(kind, case, warm, seed=0, idf=False, crashes=5):
     assert storm.run(jobs, sources) == [expected.solution] * len(jobs)
     assert storm.crashes < crashes
     for source in sources.values():
-        fields = zip(*(block for _, block in sorted(source.blocks.items())), strict=True)
-        components, mean, _, reliability, spares = (
-            None if parts[0] is None else np.concatenate(parts) for parts in fields
-        )
+        whole = Parameters.joined(block for _, block in sorted(source.blocks.items()))
+        components, mean, _, reliability, spares, _ = whole.unpacked()
         assert components.T.tobytes() == expected.components.tobytes()
         assert np.array_equal(mean, expected.mean)
         assert np.array_equal(reliability, expected.reliability)

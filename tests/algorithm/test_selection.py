@@ -34,8 +34,8 @@ def test_products_are_those_of_the_chosen_columns(length, values):
         rows, w = some.rows, random_directions(some.rows, "w", 3, key=0)
         product = rows.loadings("p", w.scores, 1, EXACT, np.full(3, rows.columns.scale**-2))
 
-        async def numbers(span):
-            return [np.arange(span.start, span.stop)]
+        async def numbers(strip, places):
+            return [job.layout.span(strip).start + places]
 
         assert ((await some.gathered(numbers, slice(7, 2000)))[0] == items[7:2000]).all()
         blocks = some.scattered("w", w.strips), some.scattered("p", product.strips)

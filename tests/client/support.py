@@ -5,12 +5,13 @@ import numpy as np
 from farspan import Model
 from farspan.client.items import LocalCatalogue
 from farspan.client.local import LocalVersion
-from farspan.versions.block import Block, mean_products
+from farspan.parameters import Parameters
+from farspan.versions.block import mean_products
 from tests.versions.support import manifest_for
 
 
 def model_of(loadings, mean, variance, names=None, **options):
-    whole = Block(np.ascontiguousarray(loadings, "f4"), mean.astype("f4"))
+    whole = Parameters(np.ascontiguousarray(loadings, "f4"), mean.astype("f4"))
     manifest = manifest_for(1, whole, [], 8192, explained_variance=variance.tolist())
     version = LocalVersion(manifest, whole, mean_products(whole))
     return Model(version, LocalCatalogue(names), **options)

@@ -24,11 +24,11 @@ from farspan.client.rows import RowsClient
 from farspan.exposure.service import Budget
 from farspan.jobs.api import JobRequest
 from farspan.jobs.service import JobService
+from farspan.parameters import Parameters
 from farspan.rows.batch import Batch
 from farspan.rows.service import RowService
 from farspan.runtime.order import Progress
 from farspan.specs import ModelSpec, Quality, Solution
-from farspan.versions.block import Block
 from farspan.versions.service import VersionService
 from tests.support.site import Cluster, eventually
 
@@ -93,7 +93,7 @@ class Adder:
             await asyncio.gather(*map(exchange.fetch, names))
         total = sum([np.frombuffer((await exchange.read(n))[: len(own)]) for n in names])
         mean = (total[:-1] + script.bias[site]).astype(np.float32)
-        block = Block(np.eye(order.columns, order.model.k, dtype=np.float32), mean)
+        block = Parameters(np.eye(order.columns, order.model.k, dtype=np.float32), mean)
         staged = await self.versions.stage(order.job, 0, block)
         await self._pass("end")
         return _solution(order, int(total[-1]), script.strip_width), [staged]

@@ -7,9 +7,9 @@ from contextlib import ExitStack, contextmanager
 
 import numpy as np
 
+from farspan.parameters import Parameters
 from farspan.specs import ModelSpec, Quality, Solution, SolverSettings, Weighting
 from farspan.versions.api import Manifest
-from farspan.versions.block import Block
 from tests.support.site import Cluster
 
 
@@ -34,7 +34,7 @@ def running_site(folder, services):
 
 def random_block(number, columns=1000, k=5):
     rng = np.random.default_rng(number)
-    return Block(rng.random((columns, k), np.float32), rng.random(columns, np.float32))
+    return Parameters(rng.random((columns, k), np.float32), rng.random(columns, np.float32))
 
 
 def manifest_for(number, whole, digests, width, weighting=None, **solution_fields):

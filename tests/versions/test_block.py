@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from farspan.errors import BadInput, Unavailable
-from farspan.versions.block import Block, digest_of, encode, intact, parse, split
+from farspan.parameters import Parameters
+from farspan.versions.block import Layout, digest_of, encode, intact, parse, split
 from farspan.versions.store import BlockStore, Found, Wanted, file_name
 from tests.support.syncs import recording_syncs
 from tests.versions.support import random_block
@@ -26,10 +27,10 @@ def test_every_flipped_bit_and_every_misplaced_record_is_noticed():
 @pytest.mark.parametrize("idf", [None, np.full(9, 2, "f4")])
 @pytest.mark.parametrize("reliability", [None, np.linspace(1, 0, 9, dtype="f4"), np.zeros(9, "f4")])
 @pytest.mark.parametrize(
-    "spares", [None, *(np.arange(9 * s, dtype="f2").reshape(9, s) for s in (1, 2))]
+    "spares", [None, *(np.outer(np.arange(9) % 3, np.arange(1, s)).astype("f2") for s in (2, 3))]
 )
 def test_a_block_comes_back_whole_or_as_a_clear_error(idf, reliability, spares):
-    block = Block(*random_block(0, 9, 2)[:2], idf, reliability, spares)
+    block = Parameters(*random_block(0, 9, 2)[:2], idf, reliability, spares)
     payload = encode(7, block).tobytes()
     assert parse(payload)[0][:3] == (7, 9, (2, idf is not None, reliability is not None))
     assert payload[8] == (1 if reliability is None and spares is None else 2)
@@ -39,11 +40,15 @@ def test_a_block_comes_back_whole_or_as_a_clear_error(idf, reliability, spares):
     zeroed, records = stored.block.unpacked(), stored.records(positions)
     np.testing.assert_equal(zeroed.components, block.components * block.resolved[:, None])
     np.testing.assert_equal(stored.block.run(2, 8).unpacked(), zeroed.take(slice(2, 8)))
-    np.testing.assert_equal(split(records, block.layout)[:4], zeroed.take(positions)[:4])
+    np.testing.assert_equal(split(records, Layout.of(block))[:4], zeroed.take(positions)[:4])
     assert intact(records, positions).all()
     if spares is not None:
-        kept = block.resolved[:, None] | (spares.shape[1] == 2)
-        np.testing.assert_equal(zeroed.spares, spares * kept)
+        assert len(stored.block.spares) == 6
+        np.testing.assert_equal(zeroed.spares, spares)
+    places = np.flatnonzero(block.resolved | (np.arange(9) % 3 > 0))
+    some = block._replace(components=block.components[places])
+    some = some._replace(spares=None if spares is None else spares[places])
+    assert encode(7, some.packed(places)).tobytes() == payload
     for size in range(len(payload)):
         with pytest.raises(BadInput):
             parse(payload[:size])

@@ -22,10 +22,10 @@ from farspan.cli import main
 from farspan.client.export import export
 from farspan.client.items import ItemNames, LocalCatalogue
 from farspan.errors import BadInput, NotFound, Unavailable
+from farspan.parameters import Parameters
 from farspan.report.html import render
 from farspan.rows.service import RowService
 from farspan.specs import Cut, RoundTimes, Weighting
-from farspan.versions.block import Block
 from farspan.versions.service import VersionService
 from tests.support.syncs import recording_syncs
 from tests.versions.support import publish, running_site
@@ -49,7 +49,7 @@ WEIGHTED = PCA(K, svd_solver="full").fit(TFIDF.transform(X).toarray())
 
 
 async def publish_pca(services, number, pca, idf=None, **fields):
-    block = Block(pca.components_.T.astype("f4"), pca.mean_.astype("f4"), idf)
+    block = Parameters(pca.components_.T.astype("f4"), pca.mean_.astype("f4"), idf)
     total = pca.explained_variance_[0] / pca.explained_variance_ratio_[0]
     fields |= {
         "explained_variance": pca.explained_variance_.tolist(),

@@ -27,8 +27,8 @@ def client(tmp_path_factory):
         services = [versions for _, versions in site.services.values()]
         run(publish(services, 1, PLAIN))
         run(publish(services, 2, PLAIN._replace(reliability=RELIABILITY, spares=SPARES)))
-        part = run(services[0].items("m", 2, 101, 400))
-        np.testing.assert_array_equal(part.spares, (SPARES * RESOLVED[:, None])[101:])
+        part = run(services[0].items("m", 2, 101, 400)).unpacked()
+        np.testing.assert_array_equal(part.spares, SPARES[101:])
         with Client(site.connect("reader")) as client:
             yield client
 

@@ -4,13 +4,12 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple, Protocol
 
-import numpy as np
-
 from farspan.algorithm.layout import Layout, deal
 from farspan.arrays import Array
 from farspan.dataflow.messages import Split
 from farspan.dataflow.site import Site
 from farspan.keystream import Key
+from farspan.parameters import Parameters
 from farspan.specs import COLD_ALLOWANCE, Allowance, ModelSpec, Policy, SolverSettings
 
 
@@ -61,26 +60,6 @@ class Shard(NamedTuple):
     values: Array
 
 
-class Parent(NamedTuple):
-    """Some items of the parent version, with zeros for those that are newer."""
-
-    components: Array  # (items, k)
-    mean: Array
-    reliability: Array  # ones, if the version had no noise
-    spares: Array  # float16 (items, any)
-
-    @staticmethod
-    def of(
-        items: int, w: Array, mean: Array, reliability: Array | None, spares: Array | None
-    ) -> "Parent":
-        """From a version's fields, which may end before `items`."""
-        reliability = np.ones_like(mean) if reliability is None else reliability
-        fields = w, mean, reliability, w[:, :0].astype(np.float16) if spares is None else spares
-        if later := items - len(mean):
-            return Parent(*(np.pad(a, [(0, later), (0, 0)][: a.ndim]) for a in fields))
-        return Parent(*fields)
-
-
 class Source(Protocol):
     """A site's snapshot and versions, as any of its nodes can reach them."""
 
@@ -90,19 +69,11 @@ class Source(Protocol):
     async def shard(self, index: int, count: int) -> Shard:
         """One of `count` equal ranges of key hashes."""
 
-    async def inherited(self, span: slice) -> Parent:
-        """Some items of the parent version."""
+    async def parent(self, span: slice) -> Parameters:
+        """Some items of the parent version, packed. They end where the version does."""
 
-    async def stage(
-        self,
-        strip: int,
-        components: Array,
-        mean: Array,
-        idf: Array | None,
-        reliability: Array | None = None,
-        spares: Array | None = None,
-    ) -> bytes:
-        """Save one strip of the result, and return its receipt."""
+    async def stage(self, strip: int, parameters: Parameters) -> bytes:
+        """Save one strip of the result, which is packed, and return its receipt."""
 
     async def pay(self, digest: bytes, exposure: float) -> None:
         """Book a pass before the leader sends any of it. A digest that was paid for is free.

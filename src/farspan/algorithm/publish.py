@@ -1,6 +1,7 @@
 """Forms the components, fixes their signs, relates them to the parent's, and stages them."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -8,6 +9,7 @@ from msgspec import Struct, msgpack
 
 from farspan.algorithm.decision import Decision, columnwise, matrix
 from farspan.algorithm.job import Job, Source
+from farspan.algorithm.parent import read_parent
 from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array
 from farspan.concurrency import both
@@ -15,9 +17,18 @@ from farspan.dataflow.blocks import Block, Deferred, cached, inner, mixed
 from farspan.dataflow.messages import note
 from farspan.dataflow.parts import on_every_node, total
 from farspan.dataflow.site import Arrays
+from farspan.parameters import Parameters
 from farspan.specs import Quality, Solution
 
 _SAME_AXIS = 0.5  # a component this close to one of the parent's takes its sign
+
+Places = Callable[[int], Array | slice]
+"""Some items of each strip."""
+
+
+def everywhere(strip: int) -> slice:
+    """All of them."""
+    return slice(None)
 
 
 class Components(NamedTuple):
@@ -31,6 +42,7 @@ class Components(NamedTuple):
     spares: Block | None = None  # for the next job to start from
     reliability: Block | None = None  # of width 1
     mean: Block | None = None  # of width 1, if the columns' is not the best
+    places: Places = everywhere  # of the lines in `strips` and `spares`; all others are zero
 
     @staticmethod
     def of(basis: Sequence[Directions], last: Decision, captured: list[float]) -> "Components":
@@ -90,8 +102,8 @@ async def publish(
         return await site.each(rows.own_strips, extremes_of)
 
     async def overlap_term(strip: int) -> Deferred:
-        make, (parent, *_) = await both(w.part(strip), source.inherited(layout.span(strip)))
-        return lambda: inner(make(), parent)
+        make, old = await both(w.part(strip), read_parent(site, job.layout, source, strip))
+        return lambda: inner(make(), old.loadings(found.places(strip)))
 
     async def decide() -> bytes:
         replies, along = await both(extremes(0), overlap())
@@ -104,24 +116,21 @@ async def publish(
     axes = msgpack.decode((await note(site, "signs", 0, decide)).payload, type=Orientation)
     signs = np.array(axes.signs, np.float32)
 
-    async def read(block: Block | None, strip: int, dtype: type) -> Array | None:
-        if block is None:
-            return None
-        make = await block.part(strip)
-        return await site.compute(lambda: make().astype(dtype))
+    def assemble(strip: int, make: Deferred, *optional: Deferred | None) -> Parameters:
+        span, (mean, reliability, spares) = layout.span(strip), optional
+        return Parameters(
+            np.multiply(make(), signs, dtype=np.float32),
+            (mean()[:, 0] if mean else columns.mean[span]).astype(np.float32),
+            None if idf is None else idf[span],
+            reliability()[:, 0].astype(np.float32) if reliability else None,
+            spares().astype(np.float16) if spares else None,
+        ).packed(found.places(strip))
 
     async def stage(strip: int) -> Arrays:
-        span, make = layout.span(strip), await w.part(strip)
-        components = await site.compute(lambda: np.multiply(make(), signs, dtype=np.float32))
-        own_mean = await read(found.mean, strip, np.float32)
-        mean = columns.mean[span].astype(np.float32) if own_mean is None else own_mean[:, 0]
-        reliability = await read(found.reliability, strip, np.float32)
-        spares = await read(found.spares, strip, np.float16)
-        fields = [None if idf is None else idf[span]]
-        if reliability is not None or spares is not None:
-            fields += [None if reliability is None else reliability[:, 0], spares]
-        receipt = await source.stage(strip, components, mean, *fields)
-        return [np.frombuffer(receipt, np.uint8)]
+        optional = found.mean, found.reliability, found.spares
+        parts = [await block.part(strip) if block else None for block in optional]
+        parameters = await site.compute(partial(assemble, strip, await w.part(strip), *parts))
+        return [np.frombuffer(await source.stage(strip, parameters), np.uint8)]
 
     async def stage_all(_: int) -> Arrays:
         return [receipt for (receipt,) in await site.each(rows.own_strips, stage)]
@@ -151,7 +160,7 @@ async def publish(
 
 def extreme(rows: Array | Sequence[Array]) -> Array:
     """Each column's entry of largest magnitude; a tie goes to the positive one."""
-    high, low = np.max(rows, axis=0), np.min(rows, axis=0)
+    high, low = np.max(rows, axis=0, initial=0), np.min(rows, axis=0, initial=0)
     chosen: Array = np.where(high >= -low, high, low)
     return chosen
 

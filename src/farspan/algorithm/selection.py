@@ -19,6 +19,9 @@ from farspan.kernels.rows import Renumbering
 
 _BUILD_BYTES_PER_ENTRY = 24
 
+Pick = Callable[[int, Array], Awaitable[Arrays]]
+"""Gives the lines at some places of a whole strip."""
+
 
 @dataclass(frozen=True)
 class Selection:
@@ -29,13 +32,19 @@ class Selection:
     job: Job
     rows: Rows
 
-    async def gathered(self, read: Callable[[slice], Awaitable[Arrays]], span: slice) -> Arrays:
-        """A span of the chosen items' lines, where `read` gives those of a whole strip."""
+    def places(self, strip: int) -> Array:
+        """The chosen items of a whole strip, counted from its first."""
+        span = self.whole.layout.span(strip)
+        first, stop = np.searchsorted(self.items, [span.start, span.stop])
+        return np.asarray(self.items[first:stop] - span.start)
+
+    async def gathered(self, read: Pick, span: slice) -> Arrays:
+        """A span of the chosen items' lines."""
         return await _gathered(self.whole.site, self.whole.layout, self.items[span], read)
 
-    def scattered(self, name: str, block: Block) -> Block:
-        """A cached block, widened to all items with zeros for those that were left out."""
-        name = f"scattered {name}"
+    def regrouped(self, name: str, block: Block) -> Block:
+        """A cached block by whole strips, each of which has the lines of its `places`."""
+        name = f"regrouped {name}"
         site, whole, width = self.whole.site, self.whole.layout, self.rows.layout.strip_width
         firsts = np.searchsorted(self.items, np.arange(whole.strips + 1) * whole.strip_width)
 
@@ -44,20 +53,31 @@ class Selection:
             make, wanted = await block.part(own), firsts[strip : strip + 2] - own * width
             return [await site.compute(lambda: make()[slice(*wanted.clip(0))].copy())]
 
-        def place(strip: int, pieces: list[Arrays]) -> Array:
-            a = np.zeros((whole.items(strip), block.width), self.rows.float_type)
-            places = self.items[slice(*firsts[strip : strip + 2])] - whole.span(strip).start
-            if pieces:
-                a[places] = np.concatenate([piece for (piece,) in pieces])
-            return a
+        def join(pieces: list[Arrays]) -> Array:
+            none = np.zeros((0, block.width), self.rows.float_type)
+            return np.concatenate([none, *(piece for (piece,) in pieces)], dtype=none.dtype)
 
         async def part(strip: int) -> Deferred:
             (first, stop), holders = firsts[strip : strip + 2].tolist(), self.rows.split.holders
             covering = range(first // width, (stop - 1) // width + 1) if stop > first else []
             ask = [site.ask(holders[own], name, strip * len(holders) + own) for own in covering]
-            return partial(place, strip, await together(ask))
+            return partial(join, await together(ask))
 
         site.define(name, at_holder)
+        return Block(block.width, part)
+
+    def scattered(self, name: str, block: Block) -> Block:
+        """The same, widened to all items with zeros for those that were left out."""
+        lines = self.regrouped(name, block)
+
+        def place(strip: int, make: Deferred) -> Array:
+            a = np.zeros((self.whole.layout.items(strip), block.width), self.rows.float_type)
+            a[self.places(strip)] = make()
+            return a
+
+        async def part(strip: int) -> Deferred:
+            return partial(place, strip, await lines.part(strip))
+
         return Block(block.width, part)
 
 
@@ -77,8 +97,8 @@ async def select(whole: Rows, job: Job, items: Array) -> Selection:
         whole.tiles.drop([shard])
         return made
 
-    async def read_shares(span: slice) -> Arrays:
-        return [await whole.shares(span.start // whole.layout.strip_width)]
+    async def read_shares(strip: int, places: Array) -> Arrays:
+        return [(await whole.shares(strip))[places]]
 
     async def make_shares(strip: int) -> Arrays:
         return await _gathered(site, whole.layout, items[layout.span(strip)], read_shares)
@@ -92,14 +112,11 @@ async def select(whole: Rows, job: Job, items: Array) -> Selection:
     return Selection(whole, items, job, rows)
 
 
-async def _gathered(
-    site: Site, whole: Layout, items: Array, read: Callable[[slice], Awaitable[Arrays]]
-) -> Arrays:
+async def _gathered(site: Site, whole: Layout, items: Array, read: Pick) -> Arrays:
     strips = items // whole.strip_width
 
-    async def of_strip(strip: int) -> Arrays:
-        arrays, places = await read(whole.span(strip)), items[strips == strip] % whole.strip_width
-        return [array[places] for array in arrays]
+    def of_strip(strip: int) -> Awaitable[Arrays]:
+        return read(strip, items[strips == strip] % whole.strip_width)
 
     pieces = await site.each(np.unique(strips).tolist(), of_strip, 2)
     return [np.concatenate(each) for each in zip(*pieces, strict=True)]

@@ -7,10 +7,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from farspan.algorithm.job import Parent, Source
+from farspan.algorithm.job import Source
 from farspan.algorithm.layout import Layout
 from farspan.algorithm.local_svd import local_svd
 from farspan.algorithm.merge import merge
+from farspan.algorithm.parent import Packed, read_parent
 from farspan.algorithm.rows import Directions, Rows
 from farspan.codec.exact import pack
 from farspan.dataflow.blocks import Block
@@ -48,7 +49,8 @@ async def _with_spares(rows: Rows, source: Source) -> Layout:
     """The layout that inherits the parent's spares. More than usual mean a flat spectrum."""
 
     async def count() -> bytes:
-        return pack(np.array((await source.inherited(slice(0, 1))).spares.shape[1], np.int64))
+        old = await read_parent(rows.site, rows.layout, source, 0)
+        return pack(np.array(old.spares.shape[1], np.int64))
 
     (spares,) = (await note(rows.site, "size", 1, count)).arrays(("i8",))
     held = rows.layout.k + int(spares)
@@ -61,19 +63,18 @@ def _parent(rows: Rows, layout: Layout, source: Source) -> tuple[Directions, Par
     site = rows.site
     dtype = layout.exact_type or ("int8" if layout.settings.loss >= 1e-3 else "int16")
 
-    def rounded(old: Parent) -> Narrow:
+    def rounded(packed: Packed) -> Narrow:
+        old = packed.take()
         spares = old.spares[:, : layout.inherited - layout.k]
         return narrow(np.hstack([old.components, spares], dtype=np.float32), dtype)
 
     async def read(strip: int) -> Arrays:
-        span = layout.span(strip)
-        old = await source.inherited(span)
+        old = await read_parent(site, layout, source, strip)
         values, scale = await site.compute(rounded, old)
-        await means.put(strip, [old.mean.copy()])
-        return values, scale * rows.columns.used[span]
+        return values, scale * rows.columns.used[layout.span(strip)]
 
     async def read_mean(strip: int) -> Arrays:
-        return [(await source.inherited(layout.span(strip))).mean.copy()]
+        return [(await read_parent(site, layout, source, strip)).mean]
 
     async def part(strip: int) -> partial[Narrow]:
         return partial(Narrow, *await strips(strip))

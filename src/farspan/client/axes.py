@@ -19,8 +19,8 @@ from farspan.client.estimator import Doubles, FittedTransformer
 from farspan.client.matrices import Rows
 from farspan.disk import write_durably
 from farspan.errors import BadInput, Conflict
+from farspan.parameters import Floats
 from farspan.specs import Weighting
-from farspan.versions.block import Floats
 
 if TYPE_CHECKING:
     from farspan.client.model import Model

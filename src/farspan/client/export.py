@@ -12,13 +12,14 @@ import numpy as np
 from farspan.client.saved import ARRAYS_DIGESTS, MANIFEST, NAMES_DIGEST, names_digest
 from farspan.disk import sync_path, writing_to
 from farspan.errors import BadInput
-from farspan.versions.block import Block, digest_of, encode
+from farspan.parameters import Parameters
+from farspan.versions.block import digest_of, encode
 
 if TYPE_CHECKING:
     from farspan.client.model import Model
 
 Format = Literal["npy", "parquet"]
-Blocks = Iterator[tuple[int, Block]]
+Blocks = Iterator[tuple[int, Parameters]]
 
 # What an earlier export may have written, and this one may not overwrite.
 _OPTIONAL_FILES = (

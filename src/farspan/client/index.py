@@ -21,7 +21,7 @@ from farspan.client.matrices import Rows
 from farspan.client.scoring import Best, Scored
 from farspan.config import usable_cores
 from farspan.errors import BadInput
-from farspan.versions.block import Block, Floats
+from farspan.parameters import Floats, Parameters
 from farspan.weighting import weigh
 
 if TYPE_CHECKING:
@@ -147,7 +147,7 @@ class Index:
 class _Tail:
     """Inverted lists of 4-bit product codes, of vectors for which a typical query is white."""
 
-    def __init__(self, whole: Block, columns: NDArray[Any], spread: Floats) -> None:
+    def __init__(self, whole: Parameters, columns: NDArray[Any], spread: Floats) -> None:
         faiss, rng = _faiss(), np.random.default_rng(0)
         k, width = len(spread), len(spread) + 2 - len(spread) % 2
         # A component may rest on few items. A rotation spreads it over all of a vector's codes.
@@ -212,7 +212,7 @@ class _Tail:
         return result
 
 
-def _values(whole: Block, scores: Floats, columns: NDArray[np.int64]) -> Floats:
+def _values(whole: Parameters, scores: Floats, columns: NDArray[np.int64]) -> Floats:
     """Each row's exact values for its own columns, and minus infinity for a column of -1."""
     faiss, values = _faiss(), np.empty(columns.shape, np.float32)
     arrays = [np.ascontiguousarray(a) for a in (scores, whole.components, columns.clip(min=0))]

@@ -7,17 +7,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from farspan.client.versions import PinnedVersion
+from farspan.parameters import Parameters
 from farspan.versions.api import Manifest
-from farspan.versions.block import Block, Layout
+from farspan.versions.block import Layout
 
 
 class LocalVersion:
     """Reads like a `PinnedVersion`."""
 
-    def __init__(self, manifest: Manifest, whole: Block, mean_products: list[float]) -> None:
+    def __init__(self, manifest: Manifest, whole: Parameters, mean_products: list[float]) -> None:
         self.manifest = manifest
         self.whole = whole
-        self.layout = whole.layout
+        self.layout = Layout.of(whole)
         self.mean_products = mean_products
 
     @classmethod
@@ -30,13 +31,13 @@ class LocalVersion:
                     target[start : start + len(block.mean)] = part
         return cls(pinned.manifest, whole, pinned.mean_products)
 
-    def blocks(self) -> Iterator[tuple[int, Block]]:
+    def blocks(self) -> Iterator[tuple[int, Parameters]]:
         """Every block in order, packed, each with its first item."""
         width = self.manifest.solution.strip_width
         for start in range(0, len(self.whole.mean), width):
             yield start, self.items(slice(start, start + width)).packed()
 
-    def items(self, items: NDArray[Any] | slice) -> Block:
+    def items(self, items: NDArray[Any] | slice) -> Parameters:
         """The parameters of the given columns, in that order."""
         return self.whole.take(items)
 
@@ -44,7 +45,7 @@ class LocalVersion:
         """There is no lease to end."""
 
 
-def empty_block(items: int, layout: Layout) -> Block:
+def empty_block(items: int, layout: Layout) -> Parameters:
     """Room for the parameters of so many items."""
     idf, reliability = (np.empty(items, "f4") if has else None for has in layout[1:])
-    return Block(np.empty((items, layout.k), "f4"), np.empty(items, "f4"), idf, reliability)
+    return Parameters(np.empty((items, layout.k), "f4"), np.empty(items, "f4"), idf, reliability)

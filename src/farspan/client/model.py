@@ -20,9 +20,9 @@ from farspan.client.saved import read_folder
 from farspan.client.scoring import Best, Scored, renumber, threaded_product
 from farspan.client.versions import PinnedVersion
 from farspan.errors import BadInput, NotFound
+from farspan.parameters import Floats, Parameters
 from farspan.specs import MIN_RELIABILITY
 from farspan.versions.api import Manifest
-from farspan.versions.block import Block, Floats
 from farspan.weighting import weigh
 
 _ZERO_VARIANCE = 1e-10  # as a share of the first component's
@@ -110,7 +110,7 @@ class Model(FittedTransformer):
                 f"but this release reads only up to {_PICKLE_FORMAT}"
             )
         manifest = msgspec.json.decode(state["manifest"], type=Manifest)
-        version = LocalVersion(manifest, Block(*state["arrays"]), state["mean_products"])
+        version = LocalVersion(manifest, Parameters(*state["arrays"]), state["mean_products"])
         Model.__init__(self, version, LocalCatalogue(state["names"]), state["ignore_unknown"])
         self._output = state.get("output")
 
@@ -163,7 +163,7 @@ class Model(FittedTransformer):
         """The name of each column, if the dataset has a catalogue."""
         return self.names.all()
 
-    def blocks(self) -> Iterator[tuple[int, Block]]:
+    def blocks(self) -> Iterator[tuple[int, Parameters]]:
         """Every block in order, each with its first item."""
         for start, block in self._source.blocks():
             yield start, block.unpacked()
@@ -174,7 +174,7 @@ class Model(FittedTransformer):
             pass
         return self
 
-    def lookup(self, items: Iterable[Item]) -> Block:
+    def lookup(self, items: Iterable[Item]) -> Parameters:
         """The loadings (n, k), means, IDFs and reliabilities of items, by name or column index."""
         return self._source.items(self.names.columns(items))
 
@@ -336,19 +336,19 @@ class Model(FittedTransformer):
         scaled /= np.where(lengths > floor, lengths, np.inf)[:, None]
         return scaled
 
-    def _narrowed(self, matrix: Any) -> tuple[Any, Block]:
+    def _narrowed(self, matrix: Any) -> tuple[Any, Parameters]:
         """The rows with only the items that they have, and those items' parameters."""
         used, indices = renumber(matrix.indices, self.n_features_in_)
         x = type(matrix)((matrix.data, indices, matrix.indptr), (matrix.shape[0], len(used)))
         return x, self._source.items(used)
 
-    def _weighted(self, rows: Rows) -> tuple[Any, Block]:
+    def _weighted(self, rows: Rows) -> tuple[Any, Parameters]:
         x, block = self._narrowed(self.matrix(rows))
         values = weigh(x.indptr, x.indices, x.data, self.manifest.model.weighting, block.idf)
         x.data = values.astype(np.float64, copy=False)
         return x, block
 
-    def _scores(self, x: Any, block: Block) -> Doubles:
+    def _scores(self, x: Any, block: Parameters) -> Doubles:
         scores = threaded_product(x, block.components)
         scores -= self._mean_scores
         return scores

@@ -8,8 +8,9 @@ import numpy as np
 
 from farspan.client.local import LocalVersion
 from farspan.errors import BadInput
+from farspan.parameters import Parameters
 from farspan.versions.api import Manifest
-from farspan.versions.block import Block, digest_of, encode, mean_products
+from farspan.versions.block import digest_of, encode, mean_products
 
 MANIFEST = "manifest.json"
 NAMES_DIGEST = "items_digest"  # in the manifest: null if the items have no names
@@ -52,21 +53,23 @@ def names_digest(names: list[str] | None) -> str | None:
     return None if names is None else digest_of(msgspec.json.encode(names))
 
 
-def _read_npy(folder: Path, manifest: Manifest) -> tuple[Block, list[str] | None]:
+def _read_npy(folder: Path, manifest: Manifest) -> tuple[Parameters, list[str] | None]:
     components = np.load(folder / "components.npy", mmap_mode="r")
     idf = np.load(folder / "idf.npy") if manifest.model.weighting.idf else None
     reliability = np.load(path) if (path := folder / "reliability.npy").exists() else None
-    whole = Block(np.array(components.T, order="C"), np.load(folder / "mean.npy"), idf, reliability)
+    whole = Parameters(
+        np.array(components.T, order="C"), np.load(folder / "mean.npy"), idf, reliability
+    )
     path = folder / "items.json"
     return whole, msgspec.json.decode(path.read_bytes(), type=list[str]) if path.exists() else None
 
 
-def _read_parquet(folder: Path, manifest: Manifest) -> tuple[Block, list[str] | None]:
+def _read_parquet(folder: Path, manifest: Manifest) -> tuple[Parameters, list[str] | None]:
     import pyarrow.parquet as pq
 
     table = pq.read_table(folder / "items.parquet")
     loadings = np.concatenate([chunk.flatten().to_numpy() for chunk in table["loadings"].chunks])
     idf = table["idf"].to_numpy() if manifest.model.weighting.idf else None
     reliability = table["reliability"].to_numpy() if "reliability" in table.column_names else None
-    whole = Block(loadings.reshape(len(table), -1), table["mean"].to_numpy(), idf, reliability)
+    whole = Parameters(loadings.reshape(len(table), -1), table["mean"].to_numpy(), idf, reliability)
     return whole, table["item"].to_pylist() if "item" in table.column_names else None

@@ -14,8 +14,9 @@ from numpy.typing import NDArray
 
 from farspan.client.connection import HEDGED_ITEMS, Connection, url
 from farspan.errors import BadInput, FarspanError, NotFound, NotReady, Unavailable
+from farspan.parameters import Parameters
 from farspan.versions.api import BINARY, MAX_LOOKUP_ITEMS, Lookup, Opened, Rollback, VersionSummary
-from farspan.versions.block import Block, Records, Stored, digest_of, encode, intact, parse, split
+from farspan.versions.block import Records, Stored, digest_of, encode, intact, parse, split
 
 CACHE_BYTES = 2**30
 _POLL_S = 5.0
@@ -110,12 +111,12 @@ class PinnedVersion:
         arguments = (connection, self._path, max(opened.lease_s / 4, _MIN_RENEWAL_S), released)
         threading.Thread(target=_renew, args=arguments, name="farspan lease", daemon=True).start()
 
-    def blocks(self) -> Iterator[tuple[int, Block]]:
+    def blocks(self) -> Iterator[tuple[int, Parameters]]:
         """Every block in order, packed, each with its first item."""
         for index, stored in self._stream(range(len(self.manifest.digests))):
             yield index * self._width, stored.block
 
-    def items(self, items: NDArray[Any]) -> Block:
+    def items(self, items: NDArray[Any]) -> Parameters:
         """The parameters of the given columns, in that order."""
         columns = self.manifest.solution.columns
         if len(outside := items[(items < 0) | (items >= columns)]):
@@ -167,8 +168,8 @@ class PinnedVersion:
             raise Unavailable(f"block {index} from {reply.address} does not match its digest")
         stored = parse(reply.body)
         if stored.header.spares:  # which would take up room in the cache
-            stored = parse(encode(index, stored.block._replace(spares=None)))
-        size_bytes = stored.header.size_bytes(len(stored.block.components))
+            stored = parse(encode(index, stored.block._replace(spares=None, spared=None)))
+        size_bytes = stored.header.size_bytes(len(stored.block.components), 0)
         with self._lock:
             if index not in self._cache and size_bytes <= self._free_bytes:
                 self._cache[index] = stored

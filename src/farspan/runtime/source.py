@@ -2,14 +2,13 @@
 
 import msgspec
 
-from farspan.algorithm.job import Parent, Shard
-from farspan.arrays import Array
+from farspan.algorithm.job import Shard
 from farspan.exposure.service import Payer
+from farspan.parameters import Parameters
 from farspan.rows.service import RowService
 from farspan.runtime.calls import Assignment
 from farspan.runtime.timeline import Timeline
 from farspan.runtime.trace import on_disk
-from farspan.versions.block import Block
 from farspan.versions.service import VersionService
 
 
@@ -35,27 +34,13 @@ class NodeSource:
     async def shard(self, index: int, count: int) -> Shard:
         return Shard(*await on_disk("rows", self._rows.shard(self._order.cut, index, count)))
 
-    async def parent(self, span: slice) -> tuple[Array, Array]:
-        return (await self.inherited(span))[:2]
-
-    async def inherited(self, span: slice) -> Parent:
+    async def parent(self, span: slice) -> Parameters:
         model, number = self._order.model.name, self._order.parent
         assert number is not None
-        old = await on_disk("parent", self._versions.items(model, number, span.start, span.stop))
-        items = span.stop - span.start
-        return Parent.of(items, old.components, old.mean, old.reliability, old.spares)
+        return await on_disk("parent", self._versions.items(model, number, span.start, span.stop))
 
-    async def stage(
-        self,
-        strip: int,
-        components: Array,
-        mean: Array,
-        idf: Array | None,
-        reliability: Array | None = None,
-        spares: Array | None = None,
-    ) -> bytes:
-        block = Block(components, mean, idf, reliability, spares)
-        staged = await on_disk("staging", self._versions.stage(self._order.job, strip, block))
+    async def stage(self, strip: int, parameters: Parameters) -> bytes:
+        staged = await on_disk("staging", self._versions.stage(self._order.job, strip, parameters))
         return msgspec.msgpack.encode(staged)
 
     async def pay(self, digest: bytes, exposure: float) -> None:

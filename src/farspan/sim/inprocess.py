@@ -11,13 +11,14 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from farspan.algorithm.job import Job, Parent, Shard
+from farspan.algorithm.job import Job, Shard
 from farspan.algorithm.solve import solve
 from farspan.arrays import Array
 from farspan.concurrency import together
 from farspan.dataflow.local import LocalSite, Mail
 from farspan.keystream import Key
 from farspan.node.arithmetic import VERSION
+from farspan.parameters import Parameters
 from farspan.rows.records import hash_texts
 from farspan.specs import (
     COLD_ALLOWANCE,
@@ -28,7 +29,6 @@ from farspan.specs import (
     SolverSettings,
     Weighting,
 )
-from farspan.versions.block import Block
 
 NIGHTLY_ALLOWANCE = Allowance(0.037, 0.5)  # about that of a year's nights, under the default limit
 
@@ -59,26 +59,17 @@ class LocalSource:
 
     def __init__(self, parent: Result | None) -> None:
         self._parent = parent
-        self.blocks: dict[int, Block] = {}
+        self.blocks: dict[int, Parameters] = {}
         self.paid: dict[bytes, float] = {}
 
-    async def inherited(self, span: slice) -> Parent:
+    async def parent(self, span: slice) -> Parameters:
         old = self._parent
         assert old is not None
-        w = np.ascontiguousarray(old.components[:, span].T)
-        rest = (None if a is None else a[span] for a in (old.reliability, old.spares))
-        return Parent.of(span.stop - span.start, w, old.mean[span], *rest)
+        own = Parameters(old.components.T, old.mean, None, old.reliability, old.spares).take(span)
+        return own._replace(components=np.ascontiguousarray(own.components)).packed()
 
-    async def stage(
-        self,
-        strip: int,
-        components: Array,
-        mean: Array,
-        idf: Array | None,
-        reliability: Array | None = None,
-        spares: Array | None = None,
-    ) -> bytes:
-        self.blocks[strip] = Block(components, mean, idf, reliability, spares)
+    async def stage(self, strip: int, parameters: Parameters) -> bytes:
+        self.blocks[strip] = parameters
         return b""
 
     async def pay(self, digest: bytes, exposure: float) -> None:
@@ -166,9 +157,6 @@ def fit(
 
     with ThreadPoolExecutor(max(threads, 1)) as pool:
         solution = asyncio.run(run(pool if threads else None))
-    blocks = (block for _, block in sorted(sources[0].blocks.items()))
-    whole = Block._make(
-        None if parts[0] is None else np.concatenate(parts) for parts in zip(*blocks, strict=True)
-    )
+    whole = Parameters.joined(block for _, block in sorted(sources[0].blocks.items())).unpacked()
     rest = whole.reliability, whole.spares, [source.paid for source in sources]
     return Result(whole.components.T, whole.mean, solution, mail, version, *rest)

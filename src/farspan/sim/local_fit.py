@@ -18,7 +18,7 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import combinations, product
 from pathlib import Path
-from typing import Any, NamedTuple, NoReturn
+from typing import NamedTuple, NoReturn
 
 import numpy as np
 import uvloop
@@ -42,6 +42,7 @@ from farspan.kernels import runs
 from farspan.keystream import Key
 from farspan.node import warm
 from farspan.node.arithmetic import fingerprint
+from farspan.parameters import Parameters
 from farspan.runtime.memory import divide
 from farspan.sim.fitting import Fitted, Inputs, Show, about_row, show_loaded, show_progress
 from farspan.sim.inprocess import LocalSource
@@ -79,11 +80,10 @@ class _Source(LocalSource):
     async def shard(self, index: int, count: int) -> Shard:
         return await self._site.compute(self._rows.shard, index, count)
 
-    async def stage(self, strip: int, *fields: Any, **named: Any) -> bytes:
+    async def stage(self, strip: int, parameters: Parameters) -> bytes:
         def save() -> None:
-            own = block.Block(*fields, **named).packed()
-            self.blocks[strip] = own._replace(spares=None).unpacked()
-            self.digests[strip] = block.digest_of(block.encode(strip, own))
+            self.blocks[strip] = parameters._replace(spares=None, spared=None)
+            self.digests[strip] = block.digest_of(block.encode(strip, parameters))
 
         if self._show:
             await self._site.compute(save)
@@ -239,8 +239,7 @@ def fit(
         timeline=timeline,
     )
     blocks = [each for _, each in sorted(source.blocks.items())]
-    fields = zip(*blocks, strict=True)
-    whole = block.Block._make(None if own[0] is None else np.concatenate(own) for own in fields)
+    whole = Parameters.joined(blocks).unpacked()
     products = np.sum([block.mean_products(each) for each in blocks], axis=0).tolist()
     items = inputs.columns.items
     catalogue = LocalCatalogue(None if items is None else list(items))

@@ -5,12 +5,12 @@ a check word, all in little-endian 32-bit words. It can be verified without the 
 
 A block is a 32-byte header and a table with each item's record. With reliabilities, most loadings
 may be zero. So the table then lacks them, and gives each item's row among those of the resolved
-items, which follow it. Any spare directions come last, as float16.
+items, which follow it. Any spare directions come last: a bit for each item that has them, and
+then those items' rows, as float16.
 """
 
 import hashlib
 import struct
-from collections.abc import Callable
 from functools import cache
 from typing import Any, NamedTuple
 
@@ -18,9 +18,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from farspan.errors import BadInput
-from farspan.specs import MAX_COMPONENTS, MIN_RELIABILITY
+from farspan.parameters import Mask, Parameters
+from farspan.specs import MAX_COMPONENTS
 
-Floats = NDArray[np.float32]
 Records = NDArray[np.uint32]  # (items, words)
 Payload = bytes | NDArray[np.uint8]
 
@@ -32,78 +32,17 @@ HEADER_BYTES = _HEADER.size
 NO_ROW = 2**32 - 1  # in the table, of an unresolved item
 
 
-class Block(NamedTuple):
-    """The parameters of n items. If it is packed, its matrices have only resolved items' rows.
-
-    But k or more spares stay whole: they are a running average, which may yet resolve an item.
-    """
-
-    components: Floats  # (n, k)
-    mean: Floats  # (n,)
-    idf: Floats | None = None  # (n,)
-    reliability: Floats | None = None  # (n,): the expected cosine with the exact loadings
-    spares: NDArray[np.float16] | None = None  # (n, any): for the next job. Readers get None.
-
-    @property
-    def vectors(self) -> dict[str, Floats | None]:
-        """The fields with one number for each item."""
-        return {"mean": self.mean, "idf": self.idf, "reliability": self.reliability}
-
-    @property
-    def layout(self) -> "Layout":
-        return Layout(self.components.shape[1], self.idf is not None, self.reliability is not None)
-
-    @property
-    def resolved(self) -> NDArray[np.bool_]:
-        """Whether each item rises above the noise. Readers treat the others as unknown."""
-        if self.reliability is None:
-            return np.ones(len(self.mean), bool)
-        return self.reliability >= np.float32(MIN_RELIABILITY)
-
-    def take(self, items: NDArray[Any] | slice) -> "Block":
-        """Some of the items of a block that is not packed."""
-        return Block._make(None if part is None else part[items] for part in self)
-
-    def run(self, start: int, stop: int) -> "Block":
-        """The items from `start` to `stop` of a packed block."""
-        resolved = self.resolved
-        rows = slice(int(resolved[:start].sum()), int(resolved[:stop].sum()))
-        part, matrices = self.take(slice(start, stop)), self._with_matrices(lambda m: m[rows])
-        spares = matrices.spares if self._packs_spares else part.spares
-        return part._replace(components=matrices.components, spares=spares)
-
-    def packed(self) -> "Block":
-        resolved = self.resolved
-        count = resolved.sum()
-        return self._with_matrices(lambda rows: rows if len(rows) == count else rows[resolved])
-
-    def unpacked(self) -> "Block":
-        def spread(rows: NDArray[Any]) -> NDArray[Any]:
-            if len(rows) == len(self.mean):
-                return rows
-            every = np.zeros((len(self.mean), rows.shape[1]), rows.dtype)
-            every[self.resolved] = rows
-            return every
-
-        return self._with_matrices(spread)
-
-    @property
-    def _packs_spares(self) -> bool:
-        return self.spares is not None and self.spares.shape[1] < self.components.shape[1]
-
-    def _with_matrices(self, change: Callable[[NDArray[Any]], NDArray[Any]]) -> "Block":
-        spares = (
-            change(self.spares) if self.spares is not None and self._packs_spares else self.spares
-        )
-        return self._replace(components=change(self.components), spares=spares)
-
-
 class Layout(NamedTuple):
     """The fields of a version's records."""
 
     k: int
     has_idf: bool
     has_reliability: bool
+
+    @staticmethod
+    def of(block: Parameters) -> "Layout":
+        k = block.components.shape[1]
+        return Layout(k, block.idf is not None, block.reliability is not None)
 
     @property
     def words(self) -> int:
@@ -127,12 +66,16 @@ class Header(NamedTuple):
     def table_end(self) -> int:
         return HEADER_BYTES + 4 * self.items * self.layout.table_words
 
-    def spare_rows(self, resolved: int) -> int:
-        return resolved if self.spares < self.layout.k else self.items
+    @property
+    def spared_bytes(self) -> int:
+        """Of the bits that tell which items have spares, in whole words."""
+        return 4 * -(-self.items // 32) if self.spares else 0
 
-    def size_bytes(self, resolved: int) -> int:
-        apart = 4 * self.layout.k * self.layout.has_reliability
-        return self.table_end + resolved * apart + self.spare_rows(resolved) * 2 * self.spares
+    def loadings_end(self, resolved: int) -> int:
+        return self.table_end + resolved * 4 * self.layout.k * self.layout.has_reliability
+
+    def size_bytes(self, resolved: int, spared: int) -> int:
+        return self.loadings_end(resolved) + self.spared_bytes + spared * 2 * self.spares
 
 
 class Stored(NamedTuple):
@@ -140,7 +83,7 @@ class Stored(NamedTuple):
 
     header: Header
     table: Records
-    block: Block  # packed
+    block: Parameters  # packed
 
     def records(self, positions: NDArray[Any]) -> Records:
         lines: Records = self.table[positions]
@@ -156,17 +99,21 @@ def record_words(k: int, has_idf: bool, has_reliability: bool = False) -> int:
     return k + has_idf + has_reliability + 2
 
 
-def encode(index: int, block: Block) -> NDArray[np.uint8]:
+def encode(index: int, block: Parameters) -> NDArray[np.uint8]:
     """The bytes of a version's block number `index`, which may be packed."""
-    block, layout = block.packed(), block.layout
-    spares = 0 if block.spares is None else block.spares.shape[1]
+    block, layout = block.packed(), Layout.of(block)
+    spared, spares = (0, 0) if block.spares is None else block.spares.shape
     header = Header(index, len(block.mean), layout, spares)
-    payload = np.empty(header.size_bytes(len(block.components)), np.uint8)
+    payload = np.empty(header.size_bytes(len(block.components), spared), np.uint8)
     version = _FORMATS[layout.has_reliability or spares > 0]
     flags = _HAS_IDF * layout.has_idf | _HAS_RELIABILITY * layout.has_reliability
     _HEADER.pack_into(payload.data, 0, _MAGIC, version, *header[:2], layout.k, flags, spares)
-    _, table, stored = _views(payload, header, len(block.components))
-    for target, part in zip(stored, block, strict=True):
+    if spares and block.spared is not None:
+        bits = np.pad(block.spared, (0, 8 * header.spared_bytes - header.items))
+        start = header.loadings_end(len(block.components))
+        payload[start : start + header.spared_bytes] = np.packbits(bits, bitorder="little")
+    _, table, stored = _views(payload, header, len(block.components), block.spared)
+    for target, part in zip(stored[:-1], block[:-1], strict=True):
         if target is not None:
             target[:] = part
     positions = np.arange(header.items)
@@ -198,10 +145,14 @@ def parse(payload: Payload) -> Stored:
     header = parse_header(payload)
     resolved = header.items
     if header.layout.has_reliability and len(payload) >= header.table_end:
-        resolved = int(_views(payload, header._replace(spares=0), 0).block.resolved.sum())
-    if len(payload) != (expected := header.size_bytes(resolved)):
+        resolved = int(_views(payload, header, 0, None).block.resolved.sum())
+    spared, start = np.zeros(0, bool), header.loadings_end(resolved)
+    if header.spares and len(payload) >= start + header.spared_bytes:
+        bits = np.frombuffer(payload, np.uint8, header.spared_bytes, start)
+        spared = np.unpackbits(bits, count=header.items, bitorder="little").view(bool)
+    if len(payload) != (expected := header.size_bytes(resolved, int(spared.sum()))):
         raise BadInput(f"the block has {len(payload)} bytes, but its header implies {expected}")
-    return _views(payload, header, resolved)
+    return _views(payload, header, resolved, spared)
 
 
 def joined(lines: Records, resolved: NDArray[np.bool_], loadings: Records) -> Records:
@@ -218,14 +169,16 @@ def intact(records: Records, positions: NDArray[Any]) -> NDArray[np.bool_]:
     return result
 
 
-def split(records: Records, layout: Layout) -> Block:
+def split(records: Records, layout: Layout) -> Parameters:
     """Views of the fields of `records`."""
     table, k = records.view("<f4"), layout.k
     idf = table[:, k + 1] if layout.has_idf else None
-    return Block(table[:, :k], table[:, k], idf, table[:, -2] if layout.has_reliability else None)
+    return Parameters(
+        table[:, :k], table[:, k], idf, table[:, -2] if layout.has_reliability else None
+    )
 
 
-def mean_products(block: Block) -> list[float]:
+def mean_products(block: Parameters) -> list[float]:
     """The block's share of the mean's product with each component, and then with itself."""
     mean = block.mean.astype(np.float64)
     products = np.einsum("i,ij->j", mean[block.resolved], block.packed().components)
@@ -237,22 +190,22 @@ def digest_of(payload: Payload) -> str:
     return hashlib.sha256(np.frombuffer(payload, np.uint8).data).hexdigest()
 
 
-def _views(payload: Payload, header: Header, resolved: int) -> Stored:
+def _views(payload: Payload, header: Header, resolved: int, spared: Mask | None) -> Stored:
     def matrix(kind: str, offset: int, rows: int, width: int) -> NDArray[Any]:
         return np.frombuffer(payload, kind, rows * width, offset).reshape(rows, width)
 
-    layout, end = header.layout, header.table_end
+    layout = header.layout
     table = matrix("<u4", HEADER_BYTES, header.items, layout.table_words)
     if layout.has_reliability:
-        loadings = matrix("<f4", end, resolved, layout.k)
+        loadings = matrix("<f4", header.table_end, resolved, layout.k)
         block = split(table[:, :-1], layout._replace(k=0))._replace(components=loadings)
-        end += loadings.nbytes
     else:
         block = split(table, layout)
-    spares = (
-        matrix("<f2", end, header.spare_rows(resolved), header.spares) if header.spares else None
-    )
-    return Stored(header, table, block._replace(spares=spares))
+    if header.spares and spared is not None:
+        start = header.loadings_end(resolved) + header.spared_bytes
+        spares = matrix("<f2", start, int(spared.sum()), header.spares)
+        block = block._replace(spares=spares, spared=spared)
+    return Stored(header, table, block)
 
 
 def _check_words(records: Records, positions: NDArray[Any], zeros: int = 0) -> Records:

@@ -11,6 +11,7 @@ from aiohttp import web
 
 from farspan.concurrency import wait_at_most
 from farspan.errors import BadInput, FarspanError, NotReady
+from farspan.parameters import Parameters
 from farspan.sitelog.host import Host
 from farspan.sitelog.table import Table
 from farspan.transport.http import (
@@ -24,7 +25,7 @@ from farspan.transport.http import (
     send,
 )
 from farspan.versions.api import BINARY, Lookup, Opened, Rollback, VersionSummary, Wish
-from farspan.versions.block import Block, split
+from farspan.versions.block import split
 from farspan.versions.copies import Copies
 from farspan.versions.state import Command, Held, RollBack, Versions
 from farspan.versions.upkeep import Upkeep
@@ -196,7 +197,7 @@ def _record_bytes(held: Held) -> int:
     return 4 * held.layout.words
 
 
-def _as_json(block: Block) -> bytes:
+def _as_json(block: Parameters) -> bytes:
     """Item by item, so that the thread gives up the interpreter lock often."""
     rows = [msgspec.Raw(msgspec.json.encode(row.tolist())) for row in block.components]
     rest = {name: None if part is None else part.tolist() for name, part in block.vectors.items()}

@@ -12,11 +12,11 @@ import numpy as np
 from farspan.config import COPIES
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.failpoints import failpoint
+from farspan.parameters import Parameters
 from farspan.sitelog.host import Host
 from farspan.versions import gate
 from farspan.versions.api import Choice, Manifest, StagedBlock
 from farspan.versions.block import (
-    Block,
     Payload,
     digest_of,
     encode,
@@ -60,7 +60,7 @@ class VersionService:
         """
         self._upkeep.unfinished_jobs = unfinished_jobs
 
-    async def stage(self, job: str, index: int, block: Block) -> StagedBlock:
+    async def stage(self, job: str, index: int, block: Parameters) -> StagedBlock:
         """Fsync one block of a job's result on two nodes."""
         return await self.import_block(job, await self._host.compute(encode, index, block))
 
@@ -161,10 +161,8 @@ class VersionService:
         held = self._table.state.find(model, number)
         return bool(held and held.published)
 
-    async def items(
-        self, model: str, number: int, start: int, stop: int, packed: bool = False
-    ) -> Block:
-        """The items from `start` to `stop`, or to the version's last if that comes first."""
+    async def items(self, model: str, number: int, start: int, stop: int) -> Parameters:
+        """The packed items from `start` to `stop`, or to the version's last if that is earlier."""
         held = await self._held(model, number)
         solution = held.manifest.solution
         width = solution.strip_width
@@ -174,14 +172,11 @@ class VersionService:
             *(self._copies.block(held, i) for i in range(first, last + 1))
         )
 
-        def join() -> Block:
-            parts = [
+        def join() -> Parameters:
+            return Parameters.joined(
                 parse(payload).block.run(max(start - i * width, 0), max(stop - i * width, 0))
                 for i, payload in enumerate(payloads, first)
-            ]
-            fields = zip(*parts, strict=True)
-            block = Block._make(None if f[0] is None else np.concatenate(f) for f in fields)
-            return block if packed else block.unpacked()
+            )
 
         return await self._host.compute(join)
 

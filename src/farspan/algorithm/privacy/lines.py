@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from farspan.algorithm.job import Parent
+from farspan.algorithm.parent import Parent
 from farspan.algorithm.privacy import mean
 from farspan.algorithm.privacy.basis import Basis, Ritz, best, extended
 from farspan.algorithm.privacy.noise import Trail

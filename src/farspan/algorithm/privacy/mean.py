@@ -11,6 +11,7 @@ import numpy as np
 
 from farspan.algorithm.columns import Columns
 from farspan.algorithm.job import Job, Source
+from farspan.algorithm.parent import read_parent
 from farspan.algorithm.privacy import noise, shrink
 from farspan.arrays import Array, reciprocal
 from farspan.codec.exact import pack
@@ -54,12 +55,12 @@ def is_blended(job: Job, columns: Columns) -> bool:
     return bool(job.layout.inherited and job.settings.centre and columns.sum_noise)
 
 
-def blended(job: Job, source: Source, columns: Columns) -> Block:
+def blended(site: Site, job: Job, source: Source, columns: Columns) -> Block:
     """The mean to publish."""
 
     async def part(strip: int) -> Deferred:
         span = job.layout.span(strip)
-        old = (await source.inherited(span)).mean
+        old = (await read_parent(site, job.layout, source, strip)).mean
         return lambda: (old + move(columns, span, strip, old).taken)[:, None]
 
     return Block(1, part)
@@ -79,7 +80,7 @@ async def _misfit(site: Site, job: Job, source: Source, columns: Columns) -> tup
         return np.array([doubt.sum(), (new * new).sum(), (left * old).sum(), (old * old).sum()])
 
     async def term(strip: int) -> Deferred:
-        old = (await source.inherited(job.layout.span(strip))).mean
+        old = (await read_parent(site, job.layout, source, strip)).mean
         return partial(sums, strip, old.astype(np.float64))
 
     async def make() -> bytes:

@@ -25,6 +25,7 @@ from farspan.algorithm.privacy.noise import Trail, count_noise
 from farspan.algorithm.privacy.scores import Chunks, Scores
 from farspan.algorithm.privacy.sizes import Guard, RowSizes
 from farspan.algorithm.probes import random_bytes
+from farspan.algorithm.publish import Places
 from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array, reciprocal
 from farspan.codec import matrices
@@ -73,6 +74,7 @@ class Origin(NamedTuple):
     job: Job
     state: State
     mean: Block | None  # to publish, if that is not the columns'
+    places: Places  # of their lines in each strip
 
 
 class _Report(NamedTuple):
@@ -110,7 +112,7 @@ async def price(
     rows: Rows, guard: Guard, origin: Origin, w: Block, scores: Scores, probes: Directions
 ) -> Price:
     """The same at every site."""
-    job, state, mean = origin
+    job, state, mean, places = origin
     site, columns, k, p = rows.site, rows.columns, w.width, probes.strips.width
     shown = p if columns.smallest_site_rows >= _ROWS_PER_PROBE * p else _FEW_PROBES
     checked = min(shown, _MEAN_PROBES) if mean else 0
@@ -121,9 +123,10 @@ async def price(
         centre = columns.centre(strip)[:, None]
 
         def products() -> Array:
-            left, right = signs(), make()
-            left, right = (np.hstack([a, centre.astype(a.dtype)]) for a in (left, right))
-            return inner(left, right)
+            left = signs()
+            left = np.hstack([left, centre.astype(left.dtype)])
+            lines = inner(left[places(strip)], make())
+            return np.column_stack([lines, weighted_sum(left, centre[:, 0])])
 
         return products
 

@@ -5,13 +5,14 @@ from dataclasses import replace
 
 import numpy as np
 
-from farspan.algorithm.job import Job, Parent, Source
+from farspan.algorithm.job import Job, Source
+from farspan.algorithm.parent import Parent, read_parent
 from farspan.algorithm.privacy import averaging, davidson, dose, lines, mean, sizes
 from farspan.algorithm.privacy.noise import Trail
 from farspan.algorithm.privacy.pace import Pace
 from farspan.algorithm.privacy.price import Origin, price, probes_for
 from farspan.algorithm.privacy.sizes import Guard
-from farspan.algorithm.publish import Components
+from farspan.algorithm.publish import Components, Places, everywhere
 from farspan.algorithm.rows import Directions, Rows
 from farspan.algorithm.selection import Selection, select
 from farspan.arrays import Array
@@ -31,18 +32,21 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
     """Refuses the job if its measured cost is over the limit. `spent` is that of a recount."""
     site, k, probes = whole.site, job.model.k, probes_for(whole)
 
-    async def inherited(span: slice) -> Parent:
-        if chosen:
-            return Parent(*await chosen.gathered(source.inherited, span))
-        return await source.inherited(span)
+    async def picked(strip: int, places: Array | slice) -> Parent:
+        return await site.compute((await read_parent(site, job.layout, source, strip)).take, places)
+
+    async def inherited(strip: int) -> Arrays:
+        assert chosen is not None
+        return await chosen.gathered(picked, rows.layout.span(strip))
 
     async def parent(span: slice) -> Parent:
-        old = Parent(*await parents(span.start // rows.layout.strip_width))
+        strip = span.start // rows.layout.strip_width
+        old = Parent(*await parents(strip)) if chosen else await picked(strip, slice(None))
         return lines.unresolved(old, dose.width(own_job))
 
     chosen = await _choose(whole, job, source, probes)
     rows, own_job = (chosen.rows, chosen.job) if chosen else (whole, job)
-    parents = Parts(site, "parent", rows.split.holders, lambda s: inherited(rows.layout.span(s)))
+    parents = Parts(site, "parent", rows.split.holders, inherited)
     items = [chosen.items] if chosen else []
     known = await site.compute(sizes.digest, whole.columns.level, whole.columns.counts, *items)
     trail = Trail.of(job, guard.survey, source.arithmetic.partition("-")[0], known, *site.sites)
@@ -57,17 +61,17 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
     w = cached(site, "unsorted components", rows.split.holders, basis.strips(ritz.mix))
     scores = basis.scores(ritz.mix[:, :k], ritz.centre[:k])
     spares = state.spares or (_columns(w, np.arange(k, w.width)) if w.width > k else None)
+    places: Places = chosen.places if chosen else everywhere
     if chosen:
-        spares = spares and chosen.scattered("all spares", spares)
-        w, reliability = (
-            chosen.scattered("all w", _columns(w, np.arange(k))),
-            chosen.scattered("all known", reliability),
-        )
-    blend = (
-        mean.blended(job, source, whole.columns) if mean.is_blended(job, whole.columns) else None
-    )
-    components = _columns(w, np.arange(k))
-    measured = await price(whole, guard, Origin(job, state, blend), components, scores, probes)
+        spares = spares and cached(site, "spares", rows.split.holders, spares)
+        spares = spares and chosen.regrouped("spares", spares)
+        w = chosen.regrouped("components", _columns(w, np.arange(k)))
+        w = cached(site, "components by whole strips", whole.split.holders, w)
+        reliability = chosen.scattered("reliability", reliability)
+    blending = mean.is_blended(job, whole.columns)
+    blend = mean.blended(site, job, source, whole.columns) if blending else None
+    origin = Origin(job, state, blend, places)
+    measured = await price(whole, guard, origin, _columns(w, np.arange(k)), scores, probes)
     for block in probes.scores, *scores.blocks:
         block.drop()
     _check(job, measured.cost)
@@ -91,6 +95,7 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
         spares=spares,
         reliability=reliability,
         mean=blend,
+        places=places,
     )
 
 
@@ -116,7 +121,7 @@ async def _choose(rows: Rows, job: Job, source: Source, probes: Directions) -> S
         spreads = np.square(columns.length(strip))
         crossing = spreads >= least
         if job.layout.inherited:
-            known = (await source.inherited(rows.layout.span(strip))).reliability
+            known = (await read_parent(site, job.layout, source, strip)).reliability
             near = spreads >= least - 2 * columns.spread_noise
             crossing |= near & (known >= np.float32(MIN_RELIABILITY))
         return [crossing]

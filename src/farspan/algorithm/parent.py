@@ -1,0 +1,58 @@
+"""The version that a job starts from. A node fetches each strip of it once, and keeps it packed."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.algorithm.job import Source
+from farspan.algorithm.layout import Layout
+from farspan.arrays import Array
+from farspan.dataflow.site import Arrays, Site
+from farspan.parameters import Parameters, rows_of
+from farspan.specs import MIN_RELIABILITY
+
+
+class Parent(NamedTuple):
+    """Some items of the parent version, with zeros for those that are newer."""
+
+    components: Array  # (items, k)
+    mean: Array
+    reliability: Array  # ones, if the version had no noise
+    spares: Array  # float16 (items, any)
+
+
+class Packed(NamedTuple):
+    """A strip of the same, whose matrices lack the rows that are zero."""
+
+    components: Array
+    mean: Array
+    reliability: Array
+    spares: Array
+    spared: Array  # whether each item has a row of spares
+
+    @staticmethod
+    def of(old: Parameters, items: int) -> "Packed":
+        """From a version's items, which may end early."""
+        reliability = np.ones_like(old.mean) if old.reliability is None else old.reliability
+        spares = np.zeros((0, 0), np.float16) if old.spares is None else old.spares
+        spared = np.zeros(0, bool) if old.spared is None else old.spared
+        vectors = [np.pad(a, (0, items - len(a))) for a in (old.mean, reliability, spared)]
+        return Packed(old.components, vectors[0], vectors[1], spares, vectors[2])
+
+    def loadings(self, places: Array | slice = slice(None)) -> Array:
+        """Some items' components."""
+        return rows_of(self.components, self.reliability >= np.float32(MIN_RELIABILITY), places)
+
+    def take(self, places: Array | slice = slice(None)) -> Parent:
+        """Some items, unpacked."""
+        spares = rows_of(self.spares, self.spared, places)
+        return Parent(self.loadings(places), self.mean[places], self.reliability[places], spares)
+
+
+async def read_parent(site: Site, layout: Layout, source: Source, strip: int) -> Packed:
+    """One strip of all the job's items, whose `layout` this is."""
+
+    async def fetch() -> Arrays:
+        return Packed.of(await source.parent(layout.span(strip)), layout.items(strip))
+
+    return Packed(*await site.kept("packed parent", strip, fetch))
