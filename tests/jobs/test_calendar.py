@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 from datetime import timedelta
+from functools import partial
 
 import numpy as np
 import pytest
@@ -14,7 +15,7 @@ from farspan.jobs.api import JobRequest, Resume
 from farspan.jobs.calendar import submitted_at
 from farspan.rows.batch import Batch
 from farspan.rows.expiry import day_of
-from farspan.sitelog.clock import UNKNOWN, median
+from farspan.sitelog.clock import UNKNOWN, Poll, median
 from farspan.specs import ModelSpec
 from farspan.steady import Span
 from tests.jobs.stage import COLUMNS, SITES, on_stage
@@ -144,8 +145,24 @@ async def test_a_job_keeps_its_window_while_a_site_is_away_for_days(stage, away)
     await eventually(lambda: stored_days(stage) == [days[1:]] * len(SITES))
 
 
+@pytest.fixture
+def open_polls(monkeypatch):
+    """One that outlasts one site's leap, and meets the next site's, hears most sites ahead."""
+    polls, ask = set(), Poll.ask
+
+    async def watched(poll, *arguments):
+        polls.add(poll)
+        try:
+            await ask(poll, *arguments)
+        finally:
+            polls.discard(poll)
+
+    monkeypatch.setattr(Poll, "ask", watched)
+    return polls
+
+
 @on_stage()
-async def test_only_most_sites_clocks_end_a_job_or_hurry_an_erasure(stage):
+async def test_only_most_sites_clocks_end_a_job_or_hurry_an_erasure(stage, open_polls):
     reached, go = stage.script.gate("c", "end")
     await stage.submit(deadline_s=6 * 3600)
     await reached.wait()
@@ -155,6 +172,7 @@ async def test_only_most_sites_clocks_end_a_job_or_hurry_an_erasure(stage):
         skew(stage, site, stage.cluster[site].nodes, 30)
         await asyncio.sleep(TWO_TICKS_S)
         skew(stage, site, stage.cluster[site].nodes, 0)
+        await eventually(partial(open_polls.isdisjoint, set(open_polls)))
     go.set()
     assert (await stage.wait()).seconds < 150
 
