@@ -7,7 +7,7 @@ import socket
 import subprocess
 import sys
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -107,7 +107,10 @@ def test_full_disks_and_fail_points_reach_the_nodes(federation):
         RowsClient(hasty).put("d", "1", batch)
     federation.fill_disk("a", full=False)
     rows.put("d", "1", batch)
-    federation.arm("a", "n2", dict.fromkeys(federation.arm("a", "n2").hits, Trap("crash")))
+    assert federation.arm("a", "n2", {"rows.before_receipt": Trap("crash")}).hits
+    with Connection(federation.profile("a"), retry_s=0) as to_n2, pytest.raises(Unavailable):
+        to_n2.addresses = [federation.address("a", "n2")]
+        RowsClient(to_n2).put("d", "2", batch)
     rows.put("d", "2", batch)
     until(lambda: federation.state("a", "n2").exit_code == -signal.SIGKILL)
     federation.start("a")
@@ -148,7 +151,8 @@ def test_a_folder_starts_again_when_its_ports_are_taken(tmp_path):
             Federation(tmp_path, sites=["a"])
     with ExitStack() as stack:
         for address in addresses:
-            stack.enter_context(socket.create_server(address))
+            with suppress(OSError):  # another process has taken it already
+                stack.enter_context(socket.create_server(address))
         second = stack.enter_context(Federation(tmp_path, sites=["a"]))
         assert RowsClient(second.connect("a")).dataset("d").columns == 7
 
