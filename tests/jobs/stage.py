@@ -163,7 +163,9 @@ class Stage:
         return self.services(site).jobs._site.state
 
     def services(self, site):
-        return next(iter(self.cluster[site].services.values()))
+        """Those of the node whose log is furthest: it knows whatever a client has been told."""
+        hosts = self.cluster[site].hosts
+        return self.cluster[site].services[max(hosts, key=lambda n: hosts[n].log.applied_index)]
 
     def manifest(self, site, number=1):
         return self.services(site).versions.manifest("m", number)
