@@ -3,15 +3,17 @@ PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
 INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --constraint requirements.lock
-PYTEST_ARGS ?= -n auto --maxprocesses 8 --dist loadfile
+PYTEST_ARGS ?= -n auto --maxprocesses 16 --dist loadfile --no-loadscope-reorder
 
-.PHONY: demo test lint bench lock clean
+.PHONY: demo kernels test lint bench lock clean
 
 demo: $(VENV)/installed
 	$(BIN)/farspan demo
 
-test: $(VENV)/installed-dev
+kernels: $(VENV)/installed-dev
 	$(BIN)/python -m farspan.node.warm
+
+test: kernels
 	$(BIN)/python -m pytest $(PYTEST_ARGS)
 
 lint: $(VENV)/installed-dev
