@@ -26,7 +26,7 @@ def main() -> int:
     parser.add_argument("--nodes", type=int, default=3, help="at each simulated site")
     parser.add_argument("--disasters", type=int, help="restores, losses of two disks and wipes")
     parser.add_argument("--change-sites", action="store_true", help="add one, and retire one")
-    parser.add_argument("--policy", default="open", choices=get_args(Policy), help="if simulated")
+    parser.add_argument("--policy", default="private", choices=get_args(Policy), help="the sites'")
     parser.add_argument("--seconds", type=float, default=600, help="until outside faults end")
     parser.add_argument("--clocks-move", action="store_true", help="outside faults set clocks")
     parser.add_argument("--record-only", action="store_true", help="to --judge it elsewhere")
@@ -36,7 +36,8 @@ def main() -> int:
         parser.error(f"{folder} {'has no' if options.judge else 'already has a'} record")
     print(f"the record is in {folder}", flush=True)
     if options.profiles:
-        attend(folder, options.profiles, options.seconds, options.seed, not options.clocks_move)
+        steady = not options.clocks_move
+        attend(folder, options.profiles, options.seconds, options.seed, steady, options.policy)
     elif not options.judge:
         disasters = (
             options.faults // FAULTS_A_DISASTER if options.disasters is None else options.disasters

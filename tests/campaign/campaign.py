@@ -45,7 +45,7 @@ def simulate(
     nodes: int = 3,
     disasters: int = 0,
     change_sites: bool = False,
-    policy: Policy = "open",
+    policy: Policy = "private",
 ) -> None:
     """Record a campaign on a simulated federation. One site has so little memory that it spills."""
     record = Record(folder)
@@ -77,7 +77,9 @@ def simulate(
             workload.while_a_link_is_cut(saboteur.link_cut(names[0], names[-1]))
         workload.while_one_site_cannot_hold(saboteur.unable_to_hold(names[-1]))
         workload.overrun_a_cap()
-        workload.run_nights([("next", nullcontext())])
+        workload.while_a_node_crashes(saboteur.crash_in_a_job(names[1], messages=12))
+        in_a_night = saboteur.crash_in_a_job(names[0], messages=8)
+        workload.run_nights([("next", nullcontext()), ("corrected", in_a_night)])
         with workload.running():
             saboteur.run(faults, disasters)
         _run_bad_nights(federation, workload, saboteur)
@@ -99,9 +101,14 @@ def _run_bad_nights(federation: Federation, workload: Workload, saboteur: Sabote
     )
 
 
-def attend(folder: Path, profiles: Sequence[Path], seconds: float, seed: int, steady: bool) -> None:
-    """Record a campaign on a deployed federation, whose faults must end within `seconds`."""
-    with Workload(Record(folder), profiles, seed, steady).running():
+def attend(
+    folder: Path, profiles: Sequence[Path], seconds: float, seed: int, steady: bool, policy: Policy
+) -> None:
+    """Record a campaign on a deployed federation, whose faults must end within `seconds`.
+
+    Twins can repeat private sites' noise only if those have `seed` as their rehearsal_seed.
+    """
+    with Workload(Record(folder), profiles, seed, steady, policy=policy).running():
         print("ready for faults", flush=True)
         time.sleep(seconds)
 

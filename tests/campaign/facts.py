@@ -5,17 +5,19 @@ from collections import defaultdict
 from functools import cached_property
 from itertools import takewhile
 
+import numpy as np
 from scipy import sparse
 
 from farspan.border.api import Crossing
 from farspan.jobs.api import JobStatus, Plan
 from farspan.rows.api import Receipt
 from farspan.versions.api import Manifest
-from tests.campaign.data import History, Rows, make_rows
+from tests.campaign.data import History, Rows, make_day, make_rows
 from tests.campaign.record import (
     Cancel,
     Change,
     Content,
+    DayPut,
     Disaster,
     Fault,
     Ledger,
@@ -129,13 +131,17 @@ class Facts:
         return spans
 
     @cached_property
-    def versions(self) -> dict[tuple[str, int], Content]:
-        """Each version of the first dataset as first read, by model and number, oldest first."""
+    def all_versions(self) -> dict[tuple[str, int], Content]:
+        """Each version as first read, by model and number, oldest first."""
         found: dict[tuple[str, int], Content] = {}
         for content in self.record.of(Content):
-            if (model := content.manifest.model).dataset == self.setup.dataset:
-                found.setdefault((model.name, content.manifest.version), content)
+            found.setdefault((content.manifest.model.name, content.manifest.version), content)
         return dict(sorted(found.items()))
+
+    @cached_property
+    def versions(self) -> dict[tuple[str, int], Content]:
+        """Those of the first dataset."""
+        return {key: c for key, c in self.all_versions.items() if key[0] != self.setup.windowed}
 
     @cached_property
     def night_manifests(self) -> dict[str, Manifest]:
@@ -176,12 +182,26 @@ class Facts:
 
     def snapshot(self, manifest: Manifest) -> dict[str, Rows]:
         """The rows that the manifest's cuts stand for."""
+        if manifest.model.name == self.setup.windowed:
+            return {site: self._window(manifest, site) for site in manifest.cuts}
         rows = {}
         for site, cut in manifest.cuts.items():
             life = self.life_in(manifest, site)
             times_us = [receipt.time_us for receipt in self.receipts[life].values()]
             rows[site] = self._histories[life].after(bisect_right(times_us, cut.cutoff_us))
         return rows
+
+    def _window(self, manifest: Manifest, site: str) -> Rows:
+        """A night's batches are all loaded before it is submitted."""
+        numbers = {
+            put.number
+            for put in self.record.of(DayPut)
+            if put.site == site and put.day >= manifest.cuts[site].first_day
+            if put.end_s < self.submissions[manifest.job][0]
+        }
+        days = [make_day(self.setup.seed, self.setup.sites.index(site), n) for n in sorted(numbers)]
+        keys = np.concatenate([day.keys for day in days])
+        return Rows("replace", keys, sparse.vstack([day.matrix for day in days], format="csr"))
 
     def pooled(self, manifest: Manifest) -> sparse.csr_array:
         return sparse.vstack([rows.matrix for rows in self.snapshot(manifest).values()])

@@ -115,6 +115,18 @@ class Saboteur:
         point, trap = "versions.before_hold", Trap("enospc", times=None)
         return self._fault("cannot hold", site, "", lambda: arm(trap), lambda: arm(None))
 
+    @contextmanager
+    def crash_in_a_job(self, site: str, messages: int) -> Iterator[None]:
+        """The site's leader dies after that many messages, and stays down until the block ends."""
+        federation = self._federation
+        federation.wait_ready()
+        node, start_s = federation.leader(site), time.monotonic()
+        federation.arm(site, node, {"engine.after_message": Trap("crash", messages)})
+        yield
+        if federation.state(site, node).pid is None:
+            self._record.add(Fault(kind="crash in a job", site=site, node=node, start_s=start_s))
+        federation.restart(site, node)
+
     def _lane(self, index: int, step: Callable[[random.Random], None]) -> None:
         chance = random.Random(f"faults {self._workload.setup.seed} {index}")
         try:

@@ -1,4 +1,4 @@
-"""A short campaign, and that the validators notice when its record is falsified."""
+"""A short open campaign, and that the validators notice when its record is falsified."""
 
 import shutil
 from collections.abc import Callable
@@ -46,7 +46,7 @@ SEED = 1
 @pytest.fixture(scope="module")
 def folder(tmp_path_factory) -> Path:
     folder = tmp_path_factory.mktemp("campaign")
-    simulate(folder, FAULTS, SEED, disasters=len(DISASTERS))
+    simulate(folder, FAULTS, SEED, disasters=len(DISASTERS), policy="open")
     judge(folder)
     return folder
 
@@ -69,6 +69,10 @@ def test_the_campaign_reaches_what_it_checks(folder):
     nights = [night for night in record.of(Night) if night.job in facts.night_manifests]
     assert {"rolled back", *(night.kind for night in nights)} == set(STEPS)
     assert record.of(Rollback)
+    crashes = [fault for fault in record.of(Fault) if fault.kind == "crash in a job"]
+    made = {facts.submissions[c.manifest.job][0]: c.manifest for c in facts.all_versions.values()}
+    hit = [[m.warm for s, m in made.items() if c.start_s < s < c.end_s] for c in crashes]
+    assert hit == [[True], [True]]
     assert {"leap", "leap of the site"} <= {fault.kind for fault in record.of(Fault)}
     assert any(content.manifest.warm for content in facts.versions.values())
     reasons = [status.reason or "" for status in facts.endings.values()]
@@ -128,6 +132,11 @@ def _with_another_window(record: Record) -> Content:
     return replace(content, manifest=replace(content.manifest, cuts=cuts))
 
 
+def _with_another_twin_of_a_night(record: Record) -> Twin:
+    twin = next(twin for twin in record.of(Twin) if twin.model == record.setup.windowed)
+    return replace(twin, digest="other")
+
+
 def _having_spent(spent: float) -> Exposure:
     standing = Standing(dataset="d", limit=18, spent=spent, nightly=0.1, nights_left=0)
     return Exposure(standings={"site0": standing}, start_s=1, end_s=1)
@@ -145,6 +154,7 @@ LIES: list[tuple[Callable, Callable[[Record], Event]]] = [
     (validators.whole, _torn),
     (validators.whole, lambda r: replace(r.of(Witness)[0], states={"other": "running"})),
     (validators.resumed, lambda r: replace(r.of(Twin)[0], digest="other")),
+    (validators.resumed, _with_another_twin_of_a_night),
     (validators.resumed, lambda r: _sent_again(r, sha256="other")),
     (validators.complete, _without_a_site),
     (validators.contained, lambda r: replace(r.of(Wave)[0], link_bytes=10**12)),

@@ -13,6 +13,7 @@ from farspan.client.operator import OperatorClient
 from farspan.jobs.api import JobRequest
 from farspan.sim.federation import Federation
 from farspan.specs import ModelSpec
+from farspan.versions.api import Manifest
 from tests.campaign.admin import agree
 from tests.campaign.data import COLUMNS, KEYS, Rows
 from tests.campaign.facts import Facts
@@ -25,7 +26,7 @@ AMPLE_EXPOSURE = 1e9  # so that each job gets the allowance that its original ha
 
 def run_twins(facts: Facts, folder: Path) -> None:
     """The twin loads each snapshot in one batch, and places its coordinator by itself."""
-    keep = max((version for _, version in facts.versions), default=0) + 1
+    keep = max((version for _, version in facts.all_versions), default=0) + 1
     settings = {"policy": facts.setup.policy, "rehearsal_seed": facts.setup.seed}
     settings["exposure_limit"] = AMPLE_EXPOSURE
     founders, *later = facts.possible_members(0, float("inf"))
@@ -34,7 +35,10 @@ def run_twins(facts: Facts, folder: Path) -> None:
     ) as twin:
         for candidate in facts.setup.candidates:
             configure(twin, candidate)
-        numbers = {model.name: 0 for model in facts.setup.models}
+        models = {
+            _twin_of(c.manifest).name: _twin_of(c.manifest) for c in facts.all_versions.values()
+        }
+        numbers = dict.fromkeys(models, 0)
         for members, change in zip(
             [founders, *later], [None, *facts.record.of(Change)], strict=True
         ):
@@ -42,7 +46,7 @@ def run_twins(facts: Facts, folder: Path) -> None:
             if change:
                 agree([clients[site] for site in members - {change.site}], change.change)
             with ThreadPoolExecutor() as pool:
-                list(pool.map(partial(_repeat, facts, clients, numbers), facts.setup.models))
+                list(pool.map(partial(_repeat, facts, clients, numbers), models.values()))
 
 
 def configure(federation: Federation, site: str) -> None:
@@ -55,6 +59,12 @@ def configure(federation: Federation, site: str) -> None:
     federation.wait_ready()
 
 
+def _twin_of(manifest: Manifest) -> ModelSpec:
+    """With a dataset of its own, which has no window. A model that was made anew has another k."""
+    name = f"{manifest.model.name}-{manifest.model.k}"
+    return replace(manifest.model, name=name, dataset=name)
+
+
 def _repeat(
     facts: Facts,
     clients: dict[str, Client],
@@ -65,16 +75,17 @@ def _repeat(
     name, home = model.name, clients[min(clients)]
     if all(known.model.spec.name != name for known in home.jobs.models()):
         home.rows.create_dataset(name, columns=COLUMNS)
-        home.jobs.create_model(replace(model, dataset=name))
+        home.jobs.create_model(model)
     for client in clients.values():
         insist("the dataset", partial(client.rows.dataset, name))
     changes = [agreed.change for agreed in OperatorClient(home.connection).sites().changes]
     retired = sorted(site for change in changes if change.heir for site in change.sites)
-    for (of, version), content in facts.versions.items():
+    for (of, version), content in facts.all_versions.items():
         manifest = content.manifest
-        if (of, manifest.cuts.keys(), manifest.retired_sites) != (name, clients.keys(), retired):
+        sites = manifest.cuts.keys(), manifest.retired_sites
+        if _twin_of(manifest) != model or sites != (clients.keys(), retired):
             continue
-        with facts.record.during(Twin(model=name, version=version)) as twin:
+        with facts.record.during(Twin(model=of, version=version)) as twin:
             for site, rows in facts.snapshot(manifest).items():
                 absent = np.setdiff1d(np.arange(KEYS), rows.keys)
                 erasure = Rows("erase", absent, sparse.csr_array((len(absent), COLUMNS)))

@@ -23,6 +23,7 @@ from tests.campaign.night_validators import (
 from tests.campaign.record import (
     Cancel,
     Change,
+    Content,
     Disaster,
     Disk,
     Fault,
@@ -44,6 +45,7 @@ VARIANCE_TOLERANCE = 1e-3  # float32 products against exact ones, along the same
 NOISY_VARIANCE_TOLERANCE = 0.01
 AFTER_A_LEAP_S = 0.5  # until its clocks are set back
 SUM_NOISE = 150  # at most, on a column's sum over all sites, under a first job's allowance
+SITE_SUM_NOISE = 12  # the deviation of one site's part of that
 LEAST_SITE_ROWS = 1000  # by the noised sum of a site's own column, of about 4,000
 
 
@@ -54,7 +56,7 @@ def saved(facts: Facts) -> Findings:
         if not recall.error and recall.receipt != known:
             yield f"{recall.site} gave {known}, and now has {recall.receipt}"
     yield from _receipts_keep_order(facts)
-    for content in facts.versions.values():
+    for content in facts.all_versions.values():
         manifest, solution = content.manifest, content.manifest.solution
         pooled = facts.pooled(manifest)
         if (solution.rows, solution.entries) != (pooled.shape[0], pooled.nnz):
@@ -62,20 +64,43 @@ def saved(facts: Facts) -> Findings:
                 f"{manifest.job} has {solution.rows} rows and {solution.entries} entries, "
                 f"but its cuts hold {pooled.shape[0]} and {pooled.nnz}"
             )
-        elif not np.allclose(
-            content.array()[:, -1], pooled.mean(axis=0), 2e-7, _mean_noise(facts, manifest)
-        ):
+        elif not _has_mean(facts, content, pooled.mean(axis=0)):
             yield f"the mean of {manifest.job} is not that of the rows in its cuts"
     yield from _cuts_are_at_submission(facts)
 
 
+def _has_mean(facts: Facts, content: Content, true: np.ndarray) -> bool:
+    """Over all items, the error is at most the job's noise. A warm job's is also at most what its
+    parent's mean would have had, with a tenth of that noise."""
+    manifest, mean = content.manifest, content.array()[:, -1]
+    close = np.allclose(mean, true, 2e-7, _mean_noise(facts, manifest))
+    if facts.setup.policy == "open":
+        return close
+    most = SITE_SUM_NOISE * len(manifest.cuts) ** 0.5 * _noise_scale(facts, manifest)
+    if parent := _warm_parent(facts, manifest):
+        most = min(most, np.hypot(_rms(parent.array()[:, -1] - true), most / 10))
+    return close and _rms(mean - true) <= 1.1 * most  # chance moves it by 1%
+
+
+def _rms(values: np.ndarray) -> float:
+    return float(np.sqrt(np.square(values).mean()))
+
+
+def _noise_scale(facts: Facts, manifest: Manifest) -> float:
+    """From a sum's noise under a first job's allowance, to this mean's."""
+    times = (COLD_ALLOWANCE.usual / facts.plans[manifest.job].allowance.usual) ** 0.5
+    return times / manifest.solution.rows
+
+
+def _warm_parent(facts: Facts, manifest: Manifest) -> Content | None:
+    return facts.all_versions.get((manifest.model.name, manifest.parent)) if manifest.warm else None
+
+
 def _mean_noise(facts: Facts, manifest: Manifest) -> float:
-    """A thinner allowance means more noise, and a warm job inherits some of its parent's."""
+    """At most, on one item. A warm job inherits some of its parent's."""
     if facts.setup.policy == "open":
         return 0
-    times = (COLD_ALLOWANCE.usual / facts.plans[manifest.job].allowance.usual) ** 0.5
-    own = SUM_NOISE * times / manifest.solution.rows
-    parent = manifest.warm and facts.versions.get((manifest.model.name, manifest.parent))
+    own, parent = SUM_NOISE * _noise_scale(facts, manifest), _warm_parent(facts, manifest)
     return max(own, _mean_noise(facts, parent.manifest)) if parent else own
 
 
@@ -209,7 +234,7 @@ def resumed(facts: Facts) -> Findings:
         if len({line.sha256 for line in lines}) > 1:
             yield f"{site} sent different bytes as message {name} of {job}"
     twins = {(twin.model, twin.version): twin for twin in facts.record.of(Twin)}
-    for version, content in facts.versions.items():
+    for version, content in facts.all_versions.items():
         twin = twins.get(version)
         if twin is None or twin.error:
             yield f"{content.manifest.job} has no twin: {twin and twin.message}"

@@ -179,6 +179,14 @@ class Workload:
             for address in self.clients[site].connection.addresses:
                 self._open(self._at_node(site, address), self._plain.model)
 
+    def while_a_node_crashes(self, fault: AbstractContextManager[None]) -> None:
+        """A warm job on a few new rows must commit without that node."""
+        self._give_up_s = time.monotonic() + HEAL_S
+        for site in self.members:
+            self._load_one(site)
+        with fault:
+            self.wave([(self.sites[0], self._plain, None)])
+
     def while_a_link_is_cut(self, fault: AbstractContextManager[None]) -> None:
         """A job must commit through a relay, before the link heals."""
         with fault:
@@ -231,6 +239,10 @@ class Workload:
 
     def next_batch(self, site: str) -> int:
         return next(self._batch_numbers[site])
+
+    def _load_one(self, site: str) -> None:
+        number = self.next_batch(site)
+        self._insist(site, "a receipt", lambda: self.put(site, number).receipt)
 
     def _load(self, site: str, lane: int) -> None:
         chance = random.Random(f"loader {self.setup.seed} {site} {lane}")
@@ -443,8 +455,7 @@ class Workload:
 
     def _settle(self) -> None:
         for site in self.members:
-            number = self.next_batch(site)
-            self._insist(site, "a receipt", lambda s=site, n=number: self.put(s, n).receipt)
+            self._load_one(site)
         self.wave([(self.members[-1], JobRequest(model=m.name), None) for m in self.setup.models])
         patient = Client(Connection(self.clients[self.members[-1]].connection.profile))
         self._insist(self.members[-1], "a dry run", partial(self._plan, patient))
