@@ -19,6 +19,7 @@ _NEGLIGIBLE = 1e-12  # share of the largest eigenvalue
 _MOST_CANCELLING = 1e4  # in a whitening, beyond which its Gram matrix needs float64
 _MOST_CHANCE = 100  # a row's squared length over the weak eigenvalues, for coarse products
 _ITEMS_PER_DIRECTION, _GAIN_PER_PASS = 3000, 30  # that two passes cope with, and each further one
+_HEAVY = 8  # items for each direction that do not count: a few strong directions may cover them
 _LOCAL_ERROR = 0.2
 
 
@@ -31,7 +32,7 @@ def local_passes(rows: Rows) -> int:
     m = rows.layout.m
     if rows.layout.textbook:
         return 4
-    passes, covered, items = 2, _ITEMS_PER_DIRECTION * m, rows.columns.effective_count(m)
+    passes, covered, items = 2, _ITEMS_PER_DIRECTION * m, rows.columns.effective_count(_HEAVY * m)
     while covered < items:
         passes, covered = passes + 1, covered * _GAIN_PER_PASS
     return passes
