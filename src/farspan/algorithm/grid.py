@@ -10,6 +10,7 @@ All nodes must make the same plan, so it takes integers and basic arithmetic onl
 
 from collections import Counter
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -18,6 +19,7 @@ from farspan.algorithm.columns import Columns
 from farspan.algorithm.layout import Layout
 from farspan.arrays import Array
 from farspan.kernels.runs import suits
+from farspan.specs import LONG_ROW
 
 _COLD_PASSES, _WARM_PASSES = 5, 2
 _SLACK = 1.05  # over its share of the entries, up to which a node keeps the strips that it holds
@@ -46,6 +48,8 @@ class Shape(NamedTuple):
         pooled = np.add.reduceat(np.left_shift(3, columns.count_bits, dtype=np.int64), firsts) >> 2
         loads = (pooled * (rows / columns.rows)).astype(np.int64)
         crowded = suits(rows // shards, layout.columns, int(loads.sum()) // shards)
+        if crowded and columns.entries >= LONG_ROW * columns.rows:  # cells last, so the grid must
+            layout = replace(layout, inherited=0)
         passes = _WARM_PASSES if layout.inherited else _COLD_PASSES
         return Shape(rows, loads, np.bincount(bits), crowded, passes * layout.width)
 

@@ -32,7 +32,13 @@ _LOOSE_ENTRIES, _LOOSE_ONES = 4, 2
 _NO_VALUES = np.empty(0, np.bool_)  # stands for ones
 
 
-def _small_integers(values: Array) -> Array | None:
+def are_ones(values: Array) -> bool:
+    """Whether all values are 1."""
+    return bool(((values[:1] if values.strides == (0,) else values) == 1).all())
+
+
+def small_integers(values: Array) -> Array | None:
+    """The values as int8, if that holds them."""
     small = values.clip(-127, 127).astype(np.int8)
     return small if np.array_equal(small, values) else None
 
@@ -46,12 +52,12 @@ def shard_part(
     their sums are those of `count_long_rows`. Other small integers come as int8, and their sums
     (columns, 3) are those of `add_powers`. Others' are a `Tally`.
     """
-    if ((values[:1] if values.strides == (0,) else values) == 1).all():
+    if are_ones(values):
         if len(indices) <= _LOOSE_ONES * columns:
             return *by_band(indices, None, columns, band_width)[:2], _NO_VALUES, _NO_VALUES
         starts, carries, counts = count_long_rows(indptr, indices, columns, band_width)
         return starts, carries, _NO_VALUES, counts
-    small = _small_integers(values)
+    small = small_integers(values)
     starts, items, values = by_band(
         indices, values if small is None else small, columns, band_width
     )
@@ -66,6 +72,16 @@ def shard_part(
             add_powers(items[start:stop], values[start:stop], own)
     whole = whole if small is None else narrowest(whole)
     return np.zeros_like(starts), items[:0].copy(), values[:0].copy(), whole
+
+
+def part_of_sums(sums: Array, band_width: int) -> Arrays:
+    """`shard_part`, from the counts of a shard of ones, or from the powers of small integers."""
+    if sums.ndim == 2:
+        starts = np.zeros(-(-len(sums) // band_width) + 1, np.int64)
+        return starts, np.empty(0, np.uint16), np.empty(0, np.int8), narrowest(sums)
+    carrying = np.flatnonzero(sums >= CARRY)
+    carries = carrying.repeat(sums[carrying] // CARRY)
+    return *by_band(carries, None, len(sums), band_width)[:2], _NO_VALUES, sums.astype(np.uint8)
 
 
 def band_part(parts: Mapping[int, Arrays], band: int, span: slice) -> Arrays:

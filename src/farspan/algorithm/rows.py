@@ -10,6 +10,7 @@ from farspan.algorithm.columns import Columns
 from farspan.algorithm.forward import Forward
 from farspan.algorithm.grid import Grid, Shape, plan
 from farspan.algorithm.job import Job
+from farspan.algorithm.lasting import Lasting
 from farspan.algorithm.rounding import Precision
 from farspan.algorithm.transposed import Transposed
 from farspan.arrays import Array
@@ -63,6 +64,7 @@ class Rows:
         scale: float,
         shares: Parts,
         grid: Grid,
+        lasting: Lasting | None = None,
     ) -> None:
         self.site = site
         self.layout = layout = job.layout
@@ -78,7 +80,7 @@ class Rows:
         self.scale = scale
         self._shares = shares
         self._forward = Forward(site, layout, columns, tiles, scale)
-        self._transposed = Transposed(site, tiles, grid, split.holders)
+        self._transposed = Transposed(site, tiles, grid, split.holders, lasting)
 
     @classmethod
     async def of(
@@ -90,12 +92,13 @@ class Rows:
         tiles: Parts,
         scale: float,
         shares: Parts,
+        lasting: Lasting | None = None,
     ) -> "Rows":
         """The rows on the grid that suits them."""
         split, shards = job.split(site, job.layout.strips), len(tiles.holders)
         shape = await site.compute(Shape.of, columns, job.layout, count, shards)
         grid = await site.compute(plan, site.members, tiles.holders, split.holders, shape)
-        return cls(site, job, split, columns, count, tiles, scale, shares, grid)
+        return cls(site, job, split, columns, count, tiles, scale, shares, grid, lasting)
 
     async def shares(self, strip: int) -> Array:
         """The site's part of each item's entries."""
@@ -139,8 +142,9 @@ class Rows:
         width: int,
         dtype: Any,
         part: Callable[[int], Awaitable[Callable[[], Narrow]]],
+        backward: bool = True,
     ) -> Directions:
-        """Directions whose strips come rounded already."""
+        """Directions whose strips come rounded already. `backward` says that X'Z will follow."""
         site = self.site
 
         async def strip_of(strip: int) -> Deferred:
@@ -148,7 +152,8 @@ class Rows:
             return lambda: products.widen(make())
 
         async def score_all() -> None:
-            self._transposed.prefetch()
+            if backward:
+                self._transposed.prefetch()
             shards = scores.missing()
             found = await self._forward.scores(shards, width, dtype, part)
             for shard, z in zip(shards, found, strict=True):

@@ -2,13 +2,15 @@
 
 from collections.abc import Awaitable, Callable
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
 from farspan.algorithm import moments
 from farspan.algorithm.columns import Columns, decode_band
 from farspan.algorithm.job import Job, Shard, Source
-from farspan.algorithm.layout import shard_count
+from farspan.algorithm.lasting import ByRow, Lasting, Long
+from farspan.algorithm.layout import Layout, shard_count
 from farspan.algorithm.privacy import mean, noise, sizes
 from farspan.algorithm.privacy.sizes import Guard, RowSizes, Survey
 from farspan.algorithm.rows import Rows
@@ -32,14 +34,47 @@ _BUILD_BYTES_PER_ENTRY = 24
 _LIGHTER_AS_ONES = 9
 
 
+class Entries(NamedTuple):
+    """A shard as it was read, with the factors by which its rows were scaled down."""
+
+    rows: Shard
+    factors: Array | None
+
+    @property
+    def ones(self) -> bool:
+        """Whether its values take no memory."""
+        return self.rows.values.strides == (0,) and len(self.rows.indices) > 0
+
+    def sizes(self) -> RowSizes:
+        """Its rows'."""
+        return RowSizes.of(*self.rows[1:], self.factors)
+
+    def tally(self, layout: Layout) -> Arrays:
+        """Its size, and `moments.shard_part`."""
+        part = moments.shard_part(*self.rows[1:], layout.columns, layout.band_width)
+        return [np.array([len(self.rows.key_hashes), len(self.rows.indices)]), *part]
+
+    def laid_out(self, layout: Layout) -> Arrays:
+        """Its tiles by row."""
+        return _lay_out(*self.rows[1:], layout)
+
+
+def _lay_out(indptr: Array, indices: Array, values: Array, layout: Layout) -> Arrays:
+    values = np.asarray(values, np.float64 if layout.textbook else np.float32)
+    return lay_out(indptr, indices, values, layout.columns, layout.strip_width)
+
+
 class Snapshot:
     """Call `load` once. A shard is read once, unless its values must be centred or rescaled."""
 
-    def __init__(self, site: Site, job: Job, source: Source) -> None:
+    def __init__(
+        self, site: Site, job: Job, source: Source, lasting: Lasting | None = None
+    ) -> None:
         self._site = site
         self._job = job
         self._layout = job.layout
         self._source = source
+        self._lasting = None if job.model.weighting.idf or job.layout.textbook else lasting
         self._split = job.split(site, job.layout.strips)
         self._bands = job.split(site, job.layout.bands)
         self.idf: Array | None = None
@@ -53,10 +88,14 @@ class Snapshot:
         site, layout = self._site, self._layout
         # The number of shards follows from the exact size, which only reading them shows.
         guess = shard_count(*self._source.size_bound, layout.columns)
+        if self._lasting and guess == 2 * self._lasting.last_shards:  # the bound has replaced rows
+            guess //= 2
         weighted = not self._job.model.weighting.idf
         tallies, tiles = self._read(guess, weighted)
         size = await self._size(tallies)
         count = shard_count(int(size[0]), int(size[1]), layout.columns)
+        if self._lasting:
+            self._lasting.note_shards(count)
         self._source.begin("moments")
         if not weighted:
             await self._count_idf(tallies, size)
@@ -102,7 +141,9 @@ class Snapshot:
             )
         scale = columns.scale if plain and not layout.textbook else 1.0
         shares = self._shares(own, means)
-        return await Rows.of(site, self._job, columns, int(size[0]), tiles, scale, shares)
+        return await Rows.of(
+            site, self._job, columns, int(size[0]), tiles, scale, shares, self._lasting
+        )
 
     async def guard(self, rows: Rows) -> Guard:
         """After `load`, if any site is private."""
@@ -120,14 +161,12 @@ class Snapshot:
 
     async def weighted(self, shard: int, count: int) -> Shard:
         """A shard's matrix entries."""
-        return (await self._bounded(shard, count, self._most_amplitude))[0]
+        rows = await self._weigh(await self._source.shard(shard, count))
+        return (await self._site.compute(sizes.bounded, rows, self._most_amplitude))[0]
 
-    async def _bounded(
-        self, shard: int, count: int, most: float | None
-    ) -> tuple[Shard, Array | None]:
-        rows, weighting = await self._source.shard(shard, count), self._job.model.weighting
+    async def _weigh(self, rows: Shard) -> Shard:
         try:
-            values = await self._site.compute(weigh, *rows[1:], weighting, self.idf)
+            values = await self._site.compute(weigh, *rows[1:], self._job.model.weighting, self.idf)
         except BadInput as error:
             row = np.searchsorted(rows.indptr, (rows.values < 0).argmax(), "right") - 1
             await self._source.blame(int(rows.key_hashes[row]), str(error))
@@ -136,66 +175,64 @@ class Snapshot:
                 f"`farspan rows blocking {self._job.model.dataset}`, and load it again, erase it "
                 "or quarantine it"
             ) from error
-        rows = rows._replace(values=values)
-        return await self._site.compute(sizes.bounded, rows, most)
+        return rows._replace(values=values)
 
     def _read(self, count: int, weighted: bool) -> tuple[Parts, Parts]:
         """Each shard's size and `moments.shard_part`, and its tiles. Making one makes both."""
         site, layout = self._site, self._layout
         most = self._most_amplitude  # as it is now, even for a part that is made again later
         name = f"{count} {weighted} {most}"
+        by_row = ByRow(site, layout, self._lasting, f"tiles {name}", count, self._private)
 
-        async def read(shard: int) -> tuple[Shard, Array | None]:
-            if weighted:
-                return await self._bounded(shard, count, most)
-            return await self._source.shard(shard, count), None
+        async def read(shard: int) -> Entries | Long:
+            if most is None and (patched := await by_row.patched(shard, self._weigh)):
+                return patched
+            rows = await self._source.shard(shard, count)
+            if not weighted:
+                return Entries(rows, None)
+            rows = await self._weigh(rows)
+            if most is not None:
+                return Entries(*await site.compute(sizes.bounded, rows, most))
+            return await by_row.laid_out(shard, rows) or Entries(rows, None)
 
         async def make_sizes(shard: int) -> Arrays:
-            rows, factors = await read(shard)
-            return await site.compute(RowSizes.of, *rows[1:], factors)
-
-        def tally(rows: Shard) -> Arrays:
-            part = moments.shard_part(*rows[1:], layout.columns, layout.band_width)
-            return [np.array([len(rows.key_hashes), len(rows.indices)]), *part]
+            return await site.compute((await read(shard)).sizes)
 
         async def make_tally(shard: int) -> Arrays:
-            rows, factors = await read(shard)
-            if rows.values.strides == (0,) and len(rows.indices):
+            rows = await read(shard)
+            if rows.ones:
                 tallies.lower_task_bytes(self._task_bytes(count) // _LIGHTER_AS_ONES)
 
             async def measure() -> Arrays:
                 if self._private and shard in own_sizes.missing():
-                    await own_sizes.put(shard, await site.compute(RowSizes.of, *rows[1:], factors))
-                return await site.compute(tally, rows)
+                    await own_sizes.put(shard, await site.compute(rows.sizes))
+                return await site.compute(rows.tally, layout)
 
             async def arrange() -> None:
                 if weighted and shard in tiles.missing():
-                    await tiles.put(shard, await site.compute(self._lay_out, *rows[1:]))
+                    await tiles.put(shard, await site.compute(rows.laid_out, layout))
 
             return (await both(measure(), arrange()))[0]
 
         async def make_tiles(shard: int) -> Arrays:
-            return await site.compute(self._lay_out, *(await read(shard))[0][1:])
+            return await site.compute((await read(shard)).laid_out, layout)
 
         holders = at_home(site.place(range(count)), site.members)
         self._sizes = own_sizes = Parts(
             site, f"sizes {name}", holders, make_sizes, self._task_bytes(count)
         )
-        tiles = Parts(site, f"tiles {name}", holders, make_tiles, self._task_bytes(count))
+        tiles = Parts(site, by_row.name, holders, make_tiles, self._task_bytes(count))
         tallies = Parts(site, f"tallies {name}", holders, make_tally, self._task_bytes(count))
+        if self._lasting:
+            self._lasting.keep_only("row", tiles.units)
         return tallies, tiles
 
     def _task_bytes(self, count: int) -> int:
         return _BUILD_BYTES_PER_ENTRY * self._source.size_bound[1] // count
 
-    def _lay_out(self, indptr: Array, indices: Array, values: Array) -> Arrays:
-        layout = self._layout
-        values = np.asarray(values, np.float64 if layout.textbook else np.float32)
-        return lay_out(indptr, indices, values, layout.columns, layout.strip_width)
-
     async def _centred(self, columns: Columns, count: int, shard: int) -> Arrays:
         rows = await self.weighted(shard, count)
-        return await self._site.compute(lambda: self._lay_out(*centred(rows, columns)))
+        return await self._site.compute(lambda: _lay_out(*centred(rows, columns), self._layout))
 
     async def _size(self, tallies: Parts) -> Array:
         """The site's (rows, entries)."""

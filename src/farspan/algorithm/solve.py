@@ -2,6 +2,7 @@
 
 from farspan.algorithm import loop, narrow, textbook
 from farspan.algorithm.job import Job, Source
+from farspan.algorithm.lasting import Lasting
 from farspan.algorithm.privacy import solve as privacy
 from farspan.algorithm.publish import publish
 from farspan.algorithm.snapshot import Snapshot
@@ -12,11 +13,13 @@ from farspan.specs import Solution
 _NARROW_OCTAVES, _WIDE_OCTAVES = 40, 30  # the range of column variances that can be resolved
 
 
-async def solve(site: Site, job: Job, source: Source) -> tuple[Solution, list[bytes]]:
+async def solve(
+    site: Site, job: Job, source: Source, lasting: Lasting | None = None
+) -> tuple[Solution, list[bytes]]:
     """The result's small part and, at the leader, the receipts of its blocks."""
     if job.model.k > job.columns:
         raise Refused(f"k = {job.model.k} is more than the dataset's {job.columns} columns")
-    snapshot = Snapshot(site, job, source)
+    snapshot = Snapshot(site, job, source, lasting)
     rows = await snapshot.load()
     if rows.columns.private_sites:
         found = await privacy.solve(

@@ -44,12 +44,12 @@ def lay_out(shape: Array, indptr: Array, indices: Array, shrunk: Values) -> Crow
     """CSR rows, by row."""
     rows, columns, _ = shape.tolist()
     unit, largest, values = shrunk
-    order = _room(columns, rows, SLAB, len(indices), values)
+    order = room(columns, rows, SLAB, len(indices), values)
     malformed, end = _by_row(indptr, indices, frozen(values), columns, indptr[:-1].copy(), *order)
     if malformed >= 0:
         raise ValueError(f"row {malformed} does not hold ascending indices below {columns}")
-    shape = np.r_[shape, order[1].max(), largest]
-    return Crowded(shape, np.array([unit], np.float64), *_cut(order, end))
+    shape = np.r_[shape, order[1].max(initial=0), largest]
+    return Crowded(shape, np.array([unit], np.float64), *cut(order, end))
 
 
 def transposed(shard: Crowded, strips: Array, columns: int) -> Crowded:
@@ -63,11 +63,11 @@ def transposed(shard: Crowded, strips: Array, columns: int) -> Crowded:
     blocks.ravel()[:count] = chosen.repeat(width // block)[:count]
     sizes = np.diff(shard.starts.T.ravel(), append=len(shard.gaps)).reshape(-1, len(blocks)).T
     sizes = sizes[blocks.any(axis=1)]
-    order = _room(rows, columns, block, int(sizes.sum()), shard.values)
+    order = room(rows, columns, block, int(sizes.sum()), shard.values)
     scratch = np.empty(SLAB + 1, np.uint16), *(np.empty(n, "i8") for n in (SLAB + 1, sizes.max()))
     end = _by_column(*map(frozen, shard[2:]), blocks, *scratch, *order)
     shape = np.array([rows, columns, width, min(rows, SLAB), largest], np.int64)
-    return Crowded(shape, shard.unit, *_cut(order, end))
+    return Crowded(shape, shard.unit, *cut(order, end))
 
 
 def entries(shard: Crowded) -> tuple[Array, Array, Array]:
@@ -81,7 +81,7 @@ def entries(shard: Crowded) -> tuple[Array, Array, Array]:
     return indptr, indices, values
 
 
-def _room(sources: int, targets: int, block: int, entries: int, like: Array) -> list[Array]:
+def room(sources: int, targets: int, block: int, entries: int, like: Array) -> list[Array]:
     """An order that is large enough, and has a spare place at its end. Most is never touched."""
     lengths = np.empty((slabs_of(sources), targets), np.uint16)
     size = entries + sources * targets // HOP + STEP * lengths.size + 1
@@ -90,14 +90,14 @@ def _room(sources: int, targets: int, block: int, entries: int, like: Array) -> 
     return [starts, lengths, gaps, np.empty(size if len(like) else 0, like.dtype)]
 
 
-def _cut(order: list[Array], end: int) -> list[Array]:
+def cut(order: list[Array], end: int) -> list[Array]:
     for array in order[2:]:
         array.resize(min(end, len(array)), refcheck=False)
     return order
 
 
 @inlined
-def _hops(gaps: Array, gap: int) -> int:
+def hops_in(gaps: Array, gap: int) -> int:
     return gap * 4113 >> 20 if item_bytes(gaps) == 1 else 0  # gap // HOP, up to SLAB
 
 
@@ -107,12 +107,12 @@ def _is_entry(gaps: Array, gap: int) -> bool:
 
 
 @inlined
-def _padded(gaps: Array, length: int) -> int:
+def padded(gaps: Array, length: int) -> int:
     return length + STEP - 1 & -STEP if item_bytes(gaps) == 1 else length
 
 
 @inlined
-def _clear(gaps: Array, values: Array, start: int, stop: int) -> None:
+def clear(gaps: Array, values: Array, start: int, stop: int) -> None:
     gaps[start:stop] = HOP
     values[start:stop] = 0
 
@@ -139,7 +139,7 @@ def _by_row(
             starts[wide, top // SLAB] = end
             for row in range(top, bottom):
                 if cleared < end + 2 * SLAB:
-                    _clear(gaps, own_values, cleared, cleared + 4 * SLAB)
+                    clear(gaps, own_values, cleared, cleared + 4 * SLAB)
                     cleared += 4 * SLAB
                 later = cursors[min(row + 8, bottom - 1)]
                 for line in range(4):
@@ -151,7 +151,7 @@ def _by_row(
                     column = element(indices, entry)
                     if column < least:
                         return row, 0
-                    hops = _hops(gaps, column - previous)
+                    hops = hops_in(gaps, column - previous)
                     place += hops
                     gaps[np.uint64(place)] = column - previous - HOP * hops
                     if weighted:
@@ -160,7 +160,7 @@ def _by_row(
                 if right == columns and entry < stop:
                     return row, 0
                 cursors[row] = entry
-                lengths[wide, row] = length = _padded(gaps, place - end)
+                lengths[wide, row] = length = padded(gaps, place - end)
                 end += length
     return -1, end
 
@@ -208,7 +208,7 @@ def _by_column(
                     own = element(slots, column if _is_entry(gaps, gap) else SLAB)
                     run = element(runs, own)
                     down = row - (run >> 32)
-                    hops = _hops(gaps, down)
+                    hops = hops_in(gaps, down)
                     place = (run & 0xFFFFFFFF) + hops
                     runs[np.uint64(own)] = row << 32 | place + 1
                     found[np.uint64(entry - first)] = place << 32 | own << 16 | down - HOP * hops
@@ -218,10 +218,10 @@ def _by_column(
             for slot in range(count):
                 if slot & block - 1 == 0:
                     own_starts[high, (target + slot) // block] = end
-                own_lengths[high, target + slot] = length = _padded(gaps, runs[slot] & 0xFFFFFFFF)
+                own_lengths[high, target + slot] = length = padded(gaps, runs[slot] & 0xFFFFFFFF)
                 runs[slot] = end
                 end += length
-            _clear(own_gaps, own_values, start, end)
+            clear(own_gaps, own_values, start, end)
             target, runs[SLAB] = target + count, end
             for at in range(entry - first):
                 own = found[at] >> 16 & 0xFFFF

@@ -6,7 +6,18 @@ from functools import partial
 
 import numpy as np
 
-from farspan.kernels import dense, gaussian, lengths, matmul, products, rows, short_matmul, tally
+from farspan.kernels import (
+    dense,
+    gaussian,
+    lengths,
+    matmul,
+    patch,
+    products,
+    rows,
+    short_matmul,
+    tally,
+)
+from farspan.kernels.runs import Crowded
 
 _SIDE = 64
 _WIDTHS = (16, 32, 64, 96, 128, 256)
@@ -19,7 +30,13 @@ def all_tasks() -> list[Task]:
     """Products in floats, and of under 9 columns, compile when a job first needs them."""
     layouts = [partial(_lay_out, crowded, value) for crowded in (True, False) for value in _VALUES]
     kinds = itertools.product((True, False), ("int8", "int16"), _WIDTHS)
-    return [*_DENSE, compile_passes, *layouts, *(partial(_multiply, *kind) for kind in kinds)]
+    return [
+        *_DENSE,
+        compile_passes,
+        _patch,
+        *layouts,
+        *(partial(_multiply, *kind) for kind in kinds),
+    ]
 
 
 def tasks_of_job(width: int, crowded: bool) -> list[Task]:
@@ -49,6 +66,15 @@ def _tiles(crowded: bool, value: float) -> products.Tiles:
 def _lay_out(crowded: bool, value: float) -> None:
     products.transposed(tiles := _tiles(crowded, value))
     rows.Renumbering(np.arange(1), _SIDE).rows(*products.entries(tiles))
+
+
+def _patch() -> None:
+    for value in _VALUES[:2]:
+        tiles, places = Crowded(*_tiles(True, value)), np.arange(_SIDE)
+        patch.column_sums(patch.by_row(tiles, places, patch.Fresh.none(), _SIDE, _SIDE))
+        patch.Fresh.none().by_column(tiles.shape)
+        origin = patch.Origin.of(Crowded(*products.transposed(tiles)), [0], places)
+        patch.by_column(tiles.shape, [origin])
 
 
 def _multiply(crowded: bool, dtype: str, m: int) -> None:

@@ -16,6 +16,8 @@ from farspan.node.api import Health
 from farspan.node.process import Process
 from farspan.node.status import Status
 from farspan.node.status_api import NodeState, SiteStatus
+from farspan.runtime.lasting import TileCache
+from farspan.runtime.service import Engine
 from farspan.sitelog.host import Host
 from farspan.transport.api import ANY_CLIENT
 from farspan.transport.http import Route
@@ -50,10 +52,11 @@ MODEL_FIELDS = [
 
 
 class Metrics:
-    def __init__(self, host: Host, process: Process, status: Status) -> None:
+    def __init__(self, host: Host, process: Process, status: Status, engine: Engine) -> None:
         self._host = host
         self._process = process
         self._status = status
+        self._tiles = engine.tiles
         self._registry = CollectorRegistry()
         ProcessCollector(registry=self._registry)
         self._requests = self._histogram("http_request", "Answer time", "verb", "route", "status")
@@ -73,7 +76,8 @@ class Metrics:
         health, site = await asyncio.gather(
             self._process.health(), self._status.gather(LINKS_WITHIN_S)
         )
-        body = generate_latest(self._registry) + generate_latest(_Reading(self._host, health, site))
+        reading = _Reading(self._host, health, site, self._tiles)
+        body = generate_latest(self._registry) + generate_latest(reading)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
     async def _measure_lag(self) -> None:
@@ -90,6 +94,7 @@ class _Reading:
     host: Host
     health: Health
     site: SiteStatus
+    tiles: TileCache
 
     def collect(self) -> list[Metric]:
         return [*self._of_node(), *self._of_site(), *self._of_models()]
@@ -106,6 +111,8 @@ class _Reading:
             yield GaugeMetricFamily(f"farspan_{name}", meaning, float(value))
         yield _family("rpc_calls_total", "Served for the site's nodes", "method", rpc.calls)
         yield _family("rpc_sent_bytes_total", "Sent inside the site", "method", rpc.sent_bytes)
+        yield _family("tile_rows_total", "Of shards whose tiles last", "how", self.tiles.counts)
+        yield _family("tile_rows_kept", "For the next job", "order", self.tiles.kept_rows())
 
     def _of_site(self) -> Iterator[Metric]:
         site = self.site

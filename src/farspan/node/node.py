@@ -41,7 +41,7 @@ class Node:
         self.engine = Engine(host, self.rows, self.versions)
         self.jobs = JobService(host, self.rows, self.versions, self.border, self.engine)
         status = Status(host, self.process, self.rows, self.versions, self.border, self.jobs)
-        Metrics(host, self.process, status)
+        Metrics(host, self.process, status, self.engine)
         Credentials(host)
         Members(host, self._needed_for)
 

@@ -50,6 +50,7 @@ class Runs(NamedTuple):
 
     buffers: Sequence[Words]
     runs: Sequence[Run]
+    files: Sequence[str] = ()  # of each run
 
 
 class Slice(NamedTuple):
@@ -112,16 +113,20 @@ def merge(
     periods: Sequence[tuple[int, int]] = ((0, FOREVER_US),),
 ) -> Built:
     """One segment of the versions stamped in these periods, folded as `Rules` describes."""
-    words, found = _scan(runs, FOREVER_US)
+    words, found = scan(runs, FOREVER_US)
     stamps = longs(words, found + records.STAMP)
     found = found[np.any([(first <= stamps) & (stamps <= last) for first, last in periods], axis=0)]
     rules = Rules(horizon_us, np.array(sorted(fences), np.int64))
     return _build(_gather(fold(words, found, rules)), start, stop, pages.VERSION)
 
 
-def rows_at(runs: Runs, cutoff_us: int, without: Sequence[int] = ()) -> list[Slice]:
-    """The rows as they were at the cutoff, except those whose key hash is in `without`."""
-    words, found = _scan(runs, cutoff_us)
+def rows_at(
+    runs: Runs, cutoff_us: int, without: Sequence[int] = (), only: NDArray[np.uint64] | None = None
+) -> list[Slice]:
+    """The rows as they were at the cutoff. `without` and `only` choose among their key hashes."""
+    words, found = scan(runs, cutoff_us)
+    if only is not None:
+        found = found[np.isin(longs(words, found), only)]
     if without:
         found = found[~np.isin(longs(words, found), np.array(without, np.uint64))]
     if len({run.day for run in runs.runs} - {0}) > 1:
@@ -163,7 +168,7 @@ def key_of(runs: Runs, key_hash: int) -> str | None:
     return None
 
 
-def _scan(runs: Runs, cutoff_us: int) -> tuple[Words, Offsets]:
+def scan(runs: Runs, cutoff_us: int) -> tuple[Words, Offsets]:
     """The runs' words, and their records up to the cutoff, in hash order."""
     table = np.array(sorted(runs.runs, key=lambda run: run.stamp_us), np.int64).reshape(-1, 7)
     end = sum(map(len, runs.buffers))

@@ -33,9 +33,10 @@ from farspan.rows.expiry import day_of
 from farspan.rows.intake import Intake
 from farspan.rows.repair import Repairer
 from farspan.rows.routes import add_routes
-from farspan.rows.shards import Shards
+from farspan.rows.shards import Only, Shards
 from farspan.rows.state import FOREVER_US, Ledger
 from farspan.rows.store import Store
+from farspan.rows.stubs import Listing, Stubs
 from farspan.rows.sweeper import Sweeper
 from farspan.rows.texts import Texts
 from farspan.rows.timing import Timing
@@ -54,6 +55,7 @@ class RowService:
         self.catalogues = Catalogues(store)
         self._shards = Shards(store)
         self._intake = Intake(store)
+        Stubs(store, timing)
         host.log.while_leader("rows.compact", Compactor(store, self._shards, timing).run)
         host.log.while_leader("rows.repair", Repairer(store, timing).run)
         host.keep_running("rows.sweep", Sweeper(store, timing).run)
@@ -192,14 +194,20 @@ class RowService:
         parts = retention.segments_of(ledger, cut).values()
         return sum(part.rows for part in parts), sum(part.entries for part in parts)
 
-    async def shard(self, cut: Cut, index: int, count: int) -> RowShard:
+    async def shard(self, cut: Cut, index: int, count: int, only: Only | None = None) -> RowShard:
         """One of `count` (a power of two) ranges of key hashes: whole, or Unavailable."""
         if cut not in self.store.state.pins.values():
             await self.host.log.sync()
         if not (ledger := self.store.state.ledger(cut.dataset)).has_waiting:
-            return await self._shards.shard(cut, index, count)
-        stored = await self._shards.shard(replace(cut, columns=COLUMN_LIMIT), index, count)
+            return await self._shards.shard(cut, index, count, only)
+        stored = await self._shards.shard(replace(cut, columns=COLUMN_LIMIT), index, count, only)
         return await waiting.resolve(self.host, self.catalogues, ledger, cut, stored)
+
+    async def listing(self, cut: Cut, index: int, count: int) -> Listing:
+        """The identities of a shard's rows. Equal ones have the same key hash and entries."""
+        if cut not in self.store.state.pins.values():
+            await self.host.log.sync()
+        return await self._shards.listing(cut, index, count)
 
     async def note_blocking_row(self, job: str, cut: Cut, key_hash: int, reason: str) -> None:
         """Let this site's operator, and nobody else, find the row that stopped a job."""

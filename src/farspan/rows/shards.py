@@ -1,20 +1,27 @@
 """Builds shards from the segments that overlap them, in parts of bounded size."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Iterable, Sequence, Sized
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence, Sized
 from contextlib import asynccontextmanager
+from functools import partial
 from itertools import accumulate, chain, pairwise
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
 
 from farspan.concurrency import Wakeup, together
 from farspan.errors import BadInput, Unavailable
 from farspan.rows import retention, segment
 from farspan.rows.api import Receipt, RowShard
+from farspan.rows.pages import PAGE_BYTES
 from farspan.rows.records import SLOTS
 from farspan.rows.segment import Run, Runs, Slice
 from farspan.rows.state import FOREVER_US, Segment, State
-from farspan.rows.store import Range, Store
+from farspan.rows.store import READ_PAGES, Pages, Range, Store
+from farspan.rows.stubs import READ_STUBS, Listing
 from farspan.specs import Cut
+from farspan.transport.api import Method
 
 PART_BYTES = 32 * 2**20  # of stored rows; a part needs about three times that while it is built
 RANGE_BYTES = 2**17  # of each file, that a part should take for asking to cost less than reading
@@ -23,6 +30,27 @@ PARTS_IN_MEMORY_BUDGET = 16
 READ_ATTEMPTS = 8  # each after compaction or repair has moved files under the reader
 
 Result = TypeVar("Result")
+Slots = Mapping[str, Sequence[int]]
+"""All that are wanted of some files. Other files are read in the whole range."""
+
+
+class Only(NamedTuple):
+    """Some rows of a shard, and that shard's listing."""
+
+    key_hashes: NDArray[np.uint64]
+    listing: Listing
+
+    def narrowed(self, shard_bytes: int) -> tuple[Slots | None, int]:
+        """Their slots, unless that saves nothing, and about the bytes that there are to read."""
+        files, versions = self.listing.files, self.listing.versions
+        own = versions[np.isin(versions[:, 0], (self.key_hashes >> np.uint64(32)).astype(int))]
+        size_bytes = len(own) * max(PAGE_BYTES, shard_bytes // max(len(versions), 1))
+        if size_bytes >= shard_bytes:
+            return None, shard_bytes
+        slots: dict[str, list[int]] = {file: [] for file in files}
+        for slot, file in np.unique(own, axis=0).tolist():
+            slots[files[file]].append(slot)
+        return slots, size_bytes
 
 
 class Shards:
@@ -35,27 +63,24 @@ class Shards:
         self._freed = Wakeup()
         self._room = asyncio.Semaphore(config.threads + 2)
 
-    async def shard(self, cut: Cut, index: int, count: int) -> RowShard:
+    async def shard(self, cut: Cut, index: int, count: int, only: Only | None = None) -> RowShard:
         """Shard `index` of `count`, which is a power of two."""
-        if not 0 <= index < count <= SLOTS or count & (count - 1):
-            raise BadInput(
-                f"there is no shard {index} of {count}; the count must be a power of two"
-            )
-        store = self._store
+        store, (start, stop) = self._store, slots_of(index, count)
         if cut not in store.state.pins.values():
             await store.host.log.sync()
-        start, stop = SLOTS * index // count, SLOTS * (index + 1) // count
         files = overlapping(
             retention.segments_of(store.state.ledger(cut.dataset), cut), start, stop
         )
         size_bytes = stored_bytes(store.state, files, start, stop)
         without = store.state.ledger(cut.dataset).quarantined(cut.cutoff_us)
+        slots, size_bytes = only.narrowed(size_bytes) if only else (None, size_bytes)
+        hashes = only.key_hashes if only else None
 
         def fold(runs: Runs) -> list[Slice]:
-            return segment.rows_at(runs, cut.cutoff_us, without)
+            return segment.rows_at(runs, cut.cutoff_us, without, hashes)
 
         ranges = split(start, stop, size_bytes, self._part_bytes_for(files))
-        parts = list(chain(*await together(self._read(cut, *slots, fold) for slots in ranges)))
+        parts = list(chain(*await together(self._read(cut, *own, fold, slots) for own in ranges)))
         shard = await store.host.compute(segment.shard_for, parts)
         first_rows = list(accumulate((len(part.starts) for part in parts), initial=0))
         await together(
@@ -65,6 +90,12 @@ class Shards:
             for at in range(0, len(parts), SLICES_A_TASK)
         )
         return shard
+
+    async def listing(self, cut: Cut, index: int, count: int) -> Listing:
+        """That of a shard, which takes `STUB_BYTES` a version."""
+        without = self._store.state.ledger(cut.dataset).quarantined(cut.cutoff_us)
+        work = partial(Listing.of, cut=cut, without=without)
+        return await self._read(cut, *slots_of(index, count), work, method=READ_STUBS)
 
     async def key_of(self, dataset: str, key_hash: int) -> str | None:
         """The key behind a hash, unless that row is erased."""
@@ -78,6 +109,8 @@ class Shards:
         stop: int,
         work: Callable[[Runs], Result],
         full_loads: Sequence[Receipt] = (),
+        slots: Slots | None = None,
+        method: Method[list[Range], Pages] = READ_PAGES,
     ) -> Result:
         """Run `work` on these segments' records in a range of slots, less what full loads ended."""
         days = {part.day for part in files.values()}
@@ -87,14 +120,16 @@ class Shards:
         }
         store = self._store
         ranges = [Range(file, max(start, s.start), min(stop, s.stop)) for file, s in files.items()]
-        size_bytes = self._part_bytes_for(files)
+        if slots:
+            ranges = [own for each in ranges for own in _narrowed(each, slots.get(each.name))]
+        size_bytes, names = self._part_bytes_for(files), [each.name for each in ranges]
         async with self._room, self._memory(size_bytes):
-            buffers, spans = await store.read_pages(ranges, size_bytes)
+            buffers, spans = await store.read_pages(ranges, size_bytes, method)
             runs = [
                 Run(*span, each.start, each.stop, part.first_us, *by_day[part.day])
-                for each, span, part in zip(ranges, spans, files.values(), strict=True)
+                for each, span, part in zip(ranges, spans, [files[n] for n in names], strict=True)
             ]
-            return await store.host.compute(work, Runs(buffers, runs))
+            return await store.host.compute(work, Runs(buffers, runs, names))
 
     def _part_bytes_for(self, files: Sized) -> int:
         return max(self.part_bytes, min(RANGE_BYTES * len(files), self._most_part_bytes))
@@ -110,7 +145,13 @@ class Shards:
             self._freed.fire()
 
     async def _read(
-        self, cut: Cut, start: int, stop: int, work: Callable[[Runs], Result]
+        self,
+        cut: Cut,
+        start: int,
+        stop: int,
+        work: Callable[[Runs], Result],
+        slots: Slots | None = None,
+        method: Method[list[Range], Pages] = READ_PAGES,
     ) -> Result:
         store, attempts = self._store, READ_ATTEMPTS
         while True:
@@ -120,12 +161,25 @@ class Shards:
             full_loads = [load for load in ledger.full_loads if load.time_us <= cut.cutoff_us]
             before = _copies(store.state, files)
             try:
-                return await self.process(files, start, stop, work, full_loads)
+                return await self.process(files, start, stop, work, full_loads, slots, method)
             except Unavailable:
                 attempts -= 1
                 await store.host.log.sync()
                 if not attempts or _copies(store.state, files) == before:
                     raise
+
+
+def slots_of(index: int, count: int) -> tuple[int, int]:
+    """A shard's first slot, and the one past its last."""
+    if not 0 <= index < count <= SLOTS or count & (count - 1):
+        raise BadInput(f"there is no shard {index} of {count}; the count must be a power of two")
+    return SLOTS * index // count, SLOTS * (index + 1) // count
+
+
+def _narrowed(whole: Range, slots: Sequence[int] | None) -> list[Range]:
+    if slots is None:
+        return [whole]
+    return [Range(whole.name, slot, slot + 1) for slot in slots if whole.start <= slot < whole.stop]
 
 
 def overlapping(files: dict[str, Segment], start: int, stop: int) -> dict[str, Segment]:

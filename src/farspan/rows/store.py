@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from itertools import cycle
 from random import random, shuffle
@@ -73,6 +73,7 @@ class Store:
         self.table = host.log.table("rows", State, Command, State(), apply)
         self.folder = host.config.data_dir / "rows"
         self.suspects: set[str] = set()  # copies here that a read found missing or damaged
+        self.caches: list[Callable[[], Awaitable[None]]] = []  # each rids one of erased rows
         self.reserves = Reserves(host)
         host.rpc.serve(CHECK, self._check_here)
         host.rpc.serve(WRITE, self._write_here)
@@ -128,7 +129,10 @@ class Store:
         return copies
 
     async def read_pages(
-        self, ranges: Sequence[Range], expected_bytes: int
+        self,
+        ranges: Sequence[Range],
+        expected_bytes: int,
+        method: Method[list[Range], Pages] = READ_PAGES,
     ) -> tuple[list[Words], list[Span]]:
         """Checked pages for every range, and where each lies in the buffers' concatenation."""
         choices = self._by_preference([each.name for each in ranges])
@@ -138,7 +142,7 @@ class Store:
 
         async def read_from(node: str, wanted: dict[int, Range], timeout_s: float) -> None:
             with suppress(Unavailable):
-                answer = await self.ask(node, READ_PAGES, list(wanted.values()), timeout_s)
+                answer = await self.ask(node, method, list(wanted.values()), timeout_s)
                 base = sum(map(len, buffers))
                 buffers.append(answer.words)
                 for place, (i, span) in enumerate(zip(wanted, answer.spans, strict=True)):

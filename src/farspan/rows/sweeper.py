@@ -75,6 +75,8 @@ class Sweeper:
         for copy in suspects & copies & trusted.keys():
             await self._verify(mine[copy], copy)
         if unconfirmed and all(epoch_of(copy) > max(unconfirmed) for copy in waiting):
+            for clean in store.caches:
+                await clean()
             await store.table.propose(Swept(node, index))
         await self._age(epoch, bool(waiting))
 

@@ -52,6 +52,7 @@ class Attempts:
         exchange: Exchange,
         join: Join,
         stragglers: Stragglers,
+        last_shards: int,
     ) -> None:
         self._host = host
         self._rows = rows
@@ -59,6 +60,7 @@ class Attempts:
         self._exchange = exchange
         self._join = join
         self._stragglers = stragglers
+        self._last_shards = last_shards
         self._lags = Lags()
         self._slow: dict[str, float] = {}  # each such node's pace
 
@@ -114,6 +116,7 @@ class Attempts:
                 attempt=secrets.randbits(62),
                 leader=self._host.config.node,
                 size_bound=self._rows.size_bound(self._order.cut),
+                last_shards=self._last_shards,
                 threads=threads,
                 pace={node: self._slow.get(node, 1.0) for node in up},
             )

@@ -5,6 +5,7 @@ node starts empty.
 """
 
 import shutil
+import sys
 import threading
 import time
 import weakref
@@ -39,7 +40,7 @@ class _Item(NamedTuple):
 
 
 class Scratch:
-    """Thread-safe. `spill` and `release` may block on the disk."""
+    """Thread-safe. `spill`, `keep_like` and `release` may block on the disk."""
 
     def __init__(self, folder: Path) -> None:
         shutil.rmtree(folder, ignore_errors=True)
@@ -49,6 +50,7 @@ class Scratch:
         self._allocated = weakref.WeakValueDictionary[int, Array]()  # by id
         self._lock = threading.RLock()  # an allocated array may be collected under it
         self._failure: tuple[float, str] | None = None
+        self.make_room: Callable[[int], None] = lambda _: None  # by dropping so many bytes
 
     def get(self, key: Key) -> Arrays | None:
         """The value, if it is here. Its arrays must not be changed."""
@@ -60,11 +62,35 @@ class Scratch:
         size_bytes = sum(a.nbytes for a in arrays if self._allocated.get(id(a)) is not a)
         with self._lock:
             if key not in self._items:
+                self.ask_for(size_bytes, limit_bytes)
                 if size_bytes > max(limit_bytes - self._resident_bytes, _SMALL_BYTES):
                     return None
                 self._items[key] = _Item(arrays, size_bytes)
                 self._resident_bytes += size_bytes
             return self._items[key].arrays
+
+    def ask_for(self, size_bytes: int, limit_bytes: int) -> None:
+        """Have so much fit within the limit, if values can go. Call it on the event loop."""
+        if (excess_bytes := self._resident_bytes + size_bytes - limit_bytes) > 0:
+            self.make_room(excess_bytes)
+
+    def resident_bytes(self, key: Key) -> int:
+        """The memory that a value takes, which is none if it is on disk."""
+        return item.resident_bytes if (item := self._items.get(key)) else 0
+
+    def move(self, key: Key, new: Key) -> bool:
+        """Give a value another key, if it is here."""
+        with self._lock:
+            if key in self._items:
+                self._items[new] = self._items.pop(key)
+            return new in self._items
+
+    def keep_like(self, other: Key, key: Key, arrays: Arrays) -> None:
+        """Keep a value in memory or on disk, like the one that it will replace."""
+        if self.resident_bytes(other):
+            self.hold(key, arrays, sys.maxsize)
+        else:
+            self.spill(key, arrays)
 
     def spill(self, key: Key, arrays: Arrays) -> Arrays:
         """Keep a value on disk, and return it as `get` would."""

@@ -17,6 +17,7 @@ from farspan.heap import release_above, release_freed_memory
 from farspan.rows.service import RowService
 from farspan.runtime.attempts import Attempts, Result
 from farspan.runtime.calls import CALL, OPEN, Assignment, Call, Reply
+from farspan.runtime.lasting import NO_JOB, JobTiles, TileCache
 from farspan.runtime.memory import divide
 from farspan.runtime.order import Order, Progress
 from farspan.runtime.scratch import Scratch
@@ -42,6 +43,7 @@ class Engine:
         self._rows = rows
         self._versions = versions
         self._scratch = Scratch(host.config.data_dir / "scratch")
+        self.tiles = TileCache(host, rows, self._scratch)
         self._secret = Secret(host)
         self._stragglers = Stragglers(host)
         self.budget = Budget(host, rows)
@@ -54,7 +56,10 @@ class Engine:
     ) -> Result:
         """Do this site's part of a job, through any failure of its nodes. Call it on the leader."""
         await self._secret.establish()
-        attempts = Attempts(self._host, self._rows, order, exchange, self._join, self._stragglers)
+        shards = self.tiles.shards.get(order.cut.dataset, 0)
+        attempts = Attempts(
+            self._host, self._rows, order, exchange, self._join, self._stragglers, shards
+        )
         return await attempts.run(on_progress)
 
     def keep_only(self, jobs: Collection[str]) -> None:
@@ -62,11 +67,12 @@ class Engine:
         if ended := self._sites.keys() - set(jobs):
             for job in ended:
                 self._sites.pop(job).close()
+                self.tiles.close(job)
             self._host.spawn(self._clean_up())
 
     async def _clean_up(self) -> None:
         for _ in range(2):  # again, for what the jobs' last threads put there meanwhile
-            self._scratch.drop_where(lambda key: key.job not in self._sites)
+            self._scratch.drop_where(lambda key: key.job not in (NO_JOB, *self._sites))
             await self._host.io(self._scratch.release)
             await asyncio.sleep(_SETTLE_S)
         if not self._sites:
@@ -111,11 +117,12 @@ class Engine:
         if order.job in self._sites:
             self._sites[order.job].close()
         self._sites[order.job] = site
+        tiles = JobTiles(self.tiles, site, assignment)
 
         async def program() -> tuple[Solution, list[bytes]]:
             current.set(site.trace)
             upkeep = first_of(self._trim_heap(), site.trace.watch_loop())
-            return await site.run(first_of(solve(site, job, source), upkeep))
+            return await site.run(first_of(solve(site, job, source, tiles), upkeep))
 
         return site, program
 

@@ -120,6 +120,7 @@ class NodeSite(Site):
         self._scratch.drop(*(Key(self._job, name, unit) for unit in units))
 
     async def allocate(self, shape: tuple[int, int], dtype: DTypeLike) -> Array:
+        self._scratch.ask_for(shape[0] * shape[1] * np.dtype(dtype).itemsize, self._kept_bytes)
         return await self._on_disk(self._scratch.allocate, shape, np.dtype(dtype), self._kept_bytes)
 
     async def has(self, address: Address) -> bool:

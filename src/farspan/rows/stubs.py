@@ -1,0 +1,184 @@
+"""Tells long rows apart without moving their entries.
+
+A record's *stub* has its key, stamp and op, and a digest in place of its entries. Digests add up as
+whole values do, so the fold of a cut's stubs gives each row an identity that follows its entries,
+however they were loaded, replaced or compacted. Stubs stay in memory, beside their file's copy.
+"""
+
+import asyncio
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from farspan.errors import Unavailable
+from farspan.kernels.jit import kernel
+from farspan.rows import pages, segment
+from farspan.rows.batch import WAITING
+from farspan.rows.fold import Floats
+from farspan.rows.packing import MAX_COUNT, read_entries
+from farspan.rows.pages import Span
+from farspan.rows.planes import Numbers
+from farspan.rows.records import (
+    ADD,
+    ENTRIES,
+    ERASE,
+    FLAGS,
+    HEAD,
+    KEY_BYTES,
+    SLOT,
+    Offsets,
+    Words,
+    entries_at,
+    mix,
+    write_entries,
+)
+from farspan.rows.segment import Run, Runs
+from farspan.rows.state import FOREVER_US, Segment
+from farspan.rows.store import Pages, Range, Store
+from farspan.rows.timing import Timing
+from farspan.specs import LONG_ROW, Cut
+from farspan.transport.api import Method
+
+STUB_BYTES = 80  # about
+_MEMORY_SHARE = 64  # of the budget is for stubs. Those that find no room are made when asked for.
+_FIELDS = 3  # the digest's high and low word, and whether an entry waits for its item
+_WORD = 2.0**32  # is added to each, as no value may be zero
+
+READ_STUBS: Method[list[Range], Pages] = Method("rows.read_stubs", list[Range], Pages)
+
+
+class Listing(NamedTuple):
+    """The rows of a cut in a range of slots, and where their versions lie."""
+
+    key_hashes: NDArray[np.uint64]
+    identities: NDArray[np.uint64]
+    files: list[str]
+    versions: Offsets  # each one's slot, and its place among the files
+
+    @staticmethod
+    def of(runs: Runs, cut: Cut, without: list[int]) -> "Listing":
+        """From runs of stubs."""
+        parts = segment.rows_at(runs, cut.cutoff_us, without)
+        segment.unpack(parts, rows := segment.shard_for(parts), 0, _FIELDS)
+        high, low, waits = rows.values.astype(np.uint64).reshape(-1, _FIELDS).T
+        width = np.uint64(mix(np.uint64(cut.columns))) * (waits % np.uint64(_WORD) > 0)
+        identities = rows.key_hashes + (high << np.uint64(32)) + low + width
+        words, found = segment.scan(runs, cut.cutoff_us)
+        filled = sorted((run.begin, i) for i, run in enumerate(runs.runs) if run.end > run.begin)
+        begins, places = np.array(filled, np.int64).reshape(-1, 2).T
+        versions = np.c_[words[found + SLOT], places[begins.searchsorted(found, "right") - 1]]
+        return Listing(rows.key_hashes, identities, list(runs.files), versions)
+
+    def within(self, start: int, stop: int) -> "Listing":
+        """The rows in fewer slots."""
+        rows = slice(*(self.key_hashes >> np.uint64(32)).astype(int).searchsorted([start, stop]))
+        versions = self.versions[slice(*self.versions[:, 0].searchsorted([start, stop]))]
+        return Listing(self.key_hashes[rows], self.identities[rows], self.files, versions)
+
+
+class _Stubs(NamedTuple):
+    words: Words
+    slots: Words
+    bounds: Offsets
+
+    def within(self, start: int, stop: int) -> Words:
+        first, last = self.slots.searchsorted(start), self.slots.searchsorted(stop - 1, "right")
+        return self.words[self.bounds[first] : self.bounds[last]]
+
+
+class Stubs:
+    """Those of this node's copies."""
+
+    def __init__(self, store: Store, timing: Timing) -> None:
+        self._store = store
+        self._host = host = store.host
+        self._timing = timing
+        self._of_copy: dict[str, _Stubs | None] = {}
+        host.rpc.serve(READ_STUBS, lambda ranges: host.io(self._read, ranges))
+        host.keep_running("rows.stubs", self._keep_current)
+        store.caches.append(self._prune)
+
+    async def _keep_current(self) -> None:
+        host, log = self._host, self._host.log
+        while True:
+            await self._prune()
+            index, room_bytes = log.applied_index, host.config.memory_bytes // _MEMORY_SHARE
+            for copy, part in list(self._long_copies()):
+                room_bytes -= STUB_BYTES * part.rows
+                if room_bytes >= 0 and copy not in self._of_copy:
+                    self._of_copy[copy] = None  # unless it is pruned meanwhile
+                    made = await host.io(self._make, Range(copy, part.start, part.stop))
+                    if copy in self._of_copy:
+                        self._of_copy[copy] = made
+            await asyncio.sleep(self._timing.tick_s)
+            while log.applied_index == index:
+                await log.changed()
+
+    async def _prune(self) -> None:
+        if self._of_copy:
+            named = {copy for copy, _ in self._long_copies()}
+            self._of_copy = {copy: own for copy, own in self._of_copy.items() if copy in named}
+
+    def _long_copies(self) -> Iterator[tuple[str, Segment]]:
+        state, node = self._store.state, self._host.config.node
+        for ledger in state.ledgers.values():
+            for name, part in ledger.segments.items():
+                if part.entries >= LONG_ROW * part.rows and node in state.files[name].copies:
+                    yield state.files[name].copies[node], part
+
+    def _read(self, ranges: list[Range]) -> Pages:
+        pieces, spans, end = [np.empty(0, np.uint32)], list[Span | None](), 0
+        for each in ranges:
+            if stubs := self._of_copy.get(each.name) or self._make(each):
+                pieces.append(stubs.within(each.start, each.stop))
+                spans.append((end, end := end + len(pieces[-1])))
+            else:
+                spans.append(None)
+        return Pages(np.concatenate(pieces), spans)
+
+    def _make(self, wanted: Range) -> _Stubs | None:
+        """None if the copy cannot be read."""
+        slots = wanted.start, wanted.stop
+        words, (span,) = pages.read([(f"{self._store.folder}/{wanted.name}", *slots)])
+        return span and stubs_of(Runs([words], [Run(*span, *slots, 0)]))
+
+
+def stubs_of(runs: Runs) -> _Stubs:
+    """Of their records."""
+    words, found = segment.scan(runs, FOREVER_US)
+    key_words = int(((words[found + FLAGS] & KEY_BYTES) + 3).sum()) // 4
+    stubs = np.empty((HEAD + 3 * _FIELDS) * len(found) + key_words, np.uint32)
+    bounds, longest = np.zeros(len(found) + 1, np.int64), words[found + ENTRIES].max(initial=0)
+    scratch = (np.empty(longest + _FIELDS, dtype) for dtype in (np.uint32, np.float64))
+    if not _write_stubs(words, found, *scratch, stubs, bounds):
+        raise Unavailable("a stored row is malformed")
+    return _Stubs(stubs, words[found + SLOT], bounds)
+
+
+@kernel
+def _write_stubs(
+    words: Words, records: Offsets, columns: Numbers, values: Floats, stubs: Words, bounds: Offsets
+) -> bool:
+    for i, record in enumerate(records):
+        count, flags, at = np.int64(words[record + ENTRIES]), words[record + FLAGS], bounds[i]
+        if not read_entries(words, record, columns[:count], values[:count]):
+            return False
+        digest, waits = np.uint64(0), False
+        for entry in range(count):
+            term, value = mix(np.uint64(columns[entry]) + np.uint64(1)), values[entry]
+            if abs(value) <= MAX_COUNT and np.int64(value) == value:
+                digest += term * np.uint64(np.int64(value))
+            else:
+                digest += mix(term ^ np.float64(value).view(np.uint64))
+            waits |= columns[entry] >= WAITING
+        for word in range(entries_at(words, record) - record):
+            stubs[at + word] = words[record + word]
+        stubs[at + FLAGS] = flags & (KEY_BYTES | ADD | ERASE)
+        columns[0], columns[1], columns[2] = 0, 1, 2
+        values[0] = _WORD + np.uint32((digest >> np.uint64(32)) - np.uint64(1))
+        values[1], values[2] = _WORD + np.uint32(digest), _WORD + waits
+        fields = 0 if flags & ERASE else _FIELDS
+        bounds[i + 1] = write_entries(stubs, at, columns[:fields], values[:fields])
+    return True

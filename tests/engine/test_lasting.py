@@ -1,0 +1,134 @@
+"""Real nodes keep their tiles from night to night, and give them up with the rows."""
+
+import re
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
+
+import numpy as np
+import pytest
+import scipy.sparse as sp
+
+import farspan.node.pinning  # noqa: F401
+from farspan.rows.batch import Batch
+from farspan.sim.federation import Federation
+from farspan.sim.inprocess import fit
+from farspan.specs import Allowance
+from tests.algorithm.test_lasting import SETTINGS, SITES, K, long_rows
+from tests.engine.harness import Run
+from tests.engine.test_replay import a_worker, scratch_files
+from tests.jobs.test_faults import until
+
+ROWS, COLUMNS, ALLOWANCE = 1200, 3000, Allowance(0.01, 0.01)
+
+
+@pytest.fixture(scope="module")
+def pinned():
+    """A process whose BLAS is pinned like the nodes'."""
+    with ProcessPoolExecutor(1, get_context("spawn")) as pool:
+        yield pool
+
+
+def twin_of(rows, parent):
+    options = {"parent": parent, "warm": parent is not None, "allowance": ALLOWANCE}
+    return fit(rows, K, SETTINGS, policy="private", **options)._replace(mail=None)
+
+
+class Nights:
+    """Each job is checked against a twin in one process, which keeps no tiles."""
+
+    def __init__(self, federation, pinned, top=1):
+        self.pinned = pinned
+        self.federation, self.rng, self.top = federation, np.random.default_rng(0), top
+        self.rows = [long_rows(self.rng, ROWS, COLUMNS, top) for _ in SITES]
+        self.run, self.twin = Run(federation, self.rows, K, pieces=5), None
+        self.client, self.name = self.run.clients[0], self.run.name
+
+    def load(self, keys, op="replace", **options):
+        new = long_rows(self.rng, len(keys), self.rows[0].shape[1], self.top)
+        batch_id = f"night{self.rng.integers(2**60)}"
+        self.client.rows.put(self.name, batch_id, Batch.from_matrix(keys, new, op), **options)
+        rows = self.rows[0].tolil()
+        rows.resize(max(rows.shape[0], max(keys) + 1), rows.shape[1])
+        rows[keys] = new + rows[keys] * (op == "add")
+        self.rows[0] = sp.csr_array(rows)
+
+    def erase_last(self, count):
+        total = self.rows[0].shape[0]
+        self.client.rows.erase(self.name, np.arange(total - count, total), within_s=0)
+        self.rows[0] = self.rows[0][:-count]
+        erasures = lambda: self.client.rows.holdings(self.name).erasures  # noqa: E731
+        until(lambda: all(each.rewritten and not each.waiting_for for each in erasures()))
+
+    def metric(self, name):
+        """Summed over the first site's nodes."""
+        federation, total = self.federation, Counter()
+        for node in federation.nodes(SITES[0]):
+            if federation.state(SITES[0], node).pid:
+                address = federation.address(SITES[0], node)
+                text = self.client.connection.request("GET", "/metrics", address=address).body
+                for label, value in re.findall(rf'farspan_{name}{{.*"(.*)"}} (.*)', text.decode()):
+                    total[label] += int(float(value))
+        return total
+
+    def fit(self):
+        """What the first site did with its rows."""
+        before, warm = self.metric("tile_rows_total"), self.twin is not None
+        twin = self.pinned.submit(twin_of, self.rows, self.twin)
+        model = self.run.fit(SETTINGS, parent="latest" if warm else "none", allowance=ALLOWANCE)
+        self.twin = twin.result()
+        assert model.components_.tobytes() == self.twin.components.tobytes()
+        return self.metric("tile_rows_total") - before
+
+
+def federation_of(folder, **settings):
+    return Federation(folder, SITES, wan=None, rehearsal_seed=0, **settings)
+
+
+def test_nights_read_only_the_rows_that_changed(tmp_path, pinned):
+    with federation_of(tmp_path) as federation:
+        nights = Nights(federation, pinned, top=3)
+        assert nights.fit() == {"laid out by row": ROWS, "laid out by column": ROWS}
+
+        nights.load(np.arange(20))
+        nights.load(np.arange(10, 30), "add")
+        nights.load(np.arange(ROWS, ROWS + 5))
+        done = nights.fit()
+        assert done["laid out by row"] == done["laid out by column"] == 35
+        assert done["reused by row"] == done["reused by column"] == ROWS - 30
+
+        nights.erase_last(10)  # which compacts every file
+        assert nights.metric("tile_rows_kept") == {"row": ROWS - 5, "column": ROWS - 5}
+        assert nights.fit() == {"reused by row": ROWS - 5, "reused by column": ROWS - 5}
+
+        nights.client.rows.widen(nights.name, COLUMNS + 700)
+        nights.client.jobs.wait_declared(nights.name)
+        for rows in nights.rows:
+            rows.resize(rows.shape[0], COLUMNS + 700)
+        whole = Batch.from_matrix(np.arange(ROWS - 50), nights.rows[0][: ROWS - 50])
+        nights.client.rows.put(nights.name, "full", whole, full_from="full")
+        nights.rows[0] = nights.rows[0][: ROWS - 50]
+        nights.load(np.arange(7))
+        done = nights.fit()
+        assert done["laid out by row"] == done["laid out by column"] == 7
+
+        federation.kill(SITES[0], a_worker(federation, SITES[0]))
+        nights.load(np.arange(100, 110))
+        assert 0.3 * ROWS < nights.fit()["reused by row"] < 0.9 * ROWS
+
+
+def test_tiles_leave_a_full_disk_and_go_with_their_dataset(tmp_path, pinned):
+    with federation_of(tmp_path, threads=2, memory_bytes=2**20) as federation:
+        nights = Nights(federation, pinned)
+        for deleted in False, True:
+            assert nights.fit()["laid out by column"]
+            assert nights.metric("tile_rows_kept") == {"row": ROWS, "column": ROWS}
+            assert scratch_files(federation)
+            if deleted:
+                nights.client.jobs.delete_model(nights.name)
+                nights.client.rows.delete_dataset(nights.name)
+            for full in True, False:
+                for site in SITES * (not deleted):
+                    federation.fill_disk(site, full=full)
+                until(lambda: not scratch_files(federation))
+        until(lambda: not nights.metric("tile_rows_kept").total())
