@@ -200,6 +200,31 @@ def exchange(
     return up, down
 
 
+async def pooled(
+    site: Site,
+    kinds: tuple[str, str],
+    round: int,
+    make: Callable[[], Awaitable[bytes]],
+    combine: Callable[[list[Message]], Awaitable[bytes]],
+    owner: str | None = None,
+) -> Message:
+    """The answer to all sites' small messages.
+
+    With no `owner`, each site gets them all and answers itself: one crossing's delay for two.
+    """
+    if owner:
+        split = whole(site, owner)
+        _, down = exchange(site, kinds, round, split, lambda _: make(), lambda _, m: combine(m))
+        return await down.read(0)
+
+    async def answer() -> bytes:
+        return await combine(await up.from_all(0))
+
+    up = Channel(site, kinds[0], round, whole(site, site.name))
+    up.send_to_all(lambda _: make())
+    return await note(site, kinds[1], round, answer)
+
+
 async def note(site: Site, kind: str, round: int, make: Callable[[], Awaitable[bytes]]) -> Message:
     """A small value that the leader works out once, for all nodes and all attempts."""
     channel = Channel(site, kind, round, whole(site, site.name))

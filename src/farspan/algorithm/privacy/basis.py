@@ -21,7 +21,7 @@ from farspan.codec.exact import pack
 from farspan.codec.multiples import INTEGERS, narrowest
 from farspan.concurrency import together
 from farspan.dataflow.blocks import Block, Deferred, gram_rows, mixed, parts_of
-from farspan.dataflow.messages import Message, exchange, note, whole
+from farspan.dataflow.messages import Message, note, pooled
 from farspan.dataflow.parts import total
 
 _STEPS = 4  # of rounding, in one deviation of the noise
@@ -178,17 +178,17 @@ async def best(
         centre = sums @ turn / rows.columns.rows
         return pack(values, turn.astype(np.float32), centre, gain)
 
-    split = whole(site, rows.coordinator)
-    _, answers = exchange(
+    owner = None if rows.layout.small else rows.coordinator
+    answer = await pooled(
         site,
         ("gram", "ritz"),
         round,
-        split,
-        lambda _: site.compute(report),
-        lambda _, messages: site.compute(decide, messages),
+        lambda: site.compute(report),
+        lambda m: site.compute(decide, m),
+        owner,
     )
     forms = ("f8", m), ("f4", rank, m), ("f8", m), ("f8", 3)
-    values, turn, centre, numbers = (await answers.read(0)).arrays(*forms)
+    values, turn, centre, numbers = answer.arrays(*forms)
     return Ritz(values, await site.compute(np.matmul, axes, turn), centre, *numbers.tolist())
 
 

@@ -23,7 +23,7 @@ from farspan.codec import lossy
 from farspan.codec.exact import pack
 from farspan.codec.matrices import mirrored
 from farspan.dataflow.blocks import Block, Deferred, inner, mixed
-from farspan.dataflow.messages import Channel, Message, exchange, note, whole
+from farspan.dataflow.messages import Channel, Message, exchange, note, pooled
 from farspan.dataflow.parts import total
 from farspan.kernels.dense import column_squares
 from farspan.kernels.gaussian import add_gaussian
@@ -233,11 +233,11 @@ async def _agree(
     async def make() -> bytes:
         return await site.compute(propose, await measured())
 
-    async def send(_: int) -> bytes:
+    async def send() -> bytes:
         key = np.frombuffer(public_key(trail.key.derive("masks")), np.uint8)
         return pack(rungs, count, key)
 
-    async def answer(_: int, messages: list[Message]) -> bytes:
+    async def answer(messages: list[Message]) -> bytes:
         forms = ("i8", 2 * width + 1), ("f8",), ("u1", KEY_BYTES)
         each, counts, keys = map(np.array, zip(*(m.arrays(*forms) for m in messages), strict=True))
         if not counts.sum() > 0:
@@ -248,10 +248,9 @@ async def _agree(
     measured = white.sample(site, f"exposures {plan.number}", guard, term)
     proposal = await note(site, "sizes", plan.number, make)
     rungs, count = proposal.arrays(("i8", 2 * width + 1), ("f8",))
-    split = whole(site, rows.coordinator)
-    _, answers = exchange(site, ("caps", "bound"), plan.number, split, send, answer)
+    agreed = await pooled(site, ("caps", "bound"), plan.number, send, answer)
     forms = ("f8", 2 * width + 1), ("u1", len(site.sites), KEY_BYTES)
-    numbers, keys = (await answers.read(0)).arrays(*forms)
+    numbers, keys = agreed.arrays(*forms)
     return Caps(numbers[:width], numbers[width:-1], numbers[-1], keys)
 
 
