@@ -73,8 +73,8 @@ def _patch() -> None:
         tiles, places = Crowded(*_tiles(True, value)), np.arange(_SIDE)
         patch.column_sums(patch.by_row(tiles, places, patch.Fresh.none(), _SIDE, _SIDE))
         patch.Fresh.none().by_column(tiles.shape)
-        origin = patch.Origin.of(Crowded(*products.transposed(tiles)), [0], places)
-        patch.by_column(tiles.shape, [origin])
+        origin = patch.Origin.of(Crowded(*products.transposed(tiles)), [0], places - 1)
+        patch.by_column(np.r_[_SIDE - 1, tiles.shape[1:]], [origin])
 
 
 def _multiply(crowded: bool, dtype: str, m: int) -> None:
