@@ -10,7 +10,7 @@ from farspan.algorithm.columns import Columns
 from farspan.algorithm.forward import Forward
 from farspan.algorithm.grid import Grid, Shape, plan
 from farspan.algorithm.job import Job
-from farspan.algorithm.lasting import Lasting
+from farspan.algorithm.lasting import Lasting, changes_of
 from farspan.algorithm.rounding import Precision
 from farspan.algorithm.transposed import Transposed
 from farspan.arrays import Array
@@ -99,6 +99,11 @@ class Rows:
         shape = await site.compute(Shape.of, columns, job.layout, count, shards)
         grid = await site.compute(plan, site.members, tiles.holders, split.holders, shape)
         return cls(site, job, split, columns, count, tiles, scale, shares, grid, lasting)
+
+    def release(self, shard: int) -> None:
+        """Free a shard's tiles by row, unless the next job can use them."""
+        if self.site.cached(changes_of(self.tiles.name), shard) is None:
+            self.tiles.drop([shard])
 
     async def shares(self, strip: int) -> Array:
         """The site's part of each item's entries."""
