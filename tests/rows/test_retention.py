@@ -154,6 +154,7 @@ def test_an_old_day_leaves_the_disks_once_most_clocks_say_so(tmp_path):
             assert disks_with(site, b"planted-key")
             set_day(4)
             await eventually(lambda: not disks_with(site, b"planted-key"))
+            await rows.host.log.sync()  # as a node does before it answers a client
             assert rows.holdings("d").days == [first_day + timedelta(1)]
             with pytest.raises(Refused, match="have expired here"):
                 await rows.cut("d", None, "late", rows.receipt("d", "old").time_us)
