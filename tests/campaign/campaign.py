@@ -1,6 +1,7 @@
 """A campaign from start to verdict."""
 
 import os
+import re
 import shutil
 import time
 from collections import Counter
@@ -144,6 +145,7 @@ def describe(folder: Path) -> str:
         f"jobs: {_tally(status.state for status in endings.values())}",
         f"versions: {len(facts.versions)}, of which {warm} warm",
         f"nights: {_tally(night.kind for night in record.of(Night))}",
+        f"tiles: {sum(disk.reused_rows for disk in record.of(Disk))} rows reused of late",
         f"rollbacks: {len(record.of(Rollback))}",
         f"tight caps: {len(capped)} jobs, which used at most {max(capped, default=0):.1%}",
         f"messages: {len(facts.messages)}, of which {resent} left again",
@@ -185,7 +187,17 @@ def _inspect_disks(federation: Federation, record: Record) -> None:
                 for other in federation.sites
                 if any(key_prefix(other).encode() in content for content in contents)
             ]
-            record.add(Disk(site=site, node=node, keys_of=keys_of, job_files=left[:5]))
+            disk = Disk(site=site, node=node, keys_of=keys_of, job_files=left[:5])
+            disk.reused_rows = _reused_rows(federation, site, node)
+            record.add(disk)
+
+
+def _reused_rows(federation: Federation, site: str, node: str) -> int:
+    reply = federation.connect(site).request(
+        "GET", "/metrics", address=federation.address(site, node)
+    )
+    counts = re.findall(rb'farspan_tile_rows_total{how="reused.*} (.*)', reply.body)
+    return int(sum(map(float, counts)))
 
 
 def _job_files(data: Path) -> list[str]:

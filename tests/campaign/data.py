@@ -5,13 +5,14 @@ and in no other, so a version's mean tells whether that site took part.
 """
 
 from collections.abc import Sequence
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
 from scipy import sparse
 
 from farspan.rows.batch import Batch, Op
-from farspan.specs import MAX_SITES
+from farspan.specs import LONG_ROW, MAX_SITES
 
 COLUMNS = 4096
 KEYS = 4400  # at each site
@@ -48,10 +49,15 @@ def make_rows(seed: int, site: int, number: int, forged: bool = False) -> Rows:
     return Rows(str(op), keys, _draw(random, site, count))
 
 
+@cache
 def make_day(seed: int, site: int, number: int) -> Rows:
-    """A batch of the window, whose users are in no other."""
+    """A batch of the window, whose users are in no other. Nodes keep such long rows' tiles."""
     random = np.random.default_rng([seed, site, number, DAY_ROWS])
-    return Rows("replace", number * DAY_ROWS + np.arange(DAY_ROWS), _draw(random, site, DAY_ROWS))
+    rows = _draw(random, site, DAY_ROWS).toarray()
+    more = (random.random(rows.shape) < 1.1 * LONG_ROW / COLUMNS) & (rows == 0)
+    more[:, :MAX_SITES] = False
+    rows[more] = random.integers(1, 4, more.sum())
+    return Rows("replace", number * DAY_ROWS + np.arange(DAY_ROWS), sparse.csr_array(rows))
 
 
 def _draw(random: np.random.Generator, site: int, count: int) -> sparse.csr_array:

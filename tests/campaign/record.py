@@ -208,6 +208,7 @@ class Disk(Event, kw_only=True):
     node: str
     keys_of: list[str]  # the sites whose row keys are in some file
     job_files: list[str]
+    reused_rows: int = 0  # in tiles that its jobs took from earlier ones, since it last started
 
 
 E = TypeVar("E", bound=Event)

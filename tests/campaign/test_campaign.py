@@ -69,6 +69,7 @@ def test_the_campaign_reaches_what_it_checks(folder):
     nights = [night for night in record.of(Night) if night.job in facts.night_manifests]
     assert {"rolled back", *(night.kind for night in nights)} == set(STEPS)
     assert record.of(Rollback)
+    assert {disk.site for disk in record.of(Disk) if disk.reused_rows} == set(facts.setup.sites)
     crashes = [fault for fault in record.of(Fault) if fault.kind == "crash in a job"]
     made = {facts.submissions[c.manifest.job][0]: c.manifest for c in facts.all_versions.values()}
     hit = [[m.warm for s, m in made.items() if c.start_s < s < c.end_s] for c in crashes]
