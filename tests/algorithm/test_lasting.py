@@ -62,16 +62,18 @@ class Shelves:
     def get(self, order, shard):
         return self._tiles.get((order, shard))
 
-    async def put(self, order, shard, kept, name, tiles, reused):
+    def shards(self, order):
+        return [shard for own, shard in self._tiles if own == order]
+
+    async def put(self, order, shard, kept, name, tiles):
         self._tiles[order, shard] = kept, lasting.Crowded(*tiles)
-        self._counts[order] += reused
         return await self._site.keep(name, shard, tiles)
 
     def forget(self, order, shard):
         self._tiles.pop((order, shard), None)
 
-    def keep_only(self, order, shards):
-        """Stale tiles stay, which must do no harm."""
+    def count(self, order, reused, _):
+        self._counts[order] += reused
 
 
 def changed(rng, x, columns, top):

@@ -63,5 +63,5 @@ def test_patches_give_what_laying_out_gives(seed):
     origins = [patch.Origin(transposed(old, had), had.tolist(), numbers[before], gains)]
     if len(more := np.setdiff1d(wanted, had)):
         same = np.arange(after.sum())
-        origins.append(patch.Origin.of(transposed(new, more), more.tolist(), same))
+        origins.append(patch.Origin.of(transposed(new, more), more.tolist(), same, wanted))
     assert_same(patch.by_column(new.shape, origins), transposed(new, wanted))

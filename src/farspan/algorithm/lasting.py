@@ -5,8 +5,8 @@ the very tiles that laying out would, so no bit depends on what a node has kept.
 """
 
 import hashlib
-from collections.abc import Awaitable, Callable, Collection, Sequence
-from itertools import pairwise
+from collections.abc import Awaitable, Callable, Sequence
+from itertools import pairwise, starmap
 from typing import Literal, NamedTuple, Protocol
 
 import numpy as np
@@ -58,19 +58,17 @@ class Lasting(Protocol):
     def get(self, order: Order, shard: int) -> tuple[Kept, Crowded] | None:
         """What an earlier job has left."""
 
-    async def put(
-        self, order: Order, shard: int, kept: Kept, name: str, tiles: Arrays, reused: int
-    ) -> Arrays:
-        """`Site.keep`, in place of the earlier tiles and past the job's end, unless it drops them.
+    def shards(self, order: Order) -> list[int]:
+        """Those that it has left anything of."""
 
-        `reused` of the rows came from those.
-        """
+    async def put(self, order: Order, shard: int, kept: Kept, name: str, tiles: Arrays) -> Arrays:
+        """`Site.keep`, in place of the earlier tiles, and for later jobs unless dropped."""
 
     def forget(self, order: Order, shard: int) -> None:
         """Give up a shard's tiles."""
 
-    def keep_only(self, order: Order, shards: Collection[int]) -> None:
-        """Give up the other shards' tiles."""
+    def count(self, order: Order, reused: int, laid_out: int) -> None:
+        """Tell the operator what became of some rows."""
 
 
 class Change(NamedTuple):
@@ -85,21 +83,22 @@ class Change(NamedTuple):
     values: Array
 
     def of_strips(self, strips: Array) -> "Change":
-        """With only those strips' entries."""
+        """With only those strips' entries, as far as there are such strips."""
+        strips = strips[strips < len(self.starts) - 1]
         parts = [slice(0), *map(slice, self.starts[strips], self.starts[strips + 1])]
         keys, values = (np.concatenate([a[part] for part in parts]) for a in self[-2:])
         starts = np.r_[0, np.cumsum(np.diff(self.starts)[strips])]
         return self._replace(starts=starts, keys=keys, values=values)
 
-    def origin(self, old: Kept, tiles: Crowded, strips: Sequence[int]) -> Origin | None:
-        """The old tiles of this change's strips, if they have all the rows that it lacks."""
+    def origin(self, old: Kept, tiles: Crowded) -> Origin | None:
+        """Old tiles with this change of their strips, if they have all the rows that it lacks."""
         places = _places(old.identities, self.identities)
         places[np.isin(places, self.fresh)] = -1
         whole = np.count_nonzero(places >= 0) + len(self.fresh) == len(self.identities)
         alike = old.weighted == self.weighted[0] and tiles.shape[2] == self.shape[2]
-        if not (whole and alike and strips):
+        if not (whole and alike and len(old.strips) == len(self.starts) - 1):
             return None
-        parts = zip(strips, (slice(*ends) for ends in pairwise(self.starts.tolist())), strict=True)
+        parts = zip(old.strips, starmap(slice, pairwise(self.starts.tolist())), strict=True)
         gains = {strip: (self.keys[part], self.values[part]) for strip, part in parts}
         return Origin(tiles, old.strips, places, gains)
 
@@ -224,7 +223,8 @@ class ByRow(NamedTuple):
         entries = (await self.site.compute(fresh.by_column, shape))[2:]
         change = Change(shape, np.array([kept.weighted]), identities, fresh.places, *entries)
         await self.site.keep(changes_of(self.name), shard, change)
-        tiles = await self.lasting.put("row", shard, kept, self.name, made.tiles, reused)
+        tiles = await self.lasting.put("row", shard, kept, self.name, made.tiles)
+        self.lasting.count("row", reused, len(identities) - reused)
         return made._replace(tiles=Crowded(*tiles))
 
 
@@ -240,8 +240,8 @@ def within(kept: Kept, tiles: Crowded, identities: Array) -> tuple[Kept, Crowded
     if not kept.strips:
         tiles = patch.by_row(tiles, places, Fresh.none(), columns, width)
         return kept._replace(facts=kept.facts[stay]), tiles
-    shape = np.r_[len(kept.identities), tiles.shape[1:]]
-    return kept, patch.by_column(shape, [Origin.of(tiles, range(len(kept.strips)), places)])
+    shape, strips = np.r_[len(kept.identities), tiles.shape[1:]], range(len(kept.strips))
+    return kept, patch.by_column(shape, [Origin.of(tiles, strips, places, strips)])
 
 
 def _suits(rows: int, columns: int, entries: int) -> bool:

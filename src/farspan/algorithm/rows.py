@@ -6,11 +6,12 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from farspan.algorithm.by_column import ByColumn
 from farspan.algorithm.columns import Columns
 from farspan.algorithm.forward import Forward
 from farspan.algorithm.grid import Grid, Shape, plan
 from farspan.algorithm.job import Job
-from farspan.algorithm.lasting import Lasting, changes_of
+from farspan.algorithm.lasting import changes_of
 from farspan.algorithm.rounding import Precision
 from farspan.algorithm.transposed import Transposed
 from farspan.arrays import Array
@@ -64,7 +65,7 @@ class Rows:
         scale: float,
         shares: Parts,
         grid: Grid,
-        lasting: Lasting | None = None,
+        by_column: ByColumn,
     ) -> None:
         self.site = site
         self.layout = layout = job.layout
@@ -80,7 +81,7 @@ class Rows:
         self.scale = scale
         self._shares = shares
         self._forward = Forward(site, layout, columns, tiles, scale)
-        self._transposed = Transposed(site, tiles, grid, split.holders, lasting)
+        self._transposed = Transposed(site, by_column, grid, split.holders)
 
     @classmethod
     async def of(
@@ -92,13 +93,14 @@ class Rows:
         tiles: Parts,
         scale: float,
         shares: Parts,
-        lasting: Lasting | None = None,
+        by_column: ByColumn | None = None,
     ) -> "Rows":
         """The rows on the grid that suits them."""
         split, shards = job.split(site, job.layout.strips), len(tiles.holders)
         shape = await site.compute(Shape.of, columns, job.layout, count, shards)
         grid = await site.compute(plan, site.members, tiles.holders, split.holders, shape)
-        return cls(site, job, split, columns, count, tiles, scale, shares, grid, lasting)
+        by_column = by_column or ByColumn(site, tiles, None)
+        return cls(site, job, split, columns, count, tiles, scale, shares, grid, by_column)
 
     def release(self, shard: int) -> None:
         """Free a shard's tiles by row, unless the next job can use them."""

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.algorithm import moments
+from farspan.algorithm.by_column import ByColumn
 from farspan.algorithm.columns import Columns, decode_band
 from farspan.algorithm.job import Job, Shard, Source
 from farspan.algorithm.lasting import ByRow, Lasting, Long
@@ -25,6 +26,7 @@ from farspan.errors import BadInput, Refused
 from farspan.kernels.products import lay_out
 from farspan.kernels.rows import rewrite
 from farspan.kernels.tally import Tally
+from farspan.specs import LONG_ROW
 from farspan.weighting import inverse_frequency, weigh
 
 _PLAIN_OCTAVES = 30  # values whose scale is within this many of 1 are stored as they are
@@ -111,6 +113,13 @@ class Snapshot:
             self._most_amplitude = survey.amplitude_bound
             tallies, tiles = self._read(count, weighted=True)
 
+        if self._lasting and 2 * size[1] < LONG_ROW * size[0]:  # which saves a call for each shard
+            for shard in self._lasting.shards("column"):
+                self._lasting.forget("column", shard)
+            self._lasting = None
+        by_column = ByColumn(site, tiles, self._lasting)
+        by_column.start()
+
         async def pooled(job: Job, round: int) -> tuple[Channel, Channel, Columns]:
             if survey:
                 await noise.pay_for_tally(job, self._source, survey, "moments")
@@ -131,6 +140,7 @@ class Snapshot:
 
         plain = abs(columns.exponent) <= _PLAIN_OCTAVES and not len(columns.full)
         if layout.textbook or not plain:
+            by_column.keep_only(())
             tiles.drop()
             tiles = Parts(
                 site,
@@ -139,10 +149,11 @@ class Snapshot:
                 partial(self._centred, columns, count),
                 2 * self._task_bytes(count),
             )
+            by_column = ByColumn(site, tiles, None)
         scale = columns.scale if plain and not layout.textbook else 1.0
         shares = self._shares(own, means)
         return await Rows.of(
-            site, self._job, columns, int(size[0]), tiles, scale, shares, self._lasting
+            site, self._job, columns, int(size[0]), tiles, scale, shares, by_column
         )
 
     async def guard(self, rows: Rows) -> Guard:
@@ -224,7 +235,8 @@ class Snapshot:
         tiles = Parts(site, by_row.name, holders, make_tiles, self._task_bytes(count))
         tallies = Parts(site, f"tallies {name}", holders, make_tally, self._task_bytes(count))
         if self._lasting:
-            self._lasting.keep_only("row", tiles.units)
+            for shard in set(self._lasting.shards("row")).difference(tiles.units):
+                self._lasting.forget("row", shard)
         return tallies, tiles
 
     def _task_bytes(self, count: int) -> int:

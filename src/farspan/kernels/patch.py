@@ -4,8 +4,8 @@ The results are the arrays that `runs` would make of the new rows. Only ones and
 Rows that stay keep their order, and `places` has each old row's new number, or -1 if it goes.
 """
 
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -49,10 +49,12 @@ class Origin(NamedTuple):
     gains: dict[int, tuple[Array, Array]]  # for each strip to take: `Thin` keys, and values
 
     @staticmethod
-    def of(tiles: Crowded, strips: Sequence[int], places: Array) -> "Origin":
-        """All of its strips, which gain nothing."""
+    def of(tiles: Crowded, strips: Sequence[int], places: Array, taken: Sequence[int]) -> "Origin":
+        """Those of its strips that are among the `taken`, which gain nothing."""
         nothing = np.empty(0, np.uint32), np.empty(0, np.int8)
-        return Origin(tiles, strips, places, dict.fromkeys(strips, nothing))
+        return Origin(
+            tiles, strips, places, dict.fromkeys(set(strips).intersection(taken), nothing)
+        )
 
 
 def by_row(old: Crowded, places: Array, fresh: Fresh, columns: int, width: int) -> Crowded:
@@ -84,7 +86,6 @@ def by_column(shape: Array, origins: Sequence[Origin]) -> Crowded:
     """The origins' strips side by side, in ascending order. `shape` is the whole shard's by row."""
     rows, columns, width, _, largest = shape.tolist()
     strips, block = sorted(strip for each in origins for strip in each.gains), min(width, SLAB)
-    firsts = {strip: place * width for place, strip in enumerate(strips)}
     targets = sum(min(width, columns - strip * width) for strip in strips)
     own_shape = np.array([rows, targets, width, min(rows, SLAB), largest], np.int64)
     old, had, places, _ = origins[0]
@@ -98,15 +99,11 @@ def by_column(shape: Array, origins: Sequence[Origin]) -> Crowded:
     starts, lengths, *out = order = runs.room(rows, targets, block, entries, max(values, key=len))
     end = 0
     for slab, own_lengths in enumerate(lengths):
-        calls = {}
-        for old, had, places, gains in origins:
-            (low, high, moved), arrays = _moves(places, slab), tuple(map(frozen, old[3:]))
-            for strip, gain in gains.items():
-                first = had.index(strip) * width
-                cursors = old.starts[low:high, first // block].copy()
-                calls[strip] = *arrays, low, cursors, first, moved, *_within(*gain, slab)
-        for strip, first in firsts.items():
-            end = _merge(*calls[strip], own_lengths[first : first + width], *out, end)
+        writers: dict[int, Callable[..., int]] = {}
+        for origin in origins:
+            writers |= dict.fromkeys(origin.gains, _writer(origin, rows, slab))
+        for first, strip in zip(range(0, targets, width), strips, strict=True):
+            end = writers[strip](strip, own_lengths[first : first + width], *out, end)
     sizes = np.add.reduceat(lengths, np.arange(0, targets, block), 1, np.int64)
     starts[:] = np.cumsum(sizes).reshape(sizes.shape) - sizes
     return Crowded(own_shape, np.ones(1), *runs.cut(order, end))
@@ -120,6 +117,28 @@ def column_sums(shard: Crowded) -> Array:
     else:
         _add_counts(*map(frozen, shard[2:5]), sums := np.zeros(spare, np.int32))
     return sums[: shard.shape[1]]
+
+
+def _writer(origin: Origin, rows: int, slab: int) -> Callable[..., int]:
+    """A function that writes one of its strips' runs for a new slab, and returns their end."""
+    old, had, places, gains = origin
+    width, (low, high, moved) = old.shape[2], _moves(places, slab)
+    firsts, block = {strip: place * width for place, strip in enumerate(had)}, min(width, SLAB)
+
+    def merge(strip: int, *out: Any) -> int:
+        cursors = old.starts[low:high, firsts[strip] // block].copy()
+        source = *map(frozen, old[3:]), low, cursors, firsts[strip], moved
+        return int(_merge(*source, *_within(*gains[strip], slab), *out))
+
+    def copy(strip: int, lengths: Array, gaps: Array, values: Array, end: int) -> int:
+        own = old.lengths[slab, firsts[strip] :][: len(lengths)]
+        lengths[: len(own)], lengths[len(own) :] = own, 0
+        start, size = old.starts[slab, firsts[strip] // block], int(own.sum())
+        gaps[end : end + size] = old.gaps[start : start + size]
+        values[end : end + size] = old.values[start : start + size]
+        return end + size
+
+    return copy if np.array_equal(places, np.arange(rows)) else merge
 
 
 def _moves(places: Array, slab: int) -> tuple[int, int, Array]:

@@ -73,7 +73,7 @@ def _patch() -> None:
         tiles, places = Crowded(*_tiles(True, value)), np.arange(_SIDE)
         patch.column_sums(patch.by_row(tiles, places, patch.Fresh.none(), _SIDE, _SIDE))
         patch.Fresh.none().by_column(tiles.shape)
-        origin = patch.Origin.of(Crowded(*products.transposed(tiles)), [0], places - 1)
+        origin = patch.Origin.of(Crowded(*products.transposed(tiles)), [0], places - 1, [0])
         patch.by_column(np.r_[_SIDE - 1, tiles.shape[1:]], [origin])
 
 

@@ -3,7 +3,6 @@
 import asyncio
 import shutil
 from collections import Counter
-from collections.abc import Collection
 from contextlib import suppress
 from datetime import timedelta
 from itertools import count
@@ -216,24 +215,21 @@ class JobTiles:
     def get(self, order: Order, shard: int) -> tuple[Kept, Crowded] | None:
         return self._cache.get(Slot(self._matrix, order, shard))
 
-    async def put(
-        self, order: Order, shard: int, kept: Kept, name: str, tiles: Arrays, reused: int
-    ) -> Arrays:
-        cache, slot = self._cache, Slot(self._matrix, order, shard)
-        cache.forget(slot)
+    def shards(self, order: Order) -> list[int]:
+        return sorted(s.shard for s in self._cache.slots() if s[:2] == (self._matrix, order))
+
+    async def put(self, order: Order, shard: int, kept: Kept, name: str, tiles: Arrays) -> Arrays:
+        self.forget(order, shard)
         tiles = await self._site.keep(name, shard, tiles)
-        cache.set(slot, Entry(kept, Key(self._job, name, shard), self._cut))
-        cache.counts[f"reused by {order}"] += reused
-        cache.counts[f"laid out by {order}"] += len(kept.identities) - reused
+        entry = Entry(kept, Key(self._job, name, shard), self._cut)
+        self._cache.set(Slot(self._matrix, order, shard), entry)
         return tiles
 
     def forget(self, order: Order, shard: int) -> None:
         self._cache.forget(Slot(self._matrix, order, shard))
 
-    def keep_only(self, order: Order, shards: Collection[int]) -> None:
-        for slot in self._cache.slots():
-            if slot[:2] == (self._matrix, order) and slot.shard not in shards:
-                self._cache.forget(slot)
+    def count(self, order: Order, reused: int, laid_out: int) -> None:
+        self._cache.counts.update({f"reused by {order}": reused, f"laid out by {order}": laid_out})
 
     async def _listing(self, shard: int, count: int) -> Listing:
         listed = _listed(shard, count)

@@ -1,0 +1,145 @@
+"""Gets a node its strips of other nodes' shards by column: from their holders, or by a patch."""
+
+import hashlib
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+
+import numpy as np
+
+from farspan.algorithm.lasting import Change, Kept, Lasting, changes_of
+from farspan.arrays import Array
+from farspan.dataflow.parts import Parts
+from farspan.dataflow.site import Arrays, Site
+from farspan.kernels import patch, products
+from farspan.kernels.patch import Origin
+from farspan.kernels.runs import Crowded
+
+_EARLY_SHARE = 3  # of a node's tasks, which leaves a thread to the moments
+
+
+class ByColumn:
+    """`tiles` are those by row."""
+
+    def __init__(self, site: Site, tiles: Parts, lasting: Lasting | None) -> None:
+        self.name = f"transposed {tiles.name}"
+        self.tiles = tiles
+        self._site = site
+        self._lasting = lasting
+        self._fetch = _requests(site, self.name, tiles.holders, self._transposed)
+        self._change = _requests(site, changes_of(tiles.name), tiles.holders, self._own_change)
+
+    def start(self) -> None:
+        """Patch an earlier job's tiles while the sites pool their moments. The grid seldom changes.
+
+        Call it once all shards have been read.
+        """
+        site = self._site
+        if shards := self._lasting.shards("column") if self._lasting else []:
+            at_once = max(1, site.tasks // _EARLY_SHARE)
+            site.shared.start(("early", self.name), lambda: site.each(shards, self._patch, at_once))
+
+    def keep_only(self, shards: Sequence[int]) -> None:
+        """Give up an earlier job's tiles of all others."""
+        for shard in set(self._lasting.shards("column")) - set(shards) if self._lasting else ():
+            self._forget(shard)
+
+    async def __call__(self, strips: Sequence[int], lasts: bool, shard: int) -> Arrays:
+        """Cached tiles of some ascending strips. One list of a node's may last."""
+        if lasts := lasts and self._lasting is not None:
+            await self._patch(shard)
+        make = self._with_strips if lasts else self._fetch
+        return await self._site.kept(self._name_of(strips), shard, lambda: make(shard, strips))
+
+    def _patch(self, shard: int) -> Awaitable[None]:
+        return self._site.shared.run((self.name, "patch", shard), partial(self._patch_once, shard))
+
+    async def _patch_once(self, shard: int) -> None:
+        """Bring the lasting tiles up to date in the strips that they have, or else give them up."""
+        site, lasting = self._site, self._lasting
+        if not lasting or not (old := lasting.get("column", shard)):
+            return
+        if site.cached(self._name_of(strips := old[0].strips), shard):
+            return
+        found = shard < len(self.tiles.holders) and await self._change(shard, strips)
+        origin = await site.compute(Change(*found).origin, *old) if found else None
+        if found and origin:
+            change = Change(*found)
+            tiles = await site.compute(patch.by_column, change.shape, [origin])
+            await self._put(shard, change, strips, tiles)
+            lasting.count("column", len(change.identities) - len(change.fresh), len(change.fresh))
+        else:
+            lasting.forget("column", shard)
+
+    async def _with_strips(self, shard: int, strips: Sequence[int]) -> Arrays:
+        """Only the strips that the patched tiles lack are fetched."""
+        assert self._lasting
+        entry = self._lasting.get("column", shard)  # which another job may have put there
+        had = entry[0].strips if entry else []
+        old = self._site.cached(self._name_of(had), shard)
+        more = sorted(set(strips).difference(had if old else ()))
+        tiles = await self._fetch(shard, more) if more else []
+        if not (found := await self._change(shard, [])):
+            return tiles if more == strips else await self._fetch(shard, strips)
+        change = Change(*found)
+        if old and more != strips:
+            rows = np.arange(len(change.identities))
+            origins = [Origin.of(Crowded(*old), had, rows, strips)]
+            origins += [Origin.of(Crowded(*tiles), more, rows, more)] if more else []
+            tiles = await self._site.compute(patch.by_column, change.shape, origins)
+        else:
+            self._lasting.count("column", 0, len(change.identities))
+        self._forget(shard)
+        return await self._put(shard, change, strips, tiles)
+
+    def _put(
+        self, shard: int, change: Change, strips: Sequence[int], tiles: Arrays
+    ) -> Awaitable[Arrays]:
+        assert self._lasting
+        shards, weighted = len(self.tiles.holders), bool(change.weighted[0])
+        kept = Kept(shards, change.identities, weighted, strips=strips)
+        return self._lasting.put("column", shard, kept, self._name_of(strips), tiles)
+
+    def _forget(self, shard: int) -> None:
+        if self._lasting and (old := self._lasting.get("column", shard)):
+            self._site.drop(self._name_of(old[0].strips), [shard])
+            self._lasting.forget("column", shard)
+
+    def _name_of(self, strips: Sequence[int]) -> str:
+        return f"{self.name} {hashlib.sha256(np.array(strips, np.int64).data).hexdigest()}"
+
+    async def _transposed(self, shard: int, strips: Array) -> Arrays:
+        tiles = await self.tiles(shard)
+        return await self._site.compute(products.transposed, tiles, strips.tolist())
+
+    async def _own_change(self, shard: int, strips: Array) -> Arrays:
+        change = self._site.cached(changes_of(self.tiles.name), shard)
+        return await self._site.compute(Change(*change).of_strips, strips) if change else []
+
+
+def _requests(
+    site: Site, name: str, holders: list[str], answer: Callable[[int, Array], Awaitable[Arrays]]
+) -> Callable[[int, Sequence[int]], Awaitable[Arrays]]:
+    """A function that has a shard's holder answer for some strips.
+
+    A unit names the shard, the node that asks, and one of that node's lists of strips.
+    """
+    lists, asked = f"strips for {name}", list[Sequence[int]]()
+
+    def ask(shard: int, strips: Sequence[int]) -> Awaitable[Arrays]:
+        if strips not in asked:
+            asked.append(strips)
+        asker = asked.index(strips) * len(site.nodes) + site.nodes.index(site.node)
+        return site.ask(holders[shard], name, asker * len(holders) + shard)
+
+    async def at_holder(unit: int) -> Arrays:
+        asker, shard = divmod(unit, len(holders))
+        number, node = divmod(asker, len(site.nodes))
+        fetch = partial(site.ask, site.nodes[node], lists, number)
+        return await answer(shard, (await site.shared.run((lists, asker), fetch))[0])
+
+    async def strips_of(number: int) -> Arrays:
+        return [np.array(asked[number], np.int64)]
+
+    site.define(name, at_holder)
+    site.define(lists, strips_of)
+    return ask
