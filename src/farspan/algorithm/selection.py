@@ -82,7 +82,7 @@ class Selection:
 
 
 async def select(whole: Rows, job: Job, items: Array) -> Selection:
-    """Call it once in a job. The whole rows' tiles are dropped as the new ones are made."""
+    """Call it once in a job. The whole rows' tiles are released as the new ones are made."""
     site, job = whole.site, replace(job, columns=len(items))
     layout, own = job.layout, await site.compute(whole.columns.of, items, job.layout)
     renumbering = await site.compute(Renumbering, items, whole.layout.columns)
@@ -94,7 +94,7 @@ async def select(whole: Rows, job: Job, items: Array) -> Selection:
 
     async def make_tiles(shard: int) -> Arrays:
         made = await site.compute(lay_out, await whole.tiles(shard))
-        whole.tiles.drop([shard])
+        whole.release(shard)
         return made
 
     async def read_shares(strip: int, places: Array) -> Arrays:
