@@ -31,7 +31,7 @@ class Block(NamedTuple):
 
     width: int
     part: Callable[[int], Awaitable[Deferred]]
-    drop: Callable[[], None] = lambda: None  # frees what is cached for it
+    drop: Callable[..., None] = lambda: None  # frees its cache; if `stored`, also of given units
 
 
 def stored(parts: Parts, width: int) -> Block:

@@ -20,9 +20,10 @@ from farspan.codec import matrices
 from farspan.codec.exact import pack
 from farspan.codec.multiples import INTEGERS, narrowest
 from farspan.concurrency import together
-from farspan.dataflow.blocks import Block, Deferred, gram_rows, mixed, parts_of
+from farspan.dataflow.blocks import Block, Deferred, cached, gram_rows, mixed, parts_of, stored
 from farspan.dataflow.messages import Message, note, pooled
-from farspan.dataflow.parts import total
+from farspan.dataflow.parts import Parts, total
+from farspan.dataflow.site import Arrays
 
 _STEPS = 4  # of rounding, in one deviation of the noise
 _SURE = 4  # deviations
@@ -61,11 +62,25 @@ class Basis(NamedTuple):
         return Scores([block.scores for block in self.blocks], mix, centre, squares)
 
     async def restarted(self, rows: Rows, name: str, kept: Array) -> tuple["Basis", Array]:
-        """One orthonormal block that spans B @ kept, and `kept` as a mix of it."""
-        axes = (await rows.site.compute(self.axes, kept))[:, : kept.shape[1]]
+        """One orthonormal block that spans B @ kept, and `kept` as a mix of it.
+
+        Each shard's new scores take the place of its old ones.
+        """
+        site, old = rows.site, [block.scores for block in self.blocks]
+        axes = (await site.compute(self.axes, kept))[:, : kept.shape[1]]
+
+        async def replace(shard: int) -> Arrays:
+            z = await site.compute(await mixed(old, axes).part(shard))
+            for block in old:
+                block.drop([shard])
+            return [z]
+
+        scores = stored(
+            Parts(site, f"scores of {name}", rows.shard_holders, replace), axes.shape[1]
+        )
+        block = Directions(cached(site, name, rows.split.holders, self.strips(axes)), scores)
         both = np.pad(axes, ((1, 0), (1, 0)))
         both[0, 0] = 1
-        block = rows.mixed_directions(name, self.blocks, axes, precise=False)
         basis = Basis([block], axes.T @ self.overlap @ axes, both.T @ self.scatter @ both)
         mix = axes.T @ self.overlap @ kept
         return basis, mix * (abs(mix) > _NEGLIGIBLE)

@@ -47,8 +47,8 @@ async def refine(
         w = cached(site, f"asked {number}", rows.split.holders, basis.strips(mix))
         masked = dose.wants_masks(rows.columns, job, values, turn.sigma)
         scores = basis.scores(mix, ritz.centre[turn.wanted])
-        plan = passes.Plan(number, w, scores, values, True, turn.sigma, masked)
-        aging = moved[:k].mean() if len(values) == m else None
+        plan = passes.Plan(number, w, scores, values, True, turn.sigma, masked, turn.components)
+        aging = moved[:k].mean() if turn.components else None
         steps, errors, _ = await passes.summed(
             rows, guard, trail, plan, partial(stepper, rows, plan, errors, aging)
         )

@@ -29,6 +29,7 @@ class Turn(NamedTuple):
 
     wanted: Array  # the directions' places
     sigma: float
+    components: int  # how many of the first are components in their turn; a search has none
 
 
 class Pace:
@@ -114,4 +115,4 @@ class Pace:
         self._whole = whole and len(wanted) == len(ritz.values)
         sigma = dose.sigma_for(self._columns, self._job, ritz.values[wanted], exposure, self._least)
         self.sigma = sigma if self._whole else self.sigma
-        return Turn(wanted, sigma)
+        return Turn(wanted, sigma, self._job.model.k * (len(wanted) == len(ritz.values)))

@@ -55,6 +55,7 @@ class Plan(NamedTuple):
     residual: bool  # whether to sum only what lies outside the directions, as if no row were capped
     sigma: float
     masked: bool
+    components: int = 0  # how many of the first directions are components in their turn
 
     @property
     def kind(self) -> str:
