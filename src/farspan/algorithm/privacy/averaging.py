@@ -30,7 +30,7 @@ _EXACT = 0.02  # the variance, in squared caps, that a parent without an average
 _CHANGED, _RESTART_PASSES = 0.35, 3  # the share of the average that a night must find again
 _DWARFING = 4  # a line's news over what was known of it, squared
 _STORED_NOISE = 2.0**-8  # like a rare item's loadings, and within float16's range
-_DOUBT = 0.4  # a line's expected error, over the variance of its noise
+_DOUBT = 0.1  # a line's expected error, over the variance of its noise
 
 
 class _Average(NamedTuple):
@@ -91,7 +91,9 @@ async def refine(
         average = average if parent or number > unaveraged + 1 else None
         average = _blended(rows, number, average, product, caps * sigma, sigma, parent is not None)
         deviations = (caps * math.sqrt(average.variance)).astype(np.float32)
-        new, capped, turn = await _iterated(rows, number, w, average.lines, deviations, not parent)
+        new, (capped, noise), turn = await _iterated(
+            rows, number, w, average.lines, deviations, not parent
+        )
         average = average._replace(lines=_mixed(average.lines, turn))
         basis, ritz, trail = await measured(rows, guard, trail, number, new, sigma, False)
         for drop in spent:
@@ -101,7 +103,7 @@ async def refine(
         source.converging(None, [each / rows.columns.trace for each in history])
 
     assert average is not None
-    error = _DOUBT * (np.square(deviations / values) * ritz.values * n)[:k].mean()
+    error = _DOUBT * (noise @ np.square(ritz.mix) * ritz.values * n)[:k].mean()
     unit = _STORED_NOISE / np.sqrt(np.square(deviations[:k], dtype=np.float64).mean())
     stored = [average.lines, _constant(rows, average.variance * _STORED_NOISE)]
     scales = np.pad(ritz.mix[:, :k] * unit, ((0, 1), (0, 1)))
@@ -217,14 +219,14 @@ def _blended(
 async def _iterated(
     rows: Rows, number: int, w: Block, product: Block, deviations: Array, turning: bool
 ) -> tuple[Block, Array, Array]:
-    """The shrunk product made orthonormal, its values, and the nearest rotation to it from `w`.
+    """The shrunk product made orthonormal, its values and noise, and the rotation to it from `w`.
 
     Without `turning`, that only takes the components' part out of a scout.
     """
     m, k = w.width, rows.layout.k
 
     def shrunk(lines: Array) -> Array:
-        return np.asarray(lines * shrink.mild_gains(np.square(lines / deviations)))
+        return np.asarray(shrink.denoised((lines / deviations).astype(np.float32)) * deviations)
 
     def term(old: Array, lines: Array) -> Array:
         new = shrunk(lines)
@@ -242,8 +244,9 @@ async def _iterated(
         mix = axes @ np.linalg.inv(root).T
         left, _, right = np.linalg.svd(along @ mix)
         unturned = np.c_[np.eye(m, k), mix[:, k:] / mix.diagonal()[k:]]
-        return mix, root.diagonal(), left @ right if turning else unturned
+        sizes = np.array([root.diagonal(), np.square(deviations) @ np.square(mix)])
+        return mix, sizes, left @ right if turning else unturned
 
     sums = await noted(rows, "average", number, [w, product], term, 3 * m * m)
-    mix, values, turn = await rows.site.compute(solve, sums)
-    return mixed([Block(m, part)], mix), values, turn
+    mix, sizes, turn = await rows.site.compute(solve, sums)
+    return mixed([Block(m, part)], mix), sizes, turn

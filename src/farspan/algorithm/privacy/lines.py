@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from farspan.algorithm.parent import Parent
+from farspan.algorithm.parent import Packed, Parent
 from farspan.algorithm.privacy import mean
 from farspan.algorithm.privacy.basis import Basis, Ritz, best, extended
 from farspan.algorithm.privacy.noise import Trail
@@ -20,9 +20,13 @@ from farspan.dataflow.messages import note
 from farspan.dataflow.parts import Parts, total
 from farspan.dataflow.site import Arrays
 from farspan.kernels.products import Narrow, narrow
+from farspan.parameters import rows_of
 from farspan.specs import MIN_RELIABILITY
 
 SCOUTS = 3  # directions that each night starts anew
+_CHURN = 0.03  # of what chance gives a line: the error that a night's new rows add
+_STORED = 256  # times a kept line, as float16 would round a rare item's away
+_HOPEFUL = 0.05  # a cosine
 _LOW_CAPS = 0.72  # the cosine that the averaging loop's caps leave to a line without noise
 
 Inherited = Callable[[slice], Awaitable[Parent]]
@@ -46,16 +50,16 @@ async def measured(
     rows: Rows, guard: Guard, trail: Trail, round: int, w: Block, sigma: float, turning: bool
 ) -> tuple[Basis, Ritz, Trail]:
     """Rayleigh-Ritz within some directions that only their holders have."""
-    block, mix = _spread_out(rows, f"directions {round}", w), np.eye(w.width)
+    block, mix = spread_out(rows, f"directions {round}", w), np.eye(w.width)
     basis, digest, _ = await extended(rows, guard, round, Basis(), block, np.ones(1), nothing)
     trail = trail.after(digest)
     return basis, await best(rows, guard, trail, round, basis, mix, mix, sigma, turning), trail
 
 
-async def resolve(rows: Rows, guard: Guard, state: State, keeping: bool) -> tuple[State, Block]:
+async def resolve(rows: Rows, guard: Guard, state: State) -> tuple[State, Block]:
     """Without the lines that are mostly noise. Also each item's reliability.
 
-    With `keeping`, the spares hold all lines as they were, so that later nights can add to them.
+    The spares then hold all lines as they were, so that later nights can add to them.
     """
     site, (basis, ritz, errors, trail, *_), k = rows.site, state, rows.layout.k
     w = cached(site, "last directions", rows.split.holders, basis.strips(ritz.mix))
@@ -75,7 +79,7 @@ async def resolve(rows: Rows, guard: Guard, state: State, keeping: bool) -> tupl
 
     async def whole(strip: int) -> Deferred:
         make, error = await w.part(strip), await errors.part(strip)
-        return lambda: np.hstack([np.roll(make(), -k, axis=1), cosines(make, error)])
+        return lambda: np.hstack([make()[:, k:], make()[:, :k] * _STORED, cosines(make, error)])
 
     async def resolved(strip: int) -> Deferred:
         make, known = await w.part(strip), await reliability.part(strip)
@@ -90,7 +94,7 @@ async def resolve(rows: Rows, guard: Guard, state: State, keeping: bool) -> tupl
     # A lost part of `reliability` is made again later, so `ritz` must stay what it is.
     round, turning = state.round + 1, not state.spares
     kept, again, _ = await measured(rows, guard, trail, round, last, state.sigma, turning)
-    spares = state.spares or (Block(w.width + 1, whole) if keeping and w.width > k else None)
+    spares = state.spares or (Block(w.width + 1, whole) if w.width > k else None)
     return state._replace(basis=kept, ritz=again, spares=spares), reliability
 
 
@@ -100,10 +104,18 @@ def unresolved(old: Parent, m: int) -> Parent:
     if m == k or spares.shape[1] != m + 1 or (abs(spares[:, m] - known) * known > 1e-3).any():
         return old
     w, cosines = spares[:, m - k : m].astype(np.float32), spares[:, m].astype(np.float32)
-    return Parent(w, old.mean, cosines, spares[:, : m - k])
+    return Parent(w / _STORED, old.mean, cosines, spares[:, : m - k])
 
 
-def _spread_out(rows: Rows, name: str, w: Block) -> Directions:
+def hopeful(old: Packed, m: int) -> Array:
+    """Whether the parent has learned enough of each item's line to go on with it."""
+    known = old.reliability >= np.float32(MIN_RELIABILITY)
+    if old.spares.shape[1] == m + 1:
+        known |= rows_of(old.spares[:, m], old.spared) >= _HOPEFUL
+    return np.asarray(known)
+
+
+def spread_out(rows: Rows, name: str, w: Block) -> Directions:
     """Let every node multiply by strips that only their holders have."""
     dtype = np.float64 if rows.layout.textbook else np.int8
 
@@ -187,7 +199,8 @@ def inherited_errors(rows: Rows, basis: Basis, ritz: Ritz, parent: Inherited | N
     def implied(strip: int, make: Deferred, cosines: Array) -> Array:
         power, squares = power_of(rows, make(), values), np.sqrt(cosines, dtype=np.float64)[:, None]
         chance = np.square(rows.columns.length(strip))[:, None]
-        return np.where(power * squares > 0, power * (reciprocal(squares) - 1), chance)
+        known = power * (reciprocal(squares) - 1) + _CHURN * np.minimum(power, chance)
+        return np.where(power * squares > 0, known, chance)
 
     async def part(strip: int) -> Deferred:
         if parent is None:

@@ -22,10 +22,9 @@ from farspan.dataflow.messages import note
 from farspan.dataflow.parts import Parts
 from farspan.dataflow.site import Arrays
 from farspan.errors import Refused
-from farspan.specs import MIN_RELIABILITY, Quality
+from farspan.specs import Quality
 
 _WORTH_SELECTING = 0.8  # the most of the items that may be left
-_MOST_KEPT = 2**26  # values, of which a version keeps a second copy for its unresolved items' sake
 
 
 async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: float) -> Components:
@@ -55,8 +54,7 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
     parents.drop()
 
     source.begin("price")
-    keeping = job.columns * dose.width(job) <= _MOST_KEPT
-    state, reliability = await lines.resolve(rows, guard, state, keeping)
+    state, reliability = await lines.resolve(rows, guard, state)
     basis, ritz = state.basis, state.ritz
     w = cached(site, "unsorted components", rows.split.holders, basis.strips(ritz.mix))
     scores = basis.scores(ritz.mix[:, :k], ritz.centre[:k])
@@ -121,9 +119,9 @@ async def _choose(rows: Rows, job: Job, source: Source, probes: Directions) -> S
         spreads = np.square(columns.length(strip))
         crossing = spreads >= least
         if job.layout.inherited:
-            known = (await read_parent(site, job.layout, source, strip)).reliability
-            near = spreads >= least - 2 * columns.spread_noise
-            crossing |= near & (known >= np.float32(MIN_RELIABILITY))
+            old = await read_parent(site, job.layout, source, strip)
+            near = spreads >= least / 2 - 2 * columns.spread_noise
+            crossing |= near & lines.hopeful(old, dose.width(job))
         return [crossing]
 
     async def gather() -> bytes:

@@ -10,9 +10,10 @@ from farspan.algorithm.rows import Rows
 from farspan.arrays import Array
 from farspan.dataflow.blocks import Block
 
-DRIFT = 0.01  # of a line's square, in a night
+DRIFT = 0.003  # of a line's square, in a night
 _MOST_LEARNED = 100  # passes' worth: no line is taken to be known better, whatever rounding hides
 _MOST_BOOST = 4  # of a heavy item's step
+_FLATTEST = 1 - 1 / _MOST_BOOST
 
 
 async def stepper(
@@ -22,10 +23,13 @@ async def stepper(
 
     `aging` is the share of the components that has changed since `errors` were found, or None in a
     pass over other directions. A heavy item's loadings feed back on themselves, so its step is
-    longer, as in Davidson's method.
+    longer, as in Davidson's method. Where most items are heavy, Rayleigh-Ritz lengthens all steps
+    instead, so a light item's is shorter, or it would overshoot.
     """
     old, w = await errors.part(strip), await plan.w.part(strip)
     judged = plan.w.width if aging is None else rows.layout.k
+
+    mean = float(plan.values[:judged].mean())
 
     def finish(lines: Array, noise: Array) -> tuple[Array, Array, Array]:
         before = old()[:, 0]
@@ -42,6 +46,8 @@ async def stepper(
         spread = rows.columns.excess_spread(strip)
         heavy = np.flatnonzero(spread > 0.03 * plan.values.min())
         lines[heavy] /= abs(1 - spread[heavy, None] / plan.values).clip(1 / _MOST_BOOST, 1)
+        usual = min(rows.columns.kth_spread(rows.columns.used_count // 2), _FLATTEST * mean)
+        lines *= ((mean - usual) / (mean - np.minimum(chance * variance, usual)))[:, None]
         left = variance * seen / (1 + seen)
         return lines, np.sqrt(left * seen), before if aging is None else left
 
