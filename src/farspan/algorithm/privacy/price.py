@@ -2,7 +2,7 @@
 
 The sites sum the components' true variances, and two things that exact PCA would add:
 - the residuals, of which random probes show the length without a pass;
-- long rows, and crowds of them, that the components do not touch, so that no residual shows them.
+- the `spikes`: long rows, and crowds of them, that the components do not touch.
 A warm job's mean rests on its parent's, so the probes also show how far that is off.
 
 A row with large values would make up nearly all of such a sum, and k numbers can name its items.
@@ -19,19 +19,18 @@ import numpy as np
 
 from farspan.algorithm.columns import Columns
 from farspan.algorithm.job import Job
-from farspan.algorithm.privacy import sizes
+from farspan.algorithm.privacy import sizes, spikes
 from farspan.algorithm.privacy.lines import State
-from farspan.algorithm.privacy.noise import Trail, count_noise
+from farspan.algorithm.privacy.noise import count_noise
 from farspan.algorithm.privacy.scores import Chunks, Scores
 from farspan.algorithm.privacy.sizes import Guard, RowSizes
 from farspan.algorithm.probes import random_bytes
 from farspan.algorithm.publish import Places
 from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array, reciprocal
-from farspan.codec import matrices
 from farspan.codec.exact import pack
 from farspan.dataflow.blocks import Block, Deferred, combine, inner
-from farspan.dataflow.messages import Message, exchange, whole
+from farspan.dataflow.messages import Message, pooled
 from farspan.dataflow.parts import total
 from farspan.kernels.dense import column_squares, weighted_sum
 from farspan.kernels.products import Narrow
@@ -43,20 +42,13 @@ _MEAN_PROBES = 32  # the mean's squared error comes out within a quarter
 _USUAL = 0.9  # the quantile of the rows whose parts these sums' noise covers
 _LOUD = 2  # times the usual amplitude
 _COMPANY = 8  # a loud row's scores count in full only if that many rows' are as long
-_TIERS = 0.9, 0.99, 0.999  # quantiles of length, above which the rows are searched
-_MOST_ERROR = 1.5  # of a row's squared length in the probes; any more is rounding
-_SPIKES = 32  # for each tier
-_MARK, _ROW_MARK = 120, 32  # signs: of a group of rows, and of what may be one row
-_ALIKE = 2.0, 3.4  # deviations, by which two such marks must agree
 _STANDING, _MOST_NOISE = 1.0, 0.5  # noise on the probes: over a row's part, and over a residual's
-_GROUP = 1.5  # times the longest row's square
 # A residual is taken to lie some way from eigenvalue k down to chance: less far, the more evenly
 # the items share the variance, unless many passes have drawn out what lies near that eigenvalue.
-_EVENNESS, _GAPS, _LEAST_HEADROOM = (0.3, 0.75), ((0.9, 0.45), (0.9, 0.75)), 0.15
+_EVENNESS, _GAPS, _LEAST_HEADROOM = (0.3, 0.75), ((0.9, 0.45), (0.9, 0.62)), 0.15
 _MANY_PASSES = 6
 # Where further passes would gain about this much, residuals point above that eigenvalue.
 _UNSETTLED, _UNSETTLED_SHARE = 0.02, 0.6
-_HIDDEN_MARGIN = 1.1  # for the probes' error, as understating is the worse fault
 
 
 class Price(NamedTuple):
@@ -86,8 +78,8 @@ class _Report(NamedTuple):
     variances: Array  # of the noise on each column of that
     loud: Array  # the squared residuals of the loud rows' own parts
     scalars: Array  # the rows' squares, and the variance of the noise on the sum of `squares`
-    spikes: Array  # (tiers, _SPIKES): the long rows' eigenvalues outside the components
-    marks: Array  # a few signs of each one's vector, by which like ones of other sites are known
+    spikes: Array
+    marks: Array
     offsets: Array  # the rows' sums along a few probes, if the mean is to be checked
     offset_variance: Array
 
@@ -105,7 +97,7 @@ def probes_for(rows: Rows) -> Directions:
     async def part(strip: int) -> partial[Narrow]:
         return partial(make, strip)
 
-    return rows.rounded_directions("probes", width, dtype, part)
+    return rows.rounded_directions("probes", width, dtype, part, backward=False)
 
 
 async def price(
@@ -120,15 +112,7 @@ async def price(
 
     async def along_term(strip: int) -> Deferred:
         make, signs = await w.part(strip), await probes.strips.part(strip)
-        centre = columns.centre(strip)[:, None]
-
-        def products() -> Array:
-            left = signs()
-            left = np.hstack([left, centre.astype(left.dtype)])
-            lines = inner(left[places(strip)], make())
-            return np.column_stack([lines, weighted_sum(left, centre[:, 0])])
-
-        return products
+        return lambda: inner(signs()[places(strip)], make())
 
     async def moved_term(strip: int) -> Deferred:
         assert mean is not None
@@ -138,13 +122,13 @@ async def price(
             signs()[:, :checked].astype("f8"), (make() - own) * scale, precise=True
         )[:, 0]
 
-    async def send(_: int) -> bytes:
+    async def send() -> bytes:
         return pack(*await report())
 
     def appraise(messages: list[Message], along: Array, moved: Array) -> bytes:
-        each, tiers = ("f8", k), (len(_TIERS), _SPIKES)
-        forms = each, each, ("f4", shown, k), each, each, ("f8", 2), ("f8", *tiers)
-        rest = ("i1", *tiers, _MARK), ("f8", checked), ("f8", 1)
+        each = "f8", k
+        forms = each, each, ("f4", shown, k), each, each, ("f8", 2), ("f8", spikes.SPIKES)
+        rest = ("i1", spikes.SPIKES, p), ("f8", checked), ("f8", 1)
         reports = [_Report(*m.arrays(*forms, *rest)) for m in messages]
         astray = _astray(reports, columns, moved, first_noise) if checked else 0.0
         values, residuals, *scalars = _appraised(
@@ -152,67 +136,38 @@ async def price(
         )
         return pack(values, residuals, np.array(scalars))
 
-    async def answer(_: int, messages: list[Message]) -> bytes:
+    async def answer(messages: list[Message]) -> bytes:
         offsets = await moved() if checked else np.zeros(0)
-        return await site.compute(appraise, messages, (await along())[:shown, :k], offsets)
+        return await site.compute(appraise, messages, (await along())[:shown], offsets)
 
     along = total(site, "probes along", rows.own_strips, along_term)
     moved = total(site, "probes along the mean", rows.own_strips, moved_term)
     # All probes together show a row no more than one of its counts does in the moments.
     cover = np.full(checked, count_noise(job) * guard.survey.usual_amplitude * math.sqrt(checked))
-    report = _reporter(rows, guard, state.trail, scores, probes.scores, along, shown, cover)
-    _, answers = exchange(
-        site, ("variance", "price"), 0, whole(site, rows.coordinator), send, answer
-    )
-    values, residuals, scalars = (await answers.read(0)).arrays(
-        ("f8", k), ("f8", range(0, k + 1, k)), ("f8", 2)
-    )
+    search = spikes.Search(rows, guard, w, places, scores, probes.scores, along)
+    report = _reporter(search, state, shown, cover)
+    judge = None if rows.layout.small else rows.coordinator
+    answered = await pooled(site, ("variance", "price"), 0, send, answer, judge)
+    values, residuals, scalars = answered.arrays(("f8", k), ("f8", range(0, k + 1, k)), ("f8", 2))
     return Price(values, residuals, *scalars.tolist())
 
 
 def _reporter(
-    rows: Rows,
-    guard: Guard,
-    trail: Trail,
-    scores: Scores,
-    probes: Block,
-    along: Callable[[], Awaitable[Array]],
-    shown: int,
-    cover: Array,
+    search: spikes.Search, state: State, shown: int, cover: Array
 ) -> Callable[[], Awaitable[_Report]]:
-    """`along` gives the probes' products with the components, and `shown` of them may leave.
-
-    Both have the mean as one more direction. `cover` is the noise on each of the `offsets`.
-    """
+    """`shown` of the probes may leave. `cover` is the noise on each of the `offsets`."""
+    (rows, guard, _, _, scores, probes, along), trail = search, state.trail
     site, survey, k, p = rows.site, guard.survey, len(scores.centre), probes.width
     loud = _LOUD * sizes.quantile(survey.amplitudes, _USUAL) if trail.private else np.inf
-    bounds = [sizes.quantile(survey.lengths, share) / 1.05 for share in _TIERS]
-    shapes = (
-        (k,),
-        (k,),
-        (p, k),
-        (k,),
-        (2,),
-        (p + 1,),
-        (len(_TIERS), p + 1, p + 1),
-        (2, sizes.RUNGS),
-        (p,),
-    )
+    tiers = len(spikes.TIERS), p + 1, p + 1
+    shapes = (k,), (k,), (p, k), (k,), (2,), (2, sizes.RUNGS), (p,), (k,), tiers
 
     def lengths(own: RowSizes, z: Array) -> Array:
         return sizes.histogram(sizes.row_lengths(z) / own.factors)
 
-    def calibrated(along: Array, own: RowSizes, z: Array, outside: Array, some: Array) -> Array:
-        """Some rows' probes, at the rows' known lengths, as like rows share the probes' error."""
-        inside = along[p, :k] + scores.centre
-        true = np.square(own.lengths[some]) - np.square(sizes.row_lengths(z[some] + inside))
-        seen = np.square(outside[some] + (along[:p, k] - along[:p, :k] @ inside)).mean(axis=1)
-        ratios = (true * reciprocal(seen)).clip(1 / _MOST_ERROR, _MOST_ERROR)
-        return np.asarray(outside[some] * (np.sqrt(ratios) / own.factors[some])[:, None])
-
     def of_chunk(most: float, along: Array, own: RowSizes, z: Array, probed: Array) -> list[Array]:
         factors = own.factors
-        outside = probed - combine([lambda: z], along[:p, :k].T)
+        outside = probed - combine([lambda: z], along.T)
         length, out = sizes.row_lengths(z) / factors, sizes.row_lengths(outside) / np.sqrt(p)
         kept = np.where(own.amplitudes / factors <= loud, 1, sizes.weights(length, most))
         squares, sums = (
@@ -223,15 +178,11 @@ def _reporter(
         lost = column_squares(z[over], out[over] * (1 / np.square(factors[over]) - 1))
         excess = (np.square(length) * (1 - np.square(kept))).sum()
         scalars = np.array([np.square(own.lengths / factors).sum(), excess])
-        tiers = (own.lengths / factors > bound for bound in bounds)
-        long = (
-            np.c_[calibrated(along, own, z, outside, each), np.ones(each.sum())] for each in tiers
-        )
-        grams = np.array([inner(a, a, precise=True) for a in long])
-        means = np.append(weighted_sum(outside, np.ones(len(z))), len(z))
+        tiers, long = search.long(along, own, z, probed)
+        grams = np.array([inner(a := long[each], a) for each in tiers[tiers[:, 0]].T])
         parts = np.array([sizes.histogram(out * length * factors), sizes.histogram(out / factors)])
-        offsets = weighted_sum(probed, np.ones(len(z)))
-        return [squares, sums, inner(probed, z), lost, scalars, means, grams, parts, offsets]
+        plain = (weighted_sum(a, np.ones(len(z))) for a in (probed, z))
+        return [squares, sums, inner(probed, z), lost, scalars, parts, *plain, grams]
 
     def term(most: float, along: Array, chunks: Callable[[], Chunks], probe: Deferred) -> Array:
         probed, flat = probe(), np.zeros(sum(map(math.prod, shapes)))
@@ -244,12 +195,18 @@ def _reporter(
         most = sizes.quantile(counts, max(_USUAL, 1 - (_COMPANY - 0.5) / max(counts.sum(), 1)))
         return partial(term, most, await along(), chunks, await probes.part(shard))
 
-    def summarise(flat: Array, counts: Array) -> _Report:
-        ends = np.cumsum([math.prod(shape) for shape in shapes[:-1]])
-        fields = (a.reshape(shape) for a, shape in zip(np.split(flat, ends), shapes, strict=True))
-        squares, sums, probed, lost, (trace, excess), means, grams, (parts, outside), offsets = (
-            fields
-        )
+    def fields(flat: Array) -> list[Array]:
+        parts = np.split(flat, np.cumsum([math.prod(shape) for shape in shapes[:-1]]))
+        return [a.reshape(shape) for a, shape in zip(parts, shapes, strict=True)]
+
+    async def make_hints() -> Array:
+        *_, (_, outside), offsets, sums, grams = fields(await summed())
+        means = (offsets - await along() @ sums) / max(rows.count, 1)
+        weakest = state.ritz.values[:k].min() * rows.count / rows.columns.rows
+        return await site.compute(spikes.hinted, grams, means, weakest, sizes.quantile(outside, 1))
+
+    def summarise(sweep: list[Array], counts: Array, found: tuple[Array, Array]) -> _Report:
+        squares, sums, probed, lost, (trace, excess), (parts, _), offsets, *_ = sweep
         # A weak component's noise is only its share of a row's scores, lest it drown.
         shares = np.sqrt(squares * reciprocal(np.array(squares.sum())))
         shares = sizes.rounded_up(shares.clip(1 / max(rows.count, 1)))
@@ -263,8 +220,6 @@ def _reporter(
         units = sizes.rounded_up(units)
         length = sizes.quantile(survey.lengths, _USUAL)
         trace = trail.noised("trace", np.array([trace]), length * length)
-        row = _GROUP * np.square(sizes.quantile(outside, 1))
-        spikes, marks = map(np.array, zip(*(_spikes(g, means, row) for g in grams), strict=True))
         return _Report(
             squares + excess * spread,
             trail.noised("sums", sums, usual * np.sqrt(k)),
@@ -272,32 +227,20 @@ def _reporter(
             np.square(units) * trail.private,
             sizes.rounded_up(np.array(lost.sum())) * spread,
             np.r_[trace, 4 * np.square(np.square(usual)).sum() * trail.private],
-            sizes.rounded_up(spikes),
-            marks,
+            *found,
             trail.noised("offsets", offsets[: len(cover)], cover),
             np.square(cover.max(initial=0, keepdims=True)) * trail.private,
         )
 
     async def report() -> _Report:
-        return await site.compute(summarise, await summed(), await counted())
+        sweep = fields(await summed())
+        found = await measure(sizes.quantile(sweep[5][1], 1))
+        return await site.compute(summarise, sweep, await counted(), found)
 
     counted = scores.sample(site, "final lengths", guard, lengths)
     summed = total(site, "appraisal", guard.sizes.units, of_shard)
+    measure = search.measured(lambda: site.shared.run("hints", make_hints))
     return report
-
-
-def _spikes(gram: Array, means: Array, row: float) -> tuple[Array, Array]:
-    """The eigenvalues that stand out of some rows' probes, and their marks.
-
-    `gram` is that of the probes beside a column of ones, and `means` has all rows' sums of those.
-    An eigenvalue above `row` is that of several rows.
-    """
-    centring = np.vstack([np.eye(len(gram) - 1), -means[:-1] / max(means[-1], 1)])
-    values, vectors = np.linalg.eigh(centring.T @ matrices.mirrored(gram) @ centring)
-    middle, top = np.median(values), values[::-1][:_SPIKES]
-    spikes = (top - middle) * (top > middle + 2 * (middle - values[0])) / len(values)
-    shown = np.arange(_MARK) < np.where(spikes > row, _MARK, _ROW_MARK * (spikes > 0))[:, None]
-    return spikes, (np.sign(vectors[:_MARK, ::-1][:, :_SPIKES]).T * shown).astype(np.int8)
 
 
 def _astray(reports: list[_Report], columns: Columns, moved: Array, first_noise: float) -> float:
@@ -319,17 +262,17 @@ def _appraised(
     state: State,
 ) -> tuple[Array, Array, float, float]:
     """The fields of `Price`."""
-    pooled, n = (
+    joint, n = (
         _Report(*(np.sum(field, axis=0) for field in zip(*reports, strict=True))),
         columns.rows,
     )
-    values = (pooled.squares - centre * np.square(pooled.sums) / n).clip(0)
+    values = (joint.squares - centre * np.square(joint.sums) / n).clip(0)
     mean = np.square(columns.implicit_mean()).sum() * n
     mean -= centre * np.square(columns.sum_noise * columns.scale) * columns.used_count / n
-    trace = max(pooled.scalars[0] - max(mean, 0), values.sum())
+    trace = max(joint.scalars[0] - max(mean, 0), values.sum())
 
-    probed = pooled.probed * float(n) - along * values
-    squares = (np.square(probed).mean(axis=0) - pooled.variances).clip(0) + pooled.loud
+    probed = joint.probed * float(n) - along * values
+    squares = (np.square(probed).mean(axis=0) - joint.variances).clip(0) + joint.loud
     least = max(values.min(), 1e-6 * values.max())
     effective = max(columns.effective_count(len(values)), 1)
     chance = (trace - values.sum()) * (1 / effective + 1 / n)
@@ -339,25 +282,16 @@ def _appraised(
     gaps = np.maximum(values - least, 0) + headroom * way
     gain = (2 * squares * reciprocal(gaps + np.sqrt(gaps * gaps + 4 * squares))).sum()
     gain += _UNSETTLED_SHARE * missed * missed / (missed + _UNSETTLED) * values.sum()
-    hidden = _HIDDEN_MARGIN * max(_hidden(values, reports, tier) for tier in range(len(_TIERS)))
-    doubt = 2 * np.sqrt(pooled.scalars[1])
+    found = (
+        np.concatenate(each) for each in zip(*((r.spikes, r.marks) for r in reports), strict=True)
+    )
+    hidden = spikes.gain(values, *found)
+    doubt = 2 * np.sqrt(joint.scalars[1])
     captured, gain = values.sum() - doubt, min(gain + hidden, trace - values.sum() + doubt)
     cost = (
         min(1, (gain + astray) / (captured + gain))
         if captured > 0
         else float(trace > 0 or doubt > 0)
     )
-    clear = (pooled.variances <= _MOST_NOISE * squares).all() and len(along) > _FEW_PROBES
+    clear = (joint.variances <= _MOST_NOISE * squares).all() and len(along) > _FEW_PROBES
     return values, (np.sqrt(squares) * reciprocal(values))[: len(values) * clear], trace, cost
-
-
-def _hidden(values: Array, reports: list[_Report], tier: int) -> float:
-    """What a tier's spikes would add to the values, where like ones of several sites add up."""
-    lengths = np.sqrt(np.concatenate([report.spikes[tier] for report in reports]).clip(0))
-    signs = np.concatenate([report.marks[tier] for report in reports]).astype(np.float64)
-    common, site = (abs(signs) @ abs(signs).T).clip(1), np.arange(len(signs)) // _SPIKES
-    agreement = signs @ signs.T / common
-    alike = np.square(agreement) * common > np.square(np.where(common > _ROW_MARK, *_ALIKE))
-    cosines = agreement * (3 - np.square(agreement)) / 2 * alike * (site != site[:, None])
-    others = np.linalg.eigvalsh((cosines + np.eye(len(site))) * lengths * lengths[:, None])
-    return float((np.sort(np.r_[values, others])[len(others) :] - np.sort(values)).sum())

@@ -1,0 +1,168 @@
+"""Trends in long rows that the components do not touch, so that no residual shows them.
+
+The long rows' probes hint at such directions, but get their variances wrong by a tenth or more. So
+a site that sees a strong hint makes the directions from its own rows, and measures all its rows
+along them. Only those variances leave, with rough probes that match them to other sites'.
+"""
+
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.algorithm.privacy import lines, sizes
+from farspan.algorithm.privacy.scores import Chunks, Scores
+from farspan.algorithm.privacy.sizes import Guard, RowSizes
+from farspan.algorithm.publish import Places
+from farspan.algorithm.rounding import EXACT, Precision
+from farspan.algorithm.rows import Rows
+from farspan.arrays import Array, reciprocal
+from farspan.codec.matrices import mirrored
+from farspan.dataflow.blocks import Block, Deferred, combine, inner
+from farspan.dataflow.parts import total
+
+TIERS = 0.9, 0.99, 0.999  # quantiles of length, above which the rows are searched
+SPIKES = 32  # that a site reports
+_HINTS = 20  # for each tier
+_STRONG = 0.35, 0.8  # of the site's share of eigenvalue k: for several rows, and for one
+_GROUPS = 1.5, 4  # times the longest row's square: the variance of a few rows, and of many
+_MARKS = 32, 120  # signs, of what may be one row and of a few. Many rows show all probes, rounded.
+_ALIKE = 2.0, 3.4  # deviations, by which two groups' marks must agree, or any others
+_BITS = 7  # of a variance
+
+
+class Search(NamedTuple):
+    """Outside the components `w`. `along` gives the probes' products with those."""
+
+    rows: Rows
+    guard: Guard
+    w: Block
+    places: Places
+    scores: Scores
+    probes: Block
+    along: Callable[[], Awaitable[Array]]
+
+    def tiers(self, own: RowSizes) -> Array:
+        """Whether each row is in each tier."""
+        bounds = [sizes.quantile(self.guard.survey.lengths, share) / 1.05 for share in TIERS]
+        return np.asarray((own.lengths / own.factors)[:, None] > bounds)
+
+    def long(self, along: Array, own: RowSizes, z: Array, probed: Array) -> tuple[Array, Array]:
+        """`tiers`, and the first one's probes outside the components, beside a column of ones."""
+        tiers = self.tiers(own)
+        some = np.flatnonzero(tiers[:, 0])
+        outside = (probed[some] - combine([lambda: z[some]], along.T)) / own.factors[some, None]
+        return tiers, np.c_[outside, np.ones(len(some))].astype(z.dtype)
+
+    def measured(
+        self, hints: Callable[[], Awaitable[Array]]
+    ) -> Callable[[float], Awaitable[tuple[Array, Array]]]:
+        """From the longest row's length: the variances and their marks. Call it at all nodes."""
+        rows, guard, w, places, scores, probes, along = self
+        site, k, width = rows.site, w.width, _HINTS * len(TIERS)
+
+        def weigh(mix: Array, along: Array, chunks: Callable[[], Chunks], probe: Deferred) -> Array:
+            probed = probe()
+            weights = np.zeros((len(probed), width), rows.float_type)
+            for span, own, z in chunks():
+                tiers, long = self.long(along, own, z, probed[span])
+                inside = tiers[tiers[:, 0]].repeat(_HINTS, axis=1)
+                weights[span][tiers[:, 0]] = combine([partial(np.asarray, long)], mix) * inside
+            return weights
+
+        async def weights(shard: int) -> Deferred:
+            parts = await scores.chunks(guard, shard), await probes.part(shard)
+            return partial(weigh, await hints(), await along(), *parts)
+
+        async def overlap_term(strip: int) -> Deferred:
+            make, own = await w.part(strip), await found.strips.part(strip)
+            return lambda: np.vstack([inner(make(), (y := own())[places(strip)]), inner(y, y)])
+
+        def sums(inside: Array, chunks: Callable[[], Chunks], *parts: Deferred) -> Array:
+            (probed, scored), terms = (part() for part in parts), []
+            for span, own, z in chunks():
+                t = (scored[span] - combine([partial(np.asarray, z)], inside)) / own.factors[
+                    :, None
+                ]
+                t = np.c_[t, np.ones(len(t))]
+                long = t * self.tiers(own)[:, :1]
+                outer = np.hstack([z, probed[span]]) / own.factors[:, None]
+                terms.append(inner(np.hstack([outer, long[:, :-1], t]), t))
+            return sum(terms, np.zeros((k + probes.width + 2 * width + 1, width + 1)))
+
+        async def sums_term(shard: int) -> Deferred:
+            parts = await probes.part(shard), await found.scores.part(shard)
+            return partial(sums, (await overlap())[:k], await scores.chunks(guard, shard), *parts)
+
+        async def spikes(longest: float) -> tuple[Array, Array]:
+            if not (await hints()).any():
+                return np.zeros(SPIKES), np.zeros((SPIKES, probes.width), np.int8)
+            return await site.compute(
+                _spikes, await summed(), await overlap(), await along(), longest
+            )
+
+        precision = EXACT if rows.layout.textbook else Precision("int8", 12)
+        product = rows.loadings("hints", Block(width, weights), max(rows.count, 1), precision)
+        found = lines.spread_out(rows, "hinted", product.strips)
+        overlap = total(site, "overlap of hints", rows.own_strips, overlap_term)
+        summed = total(site, "along hints", guard.sizes.units, sums_term)
+        return spikes
+
+
+def hinted(grams: Array, means: Array, weakest: float, longest: float) -> Array:
+    """The mixes of `Search.long` whose squares stand out in each tier, or zeros if none is strong.
+
+    `grams` are the tiers', `means` are all rows' probes, and `weakest` is the site's share of
+    eigenvalue k. Half of the probes choose a direction and the others judge it, or else the best of
+    many weak ones would pass for strong.
+    """
+    centring, half = np.vstack([np.eye(len(means)), -means]), len(means) // 2
+    centred = centring.T @ np.array([mirrored(gram) for gram in grams]) @ centring
+    values, vectors = (a[..., -_HINTS:] for a in np.linalg.eigh(centred[:, :half, :half]))
+    judged = np.square(centred[:, half:, :half] @ vectors).mean(axis=1)
+    least = np.clip(_GROUPS[0] * longest * longest, *np.multiply(_STRONG, weakest))
+    if not (judged > least * abs(values)).any():
+        return np.zeros((len(centring), _HINTS * len(TIERS)))
+    values, vectors = (a[..., -_HINTS:] for a in np.linalg.eigh(centred))
+    lengths = np.sqrt(values.clip(1e-4 * abs(values[:, -1:])))
+    return np.hstack(centring @ vectors * reciprocal(lengths)[:, None])
+
+
+def _spikes(sums: Array, overlap: Array, along: Array, longest: float) -> tuple[Array, Array]:
+    """Rayleigh-Ritz on the hinted directions, less their parts in the components."""
+    (p, k), width = along.shape, overlap.shape[1]
+    centred = sums[:-1, :-1] - np.outer(sums[:-1, -1], sums[-1, :-1]) / max(sums[-1, -1], 1)
+    scores, probed, long, scatter = np.split(centred, np.cumsum([k, p, width]))
+    squares = mirrored(overlap[k:])
+    scale = reciprocal(np.sqrt(squares.diagonal()))
+    outside = (squares - overlap[:k].T @ overlap[:k]) * scale * scale[:, None]
+    lengths, axes = np.linalg.eigh(outside)
+    unit = scale[:, None] * axes * reciprocal(np.sqrt(lengths * (lengths > 1e-3)))
+    values, turn = (a[..., ::-1][..., :SPIKES] for a in np.linalg.eigh(unit.T @ scatter @ unit))
+    mix = unit @ turn
+    size = np.searchsorted(np.multiply(_GROUPS, longest * longest), (long @ mix * mix).sum(axis=0))
+    seen = ((probed - along @ scores) @ mix).T
+    seen *= reciprocal(np.sqrt(np.square(seen).mean(axis=1, keepdims=True)))
+    # Odd numbers, which are two for each deviation. Zeros are not shown.
+    marks = np.where(size[:, None] < len(_MARKS), np.sign(seen), 2 * np.floor(seen) + 1)
+    marks *= np.arange(p) < np.r_[_MARKS, p][size, None]
+    fraction, exponent = np.frexp(values.clip(0))
+    return np.ldexp(np.rint(fraction * 2**_BITS), exponent - _BITS), marks.astype(np.int8)
+
+
+def gain(values: Array, spikes: Array, marks: Array) -> float:
+    """What all sites' spikes would add to the values, where like ones of several sites add up."""
+    some = np.flatnonzero(spikes > 0)
+    lengths, marks, site = np.sqrt(spikes[some]), marks[some].astype(np.float64), some // SPIKES
+    signs, fine = np.sign(marks), marks[:, -1] != 0
+    common = (abs(signs) @ abs(signs).T).clip(1)
+    agreement = signs @ signs.T / common
+    alike = np.square(agreement) * common > np.square(np.where(common > _MARKS[0], *_ALIKE))
+    units = marks * reciprocal(np.sqrt(np.square(marks).sum(axis=1, keepdims=True) * 12 / 13))
+    cosines = np.where(
+        fine & fine[:, None], units @ units.T, agreement * (3 - np.square(agreement)) / 2
+    )
+    cosines *= alike * (site != site[:, None])
+    others = np.linalg.eigvalsh((cosines + np.eye(len(site))) * lengths * lengths[:, None])
+    return float((np.sort(np.r_[values, others])[len(others) :] - np.sort(values)).sum())
