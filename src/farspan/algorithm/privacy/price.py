@@ -146,8 +146,7 @@ async def price(
     cover = np.full(checked, count_noise(job) * guard.survey.usual_amplitude * math.sqrt(checked))
     search = spikes.Search(rows, guard, w, places, scores, probes.scores, along)
     report = _reporter(search, state, shown, cover)
-    judge = None if rows.layout.small else rows.coordinator
-    answered = await pooled(site, ("variance", "price"), 0, send, answer, judge)
+    answered = await pooled(site, ("variance", "price"), 0, send, answer)
     values, residuals, scalars = answered.arrays(("f8", k), ("f8", range(0, k + 1, k)), ("f8", 2))
     return Price(values, residuals, *scalars.tolist())
 
