@@ -68,13 +68,28 @@ def files(tmp_path_factory, matrices):
 
 
 @pytest.fixture(scope="module")
-def reference(tmp_path_factory, files):
+def kept(tmp_path_factory):
+    return tmp_path_factory.mktemp("nodes")
+
+
+@pytest.fixture(scope="module")
+def reference(tmp_path_factory, files, kept):
     out = tmp_path_factory.mktemp("reference")
-    fit(out, "--wan", "default", *files)
+    fit(out, "--wan", "default", "--folder", kept, *files)
     return out
 
 
-def test_the_result_meets_the_contract_and_accounts_for_its_cost(reference, matrices):
+def counted_for_the_job(manifest, folder):
+    """The links also carry what no job pays for, such as the marks of the rows just loaded."""
+    copies = folder.glob("data/*/*/audit/*.jsonl")
+    texts = {(path.name, text) for path in copies for text in path.read_text().split("\n")[1:-1]}
+    sent = [line for _, text in texts if (line := json.loads(text))["direction"] == "out"]
+    since_us = manifest["cutoff_us"] - 10**6  # a line is written before its bytes leave
+    others = [line["bytes"] for line in sent if not line.get("job") and line["time_us"] > since_us]
+    return manifest["wan_bytes_counted_by_links"] - sum(others)
+
+
+def test_the_result_meets_the_contract_and_accounts_for_its_cost(reference, matrices, kept):
     assert check(matrices, *result(reference)).passes
     components = result(reference)[0]
     assert (components.shape, components.dtype) == ((5, 600), np.float32)
@@ -82,7 +97,7 @@ def test_the_result_meets_the_contract_and_accounts_for_its_cost(reference, matr
     assert manifest["rows"] == 3000 and manifest["rounds"] > 0
     assert list(manifest["timeline"]) == ["amsterdam", "boston", "chennai"]
     assert manifest["seconds"] > manifest["rounds"] * 0.08
-    assert manifest["wan_bytes"] >= manifest["wan_bytes_counted_by_links"] > 0
+    assert manifest["wan_bytes"] >= counted_for_the_job(manifest, kept) > 0
 
 
 @pytest.mark.parametrize("options", [[], ["--workers", 2]])
@@ -242,6 +257,7 @@ main()
         (["-k", 5, "--policy", "shut"], "one of private, masked, open"),
         (["-k", 5, "--max-privacy-cost", -1], "max_privacy_cost is -1"),
         (["-k", 5, "--out", f"{__file__}/out"], "cannot write the result"),
+        (["-k", 5, "--folder", __file__], "must be new or empty"),
         (["-k", 5, "missing.npz"], "missing.npz does not exist"),
     ],
 )
@@ -251,10 +267,10 @@ def test_a_wrong_option_is_named(files, tmp_path, options, message):
 
 
 def test_the_demo_meets_the_contract_and_the_links_confirm_its_bytes(tmp_path):
-    done = farspan("demo", "--json", "--picture", tmp_path / "demo.png")
+    done = farspan("demo", "--json", "--picture", tmp_path / "demo.png", "--folder", tmp_path)
     assert done.returncode == 0, done.stderr
     report = json.loads(done.stdout)
     assert report["accuracy"]["passes"]
-    counted = report["manifest"]["wan_bytes_counted_by_links"]
+    counted = counted_for_the_job(report["manifest"], tmp_path)
     assert counted <= report["manifest"]["wan_bytes"] <= 1.02 * counted
     assert (tmp_path / "demo.png").read_bytes().startswith(b"\x89PNG")

@@ -9,7 +9,7 @@ import typer
 from typer import Option
 
 from farspan.cli.common import JsonOption, show
-from farspan.cli.fit import NAME, fit_and_export, summary
+from farspan.cli.fit import NAME, NewFolder, fit_and_export, summary
 from farspan.cli.options import grouped
 from farspan.cli.progress import Steps
 from farspan.cli.sim import ShapeOptions
@@ -31,6 +31,7 @@ def demo(
         Path | None, Option(metavar="FILE.png", help="Draw the result beside the exact answer.")
     ] = None,
     shape: ShapeOptions,
+    folder: NewFolder = None,
     as_json: JsonOption = False,
 ) -> None:
     """Compute principal components across six simulated sites, and check them."""
@@ -54,7 +55,9 @@ def demo(
         steps.show("generating", 1.0, words)
         model = ModelSpec(name=NAME, dataset=NAME, k=K)
         result = out or Path(scratch)
-        manifest = fit_and_export(inputs, model, JobRequest(model=NAME), shape, None, result, steps)
+        manifest = fit_and_export(
+            inputs, model, JobRequest(model=NAME), shape, folder, result, steps
+        )
         steps.show("checking", 0.0, words := "exact PCA of the pooled rows, which no site could do")
         names = ("components", "explained_variance", "mean")
         components, variances, mean = (np.load(result / f"{name}.npy") for name in names)

@@ -42,6 +42,18 @@ _OBJECTS_A_COLLECTION = 100_000  # imports make many that stay
 app = typer.Typer()
 
 
+def _unused(folder: Path | None) -> Path | None:
+    if folder is not None and folder.exists() and (folder.is_file() or any(folder.iterdir())):
+        raise BadInput(f"--folder must be new or empty, but {folder} is in use")
+    return folder
+
+
+NewFolder = Annotated[
+    Path | None,
+    Option(help="A new folder in which to keep the nodes' logs and data.", callback=_unused),
+]
+
+
 @app.command("fit")
 @grouped
 def fit_files(
@@ -61,9 +73,7 @@ def fit_files(
     workers: Annotated[
         int, Option(min=1, help="Processes, without nodes. One for each file is fastest.")
     ] = 1,
-    folder: Annotated[
-        Path | None, Option(help="A new folder in which to keep the nodes' logs and data.")
-    ] = None,
+    folder: NewFolder = None,
     columns: Annotated[
         int | None, Option(min=1, max=MAX_COLUMNS, help="The width. Items are then column numbers.")
     ] = None,
@@ -89,8 +99,6 @@ def fit_files(
         cap_bytes=parse_bytes(cap) if cap else None,
     )
     _check_writable(out)
-    if folder is not None and folder.exists() and (folder.is_file() or any(folder.iterdir())):
-        raise BadInput(f"--folder must be new or empty, but {folder} is in use")
     on_nodes = folder is not None or not shape.keys() <= {"policy", "threads"}
     if on_nodes and workers > 1:
         raise BadInput("--workers is for a fit without nodes; use --nodes for more processes")
