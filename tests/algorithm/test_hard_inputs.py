@@ -6,8 +6,9 @@ import scipy.sparse as sp
 
 from farspan.algorithm import coordinator, loop, stop, textbook
 from farspan.algorithm.decision import columnwise
-from farspan.algorithm.layout import Layout
+from farspan.algorithm.layout import Layout, Slope
 from farspan.algorithm.ritz import Spectrum
+from farspan.algorithm.search import Search
 from farspan.errors import Refused
 from farspan.inputs.generate import Recipe, matrix
 from farspan.report.accuracy import check
@@ -99,3 +100,27 @@ def test_dominant_directions_cost_no_rounds_and_stay_out_of_the_steps(monkeypatc
     assert passes(sites, result)
     assert result.solution.rounds == 3
     assert strengths[-1] < 100
+
+
+def test_a_gentle_spectrum_gets_more_spares_and_a_night_keeps_them():
+    sites = hard_inputs.flat_noise(np.random.default_rng(0), 24, 2)
+    cold = fit(sites, 24)
+    warm = fit(sites, 24, parent=cold, warm=True)
+    gentle = Layout(sites[0].shape[1], 24, SolverSettings(), spectrum=Slope.GENTLE)
+    assert cold.spares.shape[1] == warm.spares.shape[1] == gentle.m - 24 > 8
+    assert passes(sites, cold)
+    assert passes(sites, warm)
+
+
+def test_the_evidence_does_not_depend_on_the_level_that_earlier_rounds_sought():
+    layout = Layout(10_000, 2, SolverSettings())
+    ones = np.ones(layout.width)
+    now = Spectrum(ones, ones / 2, ones, ones, ones)
+
+    def evidence(first_level):
+        search = Search(layout, layout.columns)
+        search.evidence(now, np.eye(layout.width), first_level, True)
+        search.extend(np.arange(layout.width))
+        return search.evidence(now, np.eye(2 * layout.width)[:, layout.width :], 3, True)
+
+    assert evidence(1.5) == evidence(3) == pytest.approx(layout.scouts * 4**4 / layout.columns)

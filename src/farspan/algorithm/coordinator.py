@@ -74,8 +74,7 @@ class Coordinator:
         values, mix = self._best(unit)
         now = ritz.spectrum(self._scatter, self._overlap, values, mix)
         fragile = not self._precise and self._fragile(now.values, mix)
-        sought = 0 if fragile else stop.sought(now.values, layout)
-        evidence = self._search.evidence(now, mix, sought)
+        evidence = self._search.evidence(now, mix, stop.sought(now.values, layout), not fragile)
         verdict = stop.judge(history := [*self._history, now], self._room, layout, evidence)
         wanted, shares, last = effort.plan(verdict, history, layout)
         missed, unmet = verdict.missed, verdict.unmet

@@ -1,6 +1,7 @@
 """How a job is divided. Everything here follows from the snapshot and the settings alone."""
 
 from dataclasses import dataclass, replace
+from enum import IntEnum
 from functools import cached_property
 
 from farspan.specs import SolverSettings
@@ -31,6 +32,14 @@ def shard_count(rows: int, entries: int, columns: int) -> int:
     return _power_of_two_from(max(to_fit, to_share))
 
 
+class Slope(IntEnum):
+    """Of the spectrum around eigenvalue k. The flatter it is, the more spares it calls for."""
+
+    STEEP = 0
+    GENTLE = 1
+    FLAT = 2
+
+
 @dataclass(frozen=True)
 class Layout:
     """The widths of a job's matrices, and its strips of columns."""
@@ -40,7 +49,7 @@ class Layout:
     settings: SolverSettings
     inherited: int = 0  # leading directions of the start: the parent's components and spares
     parent_version: int = 0  # so that each night draws other random directions
-    flat: bool = False  # whether the merge has shown a flat spectrum, which calls for more spares
+    spectrum: Slope = Slope.STEEP  # as the merge has shown it
 
     @property
     def textbook(self) -> bool:
@@ -58,12 +67,17 @@ class Layout:
         return self.columns * self.k <= _SMALL_JOB_VALUES
 
     @property
+    def flat(self) -> bool:
+        """Whether the spares are about as many as the components, or more."""
+        return self.spectrum is Slope.FLAT
+
+    @property
     def m(self) -> int:
         """The directions that the rounds refine: k and some spares."""
         if self.textbook:
             return self.k
         spares = max(8, self.k // 4)
-        spares += self.flat * min(self.k + spares + SCOUTS, _MOST_WIDENING)
+        spares += min((0, 3 * spares // 2, self.k + spares + SCOUTS)[self.spectrum], _MOST_WIDENING)
         width = self.k + spares + SCOUTS
         padded = width if self.flat else width + _SCALE_BYTES  # a flat job needs every spare
         overs = padded % _PRODUCT_WIDTH, width % _PRODUCT_WIDTH, 0
@@ -102,6 +116,10 @@ class Layout:
         """The directions of the start that come from the merge."""
         return self.m - self.inherited + self.found_scouts
 
+    def widenings(self) -> list["Layout"]:
+        """This layout for each shape of spectrum."""
+        return [replace(self, spectrum=shape) for shape in Slope]
+
     def summary_rank(self, sites: int) -> int:
         """The directions that each site contributes to the merge."""
         rank = max(self.merged_rank, min(_WARM_SUMMARY, self.columns) if self.inherited else 0)
@@ -110,8 +128,8 @@ class Layout:
     @cached_property
     def strip_width(self) -> int:
         """Columns in a strip, a power of two."""
-        if self.flat or self.inherited:  # which are known only after the strips are in use
-            return replace(self, flat=False, inherited=0).strip_width
+        if self.spectrum or self.inherited:  # which are known only after the strips are in use
+            return replace(self, spectrum=Slope.STEEP, inherited=0).strip_width
         fitting = min(_WIDEST_STRIP, _STRIP_BYTES // (4 * self.width))
         if self.columns > _MANY_STRIPS * fitting:  # their calls would cost more than their memory
             fitting = min(_WIDEST_STRIP, 2 * fitting)

@@ -1,7 +1,6 @@
 """Merges the sites' truncated SVDs through one Gram matrix."""
 
 from collections.abc import Awaitable, Callable
-from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -24,9 +23,11 @@ _CHEAP, _MOST_CHEAP_BITS = 10, 12  # more of them, that add under 0.05 bits per 
 _ERRORS, _SMALL_JOB_ERRORS = (0.5, 0.3), (0.3, 0.2)  # shares of a summary's and the start's lengths
 _FLOAT32_NULL = 1e-3  # of the largest singular value
 _MERGE_PASSES = 8  # which leave the top k within 0.1% of an exact merge's
+_RIDGE = 1e-13  # of a trace, in case the stack's rank is low
 _EASY_MERGE = 700  # a smaller Gram matrix is decomposed exactly within 0.1 s
 _EVEN_LENGTHS = 100  # float32 copes with summaries within this factor
-_FLAT, _FLAT_ROOM = 0.93, 2  # the last spare's eigenvalue and the room, over the kth, in the merge
+# From where a spectrum is gentle, and flat: the last spare's eigenvalue and the room, over the kth.
+_SLOPES = (0.82, 1.1), (0.93, 2)
 _TREND_NOISE = 2**-3  # keeps that scout alive when the mean stands still
 _BYTE_RMS = 74
 
@@ -36,8 +37,7 @@ async def merge(
 ) -> tuple[Directions, Layout, float]:
     """The top singular vectors of all sites' summaries side by side, and then the scouts."""
     site, code, split = rows.site, rows.code, rows.split
-    may_widen = not (layout.inherited or layout.textbook)
-    layouts = layout, replace(layout, flat=layout.flat or may_widen)
+    layouts = [layout] if layout.inherited or layout.textbook else layout.widenings()
     side = len(site.sites) * summary.width
     summary_error, start_error = _SMALL_JOB_ERRORS if layout.small else _ERRORS
     bits = _MERGE_BITS[layout.settings.method]
@@ -77,10 +77,10 @@ async def merge(
     _, answer = exchange(
         site, kinds, 0, coordinator, send_gram, lambda _, m: site.compute(solve, m)
     )
-    ranks = range(layout.merged_rank, layouts[1].merged_rank + 1)
+    ranks = range(layout.merged_rank, max(each.merged_rank for each in layouts) + 1)
     *packed, room = (await answer.read(0)).arrays(*matrices.forms(side, ranks), ("f8",))
     mix = Rounded(*packed).value()
-    layout = layouts[mix.shape[1] > layout.merged_rank]
+    layout = min(layouts, key=lambda each: abs(each.merged_rank - mix.shape[1]))
     rank, width = layout.merged_rank, layout.merged_rank + layout.random_scouts
     room = room + np.ldexp(len(site.sites) * np.sqrt(summary.width), exponent)  # its rounding
 
@@ -118,13 +118,14 @@ async def merge(
     return rows.directions("start", width, start), layout, float(room)
 
 
-def _merged_mix(gram: Array, each: int, layouts: tuple[Layout, Layout], bits: int) -> bytes:
+def _merged_mix(gram: Array, each: int, layouts: list[Layout], bits: int) -> bytes:
     """The mix that gives the stack's top unit singular vectors, and the room to bury a direction.
 
     A direction that the merge leaves out is weaker at each site than about as many as it keeps.
-    The second layout is for a spectrum that is flat, and of which the summaries hold little.
+    The less of the spectrum the summaries hold, the wider a layout is taken.
     """
-    rank, wide = (layout.merged_rank for layout in layouts)
+    ranks = [layout.merged_rank for layout in layouts]
+    rank, wide = ranks[0], max(ranks)
     lengths = np.sqrt(np.maximum(np.diag(gram), 0))
     even = lengths.max() < _EVEN_LENGTHS * lengths.min() and bits < FULL_BITS
     quick = even and len(gram) > max(_EASY_MERGE, 2 * wide)
@@ -133,9 +134,10 @@ def _merged_mix(gram: Array, each: int, layouts: tuple[Layout, Layout], bits: in
         mix *= values > _FLOAT32_NULL * values[0]
     spans = (slice(first, first + each) for first in range(0, len(gram), each))
     room = sum(max(np.linalg.eigvalsh(gram[span, span])[-min(each, rank)], 0) for span in spans)
-    if rank < wide == len(values):
+    if rank < min(wide, len(values)):
         kth, last = np.square(values[[layouts[0].k - 1, rank - 1]])
-        rank = wide if last > _FLAT * kth and room > _FLAT_ROOM * kth else rank
+        slope = sum(last > least * kth and room > roomy * kth for least, roomy in _SLOPES)
+        rank = max(each for each in ranks[: slope + 1] if each <= len(values))
     mix = np.pad(mix, ((0, 0), (0, wide - len(values))))[:, :rank]
     rounded = matrices.rounded(mix, reciprocal(lengths), np.full(rank, 2.0**-bits))
     return pack(*rounded, np.array(room, np.float64))
@@ -150,7 +152,9 @@ def _top_axes(gram: Array, count: int) -> tuple[Array, Array]:
     y = random_bytes((len(gram), count), 0).astype(np.float32)
     for _ in range(_MERGE_PASSES):
         y = combine([lambda: short], y)
-        y = combine([partial(np.asarray, y)], principal_axes(inner(y, y, True), count)[1])
+        own = inner(y, y, True)
+        root = np.linalg.cholesky(own + _RIDGE * own.trace() * np.eye(count))
+        y = combine([partial(np.asarray, y)], np.linalg.inv(root).T)
     y = y.astype(np.float64)
     values, mix = principal_axes(y.T @ (gram @ y), count)
     return values, y @ mix

@@ -46,7 +46,7 @@ async def begin(rows: Rows, source: Source) -> Start:
 
 
 async def _with_spares(rows: Rows, source: Source) -> Layout:
-    """The layout that inherits the parent's spares. More than usual mean a flat spectrum."""
+    """The layout that inherits the parent's spares. Their number shows the spectrum's slope."""
 
     async def count() -> bytes:
         old = await read_parent(rows.site, rows.layout, source, 0)
@@ -54,7 +54,7 @@ async def _with_spares(rows: Rows, source: Source) -> Layout:
 
     (spares,) = (await note(rows.site, "size", 1, count)).arrays(("i8",))
     held = rows.layout.k + int(spares)
-    layout = replace(rows.layout, flat=held > rows.layout.m + rows.layout.k // 8)
+    layout = min(rows.layout.widenings(), key=lambda layout: abs(layout.m - held))
     return replace(layout, inherited=min(held, layout.m))
 
 
