@@ -16,7 +16,7 @@ from farspan.algorithm.rounding import Precision
 from farspan.algorithm.transposed import Transposed
 from farspan.arrays import Array
 from farspan.concurrency import together
-from farspan.dataflow.blocks import Block, Deferred, cached, gram_rows, mixed, parts_of, stored
+from farspan.dataflow.blocks import Block, Deferred, gram_rows, parts_of, stored
 from farspan.dataflow.messages import Split
 from farspan.dataflow.parts import Parts, total
 from farspan.dataflow.site import Arrays, Site
@@ -173,19 +173,6 @@ class Rows:
 
         scores = Parts(site, f"scores of {name}", self.shard_holders, score, None)
         return Directions(Block(width, strip_of), stored(scores, width))
-
-    def mixed_directions(
-        self, name: str, basis: Sequence[Directions], mix: Array, precise: bool
-    ) -> Directions:
-        """[basis] @ mix, which needs no product."""
-        strips, scores = (
-            mixed(blocks, mix, "float64" if precise else "plain")
-            for blocks in zip(*basis, strict=True)
-        )
-        return Directions(
-            cached(self.site, name, self.split.holders, strips),
-            cached(self.site, f"scores of {name}", self.shard_holders, scores),
-        )
 
     def gram(
         self, name: str, old: Sequence[Block], new: Sequence[Block], precise: bool

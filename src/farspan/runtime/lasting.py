@@ -20,6 +20,7 @@ from farspan.failpoints import level
 from farspan.kernels.runs import Crowded
 from farspan.rows.service import RowService
 from farspan.rows.shards import Only, slots_of
+from farspan.rows.state import Ledger
 from farspan.rows.stubs import Listing
 from farspan.runtime.calls import Assignment
 from farspan.runtime.scratch import Key, Scratch
@@ -71,7 +72,7 @@ class TileCache:
         self._numbers = count()
         self._shedding = asyncio.Lock()
         scratch.make_room = self._make_room
-        rows.store.caches.append(self._shed)
+        rows.store.caches.append(self._confirm)
         host.keep_running("runtime.tend_tiles", self._tend)
 
     def open(self, job: str, matrix: Matrix) -> None:
@@ -142,32 +143,38 @@ class TileCache:
         return bool(level("disk.full")) or disk.free < spare_bytes
 
     async def _shed(self) -> None:
-        """Take the rows that were erased or have expired out of all tiles."""
+        """Take erased and expired rows out of all tiles. If that fails, give the tiles up."""
         async with self._shedding:
-            listings, changed = dict[tuple[Cut, int, int], Listing](), False
-            for slot in sorted(self._entries, key=lambda slot: (slot.matrix.dataset, slot.shard)):
-                while (entry := self._entries.get(slot)) and not self._is_current(slot, entry.cut):
-                    with suppress(FarspanError):
-                        await self._renew(slot, entry, listings)
-                    if self._entries.get(slot) is entry:
-                        self.forget(slot)
-                    changed = True
-            if changed:
+            listings: dict[tuple[Cut, int, int], Listing] = {}
+            while stale := list(filter(self._is_stale, self._entries)):
+                with suppress(FarspanError):
+                    for slot in sorted(stale, key=lambda slot: (slot.matrix.dataset, slot.shard)):
+                        await self._renew(slot, listings)
+                for slot in filter(self._is_stale, stale):
+                    self.forget(slot)
                 await self._host.io(self._scratch.release)
 
-    def _is_current(self, slot: Slot, cut: Cut) -> bool:
-        ledger = self.rows.store.state.ledgers.get(cut.dataset)
-        if ledger is None or ledger.dataset.generation != slot.matrix.generation:
-            return False
-        return cut.cutoff_us >= ledger.erased_us and not ledger.has_expired(cut.first_day)
+    async def _confirm(self) -> None:
+        """Before the node confirms an erasure. A running job may have left spare files."""
+        await self._shed()
+        await self._host.io(self._scratch.release)
 
-    async def _renew(
-        self, slot: Slot, entry: Entry, listings: dict[tuple[Cut, int, int], Listing]
-    ) -> None:
+    def _ledger(self, matrix: Matrix) -> Ledger | None:
+        ledger = self.rows.store.state.ledgers.get(matrix.dataset)
+        return ledger if ledger and ledger.dataset.generation == matrix.generation else None
+
+    def _is_stale(self, slot: Slot) -> bool:
+        if not (entry := self._entries.get(slot)):
+            return False
+        cut, ledger = entry.cut, self._ledger(slot.matrix)
+        return not ledger or cut.cutoff_us < ledger.erased_us or ledger.has_expired(cut.first_day)
+
+    async def _renew(self, slot: Slot, listings: dict[tuple[Cut, int, int], Listing]) -> None:
         """Keep the rows of the earliest cut that can still be read. All nodes pick the same."""
-        old, ledger = entry.cut, self.rows.store.state.ledger(entry.cut.dataset)
-        if ledger.dataset.generation != slot.matrix.generation or not (found := self.get(slot)):
+        entry, found = self._entries.get(slot), self.get(slot)
+        if not entry or not found or not (ledger := self._ledger(slot.matrix)):
             return
+        old = entry.cut
         first_day = old.first_day
         if ledger.expired and ledger.has_expired(first_day):
             first_day = ledger.expired + timedelta(1)

@@ -43,9 +43,11 @@ class Spill:
         """A read-only copy of a non-empty array. Raises `OSError` if the disk fails."""
 
         def fill(file: IO[bytes]) -> None:
+            size_bytes = file.seek(0, os.SEEK_END)
             file.seek(0)
             file.write(np.ascontiguousarray(array).reshape(-1).view(np.uint8).data)
-            file.flush()
+            if file.truncate() < size_bytes:  # the copy may outlast rows that the rest had
+                file.truncate(size_bytes)
 
         copy = self._lend(array.shape, array.dtype, fill)
         copy.flags.writeable = False
