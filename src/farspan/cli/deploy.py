@@ -71,7 +71,10 @@ def init(config: ConfigArgument, site: str, as_json: JsonOption = False) -> None
 def restart_site(
     profile: ProfileOption = None, timeout_s: TimeoutOption = 300, as_json: JsonOption = False
 ) -> None:
-    """Restart the nodes one by one, so that they take up a new release or configuration."""
+    """Restart the nodes, so that they take up a new release or configuration.
+
+    They go one by one, or together if the first comes back with other arithmetic.
+    """
     restarted = []
     for node in _operator(profile).restart_all(timeout_s):
         note(f"node {node} is back")

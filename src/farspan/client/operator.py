@@ -64,21 +64,32 @@ class OperatorClient:
     def restart(self, node: str, timeout_s: float) -> None:
         """Restart a node's process, and wait until the new one has caught up."""
         address = self.member(node).address
-        old = self.health(address).started_us
-        self._connection.request("POST", url("restart"), json=Restart(old), address=address)
+        old = self._ask_restart(address)
         _wait_out(lambda: self._not_ready(node, address, old), timeout_s)
 
     def restart_all(self, timeout_s: float) -> Iterator[str]:
-        """Restart each node while all the others are ready, the leader last. Yields their names."""
+        """Restart each node while all the others are ready, the leader last. Yields their names.
+
+        Nodes whose arithmetic differs cannot work side by side, as when the first has come back
+        with a new release. All that remain are then restarted together.
+        """
         members = sorted(self.members(), key=lambda member: member.leader)
+        old: dict[str, int] = {}
+        together = False
 
         def obstacle() -> str | None:
-            return next(filter(None, (self._not_ready(m.node, m.address) for m in members)), None)
+            nonlocal together
+            together = len(old) < len(members) and self._arithmetic_differs(members)
+            causes = (self._not_ready(m.node, m.address, old.get(m.node)) for m in members)
+            return None if together else next(filter(None, causes), None)
 
-        for member in members:
+        _wait_out(obstacle, timeout_s)
+        while remaining := members[len(old) :]:
+            group = remaining if together else remaining[:1]
+            for member in group:
+                old[member.node] = self._ask_restart(member.address)
             _wait_out(obstacle, timeout_s)
-            self.restart(member.node, timeout_s)
-            yield member.node
+            yield from (member.node for member in group)
 
     def sites(self) -> Sites:
         """The federation's sites, and the changes to them. Needs the submitter role."""
@@ -123,6 +134,19 @@ class OperatorClient:
 
     def revocations(self) -> list[Revocation]:
         return self._connection.call("GET", url("revocations"), list[Revocation])
+
+    def _ask_restart(self, address: str) -> int:
+        """Returns when the process that is to end was started."""
+        old = self.health(address).started_us
+        self._connection.request("POST", url("restart"), json=Restart(old), address=address)
+        return old
+
+    def _arithmetic_differs(self, members: list[MemberStatus]) -> bool:
+        """False while a node is down, since a site that restarts together waits for every node."""
+        try:
+            return len({self.health(member.address).arithmetic for member in members}) > 1
+        except Unavailable:
+            return False
 
     def _not_ready(self, node: str, address: str, old_started_us: int | None = None) -> str | None:
         try:

@@ -25,6 +25,7 @@ class Health(Struct, frozen=True, kw_only=True):
     free_disk_bytes: int
     certificate_serial: str
     certificate_expires_s: float
+    arithmetic: str | None = None  # its fingerprint; None from a release that does not tell it
 
 
 class MemberStatus(Struct, frozen=True, kw_only=True):

@@ -50,6 +50,7 @@ class Process:
             free_disk_bytes=disk.free,
             certificate_serial=host.rpc.identity.me.serial,
             certificate_expires_s=host.rpc.identity.me.expires_s,
+            arithmetic=log.info.arithmetic,
         )
 
     async def _health(self, request: web.Request) -> web.Response:
