@@ -41,7 +41,11 @@ else
         load "$UNKNOWN_ITEMS"
     else
         # 77: this profile may not add items here, so their entries wait until someone does.
-        load add || { code=$? && case $code in 77) load skip ;; *) exit "$code" ;; esac; }
+        load add || {
+            code=$? && [ "$code" -eq 77 ] || exit "$code"
+            echo "loading again: the entries of new items will wait until someone adds those" >&2
+            load skip
+        }
     fi
 fi
 [ -n "$model" ] || exit 0
