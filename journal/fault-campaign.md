@@ -180,3 +180,13 @@ The first private runs with them found three things.
 - **The bound on a mean's noise** assumed a sigma of 1. Thin nights were off by up to 747 on a column's sum, against a bound of 150.
   It now follows the job's allowance.
 - **Twins differed** in 4 of 11 versions, since a warm job's draws follow its parent's number. Twins now get the same numbers.
+
+## The runs after those fixes
+
+These ran on one busy 32-core machine, in 5 to 8 minutes each. Every twin had its original's bits. Most jobs that did not commit met a lost
+or changed site, a tight cap or a short deadline.
+
+| run | faults | loop errors | sites lost | batches | jobs committed, of all | findings |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--seed 44 --faults 120 --disasters 4 --change-sites --policy open` | 130 | 193, in 32 loops | 4 | 2,717 | 25 of 40 | none |
+| `--seed 43 --faults 110 --disasters 3 --change-sites --policy private` | 142 | 232, in 32 loops | 3 | 3,914 | 16 of 25 | none |

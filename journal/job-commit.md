@@ -99,3 +99,16 @@ A restored site copies the finished jobs back with the models.
 For a corrected export, an id made from the files' digest fails when the correction is at another site than the
 submitter's, or was loaded by hand. So `--renew` asks every site whether its rows have changed since its cut. It is not
 the default, because where loads never stop, each retry would start another job.
+
+## How late a cut can be
+
+Missing proof moves a cut later, never earlier, and at most to when the site hears of the job.
+
+| case | later by up to |
+| --- | --- |
+| All machines of the home, or of the late site, booted again | the time until the home's new leader, or the site's next batch |
+| A node took batches after a boot, and failed before the leader read its clock | those batches |
+| A slow link, or a delay that a difference of wall clocks hides within 1.5 s | that delay |
+| Over 32,768 batches came before the site heard | the gap between two kept stamps |
+| The site hears hours late | 0.02% of that time |
+| A later erasure fell due before the site heard | the time until that erasure |
