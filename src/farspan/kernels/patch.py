@@ -5,18 +5,24 @@ Rows that stay keep their order, and `places` has each old row's new number, or 
 """
 
 from collections.abc import Callable, Sequence
+from functools import cache
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from farspan.kernels import runs, thin
-from farspan.kernels.jit import Array, element, frozen, inlined, kernel
+from farspan.kernels.jit import Array, Compiled, element, frozen, inlined, kernel
 from farspan.kernels.narrow import SLAB
 from farspan.kernels.runs import HOP, STEP, Crowded, clear, hops_in, padded, slabs_of
 from farspan.kernels.thin import ROW_BITS, Thin
 from farspan.kernels.values import Values
 
 _LAST_KEY = 1 << 40
+_IF_HOP = np.where(np.arange(256) == HOP, -1, 0).astype(np.int16)
+# By the distance from a run's last row, plus SLAB: the hops, the gap, and the bytes that they take.
+_HOPS = np.r_[np.zeros(SLAB), np.arange(SLAB) // HOP].astype(np.uint8)
+_GAPS = np.r_[np.full(SLAB, HOP), np.arange(SLAB) % HOP].astype(np.uint8)
+_BYTES = _HOPS + (_GAPS != HOP)
 
 
 class Fresh(NamedTuple):
@@ -128,7 +134,7 @@ def _writer(origin: Origin, rows: int, slab: int) -> Callable[..., int]:
     def merge(strip: int, *out: Any) -> int:
         cursors = old.starts[low:high, firsts[strip] // block].copy()
         source = *map(frozen, old[3:]), low, cursors, firsts[strip], moved
-        return int(_merge(*source, *_within(*gains[strip], slab), *out))
+        return int(_merger(len(out[2]) > 0)(*source, *_within(*gains[strip], slab), *out))
 
     def copy(strip: int, lengths: Array, gaps: Array, values: Array, end: int) -> int:
         own = old.lengths[slab, firsts[strip] :][: len(lengths)]
@@ -207,58 +213,63 @@ def _append(gaps: Array, values: Array, end: int, gap: int, source: Array, entry
     return int(end + hops + 1)
 
 
-@kernel
-def _merge(
-    lengths: Array,
-    gaps: Array,
-    values: Array,
-    low: int,
-    cursors: Array,
-    first: int,
-    moved: Array,
-    keys: Array,
-    gains: Array,
-    own_lengths: Array,
-    own_gaps: Array,
-    own_values: Array,
-    end: int,
-) -> int:
-    """Write one strip's runs for one slab, from the old slabs from `low` on. Returns their end.
+@cache
+def _merger(weighted: bool) -> Compiled:
+    """It writes one strip's runs for one slab, from the old slabs from `low` on.
 
     A hop, or an entry whose row has gone, writes a hop without moving on, which saves a branch.
     """
-    cleared, key, weighted = end, 0, len(own_values) > 0
-    for item in range(len(own_lengths)):
-        if cleared < end + 2 * SLAB:
-            clear(own_gaps, own_values, cleared, cleared + 4 * SLAB)
-            cleared += 4 * SLAB
-        start, previous, coming = end, 0, _key_at(keys, key) - (item << ROW_BITS)
-        for slab in range(len(cursors) if first + item < lengths.shape[1] else 0):
-            entry, source = cursors[slab], slab * SLAB
-            cursors[slab] = stop = entry + lengths[low + slab, first + item]
-            while entry < stop:
-                for _ in range(STEP):
-                    gap = int(np.int64(element(gaps, entry)))
-                    source += gap
-                    row = element(moved, source) | -(gap + 1 >> 8)
-                    while coming < row:
-                        end = _append(own_gaps, own_values, end, coming - previous, gains, key)
-                        previous, key = coming, key + 1
-                        coming = _key_at(keys, key) - (item << ROW_BITS)
-                    gone = row >> 63
-                    down = row - previous & ~gone
-                    hops = hops_in(own_gaps, down)
-                    own_gaps[np.uint64(end + hops)] = down - HOP * hops | gone
-                    if weighted:
-                        own_values[np.uint64(end + hops)] = element(values, entry) & ~gone
-                    end, previous, entry = end + hops + 1 + gone, previous + down, entry + 1
-        while coming < SLAB:
-            end = _append(own_gaps, own_values, end, coming - previous, gains, key)
-            previous, key = coming, key + 1
-            coming = _key_at(keys, key) - (item << ROW_BITS)
-        own_lengths[item] = length = padded(own_gaps, end - start)
-        end = start + length
-    return end
+
+    @kernel
+    def run(
+        lengths: Array,
+        gaps: Array,
+        values: Array,
+        low: int,
+        cursors: Array,
+        first: int,
+        moved: Array,
+        keys: Array,
+        gains: Array,
+        own_lengths: Array,
+        own_gaps: Array,
+        own_values: Array,
+        end: int,
+    ) -> int:
+        cleared, key = end, 0
+        for item in range(len(own_lengths)):
+            if cleared < end + 2 * SLAB:
+                clear(own_gaps, own_values, cleared, cleared + 4 * SLAB)
+                cleared += 4 * SLAB
+            start, previous, coming = end, 0, _key_at(keys, key) - (item << ROW_BITS)
+            for slab in range(len(cursors) if first + item < lengths.shape[1] else 0):
+                entry, source = cursors[slab], slab * SLAB
+                cursors[slab] = stop = entry + lengths[low + slab, first + item]
+                while entry < stop:
+                    for _ in range(STEP):
+                        gap = int(np.int64(element(gaps, entry)))
+                        source += gap
+                        row = element(moved, source) | element(_IF_HOP, gap)
+                        while coming < row:
+                            end = _append(own_gaps, own_values, end, coming - previous, gains, key)
+                            previous, key = coming, key + 1
+                            coming = _key_at(keys, key) - (item << ROW_BITS)
+                        down = row - previous + SLAB
+                        to = np.uint64(end + element(_HOPS, down))
+                        own_gaps[to] = element(_GAPS, down)
+                        if weighted:
+                            own_values[to] = element(values, entry) * (row >= 0)
+                        end += element(_BYTES, down)
+                        previous, entry = max(previous, row), entry + 1
+            while coming < SLAB:
+                end = _append(own_gaps, own_values, end, coming - previous, gains, key)
+                previous, key = coming, key + 1
+                coming = _key_at(keys, key) - (item << ROW_BITS)
+            own_lengths[item] = length = padded(own_gaps, end - start)
+            end = start + length
+        return end
+
+    return run
 
 
 @kernel
