@@ -6,13 +6,13 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # its spinning threads slow 
 
 # These take a minute or more, so they start first, in this order.
 LONGEST = """
-    jobs/test_faults campaign/test_private_campaign campaign/test_campaign jobs/test_lifecycle
-    engine/test_replay test_fit engine/test_contract border/test_relay jobs/test_losses
-    rows/test_processes versions/test_faults algorithm/test_pinned privacy/test_price
-    scenarios/test_week scenarios/test_nights leak/test_keys jobs/test_calendar
-    kernels/test_products node/test_status scenarios/test_why node/test_deployment
-    jobs/test_site_changes rows/test_faults privacy/test_answers kernels/test_other_cpus
-    algorithm/test_messages scenarios/test_readers border/test_faults sitelog/test_site
+    campaign/test_private_campaign campaign/test_campaign jobs/test_lifecycle jobs/test_faults
+    engine/test_contract jobs/test_late_sites engine/test_replay test_fit jobs/test_losses
+    border/test_relay versions/test_faults rows/test_processes algorithm/test_pinned
+    privacy/test_price jobs/test_calendar rows/test_faults scenarios/test_week engine/test_lasting
+    scenarios/test_nights scenarios/test_readers leak/test_keys kernels/test_products
+    node/test_status scenarios/test_why node/test_deployment jobs/test_site_changes
+    privacy/test_answers kernels/test_other_cpus algorithm/test_messages border/test_faults
 """.split()  # noqa: SIM905
 
 

@@ -6,7 +6,7 @@ from farspan.failpoints import Trap
 from farspan.sim.federation import Federation
 from farspan.specs import SolverSettings
 from tests.engine.harness import Run, same_bits, split, tastes
-from tests.jobs.test_faults import until
+from tests.support.waiting import until
 
 MATRICES = split(tastes(30_000, 6000), (0.6, 0.3, 0.1))
 

@@ -15,7 +15,7 @@ from farspan.sim.federation import Federation
 from farspan.sim.inprocess import fit
 from farspan.specs import SolverSettings
 from tests.engine.harness import Run, same_bits, split
-from tests.jobs.test_faults import until
+from tests.support.waiting import until
 
 K, OLD_COLUMNS, COLUMNS = 2, 60_000, 80_000
 SETTINGS = SolverSettings(rounds=2)

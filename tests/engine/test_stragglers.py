@@ -7,7 +7,7 @@ from farspan.runtime.stragglers import Lags, cover
 from farspan.sim.federation import Federation
 from farspan.specs import SolverSettings
 from tests.engine.harness import Run, same_bits, split, tastes
-from tests.jobs.test_faults import until
+from tests.support.waiting import until
 
 SITE = "boston"
 

@@ -1,7 +1,7 @@
 """A row's key never crosses a border, and is on no disk after its erasure."""
 
 import base64
-import time
+from functools import partial
 
 import numpy as np
 import pytest
@@ -12,6 +12,7 @@ from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
 from farspan.specs import Weighting
 from tests.engine.harness import Run, split, tastes
+from tests.support import waiting
 
 KEY = "planted-ada-5531"
 SPELLINGS = [KEY.encode(), KEY.encode().hex().encode(), base64.b64encode(KEY.encode())[:20]]
@@ -32,11 +33,7 @@ def files_with_key(folder):
     return found
 
 
-def wait_until(condition):
-    deadline = time.monotonic() + 180
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.1)
+until = partial(waiting.until, patience_s=180)
 
 
 def test_a_planted_key_stays_at_home_and_can_be_erased(tmp_path, monkeypatch):
@@ -78,9 +75,9 @@ def test_a_planted_key_stays_at_home_and_can_be_erased(tmp_path, monkeypatch):
         def erasure():
             return client.rows.holdings(run.name).erasures[0]
 
-        wait_until(lambda: erasure().waiting_for == [offline])
+        until(lambda: erasure().waiting_for == [offline])
         assert files_with_key(tmp_path) == files_with_key(folders[offline]) != set()
         federation.start(site, offline)
-        wait_until(lambda: erasure().done)
+        until(lambda: erasure().done)
         assert not files_with_key(tmp_path)
         assert [row.key for row in client.rows.blocking_rows(run.name)] in ([], [None])

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -20,6 +21,7 @@ from farspan.failpoints import Trap
 from farspan.rows.batch import Batch
 from farspan.sim.control import command, controlled
 from farspan.sim.federation import Federation, _fair_memory_bytes
+from tests.support import waiting
 
 FARSPAN = [sys.executable, "-m", "farspan.cli"]
 
@@ -36,11 +38,7 @@ def sim(federation, *arguments):
     return subprocess.run(line, capture_output=True, text=True, check=True).stdout
 
 
-def until(condition):
-    deadline = time.monotonic() + 60
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.02)
+until = partial(waiting.until, patience_s=60)
 
 
 def is_alive(pid):

@@ -2,7 +2,6 @@
 
 import itertools
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 from farspan.client.connection import Connection, url
@@ -10,16 +9,10 @@ from farspan.errors import Unavailable
 from farspan.failpoints import Trap
 from farspan.node.api import Revocation, Revoke
 from farspan.sim.federation import Federation
+from tests.support.waiting import until
 
 SITE = "a"
 CRASH_POINTS = ["sitelog.before_write", "sitelog.after_write", "sitelog.before_answer"]
-
-
-def wait_for(condition):
-    deadline = time.monotonic() + 90
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.02)
 
 
 def test_acknowledged_entries_survive_every_kind_of_fault_of_the_leader(tmp_path):
@@ -36,7 +29,7 @@ def test_acknowledged_entries_survive_every_kind_of_fault_of_the_leader(tmp_path
 
     def writes_go_on():
         wanted = len(acknowledged) + 20
-        wait_for(lambda: len(acknowledged) >= wanted)
+        until(lambda: len(acknowledged) >= wanted)
 
     def leader_of_a_whole_site():
         federation.wait_ready()
@@ -51,7 +44,7 @@ def test_acknowledged_entries_survive_every_kind_of_fault_of_the_leader(tmp_path
             for point in CRASH_POINTS:
                 node = leader_of_a_whole_site()
                 federation.arm(SITE, node, {point: Trap("crash", at_hit=10)})
-                wait_for(lambda node=node: federation.state(SITE, node).pid is None)
+                until(lambda node=node: federation.state(SITE, node).pid is None)
                 federation.start(SITE, node)
 
             federation.pause(SITE, node := leader_of_a_whole_site())
