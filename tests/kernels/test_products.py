@@ -56,20 +56,21 @@ def summed(pairs, grid, width, groups=None, device=CPU):
 def check_products(rng, xs, width, m, dtype, spread=0.5, place=lambda array: array):
     columns, eps = xs[0].shape[1], np.finfo(np.float64 if dtype == np.float64 else np.float32).eps
     w = Narrow(*map(place, dense(rng, columns, m, dtype, spread)))
-    pairs, expected, bound = [], 0, 0
+    alone, pairs, expected, bound = [], [], 0, 0
     for x in xs:
         tiles, x = [place(array) for array in tiled(x, width)], x.astype(float)
         z = scores(tiles, w)
         assert z.dtype == widen(w).dtype
         assert (z == scores(tiles, as_records(w, place))).all()
-        by_range = place(np.zeros_like(z))
-        for first in range(0, columns, 4096):
-            add_scores(tiles, first, Narrow(*(a[first : first + 4096] for a in w)), by_range)
-        assert (z == by_range).all()
+        alone.append((tiles, z))
         assert (abs(z - x @ widen(w)) <= 16 * eps * (abs(x) @ abs(widen(w)))).all()
         z = Narrow(*map(place, dense(rng, x.shape[0], m, dtype, spread)))
         pairs.append(([place(array) for array in transposed(tiles)], z))
         expected, bound = expected + x.T @ widen(z), bound + abs(x.T) @ abs(widen(z))
+    together = [(tiles, place(np.zeros_like(z))) for tiles, z in alone]
+    for first in range(0, columns, 4096):
+        add_scores(together, first, Narrow(*(a[first : first + 4096] for a in w)))
+    assert all((one[1] == other[1]).all() for one, other in zip(alone, together, strict=True))
     top = 60 if np.dtype(dtype).kind == "f" else 30
     grid = np.float32((bound.max(axis=1, initial=0) + 1) * 2.0 ** -rng.integers(0, top, columns))
     total = summed(pairs, grid, width)

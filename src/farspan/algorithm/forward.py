@@ -16,6 +16,7 @@ from farspan.concurrency import both
 from farspan.dataflow.parts import Parts
 from farspan.dataflow.site import Arrays, Site
 from farspan.kernels import products
+from farspan.kernels.crowded import SHARING_ROWS
 from farspan.kernels.dense import weighted_sum
 from farspan.kernels.narrow import SLAB, Narrow, real_type
 from farspan.kernels.records import Records, record_bytes, room_for
@@ -60,27 +61,41 @@ class Forward(NamedTuple):
             shifts.extend(await site.each(strips, one, _AWAITED_STRIPS))
             return w
 
-        def multiply(tiles: Arrays, strips: range, w: Records, z: Array) -> None:
+        def multiply(pairs: list[tuple[Arrays, Array]], strips: range, w: Records) -> None:
             if not strips.start:
-                z.fill(0)
-            products.add_scores(tiles, layout.span(strips.start).start, w, z)
+                for _, z in pairs:
+                    z.fill(0)
+            products.add_scores(pairs, layout.span(strips.start).start, w)
             if strips.stop == layout.strips:
-                z -= np.sum(shifts, axis=0).astype(z.dtype)
+                for _, z in pairs:
+                    z -= np.sum(shifts, axis=0).astype(z.dtype)
+
+        async def count_rows(shard: int) -> int:
+            return products.rows_of(await self.tiles(shard))
 
         async def add(strips: range, w: Records) -> None:
-            async def one(shard: int) -> None:
+            async def pair(shard: int) -> tuple[Arrays, Array]:
                 tiles = await self.tiles(shard)
                 if not strips.start:
                     found[shard] = await site.allocate((products.rows_of(tiles), width), real)
-                await site.compute(multiply, tiles, strips, w, found[shard])
+                return tiles, found[shard]
 
-            await site.each(shards, one)
+            async def one(group: list[int]) -> None:
+                await site.compute(multiply, [await pair(shard) for shard in group], strips, w)
 
-        w, _ = await both(collect(ranges[0]), site.each(shards, self.tiles))
+            await site.each(groups, one)
+
+        w, rows = await both(collect(ranges[0]), site.each(shards, count_rows))
+        groups = self._groups(shards, sum(rows))
         for strips, later in pairwise(ranges):
             _, w = await both(add(strips, w), collect(later))
         await add(ranges[-1], w)
         return [found[shard] for shard in shards]
+
+    def _groups(self, shards: list[int], rows: int) -> list[list[int]]:
+        """Short shards go together, as each call reads all of S. A thread gets two or more."""
+        count = min(len(shards), max(self.site.tasks - 1, 1 + rows // SHARING_ROWS))
+        return [shards[first::count] for first in range(count)]
 
     def _ranges(self, item_bytes: int) -> list[range]:
         """Of strips, in whole slabs."""

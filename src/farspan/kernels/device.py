@@ -23,8 +23,8 @@ class Device(Protocol):
 
     name: str
 
-    def add_scores(self, shard: Shard, first: int, w: Narrow, z: Array) -> None:
-        """z += X[:, first : first + len(w)] @ w, where each value's sum goes on from z's."""
+    def add_scores(self, shards: Sequence[tuple[Shard, Array]], first: int, w: Narrow) -> None:
+        """z += X[:, first : first + len(w)] @ w for each (X, z). Each sum goes on from z's."""
 
     def loadings(self, shards: Sequence[tuple[Shard, Narrow]]) -> OfStrip:
         """The compact sum of the rounded parts of X[:, strip].T @ z * inverse[:, None]."""
@@ -33,11 +33,13 @@ class Device(Protocol):
 class Cpu:
     name = "cpu"
 
-    def add_scores(self, shard: Shard, first: int, w: Narrow, z: Array) -> None:
-        if isinstance(shard, Crowded):
-            crowded.add_scores(shard, first, in_place(w), z)
-        else:
-            thin.add_scores(shard, first, in_place(w), z)
+    def add_scores(self, shards: Sequence[tuple[Shard, Array]], first: int, w: Narrow) -> None:
+        w = in_place(w)
+        if crowds := [(x, z) for x, z in shards if isinstance(x, Crowded)]:
+            crowded.add_scores(crowds, first, w)
+        for x, z in shards:
+            if isinstance(x, Thin):
+                thin.add_scores(x, first, w, z)
 
     def loadings(self, shards: Sequence[tuple[Shard, Narrow]]) -> OfStrip:
         thins = [(x, in_place(z)) for x, z in shards if isinstance(x, Thin)]

@@ -87,22 +87,26 @@ def scores(tiles: Tiles, w: Narrow, device: Device = CPU) -> Array:
     """X @ w (rows, m), for all columns at once, typed as `widen(w)` and as exact as that type."""
     check(w, tiles[0][1])
     z = np.zeros((rows_of(tiles), w.values.shape[1]), real_type(w.values))
-    add_scores(tiles, 0, w, z, device)
+    add_scores([(tiles, z)], 0, w, device)
     return z
 
 
-def add_scores(tiles: Tiles, first: int, w: Narrow, z: Array, device: Device = CPU) -> None:
-    """z += X[:, first : first + len(w)] @ w. Ranges in their order give the bits of `scores`.
+def add_scores(
+    shards: Sequence[tuple[Tiles, Array]], first: int, w: Narrow, device: Device = CPU
+) -> None:
+    """z += X[:, first : first + len(w)] @ w for each pair (X, z).
 
-    A range has whole slabs, or ends with the columns.
+    Ranges in their order give the bits of `scores`. A range has whole slabs, or ends with the
+    columns. Short crowded shards are faster together, up to `crowded.SHARING_ROWS`.
     """
-    stop, columns = first + len(w.values), tiles[0][1]
+    stop, real = first + len(w.values), np.dtype(real_type(w.values))
     check(w, len(w.values))
-    check_output("z", z, (rows_of(tiles), w.values.shape[1]), np.dtype(real_type(w.values)))
-    if not 0 <= first < stop <= columns or first % SLAB or (stop % SLAB and stop < columns):
-        raise ValueError(f"columns {first} to {stop} are not whole slabs of the {columns}")
-    if z.size:
-        device.add_scores(_shard(tiles), first, w, z)
+    for tiles, z in shards:
+        columns = tiles[0][1]
+        check_output("z", z, (rows_of(tiles), w.values.shape[1]), real)
+        if not 0 <= first < stop <= columns or first % SLAB or (stop % SLAB and stop < columns):
+            raise ValueError(f"columns {first} to {stop} are not whole slabs of the {columns}")
+    device.add_scores([(_shard(tiles), z) for tiles, z in shards if z.size], first, w)
 
 
 def rows_of(tiles: Tiles) -> int:
