@@ -27,7 +27,7 @@ _RIDGE = 1e-13  # of a trace, in case the stack's rank is low
 _EASY_MERGE = 700  # a smaller Gram matrix is decomposed exactly within 0.1 s
 _EVEN_LENGTHS = 100  # float32 copes with summaries within this factor
 # From where a spectrum is gentle, and flat: the last spare's eigenvalue and the room, over the kth.
-_SLOPES = (0.82, 1.1), (0.93, 2)
+_SLOPES = (0.8, 1.2), (0.93, 2)
 _TREND_NOISE = 2**-3  # keeps that scout alive when the mean stands still
 _BYTE_RMS = 74
 
