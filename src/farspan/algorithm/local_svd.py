@@ -1,5 +1,6 @@
 """Each site's truncated SVD of its own rows."""
 
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 import numpy as np
@@ -10,6 +11,7 @@ from farspan.algorithm.rows import Product, Rows
 from farspan.arrays import Array, reciprocal
 from farspan.codec import matrices
 from farspan.codec.exact import pack
+from farspan.concurrency import both
 from farspan.dataflow.blocks import Block, Deferred, mixed
 from farspan.dataflow.messages import Message, note
 from farspan.dataflow.parts import Parts
@@ -21,6 +23,8 @@ _MOST_CHANCE = 100  # a row's squared length over the weak eigenvalues, for coar
 _ITEMS_PER_DIRECTION, _GAIN_PER_PASS = 3000, 30  # that two passes cope with, and each further one
 _HEAVY = 8  # items for each direction that do not count: a few strong directions may cover them
 _LOCAL_ERROR = 0.2
+
+Axes = Callable[[], Awaitable[tuple[Array, Array]]]
 
 
 def local_passes(rows: Rows) -> int:
@@ -57,9 +61,10 @@ async def local_svd(rows: Rows, rank: int, known: list[Block]) -> tuple[Block, l
     """
     last = local_passes(rows) - 1
     z = random_directions(rows, "local start", rank, key=0).scores
+    known_axes = {precise: _whitened(rows, known, precise) for precise in (False, True)}
     spent: list[Block] = []
     for number in range(last + 1):
-        mix, smallest = await _whitening(rows, number, known, z)
+        mix, smallest = await _whitening(rows, number, known, known_axes, z)
         for block in spent:
             block.drop()
         if not number:  # the middle of the eigenvalues that chance gives this site
@@ -75,27 +80,46 @@ async def local_svd(rows: Rows, rank: int, known: list[Block]) -> tuple[Block, l
     return product.strips, [z, product.scores]
 
 
-async def _whitening(rows: Rows, number: int, known: list[Block], z: Block) -> tuple[Array, float]:
+def _whitened(rows: Rows, known: list[Block], precise: bool) -> Axes:
+    """The mix that makes the `known` scores orthonormal, and their squares, for every pass."""
+    name = f"known gram {precise}"
+    gram = rows.gram(name, [], known, precise)
+
+    def solve(own: Array) -> tuple[Array, Array]:
+        return principal_axes(matrices.mirrored(own), len(own))[1], np.diag(own)
+
+    async def make() -> tuple[Array, Array]:
+        if not known:
+            return np.zeros((0, 0)), np.zeros(0)
+        return await rows.site.compute(solve, await gram())
+
+    return lambda: rows.site.shared.run(("axes", name), make)
+
+
+async def _whitening(
+    rows: Rows, number: int, known: list[Block], known_axes: dict[bool, Axes], z: Block
+) -> tuple[Array, float]:
     """The mix of [known, z] that is orthonormal and orthogonal to `known`.
 
     Also the least variance within z's span.
     """
-    blocks, old = [*known, z], sum(block.width for block in known)
-    quick, precise = (rows.gram(f"local gram {number} {p}", [], blocks, p) for p in (False, True))
+    old = sum(block.width for block in known)
+    grams = {p: rows.gram(f"local gram {number} {p}", known, [z], p) for p in known_axes}
 
-    def solve(gram: Array) -> tuple[Array, Array, bool]:
-        gram, rest = matrices.mirrored(gram), np.eye(len(gram))[:, old:]
-        if old:
-            axes = principal_axes(gram[:old, :old], old)[1]
-            rest[:old] = -axes @ (axes.T @ gram[:old, old:])
-        values, axes = principal_axes(rest.T @ gram @ rest, z.width)
-        terms = np.diag(gram) @ np.square(mix := rest @ axes)
+    def solve(own: Array, axes: Array, squares: Array) -> tuple[Array, Array, bool]:
+        across, own = np.hsplit(matrices.mirrored(own), [old])
+        along = across @ axes
+        values, mix = principal_axes(own - along @ along.T, z.width)
+        mix = np.vstack([-axes @ (along.T @ mix), mix])
+        terms = np.r_[squares, np.diag(own)] @ np.square(mix)
         return mix, np.square(values[-1:]), not values[-1] or terms.max() > _MOST_CANCELLING
 
     async def make() -> bytes:
-        mix, smallest, cancels = await rows.site.compute(solve, await quick())
-        if cancels:
-            mix, smallest, _ = await rows.site.compute(solve, await precise())
+        for precise, gram in grams.items():
+            own, axes = await both(gram(), known_axes[precise]())
+            mix, smallest, cancels = await rows.site.compute(solve, own, *axes)
+            if not cancels:
+                break
         return pack(mix, smallest, compress=False)
 
     message = await note(rows.site, "whitening", number, make)
