@@ -4,6 +4,7 @@ import pickle
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from farspan import Client, Model
 from farspan.errors import NotFound
@@ -70,6 +71,15 @@ def test_unresolved_items_are_never_offered(model):
 def test_the_fraud_score_counts_them_as_unknown(model):
     unresolved, unknown = model.fraud_score([{0: 1, 2: 1, 1: 1}, {0: 1, 2: 1, COLUMNS: 1}])
     assert unresolved == unknown
+
+
+def test_they_are_no_sign_of_fraud_where_real_rows_have_many(model):
+    rows = [{0: 1, 2: 1}, {0: 1, 2: 1, 1: 1, 3: 1}, {1: 1, 3: 1}]
+    pair, *_ = model.fraud_score(rows)
+    solution = model.manifest.solution
+    quality = replace(solution.quality, resolved_entries=0.6)
+    model.manifest = replace(model.manifest, solution=replace(solution, quality=quality))
+    np.testing.assert_allclose(model.fraud_score(rows), [pair, (1 + pair) / 2, 1])
 
 
 def test_a_lookup_in_json_has_the_reliability(client):

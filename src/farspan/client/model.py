@@ -29,6 +29,7 @@ _ZERO_VARIANCE = 1e-10  # as a share of the first component's
 _SCORES_AT_ONCE = 2**22
 _NO_LOADINGS = 1e-10  # below this length, an item's loadings are rounding errors
 _ROUNDING = 1e-5  # relative, of float32 sums
+_USUALLY_UNRESOLVED = 0.1  # of all entries, from which such an item is no sign of fraud
 _NO_PAIRS = 0.5  # the mean correlation that is assumed for a row of fewer than two items
 _PICKLE_FORMAT = 2  # 1 had no reliabilities
 
@@ -236,6 +237,7 @@ class Model(FittedTransformer):
         It is 1, less the mean correlation between pairs of the row's known items, plus the share
         of its items that are unknown or unresolved. A negative value turns its item's correlations
         round. Busy users make all items correlate, so a row's product with the mean is held fixed.
+        Where real rows have many unresolved items too, those only count as uncorrelated.
         """
         matrix = as_matrix(rows, self.names, allow_unknown=True)
         x, block = self._narrowed(matrix[:, : self.n_features_in_].sign())
@@ -244,7 +246,9 @@ class Model(FittedTransformer):
         products = np.square(threaded_product(x, directions)).sum(axis=1) - own
         known, given = abs(x) @ block.resolved.astype(np.float64), np.diff(matrix.indptr)
         correlation = np.where(known > 1, products / np.maximum(known * (known - 1), 1), _NO_PAIRS)
-        score: Doubles = 1 - correlation + (given - known) / np.maximum(given, 1)
+        usual = 1 - (self.manifest.solution.quality.resolved_entries or 1)
+        weight = 1 + (correlation - 1) * min(usual / _USUALLY_UNRESOLVED, 1)
+        score: Doubles = 1 - correlation + weight * (given - known) / np.maximum(given, 1)
         return score
 
     def recommend(
