@@ -64,6 +64,22 @@ def least_spread(columns: Columns, job: Job) -> float:
     return least if least > 2 * columns.spread_noise else 0.0
 
 
+def foreseen_cost(columns: Columns, job: Job) -> tuple[float, float]:
+    """About the least and the most that a first job's noise will cost, if its passes are bulky.
+
+    The moments do not show how well the items go together. So the least is for eigenvalues far
+    above the items' spreads, and the most for none above them.
+    """
+    if job.layout.inherited or not _is_bulky(columns, job):
+        return 0.0, 1.0
+    noise, (spreads, counts) = _line_noise(columns, width(job), True), columns.spreads()
+    lines = columns.rows * columns.kth_spread()
+    strongest = max(_COHERENCE / 2, columns.entries / (_LONG_ROW * columns.rows))
+    least = 2 * np.minimum(spreads, noise / job.allowance.most) @ counts / (lines * strongest)
+    most = 3 * np.minimum(_COHERENCE * spreads, noise / job.allowance.usual) @ counts / lines
+    return min(float(least), 1), min(float(most), 1)
+
+
 def noise_share(columns: Columns, values: Array, sigma: float, masked: bool) -> float:
     """Of some directions' variance: what one pass's noise would take, if it were not shrunk."""
     noise = _line_noise(columns, len(values), masked) * sigma * sigma

@@ -43,6 +43,7 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
         old = Parent(*await parents(strip)) if chosen else await picked(strip, slice(None))
         return lines.unresolved(old, dose.width(own_job))
 
+    _check(job, *dose.foreseen_cost(whole.columns, job))
     chosen = await _choose(whole, job, source, probes)
     rows, own_job = (chosen.rows, chosen.job) if chosen else (whole, job)
     parents = Parts(site, "parent", rows.split.holders, inherited)
@@ -72,7 +73,7 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
     measured = await price(whole, guard, origin, _columns(w, np.arange(k)), scores, probes)
     for block in probes.scores, *scores.blocks:
         block.drop()
-    _check(job, measured.cost)
+    _check(job, measured.cost, measured.cost)
 
     order, history = np.argsort(-measured.values, kind="stable"), np.array(state.history)
     resolved, entries = await _resolved(whole, reliability)
@@ -160,13 +161,14 @@ async def _resolved(rows: Rows, reliability: Block) -> tuple[float, float]:
     return float(items / rows.layout.columns), float(np.clip(entries, 0, 1))
 
 
-def _check(job: Job, cost: float) -> None:
+def _check(job: Job, least: float, most: float) -> None:
     """No pass depends on the limit, so the same job with the figure repeats its bits for free."""
-    if cost <= (limit := job.max_privacy_cost):
+    if least <= (limit := job.max_privacy_cost):
         return
-    enough = min(1, math.ceil(cost * 1000) / 1000)
+    enough = min(1, math.ceil(most * 1000) / 1000)
+    cost = f"{least:.2%}" + f" to {most:.2%}" * (most > least)
     raise Refused(
-        f"privacy would cost about {cost:.2%} of the variance that exact PCA captures, and "
+        f"privacy would cost about {cost} of the variance that exact PCA captures, and "
         f"max_privacy_cost is {limit:g}. Either accept the cost with --max-privacy-cost "
         f"{enough:g}{' (1 accepts any)' * (enough < 1)}, on this job or with `farspan model set "
         f"{job.model.name}`, or have every site choose the open policy (--policy open)"
