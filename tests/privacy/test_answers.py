@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 import scipy.sparse as sp
 
-from farspan.algorithm.privacy import solve
+from farspan.algorithm.privacy import dose, solve
+from farspan.errors import Refused
+from farspan.report.accuracy import exact_pca
 from farspan.sim.inprocess import fit
 from farspan.specs import MIN_RELIABILITY, Allowance, SolverSettings
 from tests.privacy import trials
@@ -48,6 +50,49 @@ def test_items_that_cannot_rise_above_the_noise_do_not_cross(monkeypatch):
         assert published[:500].mean() > 0.95 and quality.resolved_items == published.mean()
         assert quality.resolved_entries == pytest.approx(1, abs=0.02)
         assert not trials.outcome("", matrices, result).faults()
+
+
+def median_cosines(matrices, result):
+    """With the exact loadings and as reported, in each fifth of the items by popularity."""
+    w, exact = result.components.T, exact_pca(matrices, len(result.components)).components.T
+    left, _, right = np.linalg.svd(w.T @ exact[:, : w.shape[1]])
+    exact = exact[:, : w.shape[1]] @ (left @ right).T
+    lengths = np.linalg.norm(w, axis=1) * np.linalg.norm(exact, axis=1)
+    cosines = (w * exact).sum(axis=1) / lengths.clip(1e-30)
+    fifths = np.array_split(np.argsort((sp.vstack(matrices) != 0).sum(axis=0)), 5)
+    return [[np.median(a[each]) for each in fifths] for a in (cosines, result.reliability)]
+
+
+def test_bulky_nights_lose_no_items_and_do_not_overrate_faint_ones(monkeypatch):
+    monkeypatch.setattr(dose, "_BULKY", 0)
+    pools, results = generated(40_000, 10_000, 30, sites=6), [None]
+    for day in range(5):
+        matrices = [x[day * (n := x.shape[0] // 54) :][: 50 * n] for x in pools]
+        results.append(fit(matrices, 8, ANY_COST, policy="private", parent=results[-1], warm=True))
+    _, cold, *_, night = results
+    before, after = (each.solution.quality.resolved_items for each in (cold, night))
+    assert 0.5 < before < 0.98 and after > before - 0.01
+    np.testing.assert_allclose(*median_cosines(matrices, night), atol=0.15)
+
+
+def test_empty_items_do_not_overshoot_on_a_flat_spectrum():
+    matrices = generated(80_000, 300, 20, "equal", sites=3, tastes=100)
+    for x in matrices:
+        x.resize((x.shape[0], 500))
+    result = fit(matrices, 4, policy="private")
+    found = trials.outcome("", matrices, result)
+    assert found.true < 0.001 and not found.faults()
+
+
+def test_a_hopeless_bulky_job_is_refused_before_its_passes_with_a_figure_that_works(monkeypatch):
+    monkeypatch.setattr(dose, "_BULKY", 0)
+    matrices = generated(4000, 2000, 40, "equal", values="binary")
+    with monkeypatch.context() as patch, pytest.raises(Refused, match="% to ") as refusal:
+        patch.delattr(solve, "_refine")
+        fit(matrices, 8, policy="private")
+    figure = float(str(refusal.value).split("--max-privacy-cost ")[1].split()[0])
+    result = fit(matrices, 8, SolverSettings(max_privacy_cost=figure), policy="private")
+    assert trials.outcome("", matrices, result).true > 0.02 and figure < 1
 
 
 def test_nights_bring_back_items_that_a_first_job_left_at_zero():

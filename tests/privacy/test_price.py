@@ -106,6 +106,20 @@ def test_the_cost_is_never_understated(name):
     assert result.solution.rows == sum(rows.shape[0] for rows in HARD[name])
 
 
+@pytest.mark.parametrize("strength", [0.4, 1.1], ids=["harmless", "hidden"])
+def test_a_trend_in_long_rows_on_old_items_is_priced_closely(strength):
+    """Usual rows add a third to its variance, and the parent's many weak directions nothing."""
+    usual = generated(60_000, 1000, 15, "equal", sites=3, tastes=100, values="binary")
+    parent, rng = fit(usual, 4, ANY_COST, policy="private"), np.random.default_rng(0)
+    count = int(strength * parent.solution.explained_variance[-1] * 20_000 / (0.64 * 60))
+    fans = (sp.csr_array(rng.random((count, 60)) < 0.8, dtype="f4") for _ in usual)
+    fans = [sp.hstack([rows, sp.csr_array((count, 940))]) for rows in fans]
+    matrices = [sp.vstack(each, "csr") for each in zip(usual, fans, strict=True)]
+    how = {"parent": parent, "warm": True, "allowance": Allowance(0.01, 0.01)}
+    found = trials.outcome("", matrices, fit(matrices, 4, ANY_COST, policy="private", **how))
+    assert not found.faults() and (found.true > 0.03) == (strength > 1)
+
+
 @pytest.mark.parametrize(
     "fields", [{"method": "textbook", "rounds": 4}, {"method": "float32"}, {"centre": False}]
 )
@@ -157,6 +171,9 @@ def test_a_warm_night_of_small_data_makes_one_pass_unless_the_rows_have_changed_
     ample = Allowance(0.037, 4.5)
     moved = fit(other, 32, ANY_COST, policy="private", parent=night, warm=True, allowance=ample)
     assert assert_honest(other, moved).missed < assert_honest(SMALL, cold).missed + 0.05
+    paced = Allowance(0.037, 0.27)  # what the default limit leaves after that first job
+    moved = fit(other, 32, ANY_COST, policy="private", parent=night, warm=True, allowance=paced)
+    assert assert_honest(other, moved).missed < 0.6
 
 
 @pytest.mark.parametrize("matrices", [SMALL, MIDDLING], ids=["small", "middling"])

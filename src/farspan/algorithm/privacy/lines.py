@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.algorithm.parent import Packed, Parent
-from farspan.algorithm.privacy import mean
+from farspan.algorithm.privacy import dose, mean
 from farspan.algorithm.privacy.basis import Basis, Ritz, best, extended
 from farspan.algorithm.privacy.noise import Trail
 from farspan.algorithm.privacy.sizes import Guard
@@ -68,7 +68,7 @@ async def resolve(rows: Rows, guard: Guard, state: State) -> tuple[State, Block]
         """The share of a line that is signal is fitted to cosines in journal/privacy-noise.md."""
         power = power_of(rows, make(), ritz.values[:k])
         share = power * reciprocal(power + error())
-        return np.asarray(share * (_LOW_CAPS if state.spares else share), np.float32)
+        return np.asarray(share * (_LOW_CAPS if state.spares else (1 + share) / 2), np.float32)
 
     def published(make: Deferred, error: Deferred) -> Array:
         own = cosines(make, error)
@@ -135,16 +135,22 @@ def spread_out(rows: Rows, name: str, w: Block) -> Directions:
 def first_block(rows: Rows, m: int, parent: Inherited | None) -> Block:
     """Random directions that favour the widest items, or else the parent's and some scouts.
 
+    Unless the job may average, rare items get little but in scouts, as only noisy steps remove it.
     One of the first is the mean, near which the strongest component lies if rows differ in length.
     One scout follows the mean's move, which shows a trend that is too thin for any one site.
     """
     site, layout, columns = rows.site, rows.layout, rows.columns
     most, (spreads, counts) = np.sqrt(columns.kth_spread(m)), columns.spreads()
-    size = 0.5 / np.sqrt(np.minimum(spreads, most * most) @ counts or 1)
+    shares = np.minimum(spreads / (most * most or 1), 1)
+    sizes = 0.5 / np.sqrt(np.maximum(counts @ np.c_[shares * shares, shares], 1))
+    weakest = np.full(layout.k, columns.kth_spread() / 2 or 1)
+    wide = parent is not None or dose.is_loud(columns, weakest)
+    scouting = ((np.arange(m) >= m - SCOUTS - 1) | wide).astype(int)
 
     def random(strip: int, widest: Array, length: Array) -> Array:
         signs = random_bytes((layout.items(strip), m), strip, layout.inherited) >> 7 | 1
-        w: Array = signs * (size * np.minimum(columns.length(strip), most)).astype("f4")[:, None]
+        root = np.minimum(columns.length(strip) / (most or 1), 1)[:, None]
+        w: Array = signs * (np.c_[root * root, root] * sizes).astype("f4")[:, scouting]
         own = np.flatnonzero(widest // layout.strip_width == strip)
         w[widest[own] % layout.strip_width, own] += 1
         if len(widest) > layout.k and m < layout.columns:
@@ -197,10 +203,11 @@ def inherited_errors(rows: Rows, basis: Basis, ritz: Ritz, parent: Inherited | N
     w, values = basis.strips(ritz.mix[:, : rows.layout.k]), ritz.values[: rows.layout.k]
 
     def implied(strip: int, make: Deferred, cosines: Array) -> Array:
-        power, squares = power_of(rows, make(), values), np.sqrt(cosines, dtype=np.float64)[:, None]
+        power = power_of(rows, make(), values)
+        share = np.sqrt(2 * cosines + 0.25, dtype=np.float64)[:, None] - 0.5
         chance = np.square(rows.columns.length(strip))[:, None]
-        known = power * (reciprocal(squares) - 1) + _CHURN * np.minimum(power, chance)
-        return np.where(power * squares > 0, known, chance)
+        known = power * (reciprocal(share) - 1) + _CHURN * np.minimum(power, chance)
+        return np.where(power * share > 0, known, chance)
 
     async def part(strip: int) -> Deferred:
         if parent is None:
