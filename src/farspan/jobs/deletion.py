@@ -1,9 +1,12 @@
 """Deletes a model or dataset here. The other sites learn of it from this site's view."""
 
+from farspan.concurrency import wait_at_most
 from farspan.errors import Conflict, Forbidden, NotReady
 from farspan.jobs.commands import Delete, Disown
 from farspan.jobs.site import Site
 from farspan.rows.api import Dataset
+
+CLOSING_WAIT_S = 5.0  # a job stays open for a round trip after its submitter has its last status
 
 
 async def delete_model(site: Site, name: str) -> None:
@@ -12,6 +15,7 @@ async def delete_model(site: Site, name: str) -> None:
         model = site.state.model(name)
         if model.home != site.name:
             raise Forbidden(f"only its home, site {model.home}, can delete model {name}")
+        await wait_at_most(site.host.log.until(lambda: not _is_closing(site, name)), CLOSING_WAIT_S)
         shared = _is_shared(site, "model", name)
         await site.propose(Delete(model) if shared else Disown("model", name, site.peers))
     await site.versions.drop_before(name, site.state.first_versions.get(name, 1))
@@ -31,6 +35,11 @@ async def delete_dataset(site: Site, name: str) -> Dataset:
         raise Conflict(f"model {', '.join(sorted(users))} uses dataset {name}; delete that first")
     await site.rows.delete(name, dataset.generation + 1)
     return dataset
+
+
+def _is_closing(site: Site, model: str) -> bool:
+    jobs = site.state.open.values()
+    return any(job.outcome and job.definition.model.spec.name == model for job in jobs)
 
 
 def _is_shared(site: Site, kind: str, name: str) -> bool:
