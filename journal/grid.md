@@ -24,7 +24,7 @@ grids of tiles were reasoned out and not built. The price of the choice is that 
 
 `grid.py` picks the number of groups from a model of bytes. It gives one group for 16 nodes at 1% fill, twelve for 64 nodes at
 the full target, and two for 8 nodes of thin rows. It first chose whole rows for a warm night at 1% fill, whose backward product
-then took 63 s. A warm night is now planned for two passes, and gets one to three groups.
+then took 63 s. A warm night is now planned for two passes, or like a cold job where its tiles last.
 
 ## What the runs taught
 
@@ -57,16 +57,11 @@ unevenness=2)` at k = 32, in one process and planned as a large job. These are i
 The earlier switch is taken. It may not be the whole cause: the estimate still rests at 0.21%, and the strongest components' residuals
 grow up to tenfold in round 4. The job at 40M x 8M has not run again.
 
-## Tiles that stay from night to night
+## Reading rows from the local disk
 
-Not built. Three designs were weighed:
+A third copy of the pages that a shard reads would be safe, as files never change, but the full target's disks have no room for it.
+So one of the two copies moves to where it is read (`dataflow/homes.py`). Letting compaction write there at once would have sent each
+step's whole output to one node, so the repair loop moves the files afterwards. That saves the network, about 30 of a snapshot's 50 s.
+The saving is an estimate: the test machines' disks had no room to compact 4M x 8M.
 
-| design | why not |
-| --- | --- |
-| Keep tiles, and patch the changed rows | Which rows changed depends on windows, full loads, quarantines and waiting entries, and each is a way to a wrong night. An erasure must also reach the tiles within a day, so a site with daily erasures would lose them before every job. |
-| Keep a third copy of the pages that a shard reads | Safe, as files never change, but the full target's disks have no room for it. |
-| Put one of the two copies where it is read | Built (`dataflow/homes.py`). It needs no new state, and daily erasures help it, since they compact everything. |
-
-Letting compaction write there at once would have sent each step's whole output to one node, so the repair loop moves the files
-afterwards. That saves the network, about 30 of a snapshot's 50 s, but not the 10 ns an entry of laying out. The saving is
-an estimate: the test machines' disks had no room to compact 4M x 8M.
+Long rows that have not changed are not read at all: see [lasting-tiles.md](lasting-tiles.md).

@@ -20,7 +20,7 @@ The planes are plain vector loops in numba and numpy alike, and the widths are c
 stores counts that are mostly 1, and with a float's bytes reversed it stores half stars in 2 bytes.
 
 Rows are not stored as the kernels' tiles. Those depend on the shard's other rows, the weighting and the row cap, so one changed row
-would rewrite them all. Each job therefore still unpacks and lays out every entry; it no longer sorts any.
+would rewrite them all. A job unpacks and lays out the entries that its nodes have not [kept](lasting-tiles.md), and sorts none.
 
 Packing is a flag on a record, so files of format 1 need no migration: one reader takes both, and compaction packs them. A receipt
 of 0.1.0 holds the digest of a format 1 file, which a retry rebuilds to the byte when the new digest does not match.

@@ -12,7 +12,7 @@ fill on 400 cores. Only the first was met, and only with heavy-tailed items.
 | finding | consequence |
 | --- | --- |
 | At 1% fill a pass multiplies for 15 s. Each node then sends its 8M x 254 partial sums, 4.5 GB, for 32 s. | More nodes do not help, since each sends as much. Nodes should hold columns where rows are long and few. |
-| Laying out the shards took 99 s, one at a time on one core. In parallel it takes 64 s. | Every job still lays out all entries. Only stored shards would end that. |
+| Laying out the shards took 99 s, one at a time on one core. In parallel it takes 64 s. | Later jobs [patch the last one's tiles](lasting-tiles.md). |
 | Under load, round trips inside a site rose from 1.5 ms to between 80 and 190 ms, with 3 to 4% retransmitted. | Equal popularity gained little over 0.1.0. Its round takes 55 s, where the links need 21. |
 | A warm night still spends a third of its time on the local SVD and the merge. | It needs cached products, which were not built. |
 | A leader lost in the last round cost about 85 s. | Lost values are remade from stored messages. There are no checkpoints. |

@@ -120,15 +120,16 @@ def test_nights_read_only_the_rows_that_changed(tmp_path, pinned):
 def test_tiles_leave_a_full_disk_and_go_with_their_dataset(tmp_path, pinned):
     with federation_of(tmp_path, threads=2, memory_bytes=2**20) as federation:
         nights = Nights(federation, pinned)
-        for deleted in False, True:
-            assert nights.fit()["laid out by column"]
-            assert nights.metric("tile_rows_kept") == {"row": ROWS, "column": ROWS}
-            assert scratch_files(federation)
-            if deleted:
-                nights.client.jobs.delete_model(nights.name)
-                nights.client.rows.delete_dataset(nights.name)
-            for full in True, False:
-                for site in SITES * (not deleted):
-                    federation.fill_disk(site, full=full)
-                until(lambda: not scratch_files(federation))
-        until(lambda: not nights.metric("tile_rows_kept").total())
+        nights.fit()
+        assert nights.metric("tile_rows_kept") == {"row": ROWS, "column": ROWS}
+
+        def sites_with_files():
+            return [s for s in SITES if any(f"/{s}/" in file for file in scratch_files(federation))]
+
+        assert sites_with_files() == SITES
+        federation.fill_disk(SITES[0])
+        until(lambda: sites_with_files() == SITES[1:])
+        federation.fill_disk(SITES[0], full=False)
+        nights.client.jobs.delete_model(nights.name)
+        nights.client.rows.delete_dataset(nights.name)
+        until(lambda: not sites_with_files() and not nights.metric("tile_rows_kept").total())

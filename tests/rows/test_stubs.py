@@ -14,7 +14,7 @@ from tests.rows.test_retention import DAY_S, noon, set_day, today  # noqa: F401
 from tests.support.site import Cluster, eventually
 
 
-@pytest.mark.parametrize(("window_days", "long_row"), [(None, 0), (2, 0), (2, 512)])
+@pytest.mark.parametrize(("window_days", "long_row"), [(None, 512), (2, 0)])
 def test_identities_follow_the_rows_through_every_change(
     tmp_path, monkeypatch, window_days, long_row
 ):

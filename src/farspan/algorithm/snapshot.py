@@ -26,7 +26,7 @@ from farspan.errors import BadInput, Refused
 from farspan.kernels.products import lay_out
 from farspan.kernels.rows import rewrite
 from farspan.kernels.tally import Tally
-from farspan.specs import LONG_ROW
+from farspan.specs import LONG_ROW, Weighting
 from farspan.weighting import inverse_frequency, weigh
 
 _PLAIN_OCTAVES = 30  # values whose scale is within this many of 1 are stored as they are
@@ -195,23 +195,26 @@ class Snapshot:
         name = f"{count} {weighted} {most}"
         by_row = ByRow(site, layout, self._lasting, f"tiles {name}", count, self._private)
 
-        async def read(shard: int) -> Entries | Long:
-            if most is None and (patched := await by_row.patched(shard, self._weigh)):
-                return patched
+        async def entries(shard: int) -> Entries:
             rows = await self._source.shard(shard, count)
-            if not weighted:
-                return Entries(rows, None)
-            rows = await self._weigh(rows)
-            if most is not None:
-                return Entries(*await site.compute(sizes.bounded, rows, most))
-            return await by_row.laid_out(shard, rows) or Entries(rows, None)
+            rows = await self._weigh(rows) if weighted else rows
+            return Entries(*await site.compute(sizes.bounded, rows, most))
+
+        async def read(shard: int) -> Entries | Long:
+            if most is not None or not weighted:
+                return await entries(shard)
+            if patched := await by_row.patched(shard, self._weigh):
+                return patched
+            whole = await entries(shard)
+            return await by_row.laid_out(shard, whole.rows) or whole
 
         async def make_sizes(shard: int) -> Arrays:
-            return await site.compute((await read(shard)).sizes)
+            """An open site keeps no digests of its rows. It needs them beside private sites."""
+            return await site.compute((await (read if self._private else entries)(shard)).sizes)
 
         async def make_tally(shard: int) -> Arrays:
             rows = await read(shard)
-            if rows.ones:
+            if rows.ones and (not weighted or self._job.model.weighting == Weighting()):
                 tallies.lower_task_bytes(self._task_bytes(count) // _LIGHTER_AS_ONES)
 
             async def measure() -> Arrays:
