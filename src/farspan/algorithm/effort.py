@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from farspan.algorithm.layout import Layout
+from farspan.algorithm.layout import Layout, Slope
 from farspan.algorithm.ritz import Spectrum
 from farspan.algorithm.stop import COLD_ROUNDS, REACH, USUAL_LOSS, Verdict
 from farspan.arrays import Array
@@ -43,7 +43,7 @@ def plan(verdict: Verdict, history: Sequence[Spectrum], layout: Layout) -> Effor
     wanted = np.ones(layout.width, bool)
     wanted[:k] = _needed(verdict.loads, _SPARING_AIM if sparing else _CAREFUL_AIM, layout)
     wanted[:k] |= verdict.lags > _LAG_AIM  # or they would lag a round later
-    if sparing:
+    if sparing or (layout.spectrum is Slope.GENTLE and len(history) <= COLD_ROUNDS):
         near = now.values * (1 + REACH * now.residuals) > now.values[k - 1]
         wanted[k:m] = (near | (now.residuals > _ROUGHEST_SPARE))[k:m]
     return Effort(wanted & (now.values > 0), shares, rounds == 1 and not verdict.searching)
