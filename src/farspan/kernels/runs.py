@@ -17,6 +17,8 @@ from farspan.kernels.vectors import item_bytes, prefetch_to_l2
 
 HOP, STEP = 255, 4
 _LEAST_FILL, _LEAST_RUN = 0.002, 4
+_SPARE_SLOTS = 256  # for hops; with only one, each would wait for the last
+_NOWHERE = 1 << 30
 
 
 class Crowded(NamedTuple):
@@ -64,8 +66,9 @@ def transposed(shard: Crowded, strips: Array, columns: int) -> Crowded:
     sizes = np.diff(shard.starts.T.ravel(), append=len(shard.gaps)).reshape(-1, len(blocks)).T
     sizes = sizes[blocks.any(axis=1)]
     order = room(rows, columns, block, int(sizes.sum()), shard.values)
-    scratch = np.empty(SLAB + 1, np.uint16), *(np.empty(n, "i8") for n in (SLAB + 1, sizes.max()))
-    end = _by_column(*map(frozen, shard[2:]), blocks, *scratch, *order)
+    by_slot = np.empty(SLAB, np.int64), *np.empty((2, SLAB + _SPARE_SLOTS), np.int32)
+    by_gap = (np.empty(sizes.max(), dtype) for dtype in (np.uint16, np.int32))
+    end = _by_column(*map(frozen, shard[2:]), blocks, *by_slot, *by_gap, *order)
     shape = np.array([rows, columns, width, min(rows, SLAB), largest], np.int64)
     return Crowded(shape, shard.unit, *cut(order, end))
 
@@ -172,8 +175,10 @@ def _by_column(
     gaps: Array,
     values: Array,
     blocks: Array,
-    slots: Array,
+    moves: Array,
     runs: Array,
+    places: Array,
+    slots: Array,
     found: Array,
     own_starts: Array,
     own_lengths: Array,
@@ -182,53 +187,47 @@ def _by_column(
 ) -> int:
     """Measure and then write each tile of SLAB rows and columns. Returns the order's length.
 
-    Hops, and entries outside the chosen `blocks`, go to a spare slot, which saves a branch.
+    Hops, and entries outside the chosen `blocks`, go to a spare place, which saves a branch.
+    A column's run so far is its length above its last row, and one addition moves it on.
     """
     block, weighted, end = SLAB // blocks.shape[1], len(values) > 0, 0
+    for down in range(SLAB):
+        hops = hops_in(gaps, down)
+        moves[down] = down - HOP * hops << 32 | hops + 1 << 16 | down
     for high in range(len(own_lengths)):
         top, target = high * SLAB, 0
-        rows = min(SLAB, lengths.shape[1] - top)
         for wide in range(len(lengths)):
             if not blocks[wide].any():
                 continue
-            count = 0
-            for part in range(blocks.shape[1]):
-                for column in range(block):
-                    slots[part * block + column] = count + column if blocks[wide, part] else SLAB
-                count += block * blocks[wide, part]
-            count, slots[SLAB] = min(count, own_lengths.shape[1] - target), SLAB
-
-            runs[:] = 0  # each column's last row, above the length of its run so far
-            entry = first = starts[wide, high]
-            for row in range(rows):
-                stop, column = entry + lengths[wide, top + row], 0
-                while entry < stop:
-                    gap = element(gaps, entry)
+            first, count = starts[wide, high], 0
+            runs[:], tile = 0, gaps[first:]
+            for row in range(min(SLAB, lengths.shape[1] - top)):
+                stop, column = count + lengths[wide, top + row], 0
+                while count < stop:
+                    gap = element(tile, count)
                     column += gap
-                    own = element(slots, column if _is_entry(gaps, gap) else SLAB)
-                    run = element(runs, own)
-                    down = row - (run >> 32)
-                    hops = hops_in(gaps, down)
-                    place = (run & 0xFFFFFFFF) + hops
-                    runs[np.uint64(own)] = row << 32 | place + 1
-                    found[np.uint64(entry - first)] = place << 32 | own << 16 | down - HOP * hops
-                    entry += 1
+                    slot = column if _is_entry(gaps, gap) else SLAB + (count & _SPARE_SLOTS - 1)
+                    run = element(runs, slot)
+                    runs[np.uint64(slot)] = run = run + element(moves, row - (run & 0xFFFF))
+                    slots[np.uint64(count)], found[np.uint64(count)] = slot, run >> 16
+                    count += 1
 
-            start = end
-            for slot in range(count):
-                if slot & block - 1 == 0:
-                    own_starts[high, (target + slot) // block] = end
-                own_lengths[high, target + slot] = length = padded(gaps, runs[slot] & 0xFFFFFFFF)
-                runs[slot] = end
-                end += length
+            start, places[:] = end, _NOWHERE
+            for left in range(0, SLAB, block):
+                if blocks[wide, left // block]:
+                    own_starts[high, target // block] = end
+                    for column in range(left, left + min(block, own_lengths.shape[1] - target)):
+                        length = padded(gaps, element(runs, column) >> 16)
+                        own_lengths[high, np.uint64(target)] = length
+                        places[np.uint64(column)] = end - start - 1
+                        end, target = end + length, target + 1
             clear(own_gaps, own_values, start, end)
-            target, runs[SLAB] = target + count, end
-            for at in range(entry - first):
-                own = found[at] >> 16 & 0xFFFF
-                to = np.uint64(min(element(runs, own) + (found[at] >> 32), end))
-                own_gaps[to] = found[at] & 0xFFFF
+            tile_gaps, tile_values, spare = own_gaps[start:], own_values[start:], end - start
+            for at in range(count):
+                to = np.uint64(min(element(places, slots[at]) + (found[at] & 0xFFFF), spare))
+                tile_gaps[to] = found[at] >> 16
                 if weighted:
-                    own_values[to] = element(values, first + at)
+                    tile_values[to] = element(values, first + at)
     return end
 
 
