@@ -12,12 +12,13 @@ import numpy as np
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.privacy import dose, passes
 from farspan.algorithm.privacy.basis import best, extended
-from farspan.algorithm.privacy.lines import SCOUTS, Inherited, State, sum_of
+from farspan.algorithm.privacy.lines import SCOUTS, Inherited, State, noted, sum_of
 from farspan.algorithm.privacy.pace import Pace
 from farspan.algorithm.privacy.sizes import Guard
 from farspan.algorithm.privacy.steps import DRIFT, stepper
 from farspan.algorithm.rows import Directions, Rows
-from farspan.dataflow.blocks import cached
+from farspan.arrays import Array
+from farspan.dataflow.blocks import Block, cached
 
 _DEPTHS = 3, 5  # blocks that the basis may reach, in a large job and a small one
 _STEEP = 0.85  # the last spare's value over the kth, below which earlier steps are of no use
@@ -30,6 +31,9 @@ async def refine(
     site, k, (basis, ritz, errors, trail, history, *_) = rows.site, job.model.k, first
     m, spent, pace = len(ritz.values), list[Directions](), Pace(job, rows.columns)
     moved, before = np.full(m, DRIFT), ritz.mix
+    if pace.can_wait(values := ritz.values[:k]):
+        errors = cached(site, "inherited errors", rows.split.holders, errors)
+        pace.quiet = pace.can_wait(values, await _news(rows, errors, values, pace.sigma))
     for number in count(1):
         turn = pace.next(ritz, moved, trail.spent)
         if turn is None:
@@ -72,3 +76,11 @@ async def refine(
     return State(
         basis, ritz, errors, trail, history[pace.opening :], pace.missed, pace.sigma, number
     )
+
+
+async def _news(rows: Rows, errors: Block, values: Array, sigma: float) -> float:
+    """The share of the variance that a pass is expected to gain from lines with those errors."""
+    columns, per_line = rows.columns, rows.columns.rows * values.mean()
+    noise = dose.noise_share(columns, values, sigma, False) * per_line / columns.used_count
+    sums = await noted(rows, "news", 0, [errors], lambda a: (a * a / (a + noise)).sum(axis=0), 1)
+    return float(sums[0] / per_line)

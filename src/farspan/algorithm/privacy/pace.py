@@ -1,4 +1,8 @@
-"""Which directions the next pass refines, at what noise, and when the passes end."""
+"""Which directions the next pass refines, at what noise, and when the passes end.
+
+A quiet night of a large job refines only some components, in turns. They share the night's exposure
+among fewer, so over some nights each learns as much, for a part of the products and the bytes.
+"""
 
 import math
 from typing import NamedTuple
@@ -22,6 +26,8 @@ _WORTH = 0.03, 0.4  # of the noise's cost: the gain for which a pass is made, if
 _NEAR_THE_LIMIT = 0.35 * MAX_PRIVACY_COST  # a cost of noise, at which all costs come near that
 _REACH = 3  # a spare may rise by this many times its last rise
 _MOST_PASSES = 40
+_TURNS = 4  # nights, among which a large job shares out its components
+_STALENESS = 0.06  # of what chance gives a component: what waiting costs, at 2% of new rows a night
 
 
 class Turn(NamedTuple):
@@ -52,7 +58,8 @@ class Pace:
         self.missed: float | None = None
         self._gains: list[float] = []  # of the passes over all directions
         self._passes = self._searches = 0
-        self._whole, self._rising = True, False
+        self._share, self._rising = 1.0, False  # the last pass's part of the components
+        self.quiet = False
         self._gain = self._blur = 0.0
 
     def phase(self, number: int) -> tuple[str, int | None]:
@@ -64,14 +71,20 @@ class Pace:
         """After a pass. `blur` is the share of the variance that its noise is expected to cost."""
         k, loss = self._job.model.k, self._job.settings.loss
         self._passes, self._blur, self._gain = self._passes + 1, blur, max(new.gain - new.doubt, 0)
-        self._searches += not self._whole
-        if self._whole:
-            self._gains.append(max(new.gain, new.doubt, 1e-12))
+        self._searches += not self._share
+        if self._share:
+            self._gains.append(max(new.gain, new.doubt, 1e-12) / self._share)
             rate = np.clip(self._gains[-1] / self._gains[-2:][0] * (len(self._gains) > 1), *_RATES)
-            self.missed = float(self._gain * rate / (1 - rate))
+            self.missed = float(self._gain * (rate / (1 - rate) + (1 / self._share - 1) / 2))
         harmless = new.values[k - 1] + loss / 2 * new.values[:k].sum()
         rises = (new.values - old.values - 2 * new.noise)[k:]
         self._rising = bool((new.values[k:] + _REACH * rises > harmless).any())
+
+    def can_wait(self, values: Array, news: float = 0.0) -> bool:
+        """Whether components may take turns, if a pass over all is expected to gain `news`."""
+        chance = self._columns.trace / self._columns.rows / np.median(values)
+        wide = self._warm and len(values) > self.SEARCHED and not self._job.layout.small
+        return bool(wide and max(2 * _STALENESS * chance, news) < self._job.settings.loss / 2)
 
     def next(self, ritz: Ritz, moved: Array, spent: float) -> Turn | None:
         """`moved` is the share of each direction that the last pass changed."""
@@ -80,6 +93,12 @@ class Pace:
         spares = np.union1d(spares[: self.SEARCHED - 4], spares[-4:])
         searching = self._warm and fixed is None and m > k and self._audible(ritz.values[spares])
         planned = self._exposure * (1 - _SEARCHES * _SEARCH_SHARE * searching)
+        if self.quiet and searching and not self._passes:
+            others = np.split(np.setdiff1d(everything, spares), [k - 2])
+            first, last = (np.array_split(a, _TURNS)[job.parent_version % _TURNS] for a in others)
+            self._share = (len(first) + 2) / k
+            self.sigma = dose.sigma_for(self._columns, job, ritz.values, planned, self._least)
+            return Turn(np.sort(np.r_[first, spares, last]), self.sigma, len(first) + 2)
         if fixed is not None or not self._passes:
             done = fixed is not None and self._passes == self.opening + fixed
             return None if done else self._turn(ritz, everything, planned)
@@ -93,9 +112,9 @@ class Pace:
         opening = self._passes <= self.opening and not self._warm
         if self._passes >= _MOST_PASSES or exposure < planned / 4:
             return None
-        if opening or (self.missed or 0) > worth:
+        if opening or (self.missed or 0) > worth * (1 + self.quiet):
             return self._turn(ritz, everything, exposure)
-        if not self._whole and self._gain > worth:
+        if not self._share and self._gain > worth:
             return self._turn(ritz, np.union1d(spares, np.flatnonzero(moved > 0.02)), exposure)
         due = searching and self._searches < _SEARCHES
         if due or (self._rising and self._audible(ritz.values[spares])):
@@ -112,7 +131,8 @@ class Pace:
         return dose.noise_share(self._columns, values, sigma, True) < _TOO_LOUD
 
     def _turn(self, ritz: Ritz, wanted: Array, exposure: float, whole: bool = True) -> Turn:
-        self._whole = whole and len(wanted) == len(ritz.values)
+        self._share = float(whole and len(wanted) == len(ritz.values))
+        self.quiet &= not self._share
         sigma = dose.sigma_for(self._columns, self._job, ritz.values[wanted], exposure, self._least)
-        self.sigma = sigma if self._whole else self.sigma
+        self.sigma = sigma if self._share else self.sigma
         return Turn(wanted, sigma, self._job.model.k * (len(wanted) == len(ritz.values)))

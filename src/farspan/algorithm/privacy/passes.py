@@ -207,12 +207,11 @@ async def _agree(
     site, columns, width = rows.site, rows.columns, plan.w.width
     sites = columns.private_sites * dose.own_share(columns, plan.masked)
     ample = columns.rows * plan.values / (columns.used_count * sites * plan.sigma**2)
+    share = plan.components / rows.layout.k or 1  # a turn must make up for the nights between
 
     def cap_for(counts: Array) -> float:
-        bounds = (
-            sizes.quantile(counts, share) for share in (_UNCAPPED[plan.residual], _UNCAPPED[-1])
-        )
-        return float(np.sqrt(_AFFORDABLE[0] * ample.mean()).clip(*bounds))
+        bounds = (sizes.quantile(counts, _UNCAPPED[end]) for end in (plan.residual, -1))
+        return float(np.sqrt(_AFFORDABLE[0] * share * ample.mean()).clip(*bounds))
 
     def term(own: RowSizes, scores: Array) -> Array:
         squares = np.square(scores)

@@ -27,14 +27,15 @@ async def stepper(
     instead, so a light item's is shorter, or it would overshoot.
     """
     old, w = await errors.part(strip), await plan.w.part(strip)
-    judged = plan.w.width if aging is None else rows.layout.k
+    judged, share = plan.components or plan.w.width, plan.components / rows.layout.k
 
     mean = float(plan.values[:judged].mean())
 
     def finish(lines: Array, noise: Array) -> tuple[Array, Array, Array]:
-        before = old()[:, 0]
+        before = earlier = old()[:, 0]
         if aging is not None:
-            before = before * (1 + aging) + aging * power_of(rows, w(), plan.values[:judged])[:, 0]
+            held = before + power_of(rows, w(), plan.values[:judged])[:, 0]
+            before = before + aging / share * held  # a turn's components have waited for it
         squares, variance = np.square(lines / noise), np.square(noise[:judged], dtype="f8").mean()
         power = squares[:, :judged].mean(axis=1, dtype=np.float64)
         seen = shrink.line_errors(power, before / variance, judged)
@@ -49,6 +50,6 @@ async def stepper(
         usual = min(rows.columns.kth_spread(rows.columns.used_count // 2), _FLATTEST * mean)
         lines *= ((mean - usual) / (mean - np.minimum(chance * variance, usual)))[:, None]
         left = variance * seen / (1 + seen)
-        return lines, np.sqrt(left * seen), before if aging is None else left
+        return lines, np.sqrt(left * seen), earlier + share * (left - earlier)
 
     return finish
