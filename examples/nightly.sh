@@ -1,8 +1,8 @@
 #!/bin/sh
 # Loads one night's files at this site. Given a model, it also computes the next version.
 # Usage: nightly.sh DATASET FOLDER NIGHT [MODEL], with the night's files in FOLDER/NIGHT.
-# If the dataset has a window, NIGHT is a date, as in 2027-01-05. It is safe to run again,
-# and if the night's files have changed, they take the place of the first ones.
+# NIGHT should be a date, as in 2027-01-05, and must be one if the dataset has a window. It is safe
+# to run again, and if the night's files have changed, they take the place of the first ones.
 set -eu
 dataset=$1 folder=$2 night=$3 model=${4:-}
 files=$folder/$night
@@ -28,7 +28,7 @@ quiet() {
 
 load() {
     persist farspan ingest "$dataset" "$files" --id "$night" --correct --seal "$night" \
-        ${day:+--day "$day"} --unknown-items "$1"
+        ${dated:+"$dated" "$night"} --unknown-items "$1"
 }
 
 if quiet; then
@@ -36,7 +36,8 @@ if quiet; then
     persist farspan rows seal "$dataset" "$night"
 else
     declaration=$(persist farspan dataset show "$dataset" --json)
-    case $declaration in *'"window_days": '[0-9]*) day=$night ;; *) day= ;; esac
+    case $night in [0-9][0-9][0-9][0-9]-[0-9][0-9]-[0-9][0-9]) dated=--as-of ;; *) dated= ;; esac
+    case $declaration in *'"window_days": '[0-9]*) dated=--day ;; esac
     if [ -n "${UNKNOWN_ITEMS:-}" ]; then
         load "$UNKNOWN_ITEMS"
     else

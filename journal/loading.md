@@ -109,3 +109,16 @@ Blocks that stay in the cache, and the node's own kernels, made that 1.9 and 2.7
 The generator made 56M entries a second at this length, and under Zipf popularity half of its picks were
 repeats. A sorted stream from geometric gaps would need no sort, but tastes would need a merge. Dropping
 repeats without a branch was enough: 119M a second, or 90M with Zipf, whose flat head now grows with the row.
+
+## A late export, without a window
+
+Without a window, a load had no date. So the nightly script put Tuesday's late export over Wednesday's rows, and brought back a user who had been
+erased in between, with no message. A run of such sequences against the expected rows found both. Datasets with a window got all of them right.
+
+| option | why not |
+| --- | --- |
+| Leave out the rows that a later export has replaced. | Compaction forgets which load a row came from after 12 hours. A date on each row would change the stored format. |
+| Have the script load the later nights again. | Their folders may be gone, and a crash in between would leave the old rows in place. |
+| Allow `--day` without a window. | Its refusal there protects those who load daily increments and believe that they have a window. |
+
+So `--as-of` dates the load. Erasures from that day on cover it, and it is refused if a later export is in.

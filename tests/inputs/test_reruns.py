@@ -291,3 +291,38 @@ def test_an_erasure_that_overtakes_a_batch_still_covers_it(at_a_site, monkeypatc
         batch = Batch(["gone", "u"], [0, 1, 2], [0, 1], [1, 1])
         assert site.call(site.service.put("d", "late", batch, day=YESTERDAY)).erased_rows == 1
         site.check([("u", 1, 1)])
+
+
+def test_a_late_export_does_not_replace_newer_rows(at_a_site):
+    @at_a_site
+    def story(site):
+        first, late, newest = ({"load_id": f"n{n}", "as_of": f"2020-01-0{n}"} for n in (1, 2, 3))
+        site.client.create_dataset("d", items=["a", "b", "c"])
+        site.load([("typo", "a", 1)], as_of="2920-01-01")
+        site.load([("u0", "a", 7)], **first)
+        site.crash(LINES, **late)
+        site.load([("u199", "c", 9)], **newest)
+        before = site.cut()
+        for options in (late, {"as_of": "2020-01-02"}):
+            with pytest.raises(Conflict, match="would replace newer rows"):
+                site.load(LINES, **options)
+        assert site.load([("u0", "a", 7)], **first).batches_found == 1
+        assert not site.differs_from(before)
+
+        site.load(LINES, **late, any_day=True)
+        site.load([("u199", "c", 9)])
+        site.load(LINES, **late)
+        older = [line for line in LINES if line[0] != "u199"]
+        site.check([*older, ("u199", "c", 9), ("typo", "a", 1)])
+
+
+def test_a_late_export_does_not_bring_an_erased_user_back(at_a_site):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", items=["a"])
+        site.load([("ann", "a", 1)], as_of="2020-01-01")
+        site.load([("ann", "a", 1)], op="erase")
+        assert site.load([("ann", "a", 2), ("bo", "a", 3)], as_of="2020-01-02").erased_rows == 1
+        site.check([("bo", "a", 3)])
+        site.load([("ann", "a", 4)], as_of=TODAY + timedelta(2))
+        site.check([("ann", "a", 4), ("bo", "a", 3)])

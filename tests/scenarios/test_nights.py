@@ -42,6 +42,12 @@ def test_the_script_goes_on_only_where_that_is_right(tmp_path):
         held = json.loads(nights.farspan("boston", "dataset", "show", "plain", "--json"))
         assert [seal["label"] for seal in held["seals"]] == ["calm", "new"]
 
+        # An export that comes after the next night's must not take its users' rows back.
+        export("2020-01-01", "plays.csv", "user,item,count\nann,track 1,3\n")
+        export("2020-01-02", "plays.csv", "user,item,count\nann,track 1,4\n")
+        script("boston", "2020-01-02")
+        script("boston", "2020-01-01", code=2)
+
         # A job that a person cancels stays cancelled. One that a change of sites ends does not.
         def waiting(night, code):
             script("boston", night, dataset="plays")

@@ -26,8 +26,16 @@ def ingest_files(
         str | None,
         Option(metavar="YYYY-MM-DD", help="The day that it is of, if the dataset has a window."),
     ] = None,
+    as_of: Annotated[
+        str | None,
+        Option(
+            metavar="YYYY-MM-DD",
+            help="Without a window, the day of the export. It then undoes no later one or erasure.",
+        ),
+    ] = None,
     any_day: Annotated[
-        bool, Option("--any-day", help="Accept folders such as day=DATE that name another day.")
+        bool,
+        Option("--any-day", help="Accept folders that name another day, or an --as-of gone by."),
     ] = False,
     full: Annotated[
         bool, Option("--full", help="Then drop the rows that it lacks (from that day, if given).")
@@ -66,6 +74,7 @@ def ingest_files(
             files,
             op=op,
             day=day,
+            as_of=as_of,
             any_day=any_day,
             full=full,
             load_id=load_id,

@@ -57,6 +57,7 @@ def ingest(
     *,
     op: Op = "replace",
     day: date | str | None = None,
+    as_of: date | str | None = None,
     any_day: bool = False,
     full: bool = False,
     load_id: str | None = None,
@@ -77,6 +78,9 @@ def ingest(
     must agree with it, unless `any_day`. After a `full` load, the rows that it lacks are gone: from
     that day, if it has one.
 
+    Without a window, `as_of` is the day of the export. Users who were erased on or after it are
+    left out, and the load is refused if a later export has been loaded, unless `any_day`.
+
     Items that the dataset lacks stop the load, unless `unknown_items` says to add them to the
     dataset, which shows their names to every site, or to skip them. Their entries then wait at this
     site, and count once the dataset has the items.
@@ -89,7 +93,7 @@ def ingest(
         raise BadInput("a correction needs the id of the load that it corrects")
     if full and op != "replace":
         raise BadInput(f"a full load replaces the rows, so its op cannot be {op}")
-    day, client = _day(day), RowsClient(connection)
+    day, as_of, client = _day(day), _day(as_of), RowsClient(connection)
     declared = client.dataset(dataset)
     declared.check_day(day, op)
     sources = open_sources(data, options)
@@ -107,7 +111,7 @@ def ingest(
     columns = Columns(count, items, options.index_base, unknown_items)
     staged = Staged(sources, columns, op, key_prefix, partial(on_progress, "reading"))
     added = _add_unknown(client, dataset, staged) if unknown_items == "add" else 0
-    send = partial(save, client, dataset, staged, load_id, on_progress, day, full)
+    send = partial(save, client, dataset, staged, load_id, on_progress, day, full, as_of, any_day)
     try:
         loaded = send()
     except Conflict:  # a site without a record of the load can only tell by its batches
@@ -148,6 +152,8 @@ def save(
     on_progress: OnProgress = _silent,
     day: date | None = None,
     full: bool = False,
+    as_of: date | None = None,
+    any_day: bool = False,
     correct: bool = False,
 ) -> Loaded:
     """Send the batches that have no receipt yet. The last one goes last, and so marks the end."""
@@ -162,6 +168,8 @@ def save(
         bounds=staged.bounds,
         columns=client.dataset(dataset).columns,
         day=day,
+        as_of=as_of,
+        any_day=any_day,
         name=name,
         correct=correct,
         parts=staged.parts[:MAX_PARTS],

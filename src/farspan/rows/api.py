@@ -89,6 +89,8 @@ class LoadRequest(Spec, frozen=True, kw_only=True):
     ]
     columns: Annotated[int, Meta(ge=0)]  # the dataset's, as the loader saw it
     day: date | None = None
+    as_of: date | None = None  # without a window, the day of its export
+    any_day: bool = False  # it may replace the rows of a later export
     name: LoadName | None = None
     correct: bool = False  # it may take the place of other content of that name
     former_id: LoadName | None = None  # that its batches have if the site has no record of it
@@ -107,10 +109,11 @@ class Load(Struct, frozen=True, kw_only=True):
     bounds: list[int]  # the bucket where each batch begins, and where the last one ends
     columns: int  # entries in later ones are sent as waiting
     index: int  # of its entry in the site log
-    first_us: int  # when the site first saw its content, or the load that it corrects
+    first_us: int  # when its content, or the load that it corrects, was first seen or exported
     parts: list[int] = field(default_factory=list)  # a sample of the request's
     corrects: bool = False
     unchecked: bool = False  # batches have its ids, and only sending them again compares them
+    as_of: date | None = None
 
 
 class Seal(Struct, frozen=True):

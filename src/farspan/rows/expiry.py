@@ -12,6 +12,11 @@ def day_of(time_us: int) -> date:
     return date(1970, 1, 1) + timedelta(microseconds=time_us)
 
 
+def start_us(day: date) -> int:
+    """In UTC."""
+    return (day - day_of(0)) // timedelta(microseconds=1)
+
+
 def last_expired(state: State, ledger: Ledger, now_us: int) -> date | None:
     """The latest stored day that neither a cut nor a job from this time on can use."""
     first_day = ledger.first_day(day_of(now_us) - timedelta(GRACE_DAYS))

@@ -1,13 +1,15 @@
 """Loads, which are known by their content, and the items that their entries wait for."""
 
+from datetime import date, timedelta
 from itertools import accumulate
 
 from msgspec.structs import replace
 
-from farspan.errors import Conflict, TooLarge, Unavailable
+from farspan.errors import BadInput, Conflict, TooLarge, Unavailable
 from farspan.rows import retention
 from farspan.rows.api import Load, LoadRequest
 from farspan.rows.commands.base import Change, add_file, check_fresh
+from farspan.rows.expiry import day_of, start_us
 from farspan.rows.state import FOREVER_US, KEPT_RECEIPTS, File, Ledger, Piece, State
 from farspan.sitelog.table import Entry
 from farspan.specs import MAX_COLUMNS
@@ -24,6 +26,9 @@ class Begin(Change):
     def apply(self, state: State, entry: Entry) -> Load:
         ledger, request = state.ledger(self.dataset), self.request
         ledger.dataset.check_day(request.day, request.op)
+        if request.as_of and ledger.dataset.window_days:
+            raise BadInput(f"dataset {self.dataset} has a window, so pass --day and not --as-of")
+        exported_us = start_us(request.as_of) if request.as_of else FOREVER_US
         loads = ledger.loads.values()
         alike = [load for load in loads if load.content == request.content]
         new = Load(
@@ -36,9 +41,12 @@ class Begin(Change):
             columns=min(request.columns, ledger.dataset.columns),
             parts=request.parts[:KEPT_PARTS],
             index=entry.index,
-            first_us=min([ledger.clock_us, *(load.first_us for load in alike)]),
+            first_us=min([ledger.clock_us, exported_us, *(load.first_us for load in alike)]),
+            as_of=request.as_of,
         )
         load = self._named(ledger, new) if request.name else self._unnamed(ledger, new, alike)
+        if request.as_of and request.op == "replace" and not request.any_day:
+            self._check_order(ledger, load, request.as_of)
         if not load.unchecked:
             ledger.loads[load.id] = load
             _forget_oldest(ledger.loads)
@@ -93,6 +101,24 @@ class Begin(Change):
         self._check_alone(ledger, new, saved[0].time_us if saved else FOREVER_US)
         first_us = min(new.first_us, last.first_us if last else saved[0].time_us)
         return replace(new, id=f"{new.id}:{new.index}", first_us=first_us, corrects=True)
+
+    def _check_order(self, ledger: Ledger, load: Load, as_of: date) -> None:
+        """A late export must not put old rows over newer ones. One that was dated past the next
+        day was probably mistyped, and must not stop every night until then.
+        """
+        receipts = ledger.receipts.values()
+        if sum(each.load_id == load.id for each in receipts) >= len(load.bounds) - 1:
+            return
+        for each in receipts:
+            later = ledger.loads.get(each.load_id)
+            if not (later and later.as_of and each.rows and each.op != "erase"):
+                continue
+            if as_of < later.as_of <= day_of(each.time_us) + timedelta(1):
+                raise Conflict(
+                    f"this export of {as_of} would replace newer rows of dataset {self.dataset}, "
+                    f"which has that of {later.as_of}; to load it, pass --any-day, and then load "
+                    "the later ones again without an --id"
+                )
 
     def _check_alone(self, ledger: Ledger, new: Load, began_us: int) -> None:
         """A correction takes a whole day, or else undoes all since the load began."""
