@@ -202,6 +202,7 @@ def _reporter(
         *_, (_, outside), offsets, sums, grams = fields(await summed())
         means = (offsets - await along() @ sums) / max(rows.count, 1)
         weakest = state.ritz.values[:k].min() * rows.count / rows.columns.rows
+        weakest *= not rows.layout.small  # a site's few rows may hide their part of a trend
         return await site.compute(spikes.hinted, grams, means, weakest, sizes.quantile(outside, 1))
 
     def summarise(sweep: list[Array], counts: Array, found: tuple[Array, Array]) -> _Report:

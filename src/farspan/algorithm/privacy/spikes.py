@@ -25,7 +25,7 @@ from farspan.dataflow.parts import total
 TIERS = 0.9, 0.99, 0.999  # quantiles of length, above which the rows are searched
 SPIKES = 32  # that a site reports
 _HINTS = 20  # for each tier
-_STRONG = 0.35, 0.8  # of the site's share of eigenvalue k: for several rows, and for one
+_STRONG = 0.25, 0.6  # of the site's share of eigenvalue k: for several rows, and for one
 _GROUPS = 1.5, 4  # times the longest row's square: the variance of a few rows, and of many
 _MARKS = 32, 120  # signs, of what may be one row and of a few. Many rows show all probes, rounded.
 _ALIKE = 2.0, 3.4  # deviations, by which two groups' marks must agree, or any others
@@ -99,9 +99,10 @@ class Search(NamedTuple):
             if not (await hints()).any():
                 return np.zeros(SPIKES), np.zeros((SPIKES, probes.width), np.int8)
             return await site.compute(
-                _spikes, await summed(), await overlap(), await along(), longest
+                _spikes, await summed(), await overlap(), await along(), usual, longest
             )
 
+        usual = sizes.quantile(guard.survey.lengths, TIERS[0])
         precision = EXACT if rows.layout.textbook else Precision("int8", 12)
         product = rows.loadings("hints", Block(width, weights), max(rows.count, 1), precision)
         found = lines.spread_out(rows, "hinted", product.strips)
@@ -129,8 +130,13 @@ def hinted(grams: Array, means: Array, weakest: float, longest: float) -> Array:
     return np.hstack(centring @ vectors * reciprocal(lengths)[:, None])
 
 
-def _spikes(sums: Array, overlap: Array, along: Array, longest: float) -> tuple[Array, Array]:
-    """Rayleigh-Ritz on the hinted directions, less their parts in the components."""
+def _spikes(
+    sums: Array, overlap: Array, along: Array, usual: float, longest: float
+) -> tuple[Array, Array]:
+    """Rayleigh-Ritz on the hinted directions, less their parts in the components.
+
+    A site's direction leans to its own rows, so all sites' fall short by about a `usual` row each.
+    """
     (p, k), width = along.shape, overlap.shape[1]
     centred = sums[:-1, :-1] - np.outer(sums[:-1, -1], sums[-1, :-1]) / max(sums[-1, -1], 1)
     scores, probed, long, scatter = np.split(centred, np.cumsum([k, p, width]))
@@ -147,7 +153,7 @@ def _spikes(sums: Array, overlap: Array, along: Array, longest: float) -> tuple[
     # Odd numbers, which are two for each deviation. Zeros are not shown.
     marks = np.where(size[:, None] < len(_MARKS), np.sign(seen), 2 * np.floor(seen) + 1)
     marks *= np.arange(p) < np.r_[_MARKS, p][size, None]
-    fraction, exponent = np.frexp(values.clip(0))
+    fraction, exponent = np.frexp((values + usual * usual) * (values > 0))
     return np.ldexp(np.rint(fraction * 2**_BITS), exponent - _BITS), marks.astype(np.int8)
 
 
