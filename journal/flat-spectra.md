@@ -31,3 +31,18 @@ and up to 1.7. The wider start needs no more local work, since the stack of summ
 
 That halves the rounds, but not the bits: no option did both. Private jobs never widen, since their noise
 is sized for the usual width.
+
+## Five rounds
+
+| change | met, by the estimate | stopped | bits |
+| --- | --- | --- | --- |
+| none: 28% error | 6 | 7 | 85 |
+| 15% error | 5 | 6 | 96 |
+| 8% error | 5 | 7 or more | |
+| 15%, with 20 scouts in place of 16 spares | 5 | 6 | 109 |
+| 20%, and the evidence worked out anew | 6 | 6 | 100 |
+| **15%, and the evidence worked out anew** | 5 | 5 | 93 |
+
+Rounding noise slows a Krylov space most where the gap is small. The last round was the search's. Each step's evidence had been
+counted against that round's eigenvalue k, which starts at under half of its end here. The direction to rule out is the one above the
+latest value, and it gains far more from those early steps: the evidence after five rounds is 120, not 5.

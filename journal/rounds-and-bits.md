@@ -140,3 +140,45 @@ The first row was a wrong guess: once the bulk of the error is gone, the estimat
 so a partial step fell short three times. Letting spares rest for good was another. A job at k = 1 then ran out of
 rounds, since their residuals count in the last components' gain. They now rest only in the first four rounds and
 during a search. That takes a flat spectrum's unchanged night from 34 bits to 13.
+
+## More spares where the spectrum is gentle
+
+Real data took 4 or 5 rounds where generated rows took 3. Its last components lag, as the last spare is close behind them.
+At k = 64, as rounds and bits over three seeds:
+
+| change | Gowalla | CiteULike-a |
+| --- | --- | --- |
+| none: 16 spares | 4, 26.6 | 5, 46 |
+| errors of 8%, and a finer start (one seed) | 4, 33 | 4, 46 |
+| a third local pass | 3 or 4, 19 or 26 | 5, 44 |
+| that pass and 20 spares | 3, 20.4 | 4, 41 |
+| 28 spares (two seeds from here on) | 3, 21.9 | 4, 43 |
+| 36 spares | 3, 22.9 | 4, 45 |
+| 40 spares | 3, 25.6 | 3, 39.5 |
+| **40, of which the far ones rest once settled** | 3, 25.1 | 3, 38.1 |
+
+So the merge takes 2.5 times the spares if its last one is above 80% of its kth eigenvalue and the room is over 1.2 times that.
+The real sets show 85% to 90% and 1.3 to 1.6 for k from 32 to 100. The generated Zipf and equal rows of the benchmarks show 75% or less,
+and more spares only cost them bits. A night keeps its parent's number: with 2% changed, both real sets take 2 rounds for 3.
+
+## What did not shorten a large job
+
+| attempt | outcome |
+| --- | --- |
+| Half the spares, or a third | Zipf and binary rows at k = 100 took a fourth round, and equal popularity at k = 200 took 7. |
+| Two rounds for Zipf rows | The contract holds after two, but the rare items lag a round: their error is that of the last round's scores. With errors of 7% and a finer start they were still 1.7 times over their limit, at 25 bits for 17. |
+| Spares at 50% error, equal popularity | 20.3 bits for 20.5. |
+| That, and 28% error where the plan takes 22% | 18.7 bits, but an estimate of 0.074%, too near a fourth round. |
+| Summary at 60%, start at 40% | 19.8 bits, and finer last steps took back half of the gain. |
+| Small jobs step as sparingly as large ones | The same rounds on 23 of 24 inputs, and 3% fewer bits (20% on real nights). Their bytes are cheap, so they keep the margin. |
+| Every site solves the small matrices itself | Not built. It would save a crossing a round, but Gowalla would send about 31 bits. |
+
+16 bits are out of reach for equal popularity. Its loadings are dense, so an error of 0.04% of their square needs 5.6 bits a value
+downwards, about as many upwards, and a quarter more for the spares. That is 14 with no loss at all to the rounds.
+
+The merge's subspace iteration now orthonormalises by Cholesky: 0.27 s for 0.37 s at k = 200, for which all sites wait.
+
+## A floor that held jobs up
+
+Residuals below 0.6 √loss are not rounded more finely than that. At k = 1 the stop rule needs less, and a job sat at an estimate of
+0.13% until it was refused. The floor now sinks from the seventh round on, and that job ends in 11.

@@ -73,6 +73,26 @@ two fifths of them, because rounding the parent to bytes adds a residual of 0.01
 took two rounds for four, but one planted trend in ten was left out: the merge keeps 8 directions of summaries of 28,
 so the room must be taken at the eighth. Keeping 20, or making another local pass, missed about as often.
 
+## Nights of other sizes
+
+200,000 x 40,000 at k = 100, run as a large job at 974fb88. Cells are rounds, bits.
+
+| | cold | no row changed | 0.2% | 2% | 20% |
+| --- | --- | --- | --- | --- | --- |
+| Zipf | 3, 18.5 | 1, 2.0 | 1, 2.3 | 1, 5.2 | 2, 10.6 |
+| equal popularity | 4, 22.9 | 2, 6.4 | 2, 6.9 | 1, 8.0 | 2, 12.0 |
+
+`benchmarks/nights.py` replaces 2% of the rows on each of 100 nights. All met the contract. Rounds and bits are medians, and the
+errors are the worst night's.
+
+| options, at 974fb88 | rounds | bits | missed | median item's loadings |
+| --- | --- | --- | --- | --- |
+| `--data gowalla.npz` | 3 | 14.0 | 0.009% | 3.8% off |
+| `--data citeulike_a_users.npz` | 3 | 26.6 | 0.008% | 3.2% off |
+| `--rows 4e4 --columns 8e3 -k 32 --large` | 2 | 14.8 | 0.036% | 7.4% off |
+| the same, with `--popularity equal` | 3 | 37.0 | 0.027% | 2.7% off |
+| `--rows 1e4 --columns 2e4 --row-length 200 -k 32 --large` | 2 | 16.6 | 0.021% | 5.8% off |
+
 ## What was not built
 
 A prototype kept the contract for 100 nights at 1.6 to 2 bits before the commit, and a tenth of a pass. It keeps each
@@ -86,3 +106,6 @@ site's products with the basis, corrects them from the changed rows, and looks f
 | Skip the search unless the moments moved | A trend of 10 rows on 270 items moves each count by about its usual nightly noise. |
 | Search only the recent rows | Which rows are recent depends on how they were loaded, and not on the snapshot alone. |
 | Search while the components step | The scouts then need a round of their own, which takes back most of the gain. |
+| Skip the local SVD and the merge on a quiet night | They are the only test for a trend that leaves the mean alone, and nothing cheaper shows that a night is quiet. They send 0.3 bits at most, of 5 to 7. |
+
+The parent's scores are now measured once for all local passes, not in each. At k = 200 that was most of a pass's dense work.
