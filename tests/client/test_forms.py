@@ -137,3 +137,22 @@ def test_a_pivot_and_a_bag_of_words_are_not_long_tables():
 def test_a_long_table_s_bad_line_is_named(form, change, error, words):
     with pytest.raises(error, match=words):
         model(list("abc")).transform(form(LINES | change))
+
+
+def test_an_integer_that_names_another_item_is_refused():
+    numbered = model(["1", "2", "900"], ignore_unknown=True)
+    for call in (
+        lambda: numbered.transform([{1: 1.0}]),
+        lambda: numbered.fraud_score([{900: 1.0}]),
+        lambda: numbered.lookup(np.array([2])),
+        lambda: numbered.similar_items(1),
+        lambda: numbered.recommend(X, exclude=[2]),
+    ):
+        with pytest.raises(BadInput, match="pass ids as text"):
+            call()
+    np.testing.assert_allclose(numbered.lookup_columns([2, 1]).components, W[[2, 1]], atol=1e-6)
+    assert {each.item for each in numbered.similar_items("2")} == {"1", "900"}
+    assert len(numbered.top_items(3)[0]) == 3
+    check(numbered.aligned_to(numbered).transform(X))
+    for names in (list("012"), list("ab0")):
+        check(model(names).transform([dict(enumerate(row)) for row in X]))

@@ -152,8 +152,10 @@ def test_scoring_a_short_row_downloads_no_block(client, monkeypatch):
         return request(verb, path, **options)
 
     monkeypatch.setattr(client.connection, "request", record)
-    model.reconstruction_error([{0: 1.0, 299: 2.0}])
-    assert paths == ["/v1/models/m/versions/2/items"]
+    for _ in range(2):
+        model.reconstruction_error([{0: 1.0, 299: 2.0}])
+    once = ["/v1/datasets/d", "/v1/datasets/d/lookup"]  # whether the items are named by numbers
+    assert paths == once + 2 * ["/v1/models/m/versions/2/items"]
 
 
 def test_fraud_scores(client):

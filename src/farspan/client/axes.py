@@ -87,7 +87,7 @@ class Aligned(FittedTransformer):
         self._variance = axes.variance
         columns = model.names.columns(origin.items, allow_unknown=True)
         known = columns < model.n_features_in_
-        new, old = model.lookup(columns[known]), axes.loadings.astype(np.float64)
+        new, old = model.lookup_columns(columns[known]), axes.loadings.astype(np.float64)
         # Corrected so that the sample's sums are exact for whatever lies in the old span.
         weighted = old * axes.weights[:, None]
         duals = weighted @ np.linalg.pinv(old.T @ weighted, _RANK_TOLERANCE, True) @ axes.gram

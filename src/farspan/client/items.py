@@ -5,12 +5,13 @@ from functools import cached_property
 from typing import Protocol
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from farspan.client.connection import Connection
 from farspan.client.rows import RowsClient
 from farspan.errors import BadInput, NotFound
 
+_SAMPLED_NAMES = 64
 _MAX_KNOWN_NAMES = 1_000_000
 
 Item = str | int
@@ -110,6 +111,9 @@ class ItemNames:
         columns = np.array(numbers or np.empty(0, np.int64))
         if columns.dtype.kind not in "iu" or columns.ndim != 1:
             raise BadInput("each item must be a name or a whole number")
+        indices = {int(item) for item in given if not isinstance(item, str)}
+        if indices and self._named_by_numbers:
+            self._check_not_names(indices)
         unknown = np.flatnonzero((columns < 0) | (columns >= self.width))
         if len(unknown) and not allow_unknown:
             item = given[unknown[0]]
@@ -117,6 +121,10 @@ class ItemNames:
         columns, places = columns.astype(np.int64), dict[Item, int]()
         columns[unknown] = [places.setdefault(given[i], self.width + len(places)) for i in unknown]
         return columns
+
+    def indices(self, columns: ArrayLike) -> NDArray[np.int64]:
+        """Checked column indices, whatever the items are called."""
+        return ItemNames(LocalCatalogue(None), self.width).columns(np.asarray(columns))
 
     def mask(self, items: Iterable[Item]) -> Mask | None:
         """Whether each column is among `items`, or None if none is. Unknown items are ignored."""
@@ -126,6 +134,25 @@ class ItemNames:
         mask = np.zeros(self.width, bool)
         mask[known] = True
         return mask
+
+    @cached_property
+    def _named_by_numbers(self) -> bool:
+        """Whether most names are numeric ids. A sample spares other lookups a request each."""
+        if not self.has_catalogue:
+            return False
+        step = max(1, self.width // _SAMPLED_NAMES)
+        names = self._catalogue.names_of(range(0, self.width, step))
+        return 2 * sum(name.isdecimal() for name in names) > len(names)
+
+    def _check_not_names(self, indices: set[int]) -> None:
+        """A load reads the integer 7 as the name "7", so here it could mean either."""
+        for name, column in self._find([str(index) for index in sorted(indices)]).items():
+            if column not in (-1, int(name)):
+                raise BadInput(
+                    f"the integer {name} could be column {name}, or the item {name!r}, which is "
+                    f"column {column}; pass ids as text, and columns in a matrix or to "
+                    "`lookup_columns`"
+                )
 
     def _find(self, names: list[str]) -> dict[str, int]:
         if not names:

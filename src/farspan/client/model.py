@@ -179,6 +179,10 @@ class Model(FittedTransformer):
         """The loadings (n, k), means, IDFs and reliabilities of items, by name or column index."""
         return self._source.items(self.names.columns(items))
 
+    def lookup_columns(self, columns: ArrayLike) -> Parameters:
+        """As `lookup`, by column index even where the items' names are numbers."""
+        return self._source.items(self.names.indices(columns))
+
     def matrix(self, rows: Rows) -> Any:
         """Rows of any form as a CSR array (rows, D) of their raw values."""
         matrix = as_matrix(rows, self.names, self.ignore_unknown)
@@ -291,7 +295,7 @@ class Model(FittedTransformer):
     def similar_items(self, item: Item, n: int = 10) -> list[Scored]:
         """The `n` other items that correlate most with `item`, within the model's subspace."""
         (column,) = self.names.columns([item])
-        own, best = self.lookup([column]), Best(1, n)
+        own, best = self.lookup_columns([column]), Best(1, n)
         if not own.resolved[0]:
             raise NotFound(
                 f"item {item!r} is too rare for version {self.version} to place: its reliability "
@@ -310,7 +314,7 @@ class Model(FittedTransformer):
         for columns, loadings, _ in self.resolved_items():
             best.offer(slice(None), columns, np.abs(loadings.T))
         columns, inverse = np.unique(best.columns.ravel(), return_inverse=True)
-        loadings = self.lookup(columns).components
+        loadings = self.lookup_columns(columns).components
         signed = loadings[
             inverse.reshape(best.columns.shape), np.arange(self.n_components_)[:, None]
         ]
