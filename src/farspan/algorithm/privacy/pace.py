@@ -56,10 +56,10 @@ class Pace:
         self._exposure = 0.999 * left / planned
         self.sigma = max(1 / math.sqrt(self._exposure), self._least)
         self.missed: float | None = None
-        self._gains: list[float] = []  # of the passes over all directions
+        self._gains: list[float] = []  # of the passes but for searches, as if over all components
         self._passes = self._searches = 0
         self._share, self._rising = 1.0, False  # the last pass's part of the components
-        self.quiet = False
+        self.quiet = False  # whether the components take turns
         self._gain = self._blur = 0.0
 
     def phase(self, number: int) -> tuple[str, int | None]:
@@ -112,7 +112,8 @@ class Pace:
         opening = self._passes <= self.opening and not self._warm
         if self._passes >= _MOST_PASSES or exposure < planned / 4:
             return None
-        if opening or (self.missed or 0) > worth * (1 + self.quiet):
+        paying = within or self._gain > job.settings.loss / 2
+        if opening or (paying and (self.missed or 0) > worth * (1 + self.quiet)):
             return self._turn(ritz, everything, exposure)
         if not self._share and self._gain > worth:
             return self._turn(ritz, np.union1d(spares, np.flatnonzero(moved > 0.02)), exposure)
