@@ -49,6 +49,7 @@ ITEM_BITS, ROW_BITS = 14, 18
 HALVES = (1, 2, 4, 8, 16, 32, 48, 64, 128)  # a loop is compiled for spans of up to twice each
 _ROW_MASK = (1 << ROW_BITS) - 1
 _AHEAD = 64  # entries whose dense rows are on their way
+_BURST, _BURST_HALF = 64, 64  # entries whose pages are looked up together, from so wide a span
 _MERGED_ENTRIES = 1 << 15  # at a time, so that they stay in the L2 cache
 _ALONE_ENTRIES, _ALONE_BYTES = 24, 1 << 20  # an item, and of scores
 _FEW_COLUMNS = 32  # take less time to add to their row than an entry takes to merge
@@ -277,6 +278,9 @@ def _float_at(address: int) -> np.float32:
 
 @cache
 def _scores(half: int) -> Compiled:
+    """Wide rows take so many instructions that the CPU would look up few pages at once."""
+    burst = _BURST if half >= _BURST_HALF else 1
+
     @kernel
     def run(
         indptr: Array,
@@ -301,7 +305,10 @@ def _scores(half: int) -> Compiled:
                 for entry in range(indptr[row], indptr[row + 1]):
                     later = element(indices, min(entry + _AHEAD, last))
                     _fetch(array_at(dense + later * stride, like), low, count, half)
-                    prefetch_to_l2(array_at(scale + later * scale_stride, FLOAT32), 0)
+                    if entry & burst - 1 == 0:
+                        for place in range(burst):
+                            later = element(indices, min(entry + _AHEAD + burst // 2 + place, last))
+                            prefetch_to_l2(array_at(scale + later * scale_stride, FLOAT32), 0)
                     column = element(indices, entry)
                     factor = multiple_at(values, size, entry) * unit
                     factor *= _float_at(scale + column * scale_stride)
