@@ -55,6 +55,9 @@ same bits as after a restart:
 | 20% | 10.7 | 1,813 |
 | 2%, after a restart | 10.7, besides reading | 1,773 |
 
+On a site of ten nodes, six nights with two erasures between them laid out only the replaced rows, in both orders. The nodes held
+2.9 GB after the first job and 3.0 GB after the last.
+
 ## Limits
 
 Tiles last in crowded shards with 512 entries a row or more, whose weighted values are ones or whole numbers up to 127. IDF, a nearly

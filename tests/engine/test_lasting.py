@@ -55,7 +55,7 @@ class Nights:
 
     def erase_last(self, count):
         total = self.rows[0].shape[0]
-        self.client.rows.erase(self.name, np.arange(total - count, total), within_s=0)
+        self.client.rows.erase(self.name, np.arange(total - count, total), within_s=4)
         self.rows[0] = self.rows[0][:-count]
         erasures = lambda: self.client.rows.holdings(self.name).erasures  # noqa: E731
         until(lambda: all(each.rewritten and not each.waiting_for for each in erasures()))

@@ -17,6 +17,7 @@ from farspan.arrays import Array
 from farspan.dataflow.site import Arrays, Site
 from farspan.errors import FarspanError
 from farspan.failpoints import level
+from farspan.heap import release_freed_memory
 from farspan.kernels.runs import Crowded
 from farspan.rows.service import RowService
 from farspan.rows.shards import Only, slots_of
@@ -153,6 +154,7 @@ class TileCache:
                 for slot in filter(self._is_stale, stale):
                     self.forget(slot)
                 await self._host.io(self._scratch.release)
+                await self._host.io(release_freed_memory)
 
     async def _confirm(self) -> None:
         """Before the node confirms an erasure. A running job may have left spare files."""
