@@ -39,6 +39,7 @@ from farspan.specs import COLD_ALLOWANCE
 _PROBES = 124, 252  # in a large job and a small one; a length comes out within 6% and 4%
 _FEW_PROBES, _ROWS_PER_PROBE = 12, 8  # that may leave a site of few rows, where they could name one
 _MEAN_PROBES = 32  # the mean's squared error comes out within a quarter
+_SURE = 1.5  # times the probes' error, which is added, as understating is the worse fault
 _USUAL = 0.9  # the quantile of the rows whose parts these sums' noise covers
 _LOUD = 2  # times the usual amplitude
 _COMPANY = 8  # a loud row's scores count in full only if that many rows' are as long
@@ -106,7 +107,7 @@ async def price(
     """The same at every site."""
     job, state, mean, places = origin
     site, columns, k, p = rows.site, rows.columns, w.width, probes.strips.width
-    shown = p if columns.smallest_site_rows >= _ROWS_PER_PROBE * p else _FEW_PROBES
+    shown = min(max(columns.smallest_site_rows // _ROWS_PER_PROBE, _FEW_PROBES), p)
     checked = min(shown, _MEAN_PROBES) if mean else 0
     first_noise = count_noise(replace(job, allowance=COLD_ALLOWANCE))
 
@@ -280,7 +281,9 @@ def _appraised(
     settled, missed = state.missed is not None and state.round >= _MANY_PASSES, state.missed or 0
     way = np.interp(effective / columns.used_count, _EVENNESS, _GAPS[settled])
     gaps = np.maximum(values - least, 0) + headroom * way
-    gain = (2 * squares * reciprocal(gaps + np.sqrt(gaps * gaps + 4 * squares))).sum()
+    slopes = 2 * reciprocal(gaps + np.sqrt(gaps * gaps + 4 * squares))
+    errors = slopes * (squares + joint.variances) * math.sqrt(2 / len(along))
+    gain = slopes @ squares + _SURE * np.sqrt(errors @ errors)
     gain += _UNSETTLED_SHARE * missed * missed / (missed + _UNSETTLED) * values.sum()
     found = (
         np.concatenate(each) for each in zip(*((r.spikes, r.marks) for r in reports), strict=True)
@@ -293,5 +296,5 @@ def _appraised(
         if captured > 0
         else float(trace > 0 or doubt > 0)
     )
-    clear = (joint.variances <= _MOST_NOISE * squares).all() and len(along) > _FEW_PROBES
+    clear = (joint.variances <= _MOST_NOISE * squares).all() and len(along) >= _PROBES[0]
     return values, (np.sqrt(squares) * reciprocal(values))[: len(values) * clear], trace, cost
