@@ -64,4 +64,5 @@ Tiles last in crowded shards with 512 entries a row or more, whose weighted valu
 constant column, or rows that privacy scales down rule that out. A shard in which 30% of the rows are new is read whole.
 
 The grid of such rows is planned alike for cold and warm jobs. In a model of the full-size job, a night's noise moved 0 to 7% of the
-strips, and only those are fetched. A new gateway or other shares of the sites deal most strips anew, which costs one move.
+strips, and only those are fetched. Other shares of the sites give most strips other holders, and moving their cells cost one
+night 49 s on real machines. So a node now goes on with the strips that it has kept, and sends their sums to the new holders.

@@ -8,7 +8,7 @@ import numpy as np
 
 from farspan.algorithm.lasting import Change, Kept, Lasting, changes_of
 from farspan.arrays import Array
-from farspan.dataflow.parts import Parts
+from farspan.dataflow.parts import Parts, on_every_node
 from farspan.dataflow.site import Arrays, Site
 from farspan.kernels import patch, products
 from farspan.kernels.patch import Origin
@@ -27,6 +27,9 @@ class ByColumn:
         self._lasting = lasting
         self._fetch = _requests(site, self.name, tiles.holders, self._transposed)
         self._change = _requests(site, changes_of(tiles.name), tiles.holders, self._own_change)
+        self._kept = f"kept strips of {self.name}"
+        self._kept_by_node = partial(on_every_node(site, f"own {self._kept}", self._own_strips), 0)
+        site.define(self._kept, self._all_strips)
 
     def start(self) -> None:
         """Patch an earlier job's tiles while the sites pool their moments. The grid seldom changes.
@@ -37,6 +40,22 @@ class ByColumn:
         if shards := self._lasting.shards("column") if self._lasting else []:
             at_once = max(1, site.tasks // _EARLY_SHARE)
             site.shared.start(("early", self.name), lambda: site.each(shards, self._patch, at_once))
+
+    async def kept_strips(self) -> dict[str, list[int]]:
+        """Each node's from an earlier job. The leader asks once, so all nodes get one answer."""
+        if not self._lasting:
+            return {}
+        site = self._site
+        each = await site.ask(site.leader, self._kept, 0)
+        return {node: strips.tolist() for node, strips in zip(site.nodes, each, strict=True)}
+
+    async def _all_strips(self, _: int) -> Arrays:
+        return [own for (own,) in await self._site.shared.run(self._kept, self._kept_by_node)]
+
+    async def _own_strips(self, _: int) -> Arrays:
+        lasting = self._lasting
+        found = (lasting.get("column", s) for s in lasting.shards("column")) if lasting else ()
+        return [np.array(next((old[0].strips for old in found if old), []), np.int64)]
 
     def keep_only(self, shards: Sequence[int]) -> None:
         """Give up an earlier job's tiles of all others."""

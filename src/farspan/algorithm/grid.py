@@ -9,7 +9,7 @@ All nodes must make the same plan, so it takes integers and basic arithmetic onl
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -62,9 +62,16 @@ class Grid(NamedTuple):
 
 
 def plan(
-    members: Sequence[str], shard_holders: Sequence[str], strip_holders: Sequence[str], shape: Shape
+    members: Sequence[str],
+    shard_holders: Sequence[str],
+    strip_holders: Sequence[str],
+    shape: Shape,
+    kept: Mapping[str, Sequence[int]] = {},
 ) -> Grid:
-    """Groups follow from all `members`, up or not, so that a loss moves little."""
+    """Groups follow from all `members`, up or not, so that a loss moves little.
+
+    A node goes on with the strips that it has `kept`, whichever nodes hold them now.
+    """
     count = min(range(len(members), 0, -1), key=lambda groups: _cost(groups, len(members), shape))
     groups = [members[first::count] for first in range(count)]
     places = {node: place for group in groups for place, node in enumerate(group)}
@@ -73,6 +80,8 @@ def plan(
         if own := [shard for shard, node in enumerate(shard_holders) if node in group]:
             shards |= dict.fromkeys(group, own)
             wanted = [group[places[holder] % len(group)] for holder in strip_holders]
+            keepers = {strip: node for node in group for strip in kept.get(node, ())}
+            wanted = [keepers.get(strip, node) for strip, node in enumerate(wanted)]
             columns.append(_balanced(wanted, shape.loads, {n: weights[n] for n in group}))
     return Grid(shards, list(zip(*columns, strict=True)))
 

@@ -157,6 +157,11 @@ class ByRow(NamedTuple):
                 return await self._keep(shard, made, identities, Fresh.none(), 0)
         return made
 
+    def patchable(self, shards: list[int]) -> dict[int, Kept]:
+        """Those of which an earlier job has left tiles."""
+        found = {shard: self.lasting.get("row", shard) for shard in shards} if self.lasting else {}
+        return {shard: old[0] for shard, old in found.items() if old}
+
     async def patched(
         self, shard: int, weighted: Callable[[Shard], Awaitable[Shard]]
     ) -> Long | None:

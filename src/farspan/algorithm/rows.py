@@ -98,8 +98,9 @@ class Rows:
         """The rows on the grid that suits them."""
         split, shards = job.split(site, job.layout.strips), len(tiles.holders)
         shape = await site.compute(Shape.of, columns, job.layout, count, shards)
-        grid = await site.compute(plan, site.members, tiles.holders, split.holders, shape)
         by_column = by_column or ByColumn(site, tiles, None)
+        kept = await by_column.kept_strips()
+        grid = await site.compute(plan, site.members, tiles.holders, split.holders, shape, kept)
         return cls(site, job, split, columns, count, tiles, scale, shares, grid, by_column)
 
     def release(self, shard: int) -> None:

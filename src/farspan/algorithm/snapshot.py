@@ -34,6 +34,7 @@ _AWAITED_BANDS = 64
 _BUILD_BYTES_PER_ENTRY = 24
 # A shard of ones takes 5 bytes an entry, and no other kind of task claims its half of the memory.
 _LIGHTER_AS_ONES = 9
+_LIGHTER_PATCHED = {False: 12, True: 6}  # by whether it has values
 
 
 class Entries(NamedTuple):
@@ -84,6 +85,7 @@ class Snapshot:
         self._private = job.policy != "open"
         self._most_amplitude: float | None = None
         self._sizes: Parts  # of the rows as last read
+        self._patch_all: Callable[[], Awaitable[None]]
 
     async def load(self) -> Rows:
         """Agree with the other sites on every column's mean and spread."""
@@ -216,7 +218,19 @@ class Snapshot:
             rows = await read(shard)
             if rows.ones and (not weighted or self._job.model.weighting == Weighting()):
                 tallies.lower_task_bytes(self._task_bytes(count) // _LIGHTER_AS_ONES)
+            return await tally_of(shard, rows)
 
+        async def patch(shard: int) -> None:
+            if patched := await by_row.patched(shard, self._weigh):
+                await tallies.put(shard, await tally_of(shard, patched))
+
+        async def patch_all() -> None:
+            """More shards fit into memory at once than if they were read."""
+            if old := by_row.patchable(tallies.missing()):
+                lighter = _LIGHTER_PATCHED[any(kept.weighted for kept in old.values())]
+                await site.each(old, patch, site.fitting(self._task_bytes(count) // lighter))
+
+        async def tally_of(shard: int, rows: Entries | Long) -> Arrays:
             async def measure() -> Arrays:
                 if self._private and shard in own_sizes.missing():
                     await own_sizes.put(shard, await site.compute(rows.sizes))
@@ -240,6 +254,7 @@ class Snapshot:
         if self._lasting:
             for shard in set(self._lasting.shards("row")).difference(tiles.units):
                 self._lasting.forget("row", shard)
+        self._patch_all = patch_all
         return tallies, tiles
 
     def _task_bytes(self, count: int) -> int:
@@ -253,6 +268,7 @@ class Snapshot:
         """The site's (rows, entries)."""
 
         async def on_this_node(_: int) -> Arrays:
+            await self._patch_all()
             return [part[0] for part in await tallies.local()]
 
         async def count() -> bytes:
