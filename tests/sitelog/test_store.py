@@ -6,7 +6,7 @@ from farspan.errors import Unavailable
 from farspan.sitelog.journal import Write, origin
 from farspan.sitelog.keepers import first_roster
 from farspan.sitelog.messages import Record
-from farspan.sitelog.store import Store
+from farspan.sitelog.store import LogFile
 from tests.support.syncs import recording_syncs
 
 EMPTY = origin(first_roster({"n0": "a:1", "n1": "a:2", "n2": "a:3"}))
@@ -16,7 +16,7 @@ PAGE_BYTES = 4096
 
 @pytest.fixture
 def store(tmp_path):
-    store = Store(tmp_path / "log.sqlite", "site")
+    store = LogFile(tmp_path / "log.sqlite", "site")
     store.load(EMPTY)
     store.write(Write(1, 0, 1, RECORDS))
     yield store
@@ -27,7 +27,7 @@ def test_what_a_killed_process_left_is_synced_before_it_counts_as_saved(store, t
     (left := tmp_path / "left").mkdir()
     for name in ("log.sqlite", "log.sqlite-wal"):
         (left / name).write_bytes((tmp_path / name).read_bytes())
-    again = Store(left / "log.sqlite", "site")
+    again = LogFile(left / "log.sqlite", "site")
     with recording_syncs() as synced:
         assert again.load(EMPTY).records == RECORDS
     assert left / "log.sqlite-wal" in synced
@@ -53,5 +53,5 @@ def test_after_any_flipped_bit_the_log_is_whole_or_set_aside(store, tmp_path):
 def test_a_file_that_cannot_be_opened_is_not_taken_for_damaged(tmp_path):
     (tmp_path / "log.sqlite").mkdir()
     with pytest.raises(Unavailable, match="cannot open the site log"):
-        Store(tmp_path / "log.sqlite", "site").load(EMPTY)
+        LogFile(tmp_path / "log.sqlite", "site").load(EMPTY)
     assert not (tmp_path / "log.damaged").exists()

@@ -91,7 +91,6 @@ class Columns:
         self._item_scales[0] = self._lengths[0] = 0
         squares = np.square(self._by_level(self._item_scales, self._levels), dtype=np.float64)
         self.item_scale_rms = float(np.sqrt((squares * self._counts).sum() / (counts.sum() or 1)))
-        self.inverse_scale_squares = float((self._counts / squares).sum())
 
     def of(self, items: Array, layout: Layout) -> "Columns":
         """Some ascending items, numbered afresh. If the widest is among them, the scale stays."""

@@ -18,7 +18,7 @@ from farspan.inputs.dialect import Dialect, sniff
 from farspan.inputs.entries import Entries, Source, Where, reject
 from farspan.inputs.files import File
 from farspan.inputs.ids import as_texts
-from farspan.inputs.lines import Block, read_blocks
+from farspan.inputs.lines import LineBlock, read_blocks
 from farspan.inputs.options import NO_COLUMN, ReadOptions
 from farspan.inputs.roles import ROLES, asked_columns
 from farspan.inputs.spelling import Spelling
@@ -88,7 +88,7 @@ def _check_could_be(role: str, column: str, texts: list[str]) -> None:
 
 
 def _parse(
-    dialect: Dialect, choice: Choice, spellings: list[Spelling], block: Block
+    dialect: Dialect, choice: Choice, spellings: list[Spelling], block: LineBlock
 ) -> tuple[list[pa.Array], Where, float]:
     syntax, positions = dialect.syntax, choice.stored
     block = syntax.well_quoted(syntax.standard(block), positions)
@@ -131,7 +131,7 @@ def _as_integers(ids: pa.Array) -> pa.Array:
     return ids if padded else ids.cast(pa.int64())
 
 
-def _split(block: Block, dialect: Dialect, positions: Sequence[int]) -> list[pa.Array]:
+def _split(block: LineBlock, dialect: Dialect, positions: Sequence[int]) -> list[pa.Array]:
     names = [str(i) for i in range(len(dialect.names))]
     text, syntax = block.text.encode() + b"\n", dialect.syntax
     table = pyarrow.csv.read_csv(
@@ -162,7 +162,7 @@ def _empty_blank_lines(text: str, separator: str) -> str:
     return re.sub(rf"^[{PADDING}\x1a{re.escape(separator)}]+$", "", text, flags=re.MULTILINE)
 
 
-def _check_widths(block: Block, dialect: Dialect) -> None:
+def _check_widths(block: LineBlock, dialect: Dialect) -> None:
     for line, fields in dialect.syntax.records(block):
         if len(fields) != len(dialect.names):
             at_top = not dialect.has_header and block.first_line + line < TITLE_LINES

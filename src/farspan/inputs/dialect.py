@@ -12,7 +12,7 @@ from typing import TypeAlias
 
 from farspan.errors import BadInput
 from farspan.inputs.fields import Syntax, name_delimiter, parse_delimiter
-from farspan.inputs.lines import Block
+from farspan.inputs.lines import LineBlock
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.roles import asked_columns, role_of
 
@@ -41,7 +41,7 @@ class Dialect:
         return f"split at {name_delimiter(self.syntax.delimiter)}, with {header}{title}"
 
 
-def sniff(head: Block, options: ReadOptions) -> Dialect:
+def sniff(head: LineBlock, options: ReadOptions) -> Dialect:
     """The dialect of a file. `head` is its first block with anything in it."""
     asked = options.delimiter
     delimiter = _find_delimiter(head, options) if asked is None else parse_delimiter(asked)
@@ -73,12 +73,12 @@ def sniff(head: Block, options: ReadOptions) -> Dialect:
     return Dialect(syntax, first, True, title_lines, skipped_lines, rest)
 
 
-def _sample(head: Block, syntax: Syntax) -> Sample:
+def _sample(head: LineBlock, syntax: Syntax) -> Sample:
     records = syntax.records(syntax.standard(head))
     return list(islice((record for record in records if any(record[1])), SAMPLE_LINES))
 
 
-def _find_delimiter(head: Block, options: ReadOptions) -> str:
+def _find_delimiter(head: LineBlock, options: ReadOptions) -> str:
     """The only delimiter that gives a header, or else values, or else pairs."""
 
     def most(sample: Sample, holds: Callable[[list[str]], bool]) -> bool:
@@ -113,7 +113,7 @@ def _find_delimiter(head: Block, options: ReadOptions) -> str:
     return found[0]
 
 
-def _no_delimiter(head: Block, cause: str, example: str = ";") -> BadInput:
+def _no_delimiter(head: LineBlock, cause: str, example: str = ";") -> BadInput:
     line, text = next(line for line in enumerate(head.text.split("\n")) if line[1].strip())
     return BadInput(
         f"{head.place(line)}: expected a user, an item and perhaps a value, not {text!r:.80}; "
@@ -139,7 +139,7 @@ def _is_title(fields: Sequence[str]) -> bool:
     return sum(map(bool, fields)) < 2 or re.fullmatch(COMMENT, fields[0]) is not None
 
 
-def _check_title(head: Block, title: Sample, width: int, has_header: bool, lines: int) -> None:
+def _check_title(head: LineBlock, title: Sample, width: int, has_header: bool, lines: int) -> None:
     """No line that could be a record is skipped without an option."""
     texts = head.text.split("\n")
     for line, fields in title:

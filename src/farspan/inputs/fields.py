@@ -15,7 +15,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from farspan.errors import BadInput
-from farspan.inputs.lines import Block
+from farspan.inputs.lines import LineBlock
 from farspan.inputs.options import Quoting
 
 WORDS = {"tab": "\t", "space": " ", "comma": ",", "semicolon": ";", "pipe": "|"}
@@ -59,7 +59,7 @@ class Syntax:
         plain = len(self.delimiter.encode()) == 1 and self.delimiter not in " \0"
         return self.delimiter if plain else STAND_IN
 
-    def standard(self, block: Block) -> Block:
+    def standard(self, block: LineBlock) -> LineBlock:
         """The same lines with `separator` between fields, and with quotes doubled inside quotes."""
         text = block.text
         if self.quoting == "backslash":
@@ -73,7 +73,7 @@ class Syntax:
             text = ended.as_py().replace(f"{STAND_IN}\n", "\n")[:-1]
         return replace(block, text=text)
 
-    def records(self, block: Block) -> Iterator[tuple[int, list[str]]]:
+    def records(self, block: LineBlock) -> Iterator[tuple[int, list[str]]]:
         """Each record of a standard block, with its line. Slow: it serves samples and errors."""
         reader = csv.reader(
             io.StringIO(block.text),
@@ -90,7 +90,7 @@ class Syntax:
         except csv.Error as error:
             raise BadInput(f"{block.place(line)}: {error}; is a quote left open?") from None
 
-    def well_quoted(self, block: Block, positions: Sequence[int]) -> Block:
+    def well_quoted(self, block: LineBlock, positions: Sequence[int]) -> LineBlock:
         """A standard block without spaces before opening quotes.
 
         Raises BadInput if a quote is left open, or if text follows a closing quote in one of the

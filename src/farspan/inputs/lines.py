@@ -20,7 +20,7 @@ MAX_QUOTED_LINES = 1000
 
 
 @dataclass(frozen=True)
-class Block:
+class LineBlock:
     """Whole lines, each ending in a line feed alone."""
 
     file: str
@@ -38,7 +38,7 @@ class Block:
 
 def read_blocks(
     file: File, encoding: str, characters: int = BLOCK_CHARACTERS, skip_lines: int = 0
-) -> Iterator[Block]:
+) -> Iterator[LineBlock]:
     """Read a file in blocks of about this size. A block does not end inside double quotes."""
     with file.open() as raw:
         stream = pa.input_stream(raw, file.compression, buffer_size=characters)
@@ -49,7 +49,7 @@ def read_blocks(
                 text += lines.readline()
                 if '"' in text and text.count('"') % 2:
                     text += _rest_of_quote(lines)
-                yield Block(file.name, text, line, raw.tell() / raw.size())
+                yield LineBlock(file.name, text, line, raw.tell() / raw.size())
                 line += text.count("\n")
         except (UnicodeError, LookupError) as error:
             raise BadInput(
@@ -67,7 +67,7 @@ def _rest_of_quote(file: io.TextIOWrapper) -> str:
     return "".join(lines)
 
 
-def split_words(block: Block, comment: str) -> tuple[pa.Array, NDArray[Any]]:
+def split_words(block: LineBlock, comment: str) -> tuple[pa.Array, NDArray[Any]]:
     """The words of a block without its comments, and the line of the block that each is on."""
     lines = block.lines()
     if comment in block.text:
@@ -77,6 +77,6 @@ def split_words(block: Block, comment: str) -> tuple[pa.Array, NDArray[Any]]:
     return words.values.filter(real), pc.list_parent_indices(words).filter(real).to_numpy()
 
 
-def on_lines(block: Block, lines: NDArray[np.integer[Any]]) -> Where:
+def on_lines(block: LineBlock, lines: NDArray[np.integer[Any]]) -> Where:
     """Locate entries, given the line of the block that each is on."""
     return lambda entry: block.place(int(lines[entry]))

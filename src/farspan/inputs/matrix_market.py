@@ -21,7 +21,7 @@ from farspan.inputs.entries import (
     reject,
 )
 from farspan.inputs.files import File
-from farspan.inputs.lines import Block, on_lines, read_blocks, split_words
+from farspan.inputs.lines import LineBlock, on_lines, read_blocks, split_words
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.threads import map_ahead
 
@@ -98,7 +98,7 @@ def _read(file: File, encoding: str, header: _Header) -> Iterator[Entries]:
     yield from empty_rows(header.rows, file.name)
 
 
-def _parse(header: _Header, block: Block) -> tuple[list[NDArray[Any]], Where, float]:
+def _parse(header: _Header, block: LineBlock) -> tuple[list[NDArray[Any]], Where, float]:
     """The rows, columns and values of a block. An array has only values."""
     words, lines = split_words(block, "%")
     counts = np.bincount(lines)

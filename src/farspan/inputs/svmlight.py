@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 from farspan.errors import BadInput
 from farspan.inputs.entries import Entries, Source, check_position, convert, matrix_source, reject
 from farspan.inputs.files import File
-from farspan.inputs.lines import Block, on_lines, read_blocks, split_words
+from farspan.inputs.lines import LineBlock, on_lines, read_blocks, split_words
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.threads import map_ahead
 from farspan.rows.texts import offsets_of
@@ -51,7 +51,7 @@ def _read(file: File, encoding: str, skip_lines: int) -> Iterator[Entries]:
         first_row += len(entries.keys)
 
 
-def _parse(block: Block) -> Entries:
+def _parse(block: LineBlock) -> Entries:
     words, lines = split_words(block, "#")
     starts_row = np.diff(lines, prepend=-1) > 0
     pairs = pc.split_pattern(words, ":", max_splits=1)

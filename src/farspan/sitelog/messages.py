@@ -42,13 +42,13 @@ class Checkpoint(Struct, frozen=True, array_like=True):
     tables: dict[str, bytes]
 
 
-class Message(Struct, frozen=True, array_like=True, tag=True):
+class LogMessage(Struct, frozen=True, array_like=True, tag=True):
     sender: str
     incarnation: int
     term: int
 
 
-class Poll(Message, frozen=True):
+class Poll(LogMessage, frozen=True):
     """Would you vote for me? Asking changes nobody's term, so a lone node disturbs no one."""
 
     nonce: int
@@ -56,21 +56,21 @@ class Poll(Message, frozen=True):
     forced: bool
 
 
-class PollReply(Message, frozen=True):
+class PollReply(LogMessage, frozen=True):
     nonce: int
     verdict: Literal["yes", "have_leader", "have_more"]
     empty: bool
 
 
-class AskVote(Message, frozen=True):
+class AskVote(LogMessage, frozen=True):
     position: tuple[int, int]
 
 
-class Vote(Message, frozen=True):
+class Vote(LogMessage, frozen=True):
     pass
 
 
-class Append(Message, frozen=True):
+class Append(LogMessage, frozen=True):
     """Entries that follow `after`. Without any, it is a heartbeat."""
 
     beat: int
@@ -81,19 +81,19 @@ class Append(Message, frozen=True):
     live: dict[str, int]  # node -> incarnation
 
 
-class Install(Message, frozen=True):
+class Install(LogMessage, frozen=True):
     beat: int
     checkpoint: Checkpoint
 
 
-class Ack(Message, frozen=True):
+class Ack(LogMessage, frozen=True):
     beat: int
     saved: int  # the log agrees with the leader's up to here, and is on disk
     resend_from: int | None = None  # 0 asks for a checkpoint
     failing: bool = False  # its disk takes no writes
 
 
-class TakeOver(Message, frozen=True):
+class TakeOver(LogMessage, frozen=True):
     """The leader asks a keeper to stand for election now."""
 
 

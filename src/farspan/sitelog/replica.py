@@ -16,7 +16,7 @@ from farspan.sitelog.keepers import first_roster
 from farspan.sitelog.machine import Machine
 from farspan.sitelog.messages import AnyMessage
 from farspan.sitelog.network import Network
-from farspan.sitelog.store import Store
+from farspan.sitelog.store import LogFile
 from farspan.sitelog.table import Outcome, Unreadable
 from farspan.supervisor import Supervisor
 from farspan.transport.rpc import Rpc
@@ -52,7 +52,7 @@ class Replica:
         self.disk_error: str | None = None
         self.unreadable: str | None = None  # why this node has left the log
         self._now_us = now_us
-        self._store = Store(config.data_dir / "sitelog" / "log.sqlite", config.site)
+        self._store = LogFile(config.data_dir / "sitelog" / "log.sqlite", config.site)
         self._disk = ThreadPoolExecutor(1, "sitelog")
         self._network = Network(rpc, self._receive)
         self._dirty = asyncio.Event()

@@ -33,7 +33,7 @@ class _Damaged(Exception):
     pass
 
 
-class Store:
+class LogFile:
     def __init__(self, path: Path, site: str) -> None:
         self._path = path
         self._wal = Path(f"{path}-wal")
