@@ -46,6 +46,16 @@ def test_uneven_sites_and_links_that_are_measured_roughly_get_equal_shares():
         assert set(place(sites, shape=(8 * 10**6, 200))[1].values()) == {1}
 
 
+@pytest.mark.parametrize(("rough", "rate", "equal"), [(1, 2.5, 1), (0, 2.5, 0), (1, 5, 0)])
+def test_short_bursts_move_shares_only_if_a_link_seems_far_slower(rough, rate, equal):
+    """On real links of 50 Mbit/s, probes read 16 to 35."""
+    sites = federation(lambda a, b: RATE / (rate if "d" in (a, b) else 1))
+    for name, site in sites.items():
+        links = {peer: replace(link, rough=bool(rough)) for peer, link in site.links.items()}
+        sites[name] = replace(site, links=links)
+    assert (set(place(sites, shape=(8 * 10**6, 200))[1].values()) == {1}) == equal
+
+
 def test_nothing_measured_still_gives_a_plan():
     coordinator, shares = place(federation(lambda a, b: None, lambda a, b: None))
     assert coordinator in SITES and set(shares.values()) == {1}

@@ -26,6 +26,7 @@ class LinkState(Struct, frozen=True, kw_only=True):
     via: list[str] = []  # the sites that relay it, while it is cut or thin
     round_trip_s: float | None = None
     bytes_per_s: float | None = None  # from that site to this one
+    rough: bool = False  # whether that speed is from short bursts, and may be far too low
     clock_offset_s: float | None = None  # that site's clock minus this one's
     silent_s: float = 0.0  # how long an answer has been overdue
     problem: str | None = None  # why the last attempt to connect failed

@@ -112,6 +112,7 @@ class Link:
             round_trip_s=self._sample and self._sample.round_trip_s,
             clock_offset_s=self._sample and self._sample.clock_offset_s,
             bytes_per_s=self.rate.bytes_per_s,
+            rough=self.rate.rough,
             silent_s=min(silences_s, default=down_s),
             problem=None if working else self._dialler.problem,
         )

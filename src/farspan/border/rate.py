@@ -70,6 +70,11 @@ class Rate:
         return None if self._rising() else self.least_bytes_per_s
 
     @property
+    def rough(self) -> bool:
+        """Whether a long link has had only short bursts, which may show a third of its speed."""
+        return self.round_trip_s > LONG_TRIP_S and self.sustained_bytes_per_s is None
+
+    @property
     def least_bytes_per_s(self) -> float | None:
         """What the link has carried, even if it can do more."""
         enough = self._bytes >= RATE_MIN_BYTES and self._seconds > 0

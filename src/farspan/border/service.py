@@ -177,10 +177,10 @@ class Border:
             background[ends_of_hop(self._host.config.site, hop)[1]] += size_bytes
         for peer in self._host.config.peers:
             state = self._gateway.links[peer].state() if self._gateway else LinkState()
-            bytes_per_s = state.bytes_per_s or self._table.state.bytes_per_s.get(peer)
-            states[peer] = msgspec.structs.replace(
-                state, bytes_per_s=bytes_per_s, background_bytes=background[peer]
-            )
+            if not state.bytes_per_s:  # an earlier gateway's, however well that knew it
+                earlier = self._table.state.bytes_per_s.get(peer)
+                state = msgspec.structs.replace(state, bytes_per_s=earlier, rough=True)
+            states[peer] = msgspec.structs.replace(state, background_bytes=background[peer])
         return states
 
     async def warm(self, job: str | None = None) -> None:

@@ -1,20 +1,21 @@
 """The links between sites, as far as the sites have measured them."""
 
 import statistics
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import TypeVar
 
 from farspan.jobs.protocol import Capacity, Link
 
 ASSUMED_LINK = (0.15, 6.25e6)  # round trip and bytes a second, where nothing is measured
-NOISE = 1.5  # a rate within this factor of the median counts as the median
+NOISE, ROUGH_NOISE = 1.5, 3.0  # a rate within this factor of the median counts as the median
 
 Key = TypeVar("Key")
 
 
-def steadied(rates: dict[Key, float]) -> dict[Key, float]:
+def steadied(rates: dict[Key, float], rough: Collection[Key] = ()) -> dict[Key, float]:
     usual = statistics.median(rates.values()) if rates else 0.0
-    return {key: usual if 1 / NOISE < r / usual < NOISE else r for key, r in rates.items()}
+    noise = {key: ROUGH_NOISE if key in rough else NOISE for key in rates}
+    return {key: usual if max(r / usual, usual / r) < noise[key] else r for key, r in rates.items()}
 
 
 def _known(values: Iterable[float | None], otherwise: float) -> float:
@@ -34,12 +35,14 @@ class Network:
         trip = _known((link.round_trip_s for link in seen.values()), ASSUMED_LINK[0])
         rate = _known((link.bytes_per_s for link in seen.values()), ASSUMED_LINK[1])
         self.round_trip_s: dict[tuple[str, str], float] = {}
-        rates = {}
+        rates, rough = {}, set()
         for a, b in ((a, b) for a in capacities for b in capacities if a != b):
             there, back = (seen.get(pair, Link(None, None)) for pair in ((a, b), (b, a)))
             self.round_trip_s[a, b] = there.round_trip_s or back.round_trip_s or trip
             rates[a, b] = there.bytes_per_s or back.bytes_per_s or rate
-        self.bytes_per_s = steadied(rates)
+            if (there if there.bytes_per_s else back).rough:
+                rough.add((a, b))
+        self.bytes_per_s = steadied(rates, rough)
 
     def longest_trip_s(self) -> float:
         return max(self.round_trip_s.values(), default=0.0)

@@ -90,6 +90,7 @@ class Link(Struct, frozen=True, array_like=True):
 
     round_trip_s: Positive | None
     bytes_per_s: Positive | None
+    rough: bool = False  # whether short bursts gave that speed
 
 
 class Capacity(Struct, frozen=True, kw_only=True):

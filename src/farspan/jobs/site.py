@@ -156,7 +156,7 @@ class Site:
 
     def links(self) -> dict[str, Link]:
         return {
-            site: Link(link.round_trip_s or None, link.bytes_per_s or None)
+            site: Link(link.round_trip_s or None, link.bytes_per_s or None, link.rough)
             for site, link in self._member_links().items()
         }
 

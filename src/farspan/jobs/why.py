@@ -82,7 +82,9 @@ class Inspector:
         except FarspanError:
             return None
         known = seen.links.get(site.name, Link(None, None))
-        return replace(seen, links=seen.links | {site.name: Link(min(trips_s), known.bytes_per_s)})
+        return replace(
+            seen, links=seen.links | {site.name: replace(known, round_trip_s=min(trips_s))}
+        )
 
     async def _inspect_for(self, _peer: str, name: str) -> Inspection:
         site, started_s = self._site, time.monotonic()
