@@ -4,12 +4,14 @@
 
 With several cores, each runs every case at once, so that they share the memory's bandwidth.
 The figures are millions of entries a second for one core, as the worst and the best of three.
+The roofline of crowded shards only loads each entry's dense row, from a panel in the L2 cache.
 """
 
 import argparse
 import multiprocessing
 import time
 from collections.abc import Callable
+from functools import partial
 from threading import Barrier
 
 import numpy as np
@@ -17,14 +19,17 @@ import scipy.sparse as sp
 
 from farspan.heap import keep_freed_memory
 from farspan.kernels import products
-from farspan.kernels.jit import aligned
-from farspan.kernels.narrow import SLAB
+from farspan.kernels.crowded import PANEL_BYTES
+from farspan.kernels.jit import aligned, kernel
+from farspan.kernels.narrow import SLAB, real_type
 from farspan.kernels.records import Records, record_bytes
+from farspan.kernels.vectors import load_lanes, store
 
 CASES = {  # shards, rows of each, columns, entries a row, Zipf or equal popularity, m
     "fill-1%": (1, 32768, 65536, 655, False, 254),
     "fill-1%-m84": (1, 32768, 65536, 655, False, 84),
     "fill-1%-m29": (1, 32768, 65536, 655, False, 29),
+    "fill-1%-1300": (32, 1300, 1 << 18, 2621, False, 254),
     "fill-1%-2400": (16, 2400, 1 << 18, 2621, False, 254),
     "fill-1%-2400-m66": (16, 2400, 1 << 18, 2621, False, 66),
     "fill-1%-2400-zipf": (16, 2400, 1 << 18, 4500, True, 254),
@@ -68,6 +73,15 @@ def random_narrow(rows: int, m: int, dtype: str) -> products.Narrow:
     return records
 
 
+@kernel
+def load_rows(panel: np.ndarray, sources: np.ndarray, count: int) -> None:
+    total = load_lanes(panel, 0, PANEL_BYTES)
+    for _ in range(count // len(sources)):
+        for source in sources:
+            total = total + load_lanes(panel, source * PANEL_BYTES, PANEL_BYTES)
+    store(panel, 0, total)
+
+
 def timings(works: list[Callable[[], object]], start_line: Barrier) -> np.ndarray:
     """Three alternating timings of each function, in seconds."""
     seconds = np.empty((3, len(works)))
@@ -80,12 +94,12 @@ def timings(works: list[Callable[[], object]], start_line: Barrier) -> np.ndarra
 
 
 def run(name: str, options: argparse.Namespace, start_line: Barrier) -> tuple[np.ndarray, float]:
-    """The rates of the layout, the scores and the loadings, and the bytes of an entry."""
+    """The rates of the layout, the roofline and both products, and the bytes of an entry."""
     count, rows, columns, length, zipf, m = CASES[name]
     xs = [matrix(seed, rows, columns, length, zipf, options.values) for seed in range(count)]
     w = random_narrow(columns, m, options.dense)
     zs = [random_narrow(rows, m, options.dense) for _ in xs]
-    grid = np.full(columns, 1 / 256, np.float32)
+    grid, real = np.full(columns, 1 / 256, np.float32), real_type(w.values)
 
     def lay_out() -> tuple[list[products.Tiles], list[products.Tiles]]:
         rows = [products.lay_out(x.indptr, x.indices, x.data, columns, STRIP_WIDTH) for x in xs]
@@ -95,8 +109,7 @@ def run(name: str, options: argparse.Namespace, start_line: Barrier) -> tuple[np
     pairs = list(zip(by_column, zs, strict=True))
 
     def scores() -> None:
-        for tiles in by_row:
-            products.scores(tiles, w)
+        products.add_scores([(tiles, np.zeros((rows, m), real)) for tiles in by_row], 0, w)
 
     def loadings() -> None:
         of_strip = products.prepare_loadings(pairs)
@@ -119,7 +132,12 @@ def run(name: str, options: argparse.Namespace, start_line: Barrier) -> tuple[np
 
     entries = sum(x.nnz for x in xs)
     size_bytes = sum(array.nbytes for tiles in by_row + by_column for array in tiles)
-    return entries / 1e6 / timings([lay_out, scores, loadings], start_line), size_bytes / entries
+    panel, sources = aligned(2**21, np.uint8, 2**21), np.random.default_rng(0).permutation(SLAB)
+    panel.fill(0)
+    load_rows(panel, sources, 0)
+    loads = partial(load_rows, panel, sources, entries * -(-m * w.values.itemsize // PANEL_BYTES))
+    seconds = timings([lay_out, loads, scores, loadings], start_line)
+    return entries / 1e6 / seconds, size_bytes / entries
 
 
 if __name__ == "__main__":
@@ -137,8 +155,8 @@ if __name__ == "__main__":
             tasks = [(case, options, manager.Barrier(options.cores))] * options.cores
             results, sizes = zip(*pool.starmap(run, tasks, 1), strict=True)
             rates = np.mean(results, axis=0)
-            rates = np.c_[rates, 2 / (1 / rates[:, 1] + 1 / rates[:, 2])]
-            names = "layout", "scores", "loadings", "both"
+            rates = np.c_[rates, 2 / (1 / rates[:, 2] + 1 / rates[:, 3])]
+            names = "layout", "roofline", "scores", "loadings", "both"
             spans = zip(names, rates.min(axis=0), rates.max(axis=0), strict=True)
             text = "  ".join(f"{name} {low:4.0f} to {high:4.0f}" for name, low, high in spans)
             print(f"{case:18} {text}  {sizes[0]:.2f} bytes an entry", flush=True)
