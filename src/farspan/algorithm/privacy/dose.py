@@ -76,7 +76,7 @@ def foreseen_cost(columns: Columns, job: Job) -> tuple[float, float]:
     lines = columns.rows * columns.kth_spread()
     strongest = max(_COHERENCE / 2, columns.entries / (_LONG_ROW * columns.rows))
     least = 2 * np.minimum(spreads, noise / job.allowance.most) @ counts / (lines * strongest)
-    most = 3 * np.minimum(_COHERENCE * spreads, noise / job.allowance.usual) @ counts / lines
+    most = 6 * np.minimum(_COHERENCE * spreads, noise / job.allowance.usual) @ counts / lines
     return min(float(least), 1), min(float(most), 1)
 
 

@@ -66,7 +66,7 @@ async def resolve(rows: Rows, guard: Guard, state: State) -> tuple[State, Block]
 
     def cosines(make: Deferred, error: Deferred) -> Array:
         """The share of a line that is signal is fitted to cosines in journal/privacy-noise.md."""
-        power = power_of(rows, make(), ritz.values[:k])
+        power = power_of(rows, make(), ritz.values[:k] if state.spares else _even(ritz.values[:k]))
         share = power * reciprocal(power + error())
         return np.asarray(share * (_LOW_CAPS if state.spares else (1 + share) / 2), np.float32)
 
@@ -198,9 +198,14 @@ def power_of(rows: Rows, w: Array, values: Array) -> Array:
     )
 
 
+def _even(values: Array) -> Array:
+    """For `power_of`, where it stands for a cosine: in loadings, weak components count as much."""
+    return np.full(len(values), 1 / (1 / values).mean())
+
+
 def inherited_errors(rows: Rows, basis: Basis, ritz: Ritz, parent: Inherited | None) -> Block:
     """What the parent's reliability implies. An unknown line is as chance would have it."""
-    w, values = basis.strips(ritz.mix[:, : rows.layout.k]), ritz.values[: rows.layout.k]
+    w, values = basis.strips(ritz.mix[:, : rows.layout.k]), _even(ritz.values[: rows.layout.k])
 
     def implied(strip: int, make: Deferred, cosines: Array) -> Array:
         power = power_of(rows, make(), values)
