@@ -26,6 +26,7 @@ from farspan.specs import MIN_RELIABILITY
 SCOUTS = 3  # directions that each night starts anew
 _CHURN = 0.03  # of what chance gives a line: the error that a night's new rows add
 _STORED = 256  # times a kept line, as float16 would round a rare item's away
+_EMPTY = 3  # deviations of its noise: a spread that no row need have given
 _HOPEFUL = 0.05  # a cosine
 _LOW_CAPS = 0.72  # the cosine that the averaging loop's caps leave to a line without noise
 
@@ -68,7 +69,7 @@ async def resolve(rows: Rows, guard: Guard, state: State) -> tuple[State, Block]
         """The share of a line that is signal is fitted to cosines in journal/privacy-noise.md."""
         power = power_of(rows, make(), ritz.values[:k] if state.spares else _even(ritz.values[:k]))
         share = power * reciprocal(power + error())
-        return np.asarray(share * (_LOW_CAPS if state.spares else (1 + share) / 2), np.float32)
+        return np.asarray(share * (_LOW_CAPS if state.spares else 1), np.float32)
 
     def published(make: Deferred, error: Deferred) -> Array:
         own = cosines(make, error)
@@ -140,21 +141,26 @@ def first_block(rows: Rows, m: int, parent: Inherited | None) -> Block:
     One scout follows the mean's move, which shows a trend that is too thin for any one site.
     """
     site, layout, columns = rows.site, rows.layout, rows.columns
-    most, (spreads, counts) = np.sqrt(columns.kth_spread(m)), columns.spreads()
-    shares = np.minimum(spreads / (most * most or 1), 1)
-    sizes = 0.5 / np.sqrt(np.maximum(counts @ np.c_[shares * shares, shares], 1))
     weakest = np.full(layout.k, columns.kth_spread() / 2 or 1)
     wide = parent is not None or dose.is_loud(columns, weakest)
     scouting = ((np.arange(m) >= m - SCOUTS - 1) | wide).astype(int)
+    most, (spreads, counts) = columns.kth_spread(m) or 1, columns.spreads()
+    least = 0 if wide else min(_EMPTY * columns.spread_noise, most / 4)
+
+    def weights(spreads: Array) -> Array:
+        shares = np.minimum(spreads / most, 1) * (spreads > least)
+        return np.asarray(np.c_[shares * shares, np.sqrt(shares)])
+
+    sizes = 0.5 / np.sqrt(np.maximum(counts @ np.square(weights(spreads)), 1))
 
     def random(strip: int, widest: Array, length: Array) -> Array:
         signs = random_bytes((layout.items(strip), m), strip, layout.inherited) >> 7 | 1
-        root = np.minimum(columns.length(strip) / (most or 1), 1)[:, None]
-        w: Array = signs * (np.c_[root * root, root] * sizes).astype("f4")[:, scouting]
+        each = (weights(np.square(columns.length(strip))) * sizes).astype(np.float32)
+        w: Array = signs * each[:, scouting]
         own = np.flatnonzero(widest // layout.strip_width == strip)
         w[widest[own] % layout.strip_width, own] += 1
         if len(widest) > layout.k and m < layout.columns:
-            w[:, -1] = w[:, -1] / 64 + columns.centre(strip) * reciprocal(length)
+            w[:, -1] = w[:, -1] / 64 + columns.centre(strip) * (each[:, 1] > 0) * reciprocal(length)
         return w
 
     def moved(strip: int, old: Parent) -> Array:
@@ -209,7 +215,7 @@ def inherited_errors(rows: Rows, basis: Basis, ritz: Ritz, parent: Inherited | N
 
     def implied(strip: int, make: Deferred, cosines: Array) -> Array:
         power = power_of(rows, make(), values)
-        share = np.sqrt(2 * cosines + 0.25, dtype=np.float64)[:, None] - 0.5
+        share = cosines.astype(np.float64)[:, None]
         chance = np.square(rows.columns.length(strip))[:, None]
         known = power * (reciprocal(share) - 1) + _CHURN * np.minimum(power, chance)
         return np.where(power * share > 0, known, chance)
