@@ -75,13 +75,14 @@ def test_bulky_nights_lose_no_items_and_do_not_overrate_faint_ones(monkeypatch):
     np.testing.assert_allclose(*median_cosines(matrices, night), atol=0.15)
 
 
-def test_empty_items_do_not_overshoot_on_a_flat_spectrum():
+def test_empty_items_stay_unresolved_and_harmless_on_a_flat_spectrum():
     matrices = generated(80_000, 300, 20, "equal", sites=3, tastes=100)
     for x in matrices:
         x.resize((x.shape[0], 500))
     result = fit(matrices, 4, policy="private")
     found = trials.outcome("", matrices, result)
     assert found.true < 0.001 and not found.faults()
+    assert result.components[:, 300:].any(axis=0).mean() < 0.2
 
 
 def test_a_hopeless_bulky_job_is_refused_before_its_passes_with_a_figure_that_works(monkeypatch):

@@ -69,7 +69,7 @@ async def resolve(rows: Rows, guard: Guard, state: State) -> tuple[State, Block]
         """The share of a line that is signal is fitted to cosines in journal/privacy-noise.md."""
         power = power_of(rows, make(), ritz.values[:k] if state.spares else _even(ritz.values[:k]))
         share = power * reciprocal(power + error())
-        return np.asarray(share * (_LOW_CAPS if state.spares else 1), np.float32)
+        return np.asarray(share * (_LOW_CAPS if state.spares else (4 + share) / 5), np.float32)
 
     def published(make: Deferred, error: Deferred) -> Array:
         own = cosines(make, error)
@@ -122,11 +122,16 @@ def spread_out(rows: Rows, name: str, w: Block) -> Directions:
 
     async def at_holder(strip: int) -> Arrays:
         make, used = await w.part(strip), rows.columns.used[rows.layout.span(strip)]
-        values, scale = await rows.site.compute(lambda: narrow(make(), dtype))
-        return values, scale * used
+        return await rows.site.compute(without_zeros, make, used)
 
-    async def part(strip: int) -> partial[Narrow]:
-        return partial(Narrow, *await rounded(strip))
+    def without_zeros(make: Deferred, used: Array) -> Arrays:
+        """Most lines may be unresolved, and every node fetches all of them."""
+        values, scale = narrow(make(), dtype)
+        return values[scale * used != 0], scale * used
+
+    async def part(strip: int) -> Callable[[], Narrow]:
+        values, scale = await rounded(strip)
+        return lambda: Narrow(rows_of(values, scale != 0), scale)
 
     rounded = Parts(rows.site, f"rounded {name}", rows.split.holders, at_holder)
     strips, scores = rows.rounded_directions(name, w.width, dtype, part)
@@ -215,7 +220,7 @@ def inherited_errors(rows: Rows, basis: Basis, ritz: Ritz, parent: Inherited | N
 
     def implied(strip: int, make: Deferred, cosines: Array) -> Array:
         power = power_of(rows, make(), values)
-        share = cosines.astype(np.float64)[:, None]
+        share = np.sqrt(5 * cosines + 4, dtype=np.float64)[:, None] - 2
         chance = np.square(rows.columns.length(strip))[:, None]
         known = power * (reciprocal(share) - 1) + _CHURN * np.minimum(power, chance)
         return np.where(power * share > 0, known, chance)
