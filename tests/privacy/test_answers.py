@@ -75,14 +75,21 @@ def test_bulky_nights_lose_no_items_and_do_not_overrate_faint_ones(monkeypatch):
     np.testing.assert_allclose(*median_cosines(matrices, night), atol=0.15)
 
 
-def test_empty_items_stay_unresolved_and_harmless_on_a_flat_spectrum():
+def test_empty_items_do_not_overshoot_on_a_flat_spectrum():
     matrices = generated(80_000, 300, 20, "equal", sites=3, tastes=100)
     for x in matrices:
         x.resize((x.shape[0], 500))
     result = fit(matrices, 4, policy="private")
     found = trials.outcome("", matrices, result)
     assert found.true < 0.001 and not found.faults()
-    assert result.components[:, 300:].any(axis=0).mean() < 0.2
+
+
+def test_items_that_no_row_has_are_not_published():
+    matrices = generated(80_000, 3000, 18, sites=3)
+    for x in matrices:
+        x.resize((x.shape[0], 3500))
+    published = fit(matrices, 16, ANY_COST, policy="private").components.any(axis=0)
+    assert published[3000:].mean() < 0.1 and published[:3000].mean() > 0.95
 
 
 def test_a_hopeless_bulky_job_is_refused_before_its_passes_with_a_figure_that_works(monkeypatch):

@@ -29,6 +29,7 @@ _STRONG = 0.25, 0.6  # of the site's share of eigenvalue k: for several rows, an
 _GROUPS = 1.5, 4  # times the longest row's square: the variance of a few rows, and of many
 _MARKS = 32, 120  # signs, of what may be one row and of a few. Many rows show all probes, rounded.
 _ALIKE = 2.0, 3.4  # deviations, by which two groups' marks must agree, or any others
+_CLEARLY = 1.04  # times eigenvalue k; the best of many that lie just under it comes out above
 _BITS = 7  # of a variance
 
 
@@ -171,4 +172,5 @@ def gain(values: Array, spikes: Array, marks: Array) -> float:
     )
     cosines *= alike * (site != site[:, None])
     others = np.linalg.eigvalsh((cosines + np.eye(len(site))) * lengths * lengths[:, None])
+    others = others[others > _CLEARLY * values.min()]
     return float((np.sort(np.r_[values, others])[len(others) :] - np.sort(values)).sum())
