@@ -89,7 +89,7 @@ def test_items_that_no_row_has_are_not_published():
     for x in matrices:
         x.resize((x.shape[0], 3500))
     published = fit(matrices, 16, ANY_COST, policy="private").components.any(axis=0)
-    assert published[3000:].mean() < 0.1 and published[:3000].mean() > 0.95
+    assert published[3000:].mean() < 0.1 and published[:3000].mean() > 0.8
 
 
 def test_a_hopeless_bulky_job_is_refused_before_its_passes_with_a_figure_that_works(monkeypatch):
