@@ -85,8 +85,10 @@ def counted_for_the_job(manifest, folder):
     texts = {(path.name, text) for path in copies for text in path.read_text().split("\n")[1:-1]}
     sent = [line for _, text in texts if (line := json.loads(text))["direction"] == "out"]
     since_us = manifest["cutoff_us"] - 10**6  # a line is written before its bytes leave
-    others = [line["bytes"] for line in sent if not line.get("job") and line["time_us"] > since_us]
-    return manifest["wan_bytes_counted_by_links"] - sum(others)
+    others = [line for line in sent if not line.get("job") and line["time_us"] > since_us]
+    assert all(line.get("round") is None for line in others)  # only a job's messages have one
+    assert sum(line["bytes"] for line in others if line.get("sha256")) < 32_000
+    return manifest["wan_bytes_counted_by_links"] - sum(line["bytes"] for line in others)
 
 
 def test_the_result_meets_the_contract_and_accounts_for_its_cost(reference, matrices, kept):
