@@ -49,10 +49,9 @@ async def refine(
         trail = await trail.after(ritz.mix, turn.wanted).paid(source, turn.sigma)
         mix, values = ritz.mix[:, turn.wanted], ritz.values[turn.wanted]
         w = cached(site, f"asked {number}", rows.split.holders, basis.strips(mix))
-        at_stake = ritz.values if turn.components else values  # each gets its turn
-        masked = dose.wants_masks(rows.columns, job, at_stake, turn.sigma)
         scores = basis.scores(mix, ritz.centre[turn.wanted])
-        plan = passes.Plan(number, w, scores, values, True, turn.sigma, masked, turn.components)
+        how = turn.sigma, turn.masked, turn.components
+        plan = passes.Plan(number, w, scores, values, True, *how)
         aging = moved[:k].mean() if turn.components else None
         steps, errors, _ = await passes.summed(
             rows, guard, trail, plan, partial(stepper, rows, plan, errors, aging)

@@ -20,11 +20,13 @@ from farspan.specs import MAX_PRIVACY_COST
 _COLD_PASSES, _OPENING = 8, 2  # that a first job plans for, and of those, before round 0
 _SEARCHES, _SEARCH_SHARE = 2, 0.1  # a night's narrow passes, and each one's part of its exposure
 _TOO_LOUD = 3  # noise before shrinking, at which a search would find nothing
+_LOUD_SEARCH = 0.5  # and from which a large job's search is worth the bytes of masks
 _FURTHER_SHARE = 0.15  # of what is left, for a pass beyond the usual exposure
 _RATES = 0.3, 0.8  # the least and most that a pass gains of what the last one did
 _WORTH = 0.03, 0.4  # of the noise's cost: the gain for which a pass is made, if thorough or not
 _NEAR_THE_LIMIT = 0.35 * MAX_PRIVACY_COST  # a cost of noise, at which all costs come near that
 _REACH = 3  # a spare may rise by this many times its last rise
+_CLEAR = 1e-3  # of eigenvalue k: noise that cannot hide a rise
 _MOST_PASSES = 40
 _TURNS = 4  # nights, among which a large job shares out its components
 _STALENESS = 0.06  # of what chance gives a component: what waiting costs, at 2% of new rows a night
@@ -36,6 +38,7 @@ class Turn(NamedTuple):
     wanted: Array  # the directions' places
     sigma: float
     components: int  # how many of the first are components in their turn; a search has none
+    masked: bool
 
 
 class Pace:
@@ -59,6 +62,7 @@ class Pace:
         self._gains: list[float] = []  # of the passes but for searches, as if over all components
         self._passes = self._searches = 0
         self._share, self._rising = 1.0, False  # the last pass's part of the components
+        self._calm = False  # whether the spares clearly stood still
         self.quiet = False  # whether the components take turns
         self._gain = self._blur = 0.0
 
@@ -79,12 +83,13 @@ class Pace:
         harmless = new.values[k - 1] + loss / 2 * new.values[:k].sum()
         rises = (new.values - old.values - 2 * new.noise)[k:]
         self._rising = bool((new.values[k:] + _REACH * rises > harmless).any())
+        self._calm = not self._rising and new.noise < _CLEAR * new.values[k - 1]
 
     def can_wait(self, values: Array, news: float = 0.0) -> bool:
         """Whether components may take turns, if a pass over all is expected to gain `news`."""
         chance = self._columns.trace / self._columns.rows / np.median(values)
         wide = self._warm and len(values) > self.SEARCHED and not self._job.layout.small
-        return bool(wide and max(2 * _STALENESS * chance, news) < self._job.settings.loss / 2)
+        return bool(wide and max(_STALENESS * chance, news) < self._job.settings.loss / 2)
 
     def next(self, ritz: Ritz, moved: Array, spent: float) -> Turn | None:
         """`moved` is the share of each direction that the last pass changed."""
@@ -98,7 +103,8 @@ class Pace:
             first, last = (np.array_split(a, _TURNS)[job.parent_version % _TURNS] for a in others)
             self._share = (len(first) + 2) / k
             self.sigma = dose.sigma_for(self._columns, job, ritz.values, planned, self._least)
-            return Turn(np.sort(np.r_[first, spares, last]), self.sigma, len(first) + 2)
+            masked = dose.wants_masks(self._columns, job, ritz.values, self.sigma)
+            return Turn(np.sort(np.r_[first, spares, last]), self.sigma, len(first) + 2, masked)
         if fixed is not None or not self._passes:
             done = fixed is not None and self._passes == self.opening + fixed
             return None if done else self._turn(ritz, everything, planned)
@@ -116,7 +122,7 @@ class Pace:
             return self._turn(ritz, everything, exposure)
         if not self._share and self._gain > worth:
             return self._turn(ritz, np.union1d(spares, np.flatnonzero(moved > 0.02)), exposure)
-        due = searching and self._searches < _SEARCHES
+        due = searching and self._searches < _SEARCHES - (self.quiet and self._calm)
         if due or (self._rising and self._audible(ritz.values[spares])):
             share = self._exposure * _SEARCH_SHARE
             return self._turn(ritz, spares, share if due else min(exposure, 3 * share), False)
@@ -133,6 +139,10 @@ class Pace:
     def _turn(self, ritz: Ritz, wanted: Array, exposure: float, whole: bool = True) -> Turn:
         self._share = float(whole and len(wanted) == len(ritz.values))
         self.quiet &= not self._share
-        sigma = dose.sigma_for(self._columns, self._job, ritz.values[wanted], exposure, self._least)
+        columns, job, values = self._columns, self._job, ritz.values[wanted]
+        sigma = dose.sigma_for(columns, job, values, exposure, self._least)
         self.sigma = sigma if self._share else self.sigma
-        return Turn(wanted, sigma, self._job.model.k * (len(wanted) == len(ritz.values)))
+        masked = dose.wants_masks(columns, job, values, sigma)
+        if not whole and not job.layout.small and not columns.masking_sites:
+            masked &= dose.noise_share(columns, values, sigma, False) > _LOUD_SEARCH
+        return Turn(wanted, sigma, job.model.k * (len(wanted) == len(ritz.values)), masked)

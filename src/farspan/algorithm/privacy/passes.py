@@ -135,7 +135,10 @@ async def summed(rows: Rows, guard: Guard, trail: Trail, plan: Plan, refine: Ref
         if plan.residual:
             mix = await along() * (deviations * agreed.caps)[:, None]
             inside = await mixed([plan.w], mix).part(strip)
-        return partial(noised, strip, await product.strips.part(strip), inside)
+        make = await product.strips.part(strip)
+        if strip == rows.own_strips[-1]:
+            guard.idle()
+        return partial(noised, strip, make, inside)
 
     def drop() -> None:
         product.scores.drop()

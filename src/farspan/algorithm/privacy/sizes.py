@@ -183,6 +183,7 @@ class Guard(NamedTuple):
 
     sizes: Parts  # each shard's `RowSizes`
     survey: Survey
+    idle: Callable[[], object] = lambda: None  # starts work that can fill a wait for the links
 
     @property
     def long(self) -> float:
