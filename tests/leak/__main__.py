@@ -55,6 +55,7 @@ def arguments():
     parser.add_argument("--limit", type=float, default=18, help="of each site's exposure")
     parser.add_argument("--secret", type=int, default=0, help="the seed of the sites' secrets")
     parser.add_argument("--starts", type=int, default=1500, help="of each search")
+    parser.add_argument("--threads", type=int, default=0, help="of each job in this process")
     parser.add_argument("--no-processes", action="store_true", help="skip the check of the taps")
     parser.add_argument("--no-model", action="store_true", help="search only the messages")
     return parser.parse_args()
@@ -136,6 +137,7 @@ class Trial:
             parent=None if k else self.last,
             warm=warm,
             allowance=allowance,
+            threads=options.threads,
         )
         self.last, self.jobs = self.last if k else result, self.jobs + 1
         bill = Bill(str(self.jobs), purpose, allowance)
@@ -145,7 +147,8 @@ class Trial:
             self._on_processes(settings, warm)
         if options.policy != "open":
             own = watcher.sketcher
-            self.sensed.add([*own.grams(result, watcher.items)], own.probed(result), own.probes)
+            grams, probed = [*own.grams(result, watcher.items)], own.probed(result, watcher.items)
+            self.sensed.add(grams, probed, own.probes, own.fields)
         self.sums[joined].append(sums_sent(result, self.victim))
         for product in products:
             seen = np.concatenate(

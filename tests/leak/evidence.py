@@ -18,7 +18,7 @@ STALE = 3.0  # rows that were there all along count as noise of this many caps, 
 class Stack(NamedTuple):
     """Products side by side, each under fresh noise of variance 1."""
 
-    stale: np.ndarray  # what the lasting noise is a map of
+    stale: np.ndarray  # what the lasting noise is a map of, or no rows
     atoms: np.ndarray
     lines: np.ndarray
     scores: np.ndarray  # of the sought rows
@@ -49,7 +49,7 @@ def stack_of(seen, rows, sought, present, mean, joining):
     lines = lines + np.outer(mean, capped.sum(axis=0)) + (rows.T @ weights) * (shift * gains)
     if seen.items is not None:
         lines[np.setdiff1d(np.arange(len(mean)), seen.items)] = 0
-    fields = w * STALE * joining, w * gains * present, lines, own * gains * present
+    fields = w[: len(w) * joining] * STALE, w * gains * present, lines, own * gains * present
     return Stack(*((a / unit).astype("f4") for a in fields), np.eye(w.shape[1], dtype="f4"))
 
 

@@ -108,6 +108,7 @@ class Watcher:
     def _decode(self, result, round, rows, plan, w, gains, errors, masks=None, grid=None):
         """The others' masks cancel, but for those that they share with the observer."""
         others, width = rows.site.sites[1:], plan.w.width
+        self.sketcher.read_caps(result, round, rows.site.sites, w, self.items)
 
         def sent(kind, strip, author):
             address = Address(kind, round, strip, author)

@@ -5,9 +5,12 @@ The observer is told each site's sum of squares for every item.
 
 import numpy as np
 
+from farspan.algorithm.privacy import spikes
+from tests.leak.scalars import Scalars
 from tests.leak.search import Evidence, distinct, largest, search, standing_out
 
 FREE, ROWS = 2, 4  # columns of a fit: for the crowd's patterns, and for long rows
+MARKS = 4  # directions, for each site
 PENALTIES, STEPS = (0, 1), 80
 SIZES = np.unique(np.geomspace(5, 2000, 40).astype(int))
 
@@ -18,13 +21,18 @@ class Sensed:
     def __init__(self, victim):
         self._victim, self._steps, self._last = victim, [], None
         self._w = self._lines = self._probed = self._probes = None
-        self._heard, self._marks = 0, []
+        self._heard, self._marks, self._scalars = 0, [], Scalars()
+        self._spiked, self._last_probed, self._probe_lines, self._probe_heard = 0, None, 0, 1e-9
 
-    def add(self, grams, probed, probes):
+    def add(self, grams, probed, probes, fields):
+        self._scalars.add(fields)
         w, values, deviations = max(grams, key=lambda gram: gram.w.shape[1])
         if w.shape[1] > (m := grams[0].w.shape[1]):
             self._steps.append((w[:, m:].copy(), values[:, m:, m:], deviations[:, m:, m:]))
         self._marks += [mark for mark in np.vstack(probed.marks) if mark.any()]
+        marks = probed.marks * np.sqrt(probed.spikes.clip(0))[:, :, None]
+        self._spiked += marks.swapaxes(1, 2) @ marks
+        self._add_probed(probed)
         if self._w is None:
             self._w, self._lines, self._probed = probed.w, 0 * probed.w, 0 * probed.values
         if self._w.shape == probed.w.shape:  # else it is another model
@@ -42,16 +50,29 @@ class Sensed:
         self._lines += new @ (change @ (gram.w.T @ self._w))
         self._heard += np.square(new).sum(axis=1, keepdims=True)
 
+    def _add_probed(self, probed):
+        """In the same way, the probed products add up to the product with the probes."""
+        old, self._last_probed = self._last_probed or probed, probed
+        turn = old.w.T @ probed.w
+        new = probed.w - old.w @ turn
+        change = probed.values[self._victim] - old.values[self._victim] @ turn
+        self._probe_lines += new @ change.T.astype("f4")
+        self._probe_heard += np.square(new).sum(axis=1, keepdims=True)
+
     def by_lines(self, rows, starts):
-        """The search of products, on the product that the victim's Gram matrices add up to."""
-        counts, lines = (rows != 0).sum(axis=0), self._lines / (self._heard + 1e-9)
-        items = np.flatnonzero(counts * self._w.any(axis=1))
-        unit = np.median(abs(lines[items]), axis=0) + 1e-30
-        scores = rows @ (self._w / unit)
-        fields = counts[items].astype("f4"), (self._w / unit)[items], (lines / unit)[items]
-        return search(
-            Evidence(items, *fields, scores.T.astype(float) @ scores / len(scores)), starts
-        )
+        """The search of products, on those that the victim's sketches add up to."""
+        yield from searched(rows, self._w, self._lines / (self._heard + 1e-9), starts)
+        lines = self._probe_lines / self._probe_heard
+        yield from searched(rows, self._probes[:, : lines.shape[1]], lines, starts)
+
+    def by_marks(self, site, counts):
+        """Sparse solves of the directions that a site's marks keep coming back to."""
+        items = np.flatnonzero(counts)
+        for mark in np.linalg.eigh(self._spiked[site])[1].T[-MARKS:]:
+            for shown in (*spikes._MARKS, len(mark)):
+                for signed in mark[:shown], -mark[:shown]:
+                    sets = pursued(self._probes[items, :shown], signed.astype("f4"))
+                    yield from (items[each] for each in sets)
 
     def by_probes(self):
         """The items whose probes are most like a mark, or like the mean of the probed products."""
@@ -73,9 +94,30 @@ class Sensed:
     def guesses(self, sites, starts):
         """`sites` has each one's rows, as its products see them."""
         found = [*self.by_lines(sites[self._victim], starts), *self.by_probes()]
+        found += self._scalars.guesses(SIZES)
         for site, rows in enumerate(sites[1:], 1):
             found += self.by_fitting(site, rows.power(2).sum(axis=0))
+            found += self.by_marks(site, (rows != 0).sum(axis=0))
         return distinct(found)
+
+
+def searched(rows, w, lines, starts):
+    """The search of `lines`, which may be the rows' product with `w`."""
+    counts = (rows != 0).sum(axis=0)
+    items = np.flatnonzero(counts * w.any(axis=1))
+    unit = np.median(abs(lines[items]), axis=0) + 1e-30
+    scores = rows @ (w / unit)
+    fields = counts[items].astype("f4"), (w / unit)[items], (lines / unit)[items]
+    return search(Evidence(items, *fields, scores.T.astype(float) @ scores / len(scores)), starts)
+
+
+def pursued(atoms, target):
+    """Ever larger sets of atoms that may add up to the target: orthogonal matching pursuit."""
+    chosen, left = [], target
+    for _ in range(len(target) // 4):
+        chosen.append(np.argmax(atoms @ left))
+        left = target - np.linalg.lstsq(atoms[chosen].T, target)[0] @ atoms[chosen]
+        yield np.unique(chosen)
 
 
 def fitted(steps, squares):

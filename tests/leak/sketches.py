@@ -1,4 +1,4 @@
-"""The small messages that the budget does not book, as the coordinator reads them.
+"""The small messages that the budget does not book, as the first site reads them.
 
 Each is a sketch of one site's scatter matrix, whose rows have no caps.
 """
@@ -8,13 +8,18 @@ from typing import NamedTuple
 
 import numpy as np
 
-from farspan.algorithm.privacy import basis, davidson, lines, price, solve
+from farspan.algorithm.privacy import basis, davidson, lines, price, sizes, solve
 from farspan.codec.exact import describe
 from farspan.codec.multiples import INTEGERS
 from farspan.dataflow.messages import Message
 from farspan.dataflow.site import Address
+from farspan.keystream import KEY_BYTES
 
 OBSERVER = "site00"
+BY_COMPONENT = "squares", "variances", "loud"
+SINGLE = "scalars", "offset_variance"  # numbers for a whole site, which name no item
+READ = {*BY_COMPONENT, *SINGLE, "sums", "offsets", "probed", "spikes", "marks"}
+assert set(price._Report._fields) == READ, "the search must read every field of `variance`"
 
 
 class Gram(NamedTuple):
@@ -30,8 +35,16 @@ class Probed(NamedTuple):
 
     w: np.ndarray
     values: np.ndarray  # (sites, probes, k)
-    deviations: np.ndarray  # (sites, k)
     marks: np.ndarray  # (sites, any, signs)
+    spikes: np.ndarray  # (sites, any): the variances that go with the marks
+
+
+class Field(NamedTuple):
+    """One number for each site and direction."""
+
+    w: np.ndarray
+    values: np.ndarray  # (sites, width)
+    linear: bool = False  # if so, the sum of the rows' scores
 
 
 async def whole(block, strips):
@@ -43,6 +56,7 @@ class Sketcher:
 
     def __init__(self):
         self.probes, self._grams, self._price = None, {}, None
+        self.fields = []  # by name, of the messages that have been read
         self.waits = [(lines, "best", self._on_gram), (davidson, "best", self._on_gram)]
         self.waits.append((solve, "price", self._on_price))
 
@@ -61,18 +75,26 @@ class Sketcher:
             rank, lower = w.shape[1], np.tri(w.shape[1], dtype=bool)
             forms = (INTEGERS, int(lower.sum())), ("f8", rank), ("f4", rank), ("f8", 2)
             values, deviations = np.zeros((2, len(rows.site.sites), rank, rank), np.float32)
+            squares, sums = np.zeros((2, len(rows.site.sites), rank))
             for site, message in enumerate(sent(result, "gram", round, rows.site.sites)):
-                steps, squares, _, (line, _) = message.arrays(*forms)
+                steps, squares[site], sums[site], (line, _) = message.arrays(*forms)
                 values[site][lower] = steps / basis._STEPS
-                deviations[site] = basis._deviations(squares, line, m) / rows.columns.scale**2
+                deviations[site] = basis._deviations(squares[site], line, m) / rows.columns.scale**2
                 values[site] = (values[site] + np.tril(values[site], -1).T) * deviations[site]
-            if items is not None:
-                w, chosen = np.zeros((len(result.mean), rank), np.float32), w
-                w[items] = chosen
+            w = widened(w, items, len(result.mean))
+            self.fields += [("scores", Field(w, squares)), ("gram sums", Field(w, sums, True))]
             yield Gram(w, values, deviations)
 
-    def probed(self, result):
+    def read_caps(self, result, round, sites, w, items):
+        """Of the pass on `w`."""
+        width, w = w.shape[1], widened(w, items, len(result.mean))
+        forms = ("i8", 2 * width + 1), ("f8",), ("u1", KEY_BYTES)
+        each = sizes.height([m.arrays(*forms)[0] for m in sent(result, "caps", round, sites)])
+        self.fields += [("caps", Field(w, each[:, :width])), ("kept", Field(w, each[:, width:-1]))]
+
+    def probed(self, result, items):
         (rows, w), reports = self._price, []
+        w = widened(w, items, len(result.mean))
         for message in sent(result, "variance", 0, rows.site.sites):
             forms = [(np.dtype(kind).str[1:], *shape) for kind, shape in describe(message.payload)]
             reports.append(price._Report(*message.arrays(*forms)))
@@ -80,9 +102,20 @@ class Sketcher:
             price._Report(*map(np.array, zip(*reports, strict=True))),
             rows.columns.scale**2,
         )
-        marks = each.marks.reshape(len(reports), -1, each.marks.shape[-1])
-        values = each.probed * rows.columns.rows / square
-        return Probed(w, values, np.sqrt(each.variances) / square, marks)
+        self.fields += [(name, Field(w, getattr(each, name))) for name in BY_COMPONENT]
+        self.fields.append(("sums", Field(w, each.sums, True)))
+        if checked := each.offsets.shape[1]:
+            self.fields.append(("offsets", Field(self.probes[:, :checked], each.offsets, True)))
+        return Probed(w, each.probed * rows.columns.rows / square, each.marks, each.spikes)
+
+
+def widened(w, items, count):
+    """With zeros for the items that did not cross."""
+    if items is None:
+        return w
+    wide = np.zeros((count, w.shape[1]), np.float32)
+    wide[items] = w
+    return wide
 
 
 def sent(result, kind, round, sites):
