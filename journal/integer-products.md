@@ -85,6 +85,7 @@ The roofline is the loop of loads alone, timed in the same turns. With the machi
 products took 3.4 and 4.3 ns. The aim of 3x is only just met, on the target's own shards. A fifth to a third
 of the time is outside the runs: copying panels, and clearing and packing the sums. Few shards, or short ones,
 pay more of that: one shard of 2,400 rows alone takes 14 to 19 ns for its loadings.
+[Short shards](short-shards.md) has later figures at the target's true shape.
 
 The digests of all loops were the same with AVX-512, AVX2, a baseline x86 CPU, and an emulated Neoverse N1.
 
