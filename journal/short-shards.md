@@ -10,7 +10,7 @@ repeats differed by up to 2x, and variants took turns in one process. AVX2 means
 ## Where the time goes
 
 The old products took 5.4 to 8.4 ns each on two otherwise idle machines, and 13 on one with twice as many busy threads as
-cores. So about half of the job's 15 ns is not the kernel's own. Decoding and rounding the step add 0.9 or more.
+cores. So the job's 15 ns probably came from a busy host. Decoding and rounding the step add 0.9 or more.
 Parts of a C copy of the scores' loop were removed in turn:
 
 | what is left | one machine | another |
@@ -30,7 +30,7 @@ No bit changed.
 
 | change | gain by itself |
 | --- | --- |
-| Up to 8,192 rows of shards share each copy of a panel | Scores took 13 to 26% less time with four shards, 12% with two, and 11 to 15% with four on AVX2 |
+| Up to 8,192 rows of shards share each copy of a panel | Scores took 12 to 26% less time with four shards, 11 to 18% with two, and 11 to 15% with four on AVX2 |
 | Transposing looks its hops up in a table, and spreads them over 256 spare slots, as they waited for each other at one | 4.3 ns against 6.5, on one busy core |
 | Wide thin scores ask for the pages of 64 entries in one burst. A row's 80 to 160 instructions had let few page walks overlap | At 8M columns on one busy core, 25 ns against 38, and 57 against 205 on AVX2. No change in cache |
 
@@ -52,7 +52,7 @@ Not built: a dense product for the items in over 7% of the rows. They have a thi
 saves 12%, and the columns would need renumbering.
 
 Private steps often have scales too far apart for quads. Pairs then take about a fifth longer. No slab took the float
-chain in four cold jobs and one warm one, of up to 2.8e8 entries.
+chain in three cold jobs and one warm one, of up to 2.8e8 entries.
 
 ## Result
 
