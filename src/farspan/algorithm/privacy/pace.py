@@ -118,7 +118,8 @@ class Pace:
         opening = self._passes <= self.opening and not self._warm
         if self._passes >= _MOST_PASSES or exposure < planned / 4:
             return None
-        if opening or (self.missed or 0) > worth * (1 + self.quiet):
+        paying = within or self._gains[-1] > share * self._blur  # or it only averages noise
+        if opening or (paying and (self.missed or 0) > worth * (1 + self.quiet)):
             return self._turn(ritz, everything, exposure)
         if not self._share and self._gain > worth:
             return self._turn(ritz, np.union1d(spares, np.flatnonzero(moved > 0.02)), exposure)
