@@ -126,6 +126,9 @@ the number of rounds. It follows the spectrum's gap at k, which popularity only 
 Predicting private passes from the noise alone missed by -75% and +101%. A rehearsal on the sample would see the gap,
 but costs 10 to 40 s of CPU, and one site's spectrum is flatter than the pooled one.
 
+Small first jobs whose noise costs 1 to 6% took 7 to 12 rounds, where 6 to 9 were expected, and other rows of one recipe
+moved them over that whole range. They are now taken to need 9.5, the mean of nine such jobs, none of them held out.
+
 A submission reads the sample only if it has a cap of its own. Otherwise a plan's figure could be refused as a cap.
 
 ## Equal shares, unless a site is far slower

@@ -25,6 +25,7 @@ _CODED_BITS = {True: 1.95, False: 1.25}  # for each bit above that, by `Layout.s
 # Of a private job. Its loudness is the noise at a sigma of 1, over what the components hold.
 _AUDIBLE, _LOUD = 0.005, 0.05
 _PRIVATE_ROUNDS, _LOUD_ROUNDS = ((0.55, 0.68, 1.0), (2.6, 5.7, 9.5)), 6.4
+_DEAR, _DEAR_ROUNDS = (0.01, 0.2), 9.5  # a small job then spends most of its allowance
 _SEARCHED = 28  # the most directions in a night's further rounds
 _OPENING = 2, 1  # passes before its rounds, cold and warm
 _BULKY = 2**26  # values in a product
@@ -114,6 +115,8 @@ def _private(layout: Layout, warm: bool, data: Data) -> tuple[float, float]:
     else:
         converging = float(np.interp(_evenness(items, picks), *_PRIVATE_ROUNDS))
         rounds = _LOUD_ROUNDS if loudness > _LOUD else converging
+        if layout.small and _DEAR[0] < loudness < _DEAR[1]:
+            rounds = _DEAR_ROUNDS
     passes = opening + rounds * (searched if warm else 1)
     if fixed is not None:
         rounds, passes = fixed, opening + fixed
@@ -136,11 +139,11 @@ def searched_share(layout: Layout) -> float:
 
 
 def usual_rounds(settings: SolverSettings, warm: bool, private: bool) -> int:
-    """For a job's progress, where a private job's opening passes count too."""
+    """For a job's progress."""
     if settings.rounds is not None:
-        return settings.rounds + private * _OPENING[warm]
+        return settings.rounds
     if private:
-        return _OPENING[warm] + (2 if warm else 5)
+        return 2 if warm else 5
     return _TEXTBOOK_ROUNDS if settings.method == "textbook" else 2 if warm else 4
 
 
