@@ -1,7 +1,9 @@
 """A job that any site wants private: which items cross, and whether its result may be published."""
 
 import math
+from collections.abc import Awaitable
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 
@@ -43,6 +45,10 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
         old = Parent(*await parents(strip)) if chosen else await picked(strip, slice(None))
         return lines.unresolved(old, dose.width(own_job))
 
+    def probe() -> Awaitable[object]:
+        return site.each(whole.tiles.units, probes.scores.part)
+
+    guard = guard._replace(idle=partial(site.shared.start, "probing", probe))
     _check(job, *dose.foreseen_cost(whole.columns, job))
     chosen = await _choose(whole, job, source, probes)
     rows, own_job = (chosen.rows, chosen.job) if chosen else (whole, job)
