@@ -6,6 +6,7 @@ import scipy.sparse as sp
 
 from farspan.algorithm import layout
 from farspan.algorithm.privacy import passes
+from farspan.algorithm.privacy.pace import Pace
 from farspan.inputs.generate import Recipe, matrix
 from farspan.sim.inprocess import fit
 from tests.privacy.trials import outcome
@@ -48,13 +49,25 @@ def test_quiet_nights_take_turns_and_keep_the_cost(first, monkeypatch):
     assert outcome("", sites, result).true < cold.true + 1e-3
 
 
-@pytest.mark.parametrize(("every", "whole"), [(100, False), (10, True)])
-def test_a_trend_gets_through_in_one_night(first, monkeypatch, every, whole):
+def test_a_night_whose_items_have_all_changed_refines_all_components(first, monkeypatch):
+    pools, parent = first
+    order = np.argsort(pools[0].sum(axis=0))
+    neighbours = np.empty(COLUMNS, int)
+    neighbours[order] = np.roll(order.reshape(-1, 2), 1, axis=1).ravel()
+    sites = [x[:ROWS][:, neighbours] for x in pools]
+    result, components = night(sites, parent, monkeypatch)
+    assert K in components
+    assert outcome("", sites, result).true < 0.01
+
+
+@pytest.mark.parametrize("every", [100, 10])
+def test_a_trend_gets_through_even_in_a_turn(first, monkeypatch, every):
+    monkeypatch.setattr(Pace, "can_wait", lambda *_: True)
     pools, parent = first
     rare = np.argsort(pools[0].sum(axis=0))[:15]
     fans = sp.csr_array(np.outer(np.arange(ROWS) % every == 0, np.isin(np.arange(COLUMNS), rare)))
     sites = [x[:ROWS].maximum(fans) for x in pools]
     result, components = night(sites, parent, monkeypatch)
-    assert (K in components) == whole
+    assert components[0] < K / 3
     assert outcome("", sites, result).true < 0.002
     assert np.square(result.components[:, rare].sum(axis=1)).sum() / len(rare) > 0.9
