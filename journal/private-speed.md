@@ -19,7 +19,10 @@ True variance that turns lose against whole passes, at a year's pace:
 | Zipf, 400,000 x 60,000 | 64 | 2 | 28 | 0.001% |
 | Zipf, 600,000 x 30,000 | 64 | 6 | 5 | 0.013% |
 | equal, 600,000 x 10,000, where only two nights were quiet | 32 | 2 | 6 | 0.02% at most |
-| 40 chains with trends, 100,000 x 500 to 1,000 | 32 to 64 | 3 or 4 | 3 | 0.003% in the median |
+| 37 chains with trends, 100,000 x 500 to 1,000 | 32 to 64 | 3 or 4 | 3 | 0.017% on average |
+
+The last line also spans the other changes here, and a new fit of the lines' errors. Two of its 111 nights, both with a trend in long
+rows, lost 0.3% more than before, and one lost 0.4% less.
 
 One night of 1.2M thin rows at two sites took 41 CPU seconds for 55, and 1.6 bits per entry for 2.8. Four things went wrong first:
 
