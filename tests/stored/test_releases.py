@@ -105,9 +105,15 @@ def test_a_private_window_goes_on_the_next_night(archive, tmp_path):
             federation.start(site)
         federation.wait_ready()
         client = Client(federation.connect(SITES[1]))
-        job = client.jobs.submit(JobRequest(model=WINDOWED)).job
-        manifest = client.model(WINDOWED, client.jobs.wait(job, PATIENCE_S).version).manifest
+
+        def night():
+            job = client.jobs.submit(JobRequest(model=WINDOWED)).job
+            return client.model(WINDOWED, client.jobs.wait(job, PATIENCE_S).version).manifest
+
+        manifest, second = night(), night()
     days = window["days"][2:]
-    assert (manifest.version, manifest.parent, manifest.warm) == (3, 2, True)
+    has_reliabilities = archive.name != "040411f.tar.xz"
+    assert (manifest.version, manifest.parent, manifest.warm) == (3, 2, has_reliabilities)
+    assert (second.version, second.parent, second.warm) == (4, 3, True)
     assert {str(cut.first_day) for cut in manifest.cuts.values()} == {days[0]}
     assert manifest.solution.rows == len(SITES) * len(days) * window["day_rows"]

@@ -86,7 +86,7 @@ class Admission:
             await site.until(lambda: not site.state.unasked, JOIN_WAIT_S)
             self._check_site()
             self._check_request(request := submission.request)
-            sized = await self._sizing.size_up(request, request.starts_from(self._parent(request)))
+            sized = await self._sizing.size_up(request, self._is_warm(request))
             now_us = (await site.host.clock.read()).most_us
             command = self._acceptance(submission, now_us, *sized)
             failpoint("jobs.before_accept")
@@ -157,6 +157,9 @@ class Admission:
         if (asked := request.allowance) and not 0 < asked.usual <= asked.most < math.inf:
             raise BadInput(f"an allowance needs 0 < usual <= most, unlike {asked}")
 
+    def _is_warm(self, request: JobRequest) -> bool:
+        return self._site.starts_from(request, self._parent(request))
+
     def _parent(self, request: JobRequest) -> int | None:
         versions = self._site.versions
         if isinstance(request.parent, str):
@@ -196,7 +199,7 @@ class Admission:
     async def dry_run(self, request: JobRequest) -> Prediction:
         self._runner.start_new_jobs()
         self._check_request(request)
-        return await self._sizing.dry_run(request, request.starts_from(self._parent(request)))
+        return await self._sizing.dry_run(request, self._is_warm(request))
 
 
 def _cancelled(by: str) -> Outcome:

@@ -13,8 +13,9 @@ def offer(
     """Cold jobs that are ahead of it may not have paid yet, so it leaves room for them."""
     others = (each.definition for each in site.state.undecided())
     ahead = sum(
-        other.model.spec.dataset == model.dataset and not other.request.starts_from(other.parent)
+        other.model.spec.dataset == model.dataset
+        and not site.starts_from(other.request, other.parent)
         for other in takewhile(lambda other: other.job != job, others)
     )
-    start = parent if request.starts_from(parent) else None
+    start = parent if site.starts_from(request, parent) else None
     return site.engine.budget.offer(model, request.settings, start, cut, ahead)

@@ -68,10 +68,6 @@ class JobRequest(Spec, frozen=True, kw_only=True):
     allowance: Allowance | None = None  # of the exposure budget, if less than the sites offer
     deadline_s: Annotated[float, Meta(gt=0, le=30 * DAY_S)] = DAY_S
 
-    def starts_from(self, parent: int | None) -> bool:
-        """Whether a job with this parent is warm."""
-        return self.warm and parent is not None and self.settings.method != "textbook"
-
 
 class Plan(Struct, frozen=True, kw_only=True):
     """How the sites share a job's work. The home fixes it once."""

@@ -284,6 +284,7 @@ class Participant:
         if definition.parent is not None:
             self.doing = f"copying version {definition.parent}"
             await repair.obtain(site, definition, definition.parent)
+            order = self._order(plan, cut)  # which depends on the parent's manifest
         self.doing = "computing"
         failpoint("jobs.before_run")
         solution, blocks = await site.engine.run(order, exchange, self._note)
@@ -330,7 +331,7 @@ class Participant:
             columns=plan.columns,
             cut=cut,
             parent=definition.parent,
-            warm=definition.request.starts_from(definition.parent),
+            warm=self._site.starts_from(definition.request, definition.parent),
             allowance=plan.allowance,
         )
 

@@ -15,6 +15,7 @@ from farspan.border.service import Border
 from farspan.concurrency import Backoff, Wakeup, wait_at_most
 from farspan.errors import Forbidden, NotFound, Refused, Unavailable
 from farspan.exposure.service import Budget
+from farspan.jobs.api import JobRequest
 from farspan.jobs.clocks import Clocks
 from farspan.jobs.commands import Command
 from farspan.jobs.protocol import Capacity, Link
@@ -153,6 +154,17 @@ class Site:
             if not ended:
                 raise
             return await call(job=None)
+
+    def starts_from(self, request: JobRequest, parent: int | None) -> bool:
+        """Whether a job with this parent is warm. All sites agree once they hold that.
+
+        Noise without reliabilities, as an earlier release published it, would pass for exact.
+        """
+        if parent is None or not request.warm or request.settings.method == "textbook":
+            return False
+        old = self.versions.manifest(request.model, parent)
+        quality = old and old.solution.quality
+        return not (quality and quality.privacy_cost and quality.resolved_items is None)
 
     def links(self) -> dict[str, Link]:
         return {
