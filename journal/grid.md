@@ -40,23 +40,6 @@ then took 63 s. A warm night is now planned for two passes, or like a cold job w
 At 4M x 8M, a round fell from between 65 and 117 s to between 29 and 40 s. It is now bound by the slowest node's two products:
 15 and 10 ns an entry there, which is twice what one quiet core takes. Moving the entries costs about 40 s, once.
 
-## An open failure
-
-An open job on 40M x 8M with equal popularity took 3 rounds at 040411f. At 539c70a it was stopped in round 5. Its captured variance
-had grown by 1.7e-5, 4.9e-6, 6.6e-9 and 3.7e-9, at about 2 bits a value each way, and its estimated miss stood at 0.23%. The largest
-variance is 20,000 times the last, so cancellation in float32 was suspected. On smaller matrices with that ratio, switching to float64
-ten times earlier changed nothing, but a larger one shows the fault: `Recipe(10**7, 2 * 10**6, 100, "equal", tastes=64, planted=4,
-unevenness=2)` at k = 32, in one process and planned as a large job. These are its estimated misses, in percent, from one run each:
-
-| float64 once a variance cancels | round 1 | 2 | 3 | 4 | 5 | the captured variance |
-| --- | --- | --- | --- | --- | --- | --- |
-| 300-fold, at 539c70a | 9.8 | 1.4 | 1.3 | 0.84 | 0.31 | fell in round 2, so round 1's values were false |
-| 30-fold, now | 6.3 | 0.68 | 0.27 | 0.21 | 0.21 | rose in every round |
-| 040411f | 7.5 | 2.5 | 0.45 | 0.27 | | rose in every round |
-
-The earlier switch is taken. It may not be the whole cause: the estimate still rests at 0.21%, and the strongest components' residuals
-grow up to tenfold in round 4. The job at 40M x 8M has not run again.
-
 ## Reading rows from the local disk
 
 A third copy of the pages that a shard reads would be safe, as files never change, but the full target's disks have no room for it.

@@ -26,13 +26,13 @@ from farspan.specs import SolverSettings
 from tests.engine.harness import Run
 
 PINNED = {  # cold, then warm
-    "crowded": ["0ebed339fd58932e", "e3e3ddc3ab60b56c"],
-    "crowded binary": ["00b5f16a5a331e18", "fcf16bd03d59b7a4"],
-    "crowded private": ["6568daa334f2f44f", "6206787d9be9cee0"],
-    "thin": ["a3bc50d3c83b9309", "20c799a1cc21e534"],
-    "thin private": ["fcf94976ece1c243", "33a1d15d0fa6771a"],
-    "thin wide": ["3621c01f78d9e8c3", "20f899de21db6960"],
-    "thin wide private": ["3caeab643f911f97", "c7b84dc183c989bd"],
+    "crowded": ["6b1c7b92f1d20234", "9d1fb218621320b4"],
+    "crowded binary": ["46320182544c3cd2", "790d1057ae1afef4"],
+    "crowded private": ["0f0801acbc4225e0", "799ba04335fd61bf"],
+    "thin": ["70fbec1aeae8178b", "888db17337e49f8f"],
+    "thin private": ["390ffc8a2b90b58a", "7c00760a8535cc93"],
+    "thin wide": ["411c2b2fc3606df9", "35f6d84eadff9bbb"],
+    "thin wide private": ["a6a165fb9ccbf833", "998cbf37470c293f"],
 }
 NEW_ROWS = 60
 SETTINGS = SolverSettings(max_privacy_cost=1)
