@@ -112,4 +112,13 @@ Gowalla takes 3 rounds for 4. The finer scouts cost 0.6 bits per entry at k = 10
 After these, 3,000 new cases from seed 1000000 on gave one result outside the contract, and nine refusals, eight of
 them with `textbook`. The miss was a night on rows of rank below k, 0.18% short with an estimate of 0.08%: there the
 gap is 1, so its estimate has no slack for the rate to take off. The estimate now stays above what a gap of 1 gives.
-The 3,000 were not run again after that.
+
+## The latest trial
+
+The evidence is now [worked out anew](flat-spectra.md#five-rounds) in each round, which about doubles it on real data, and gentle
+spectra get more spares. Both let jobs stop sooner, so the trial ran again at fa02e7e, with seeds that were new.
+
+| cases | outside the contract | refused |
+| --- | --- | --- |
+| 3,000 from seed 3000000 on, of all families | none | 7, all with `textbook` |
+| the 600 odd seeds from 4000001 on (nights, four of five with trends), of the real sets and `sunk` | none | none |

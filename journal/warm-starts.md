@@ -83,15 +83,15 @@ so the room must be taken at the eighth. Keeping 20, or making another local pas
 | equal popularity | 4, 22.9 | 2, 6.4 | 2, 6.9 | 1, 8.0 | 2, 12.0 |
 
 `benchmarks/nights.py` replaces 2% of the rows on each of 100 nights. All met the contract. Rounds and bits are medians, and the
-errors are the worst night's.
+errors are the worst night's in the later run.
 
-| options, at 974fb88 | rounds | bits | missed | median item's loadings |
+| options | at 974fb88: rounds, bits | at fa02e7e | missed | median item's loadings |
 | --- | --- | --- | --- | --- |
-| `--data gowalla.npz` | 3 | 14.0 | 0.009% | 3.8% off |
-| `--data citeulike_a_users.npz` | 3 | 26.6 | 0.008% | 3.2% off |
-| `--rows 4e4 --columns 8e3 -k 32 --large` | 2 | 14.8 | 0.036% | 7.4% off |
-| the same, with `--popularity equal` | 3 | 37.0 | 0.027% | 2.7% off |
-| `--rows 1e4 --columns 2e4 --row-length 200 -k 32 --large` | 2 | 16.6 | 0.021% | 5.8% off |
+| `--data gowalla.npz` | 3, 14.0 | 2, 10.0 | 0.011% | 4.3% off |
+| `--data citeulike_a_users.npz` | 3, 26.6 | 2, 20.5 | 0.010% | 3.3% off |
+| `--rows 4e4 --columns 8e3 -k 32 --large` | 2, 14.8 | 2, 14.8 | 0.032% | 7.6% off |
+| the same, with `--popularity equal` | 3, 37.0 | 3, 37.6 | 0.025% | 2.5% off |
+| `--rows 1e4 --columns 2e4 --row-length 200 -k 32 --large` | 2, 16.6 | not run | 0.021% | 5.8% off |
 
 ## What was not built
 
