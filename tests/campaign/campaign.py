@@ -77,7 +77,9 @@ def simulate(
         if sites > 2:
             workload.while_a_link_is_cut(saboteur.link_cut(names[0], names[-1]))
         workload.while_one_site_cannot_hold(saboteur.unable_to_hold(names[-1]))
-        workload.overrun_a_cap()
+        # A private job keeps to its estimate, but not if a link's bytes must take two hops.
+        relayed = policy != "open" and sites > 2
+        workload.overrun_a_cap(saboteur.link_cut(*names[:2]) if relayed else nullcontext())
         workload.while_a_node_crashes(saboteur.crash_in_a_job(names[1], messages=12))
         in_a_night = saboteur.crash_in_a_job(names[0], messages=8)
         workload.run_nights([("next", nullcontext()), ("corrected", in_a_night)])

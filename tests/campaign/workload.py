@@ -202,9 +202,11 @@ class Workload:
             self._insist(home, "a cancellation", lambda: not self._cancel(home, job).error)
         self._follow(home, job)
 
-    def overrun_a_cap(self) -> None:
+    def overrun_a_cap(self, fault: AbstractContextManager[None]) -> None:
         """While no rows come in, so that the dry run's estimate is the one that admits the job."""
-        self.wave([(self.members[-1], self._capped(1), None)])
+        request = self._capped(1)
+        with fault:
+            self.wave([(self.members[-1], request, None)])
 
     def while_cut_off(self, site: str, fault: AbstractContextManager[None]) -> None:
         """Submit two jobs while `site` is cut off: one must wait, and one time out."""
