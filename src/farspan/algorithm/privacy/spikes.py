@@ -28,8 +28,9 @@ _HINTS = 20  # for each tier
 _STRONG = 0.25, 0.6  # of the site's share of eigenvalue k: for several rows, and for one
 _GROUPS = 1.5, 4  # times the longest row's square: the variance of a few rows, and of many
 _MARKS = 32, 120  # signs, of what may be one row and of a few. Many rows show all probes, rounded.
-_ALIKE = 2.0, 3.4  # deviations, by which two groups' marks must agree, or any others
-_CLEARLY = 1.04  # times eigenvalue k; the best of many that lie just under it comes out above
+_ALIKE = 3.4, 2.4, 2.0  # deviations by which marks must agree, if none, one or both are a group's
+_MOST_RAISED, _SLIGHT = 1.3, 0.15  # of a joint variance, and of a site's even part in it
+_CLEARLY = 1.03  # times eigenvalue k; the best of many that lie just under it comes out above
 _BITS = 7  # of a variance
 
 
@@ -159,18 +160,27 @@ def _spikes(
 
 
 def gain(values: Array, spikes: Array, marks: Array) -> float:
-    """What all sites' spikes would add to the values, where like ones of several sites add up."""
+    """What all sites' spikes would add to the values, where like ones of several sites add up.
+
+    Their joint variance lacks what each site has along its other spikes, or rough marks lose.
+    The sum of the sites' own variances is too high by about as much.
+    """
     some = np.flatnonzero(spikes > 0)
     lengths, marks, site = np.sqrt(spikes[some]), marks[some].astype(np.float64), some // SPIKES
     signs, fine = np.sign(marks), marks[:, -1] != 0
+    group = (marks[:, _MARKS[0]] != 0).astype(int)
     common = (abs(signs) @ abs(signs).T).clip(1)
     agreement = signs @ signs.T / common
-    alike = np.square(agreement) * common > np.square(np.where(common > _MARKS[0], *_ALIKE))
+    alike = np.square(agreement) * common > np.square(np.take(_ALIKE, group + group[:, None]))
     units = marks * reciprocal(np.sqrt(np.square(marks).sum(axis=1, keepdims=True) * 12 / 13))
     cosines = np.where(
         fine & fine[:, None], units @ units.T, agreement * (3 - np.square(agreement)) / 2
     )
     cosines *= alike * (site != site[:, None])
-    others = np.linalg.eigvalsh((cosines + np.eye(len(site))) * lengths * lengths[:, None])
+    joint, axes = np.linalg.eigh((cosines + np.eye(len(site))) * lengths * lengths[:, None])
+    own = (np.unique(site)[:, None] == site).astype(np.float64)
+    shares = (own @ np.square(axes)).clip(_SLIGHT / max(len(own), 1))
+    summed = (own * spikes[some] @ np.square(axes) / shares).sum(axis=0)
+    others = np.minimum((joint + summed) / 2, _MOST_RAISED * joint)
     others = others[others > _CLEARLY * values.min()]
     return float((np.sort(np.r_[values, others])[len(others) :] - np.sort(values)).sum())
