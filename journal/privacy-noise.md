@@ -92,7 +92,7 @@ CiteULike-a / Gowalla, with recalls good to about 0.03:
 | --- | --- | --- |
 | a quarter more directions, strict shrinkage, E = 2.75 | 44 / 31% | 0.91 / 0.78 |
 | no spares, mild shrinkage, a start on the widest items (chosen) | 38 / 27% | 1.04 / 0.91 |
-| shrinking in a varimax basis (not built) | 36 / 26% | 1.04 / 0.95 |
+| shrinking in a varimax basis | 36 / 26% | 1.04 / 0.95 |
 | a prior from the counts | 37 / 20% | 1.03 / 0.84 |
 | only the longest 30% of the lines kept | 42 / 22% | 1.00 / 0.86 |
 | 100 nights blended into W, shrunk | 35 / 23% | 1.02 / 0.84 |
@@ -105,25 +105,101 @@ moments' noise, so the blended mean converged to that one draw. And turning the 
 The average also once started a night's basis beside the components. Both shared one byte-wide line, so heavy items' loadings were rounded away, and the
 strongest component split in two (8.5% missed, for 1.3%). We first blamed the scout, the means' noise and wrapping masks.
 
-## Reliability
+Of each strip's lines, the longest sixteenth now guide the others. On the stored average, as Gowalla's variance lost and recall:
 
-The filter's own error gives each line a share s of signal. The cosine should be its root, but caps and the noise's feedback add error that it does not
-know: it said 0.72 for a true 0.38. s^1.5 still said 0.47 for 0.27 at k = 200, so the fit is s^2. Under low caps even a line without noise is only
-about 0.7 like exact PCA's, and the fit is 0.72 s.
+| denoising | lost | recall |
+| --- | --- | --- |
+| each line shrunk by itself | 20% | 0.85 |
+| in a varimax basis | 20% | 0.86 |
+| towards like guides | 17% | 0.88 |
+| and lines divided by the 16th root of their mean square | 20% | 0.93 |
+| the tenth root alone | 30% | 0.92 |
 
-Zeroed lines were once forgotten, and one night's pass is too weak to find a line again. On Zipf rows at 105,000 x 30,000, the resolved share fell from
-87% to 66% in 30 nights. With those lines kept in the spares it rose to 91%. Adding 2% or 4% of chance to each line's error every night zeroed more
-items, and made the faintest ones' reliability no truer. On the path of bulky jobs, keeping the lines did not help (44% for 43%).
+The product takes the 32nd root. Recall needs more items than are well known: with 10% resolved, whose cosines are rated truly, it is 0.83.
+
+## Faint items
+
+Faint lines were mostly noise, and `reliability_` did not know. Fitting powers of the filter's share s of signal (s^1.5, s^2) hid four causes:
+
+| cause | sign | now |
+| --- | --- | --- |
+| The random start gave rare items lines a hundred times too long. Steps removed those only by taking in noise. | At 300,000 x 150,000, a squared error of 700 on a signal of 86. Items of no row were rated 0.44. | They start at or near zero. That job's cost fell from 0.49% to 0.31%. |
+| Groups of lines took 3 to 5% of unmodelled noise for their own error. | Ratings fell by 0.06 in one night, while true cosines stood. | 5% is allowed for. |
+| A line stood out from 2.5 deviations, as 2% do each night by chance. | 0.41 rated for a true 0.14 after 30 nights. | 4 deviations. |
+| Bulky versions forgot unresolved lines. | 89% resolved fell to 43% in 30 nights. | All versions keep them. |
+
+The cosine is now s (4 + s) / 5, with all components weighed alike, and 0.72 s under the averaging loop's low caps. A steeper fit zeroes more items, and
+lowers a tenth's true median faster than its rated one. Bounding a line's prior by its count changed nothing.
+
+On flat spectra, Rayleigh-Ritz lengthens steps fivefold, and empty items' lines overshot. Shortening light items' steps took two jobs from 1.09% and 0.48% to 0.12% and 0.03%.
 
 ## The price of long rows
 
-Like rows share the fixed probes' error of 9%, which a spike near eigenvalue k magnifies: 2.0% was reported for a true 4.1%. Scaling each long row's
-probes to its known length gave 3.2%. Usual rows also add to a spike that lies on old items. A guess of 0.3 of a usual item's spread for that raised one cheap job's
-cost from 0.40% to 1.25% (true: 0.22%), and was dropped.
+The long rows' probes first gave the eigenvalues of hidden trends directly. In 705 jobs that understated 5 costs, as usual rows add up to a third to a trend on old items.
+It overstated 18, as the best of many weak directions looks strong on 252 probes. Scaling probes to the rows' known lengths, and guessing the usual rows' part, did not mend it.
+Now the probes only choose directions, on which each site measures its rows. As true / reported:
+
+| design | trend at 1.39 times eigenvalue k | at 1.19, in Zipf rows | none |
+| --- | --- | --- | --- |
+| eigenvalues of the probes | 2.37 / 1.12% | | 0.14 / 1.78% |
+| measured where a site sees a strong hint | 2.38 / 2.43% | 1.67 / 0.27% | 0.18 / 0.24% |
+| and with a second power step | | 1.67 / 0.27% | |
+| at every site of a small job | | 1.67 / 1.14% | |
+| and a usual row added for each site | | 1.67 / 1.46% | |
+| and halfway to the sum of the sites' variances (chosen) | | 1.67 / 1.90% | |
+
+Without the last step, 1,000 fresh jobs had 13 understated costs, as rough marks lost small sites' parts. With it, another 1,000 had one.
+
+Sites of under 2,016 rows once showed 12 probes, and 8 of 12 such jobs were understated. With one for every 8 rows and their error added, none was.
+
+## The early refusal
+
+Moments cannot show how well items go together, and neither can a first pass at 8M columns. So the forecast takes eigenvalues of ten times the kth spread for its least cost.
+In nine scaled-down jobs, that was always under the measured cost. Three times the cost without any structure was too low a figure for two of them, so it is six.
+
+## Unbooked messages
+
+Per entry of a row, a night's `gram` messages hold a median 0.3 times the information of the booked pass on Zipf rows, and 1.8 times on CiteULike-a. For the worst row it is 9 and 430 times.
+But that is mostly about the same k scores each night, summed with all other rows', so booking it would end the budget without bounding anything. `variance` is a sketch on fixed probes.
+With its noise removed, the search found no solo row in it, in 20 nights of planted Zipf rows and 6 of CiteULike-a.
+
+## The search
+
+These runs were made before the changes under "Faint items" and "The price of long rows".
+
+The first of six sites decodes all products that it can, and is told the others' exact counts and covariance as
+well. It grows sets of items with like lines, solves lines for sparse sums, and seeks sparse vectors in their span.
+It does the same with the published model and with what the nights' `gram` messages add up to. It also fits rows
+to those, and matches items to the probes in `variance`. A guess counts if nine tenths of it, and five items or more,
+are in one row. It is *solo* if no other row has half of it. *Short* rows have two to four items.
+
+| rows | k | jobs | exposure | solo rows over half rebuilt | shared rows | whole short rows |
+| --- | --- | --- | --- | --- | --- | --- |
+| CiteULike-a | 64, 200 | one under `open`, one site's rows | | **131, 171** | 72, 88 | 0, 0 |
+| | 64 | 365 nights, then cold jobs until refused | 18.0 | 0 | 15 | 0 |
+| | 64 | 15 cold jobs of other settings and k | 14.6 | 0 | 49 | 0 |
+| | 200 | 91 nights of a 90-day window | 17.1 | 0 | 82 | 0 |
+| Gowalla | 64, 200 | one under `open`, one site's rows | | **166, 237** | 23, 27 | 6, 25 |
+| | 64 | 91 nights of a 90-day window, then cold jobs until refused | 17.9 | 0 | 8 | 0 |
+| | 64 | 31 nights of a 30-day window; again with 10 rows that join | 16.9 | 0 | 14 | 2 |
+| | 200 | 46 nights of a 45-day window | 17.0 | 0 | 23 | 5 |
+| | 200 | 5 cold jobs | 13.1 | 0 | 15 | 2 |
+| Zipf, 20,000 x 3,000 | 16 | one under `open`, one site's rows | | **6** | 0 | 0 |
+| | 16 | 365 nights, then cold jobs until refused | 18.0 | 0 | 0 | 0 |
+| Zipf, 44,000 x 12,000 | 32 | 91 nights of a 90-day window | 16.6 | 0 | 0 | 0 |
+
+The Zipf sets have planted rows of 10 to 2,000 random items, some with large values. Every job accepts any cost, and only the first
+site's rows change each night. The margin is thin: on Gowalla at k = 200, 19 of one solo row's 38 items came back. The jobs run in one
+process. For three nights of CiteULike-a, all 390 messages in six real sites' taps were the same, byte for byte.
+
+Not run: 365 nights on Gowalla or at k = 200, larger sets, and real data with values other than ones. The search makes no use of `caps`,
+or of the lengths, sums and variances in `variance`.
 
 ## Not solved
 
-- Gram matrices, caps and the price are not booked, and no search reads the caps.
-- Gowalla's recall is near 0.89 once lines under 0.3 are zeroed, and does not rise with the nights.
-- A job whose check fails is refused. It could go on where the check names a trend in long rows.
+- No search reads the caps, or tests whether a known row took part.
+- A job whose check finds a trend is refused. It could aim a narrow pass at that trend.
+- Unmasked nights resolve more items than they rate truly. With the bulky path forced at 107,000 x 30,000, k = 8, and a year's pace, 60% rose to 80% in 30 nights,
+  and the last four tenths were rated 0.34 to 0.39 for true medians of 0 to 0.19.
+- Gowalla's items that are rated 0.3 to 0.48 have true cosines of 0.14 to 0.21.
 - On 50,000 rows at k = 100, a night's pass does not keep up with 2% of new rows, and the cost creeps up.
