@@ -165,39 +165,39 @@ With its noise removed, the search found no solo row in it, in 20 nights of plan
 
 ## The search
 
-These runs were made before the changes under "Faint items" and "The price of long rows".
-
 The first of six sites decodes all products that it can, and is told the others' exact counts and covariance as
 well. It grows sets of items with like lines, solves lines for sparse sums, and seeks sparse vectors in their span.
 It does the same with the published model and with what the nights' `gram` messages add up to. It also fits rows
-to those, and matches items to the probes in `variance`. A guess counts if nine tenths of it, and five items or more,
-are in one row. It is *solo* if no other row has half of it. *Short* rows have two to four items.
+to those, and to the probes and marks in `variance`. It adds up each field that has one number for a direction: the caps,
+sums, squares and offsets. A guess counts if nine tenths of it, and five items or more, are in one row. It is *solo* if no other
+row has over half of it. *Short* rows have two to four items. The counts are those of the best source: products, sketches or model.
 
 | rows | k | jobs | exposure | solo rows over half rebuilt | shared rows | whole short rows |
 | --- | --- | --- | --- | --- | --- | --- |
-| CiteULike-a | 64, 200 | one under `open`, one site's rows | | **131, 171** | 72, 88 | 0, 0 |
-| | 64 | 365 nights, then cold jobs until refused | 18.0 | 0 | 15 | 0 |
-| | 64 | 15 cold jobs of other settings and k | 14.6 | 0 | 49 | 0 |
-| | 200 | 91 nights of a 90-day window | 17.1 | 0 | 82 | 0 |
-| Gowalla | 64, 200 | one under `open`, one site's rows | | **166, 237** | 23, 27 | 6, 25 |
-| | 64 | 91 nights of a 90-day window, then cold jobs until refused | 17.9 | 0 | 8 | 0 |
-| | 64 | 31 nights of a 30-day window; again with 10 rows that join | 16.9 | 0 | 14 | 2 |
-| | 200 | 46 nights of a 45-day window | 17.0 | 0 | 23 | 5 |
-| | 200 | 5 cold jobs | 13.1 | 0 | 15 | 2 |
-| Zipf, 20,000 x 3,000 | 16 | one under `open`, one site's rows | | **6** | 0 | 0 |
+| CiteULike-a | 64, 200 | one under `open`, one site's rows | | **206, 273** | 127, 164 | 0, 0 |
+| | 64 | 365 nights, then cold jobs until refused | 18.0 | 0 | 55 | 0 |
+| Gowalla | 64, 200 | one under `open`, one site's rows | | **314, 527** | 45, 65 | 15, 79 |
+| | 64 | 365 nights, then cold jobs until refused | 18.0 | 0 | 8 | 0 |
+| | 200 | 46 nights of a 45-day window | 17.0 | **1** | 17 | 2 |
+| Zipf, `20000x3000x30` | 16 | one under `open`, one site's rows | | **6** | 0 | 0 |
 | | 16 | 365 nights, then cold jobs until refused | 18.0 | 0 | 0 | 0 |
-| Zipf, 44,000 x 12,000 | 32 | 91 nights of a 90-day window | 16.6 | 0 | 0 | 0 |
+| Zipf, `44000x6000x40`, as a large job whose nights are all quiet | 32 | 365 nights, then 14 cold jobs | 18.0 | 0 | 0 | 0 |
 
-The Zipf sets have planted rows of 10 to 2,000 random items, some with large values. Every job accepts any cost, and only the first
-site's rows change each night. The margin is thin: on Gowalla at k = 200, 19 of one solo row's 38 items came back. The jobs run in one
-process. For three nights of CiteULike-a, all 390 messages in six real sites' taps were the same, byte for byte.
+The Zipf sets have planted rows of 10 to 2,000 random items, some with large values. Only the first site's rows change each night.
+The cold jobs vary the settings, and one is of another model. Every job accepts any cost; a night of CiteULike-a that was refused for its
+cost sent the same bytes as one that committed. The jobs run in one process. For three nights of CiteULike-a, all 390 messages in six real
+sites' taps were the same, byte for byte. The 365 nights on real rows, and the first Zipf set's, ran with other noise draws and before the last
+changes to the price's estimate and to when the Davidson loop ends.
 
-Not run: 365 nights on Gowalla or at k = 200, larger sets, and real data with values other than ones. The search makes no use of `caps`,
-or of the lengths, sums and variances in `variance`.
+With all signs of the marks shown and no noise on the small sums, the marks give away 5 whole planted rows in 40 nights. The fields with
+one number for a direction give away none even then, so that part of the search has no proven power.
 
 ## Not solved
 
-- No search reads the caps, or tests whether a known row took part.
+- The masked totals gave away 6 of the 9 items of Gowalla's row 26021, of which no other row has more than 3:
+  `python -m tests.leak gowalla.npz -k 200 --nights 46 --window 45 --no-processes`. The likely cause is the limit itself. At an exposure of 17,
+  a capped row stands 4.1 deviations above the noise on each of its items, which is about what chance reaches among 41,000. No lower limit was tried.
+- No search tests whether a known row took part.
 - A job whose check finds a trend is refused. It could aim a narrow pass at that trend.
 - Unmasked nights resolve more items than they rate truly. With the bulky path forced at 107,000 x 30,000, k = 8, and a year's pace, 60% rose to 80% in 30 nights,
   and the last four tenths were rated 0.34 to 0.39 for true medians of 0 to 0.19.
