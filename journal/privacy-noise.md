@@ -175,7 +175,7 @@ row has over half of it. *Short* rows have two to four items. The counts are tho
 | rows | k | jobs | exposure | solo rows over half rebuilt | shared rows | whole short rows |
 | --- | --- | --- | --- | --- | --- | --- |
 | CiteULike-a | 64, 200 | one under `open`, one site's rows | | **206, 273** | 127, 164 | 0, 0 |
-| | 64 | 365 nights, then cold jobs until refused | 18.0 | 0 | 55 | 0 |
+| | 64, 200 | 365 nights, then cold jobs until refused | 18.0 | 0, 0 | 55, 89 | 0, 0 |
 | Gowalla | 64, 200 | one under `open`, one site's rows | | **314, 527** | 45, 65 | 15, 79 |
 | | 64 | 365 nights, then cold jobs until refused | 18.0 | 0 | 8 | 0 |
 | | 200 | 46 nights of a 45-day window | 17.0 | **1** | 17 | 2 |
