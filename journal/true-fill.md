@@ -23,3 +23,22 @@ fill on 400 cores. Only the first was met, and only with heavy-tailed items.
 
 The wrong component came back at 600,000 x 10,000 with k = 100 and nine forced rounds, but not on six smaller inputs.
 There the fix cuts the worst residual from 1.3 to 0.26, and its part outside the span from 0.28 to 0.07. The check of exact residuals at full size found the fault, so keep it in every large run.
+
+## Later runs
+
+Thin rows on 48 nodes, and 4M x 8M at 1% fill on 101. `docs/performance.md` has the latest.
+
+| job | commit | s | bits per entry | note |
+| --- | --- | --- | --- | --- |
+| thin Zipf, private, cold | c763e99 | 85.4, 83.0, 80.0 | 0.92 | Residuals 0.012 to 0.053, 0.84 to 1.21 times those reported. It reported a cost of 0.10% for a true 0.078%. |
+| its nights | c763e99, 539c70a | 67.1, 80.6, 78.7 | 0.61 | Resolved items fell from 3.8% to 3.1% in three nights. |
+| thin Zipf, open | 539c70a | 186 | 8.7 | |
+| thin equal, open | 539c70a | stopped after 427 | | It [stalled](dominant-directions.md). 040411f took 306 s. |
+| the same, mended | | 278 | | A short probe of the links had skewed the sites' shares. Equal shares took 245 s. |
+| 1% fill, open, cold | | 364 | 13.9 | Trials of extra streams and of slow nodes were off. |
+| 1% fill, private, cold | e06416f | 395 | 25.8 | Snapshot 47 s, moments 14, start 51, passes 68, 60, 48, 45 and 42, price 13, publishing 4. |
+| the same at 1.9M rows on 48 nodes | | 579 | | The shares were skewed here too, so a link's rough probe no longer moves strips between sites. |
+
+Most lines of a private version are zero: 97% in the thin job. A night had unpacked its parent, and packed its result, at full width.
+Both now stay packed from the stored blocks to the selected items (`parameters.py`). With that and
+[turns](private-speed.md), which were not timed apart, a thin night fell from about 80 s to 46.
