@@ -48,6 +48,7 @@ class Script:
         self.padding_bytes = 0
         self.pays = False  # all of its usual allowance, over the rounds
         self.bias = defaultdict(float)
+        self.quality = Quality(missed_estimate=0.0, residuals=[], history=[], exposure=0.0)
 
     def gate(self, site, step):
         """Holds a site at a step. Returns the events "it is there" and "let it go"."""
@@ -96,7 +97,7 @@ class Adder:
         block = Parameters(np.eye(order.columns, order.model.k, dtype=np.float32), mean)
         staged = await self.versions.stage(order.job, 0, block)
         await self._pass("end")
-        return _solution(order, int(total[-1]), script.strip_width), [staged]
+        return _solution(order, int(total[-1]), script), [staged]
 
     def keep_only(self, jobs):
         self.script.kept[self.config.site, self.config.node] = set(jobs)
@@ -106,17 +107,17 @@ class Adder:
             await hook()
 
 
-def _solution(order, rows, strip_width):
+def _solution(order, rows, script):
     return Solution(
         rows=rows,
         entries=rows,
         columns=order.columns,
         k=order.model.k,
         rounds=1,
-        strip_width=strip_width,
+        strip_width=script.strip_width,
         explained_variance=[1.0] * order.model.k,
         total_variance=9.0,
-        quality=Quality(missed_estimate=0.0, residuals=[], history=[], exposure=0.0),
+        quality=script.quality,
         arithmetic="test",
     )
 

@@ -4,6 +4,7 @@ import asyncio
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from farspan import failpoints, steady
 from farspan.border import store
@@ -448,6 +449,17 @@ async def test_a_job_is_warm_if_it_has_a_parent_unless_it_asks_otherwise(stage):
     made = [await stage.commit(f"j{n}", **request) for n, request in enumerate(requests)]
     expected = [(None, False), (1, True), (2, False), (None, False), (4, False)]
     assert [(manifest.parent, manifest.warm) for manifest in made] == expected
+
+
+@on_stage()
+async def test_a_job_is_cold_after_a_version_that_the_first_release_shielded(stage):
+    exact = stage.script.quality
+    stage.script.quality = replace(exact, shield_entries=12, shield_cost=3e-3)
+    await stage.commit("shielded")
+    stage.script.quality = exact
+    made = [await stage.commit(job) for job in ("first", "second")]
+    assert [(manifest.parent, manifest.warm) for manifest in made] == [(1, False), (2, True)]
+    assert [order.warm for order in stage.script.orders["c"]] == [False, False, True]
 
 
 @on_stage()

@@ -158,13 +158,15 @@ class Site:
     def starts_from(self, request: JobRequest, parent: int | None) -> bool:
         """Whether a job with this parent is warm. All sites agree once they hold that.
 
-        Noise without reliabilities, as an earlier release published it, would pass for exact.
+        Earlier releases added noise or left entries out, and published no reliabilities. Such a
+        parent would pass for exact.
         """
         if parent is None or not request.warm or request.settings.method == "textbook":
             return False
         old = self.versions.manifest(request.model, parent)
-        quality = old and old.solution.quality
-        return not (quality and quality.privacy_cost and quality.resolved_items is None)
+        if old is None or (quality := old.solution.quality).resolved_items is not None:
+            return True
+        return not (quality.privacy_cost or quality.shield_entries)
 
     def links(self) -> dict[str, Link]:
         return {
