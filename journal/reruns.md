@@ -40,3 +40,14 @@ That needs the history from before it. Both refuse if they would undo another lo
 The log keeps 7 bytes for each erased key, so that the largest erasure fits into one entry. Two keys share those
 with odds of 1 in 7e16. Files would have kept the log small, but losing one would have stopped all loads.
 The erasure's own day counts as old, since that day's export holds what the user did before.
+
+A site has no record of a load from before 0.2.0, so such a file counted as new lines and brought back even a user who was
+erased after the upgrade. Its receipts still have each batch's digest, and a file is still cut into the same batches. So a batch
+that has an erased key is looked up by that digest, in both formats, and takes the time of its first receipt.
+
+An earlier release kept no trace of a key once its erasure was done, so those erasures must be repeated once after the upgrade.
+
+| option for those | why not |
+| --- | --- |
+| Leave out the rows of a known batch that the site no longer has | A full load or a lost file also removes rows, which a reload must bring back. Each batch would read the whole dataset. |
+| Refuse a known batch that is older than such an erasure | Most batches of an export that lacks the user are unchanged too. |

@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import nullcontext
 from datetime import UTC, datetime, timedelta
+from functools import partialmethod
 from itertools import count
 
 import numpy as np
@@ -19,6 +20,7 @@ from farspan.rows import waiting
 from farspan.rows.api import RowShard
 from farspan.rows.batch import WAITING, Batch
 from farspan.rows.commands.upkeep import Forget
+from farspan.rows.intake import Intake
 from tests.rows.support import disks_with, hash_of, quick_service, snapshot
 from tests.support.site import Cluster, eventually
 
@@ -274,6 +276,25 @@ def test_content_from_before_an_erasure_does_not_bring_its_rows_back(at_a_site):
         site.check(LINES[250:])
         site.load([("u0", "a", 9)])
         site.check([("u0", "a", 9), *LINES[250:]])
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_nor_does_content_from_before_the_site_recorded_loads(at_a_site, monkeypatch, version):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", items=["a"])
+        with monkeypatch.context() as older_release:
+            older_release.setattr(Intake, "_build", partialmethod(Intake._build, version=version))
+            site.client.put("d", "night:0", Batch(["ann", "bo"], [0, 1, 2], [0, 0], [2, 3]))
+        site.client.erase("d", ["ann"])
+        site.load([("cy", "a", 1)])
+        site.client.erase("d", ["cy"])
+        for load_id in None, "again", "again", "night":
+            loaded = site.load([("bo", "a", 3), ("ann", "a", 2)], load_id=load_id)
+            assert loaded.erased_rows == (load_id != "night")
+        site.check([("bo", "a", 3)])
+        site.load([("ann", "a", 9)])
+        site.check([("ann", "a", 9), ("bo", "a", 3)])
 
 
 def test_an_erasure_that_overtakes_a_batch_still_covers_it(at_a_site, monkeypatch):

@@ -20,10 +20,29 @@ def marks_of(keys: Texts) -> bytes:
     return np.unique(_marks(keys)).view(np.uint8).reshape(-1, 8)[:, :MARK_BYTES].tobytes()
 
 
-def later_than(ledger: Ledger, batch_id: str, day: date | None) -> list[Erased]:
-    """The erasures that a batch's rows are older than. They stay the same once it is saved."""
-    load, receipt = ledger.loads.get(batch_id.rpartition(":")[0]), ledger.receipts.get(batch_id)
-    first_us = load.first_us if load else FOREVER_US
+def oldest_load_us(ledger: Ledger) -> int:
+    """No load that the site would recognise is older."""
+    recorded = (load.first_us for load in ledger.loads.values())
+    return min([_oldest_unrecorded_us(ledger), *recorded])
+
+
+def since_unrecorded_loads(ledger: Ledger, batch_id: str) -> list[Erased]:
+    """The erasures that a load's batch is older than if an earlier release has had it too."""
+    if not ledger.erased or ledger.dataset.window_days or _load_id(batch_id) not in ledger.loads:
+        return []
+    first_us = _oldest_unrecorded_us(ledger)
+    return [each for each in ledger.erased if each.time_us > first_us]
+
+
+def later_than(
+    ledger: Ledger, batch_id: str, day: date | None, first_us: int = FOREVER_US
+) -> list[Erased]:
+    """The erasures that a batch's rows are older than. They stay the same once it is saved.
+
+    `first_us` is when the site first had the same batch, if that is known.
+    """
+    load, receipt = ledger.loads.get(_load_id(batch_id)), ledger.receipts.get(batch_id)
+    first_us = min(first_us, load.first_us) if load else FOREVER_US
     return [
         each
         for each in ledger.erased
@@ -39,6 +58,16 @@ def without(batch: Batch, erasures: list[Erased]) -> tuple[Batch, int]:
     marks = _marks(batch.keys)
     gone = np.isin(marks, erased)
     return (batch.take(np.flatnonzero(~gone)) if gone.any() else batch), len(set(marks[gone]))
+
+
+def _load_id(batch_id: str) -> str:
+    return batch_id.rpartition(":")[0]
+
+
+def _oldest_unrecorded_us(ledger: Ledger) -> int:
+    """Earlier releases kept only the receipts of a load, so theirs come first."""
+    first = next((each for each in ledger.receipts.values() if each.load_id), None)
+    return first.time_us if first and first.load_id not in ledger.loads else FOREVER_US
 
 
 def _marks(keys: Texts) -> NDArray[np.uint64]:

@@ -47,11 +47,11 @@ class Intake:
         declared = await self._check(dataset, batch_id, batch, day, full_from, waiting)
         marks = await host.io(erasures.marks_of, batch.keys) if erasing and bars else b""
         asked_us = (await host.clock.read()).most_us if erasing else 0
+        first_us = FOREVER_US if erasing else await self._first_saved_us(dataset, batch_id, batch)
         record: Record | None = None
         while True:  # once more for each erasure that comes between
-            later = (
-                [] if erasing else erasures.later_than(store.state.ledger(dataset), batch_id, day)
-            )
+            ledger = store.state.ledger(dataset)
+            later = [] if erasing else erasures.later_than(ledger, batch_id, day, first_us)
             seen_us = FOREVER_US if erasing else later[-1].time_us if later else 0
             kept, erased_rows = (
                 await host.io(erasures.without, batch, later) if later else (batch, 0)
@@ -80,6 +80,16 @@ class Intake:
                 failpoint("rows.after_receipt")
                 return receipt
             await host.log.sync()
+
+    async def _first_saved_us(self, dataset: str, batch_id: str, batch: Batch) -> int:
+        """When an earlier release saved the same batch. Only one with erased rows is looked for."""
+        since = erasures.since_unrecorded_loads(self._store.state.ledger(dataset), batch_id)
+        if not since or not (await self._host.io(erasures.without, batch, since))[1]:
+            return FOREVER_US
+        async with self._room:
+            digests = [(await self._build(batch, version))[1] for version in (1, pages.VERSION)]
+        receipts = self._store.state.ledger(dataset).receipts.values()
+        return next((each.time_us for each in receipts if each.digest in digests), FOREVER_US)
 
     async def _save(
         self, dataset: str, batch_id: str, batch: Batch, day: date | None, full_from: str | None

@@ -98,8 +98,7 @@ class Record(Change):
             day = max(filter(None, [self.asked_on, *ledger.days()]))
             ledger.erased = [each for each in ledger.erased if not ledger.has_expired(each.day)]
             ledger.erased.append(Erased(now_us, day, self.marks))
-        elif ledger.loads:
-            first_us = min(load.first_us for load in ledger.loads.values())
+        elif (first_us := erasures.oldest_load_us(ledger)) < now_us:
             ledger.erased = [each for each in ledger.erased if each.time_us > first_us]
             ledger.erased.append(Erased(now_us, None, self.marks))
 
