@@ -68,7 +68,7 @@ def test_a_job_is_planned_from_the_last_one_that_started_as_it_does(farspan, fed
     assert "modelled on version 1" in farspan("job", "plan", "taste", "--cold")
 
 
-def test_a_changed_limit_holds_the_next_version_back_and_the_answer_says_so(farspan, federation):
+def test_a_changed_limit_holds_the_next_version_back_and_fails_the_wait(farspan, federation):
     farspan("dataset", "create", "gated", "--columns", RECIPE.columns)
     farspan("model", "create", "gated", "--dataset", "gated", "-k", 3, "--max-drift", 9)
     assert "not a number" in farspan("model", "set", "gated", "--max-drift", "nan", code=2)
@@ -76,7 +76,9 @@ def test_a_changed_limit_holds_the_next_version_back_and_the_answer_says_so(fars
     assert "max_row_change 0.2" in listed and "max_drift" not in listed
     client, night = Client(federation.connect(federation.sites[0])), ("--id", "night", "--renew")
     client.ingest("gated", matrix(RECIPE, 0)[:500])
-    assert "held back" not in farspan("job", "submit", "gated", *night, "--wait")
+    farspan("job", "submit", "gated", *night, "--wait")
     client.ingest("gated", matrix(RECIPE, 0))
-    answer = farspan("job", "submit", "gated", *night, "--wait")
-    assert answer.startswith("job night.2: committed as version 2") and "held back" in answer
+    assert "version 2 is held back" in farspan("job", "submit", "gated", *night, "--wait", code=4)
+    for choice in "promote", "rollback":  # either settles it
+        farspan("version", choice, "gated")
+        assert "committed as version 2" in farspan("job", "wait", "night.2")

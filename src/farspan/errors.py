@@ -2,6 +2,7 @@
 
 from typing import ClassVar
 
+EXIT_HELD_BACK = 4  # the job committed, but readers get its version only once it is promoted
 EXIT_RETRY = 75  # EX_TEMPFAIL: a scheduler should try again later
 
 

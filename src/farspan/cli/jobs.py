@@ -23,7 +23,7 @@ from farspan.cli.options import (
 from farspan.cli.units import describe_bytes, parse_seconds
 from farspan.client.jobs import JobsClient
 from farspan.client.versions import VersionsClient
-from farspan.errors import BadInput
+from farspan.errors import EXIT_HELD_BACK, BadInput
 from farspan.jobs.api import LIMITS, JobRequest, JobStatus, ModelStatus, Prediction, Why, iso_time
 from farspan.specs import MAX_PRIVACY_COST, ModelSpec, Weighting
 
@@ -186,7 +186,7 @@ def submit(
 def wait_for(
     job: str, timeout: Timeout = None, profile: ProfileOption = None, as_json: JsonOption = False
 ) -> None:
-    """Wait for a job. Exit code 0: committed; 3: refused or cancelled; 75: not yet."""
+    """Wait for a job. Exit code 0: done; 3: refused or cancelled; 4: held back; 75: not yet."""
     _wait(profile, job, parse_seconds(timeout) if timeout else None, as_json)
 
 
@@ -313,17 +313,15 @@ def _headline(status: JobStatus) -> str:
 
 
 def _wait(profile: Path | None, job: str, timeout_s: float | None, as_json: bool) -> None:
-    """The answer also says if readers do not get the version by default."""
+    """A version that waits for an admin fails the command, so that a scheduler tells someone."""
     connection = connect(profile)
     status = JobsClient(connection).wait(job, timeout_s, _narrator())
-    text = _headline(status)
+    show(status, as_json, _headline(status))
     for each in VersionsClient(connection).history(status.request.model):
-        if each.version == status.version and each.held_back:
-            advice = "it is held back until an admin runs `farspan version promote`"
-            text += printable(f"; {advice}: {'; '.join(each.held_back)}")
-            if as_json:
-                note(text)
-    show(status, as_json, text)
+        if each.version == status.version and each.held_back and not each.rolled_back:
+            advice = "is held back until an admin runs `farspan version promote`"
+            note(f"version {each.version} {advice}: {'; '.join(each.held_back)}")
+            raise typer.Exit(EXIT_HELD_BACK)
 
 
 def _narrator() -> Callable[[JobStatus], None]:

@@ -107,6 +107,7 @@ class VersionSummary(Struct, frozen=True, kw_only=True):
     drift: float | None = None
     held_back: list[str] = []  # why it is not the latest, and no job may start from it
     unaware: list[str] = []  # the sites that have yet to hear that an admin chose it
+    rolled_back: bool = False  # an admin has chosen an earlier one
 
 
 class Wish(Struct, frozen=True, forbid_unknown_fields=True):

@@ -76,6 +76,7 @@ class Reads:
                 copies=min(len(live.intersection(nodes)) for nodes in held.holders),
                 drift=held.manifest.drift,
                 held_back=history.held_back(number),
+                rolled_back=bool(held.rolled_back_by),
                 unaware=history.unaware(self.peers()) if number == history.latest else [],
             )
             for number, held in sorted(history.versions.items())
