@@ -42,7 +42,8 @@ with odds of 1 in 7e16. Files would have kept the log small, but losing one woul
 The erasure's own day counts as old, since that day's export holds what the user did before.
 
 A site has no record of a load from before 0.2.0, so such a file counted as new lines and brought back even a user who was
-erased after the upgrade. Its receipts still have each batch's digest, and a file is still cut into the same batches. So a batch
+erased after the upgrade. Its receipts still have each batch's digest, and a file is still cut into the same batches (checked on 6M lines, sorted and
+shuffled, against both releases; a large folder of small files may be cut elsewhere). So a batch
 that has an erased key is looked up by that digest, in both formats, and takes the time of its first receipt.
 
 An earlier release kept no trace of a key once its erasure was done, so those erasures must be repeated once after the upgrade.
