@@ -11,9 +11,10 @@ from farspan.client.operator import OperatorClient
 from farspan.errors import Unavailable
 from farspan.jobs.api import Resume, SiteChange
 from farspan.rows.api import Receipt
+from tests.campaign.data import History, make_rows
 from tests.campaign.facts import Facts
 from tests.campaign.patience import PAUSE_S, insist
-from tests.campaign.record import Change, Disaster, Open, Put, Record
+from tests.campaign.record import Change, Disaster, FullLoad, Open, Put, Record
 from tests.campaign.workload import Workload, unmended
 
 
@@ -48,7 +49,9 @@ class Admin:
             self._put(workload.next_batch(site))  # which no backup has
             insist("its ledger", partial(workload.read_ledger, site))
             with workload.loaders_stopped(site):
-                before = self._answer_every_batch()
+                before = self._answer_every_batch(
+                    Facts(self._record).receipts[site, workload.lives[site]]
+                )
                 last_us = max(receipt.time_us for receipt in before.values())
                 insist("a mark at another site", lambda: max(self._told_us()) >= last_us)
                 disaster.struck_s = time.monotonic()
@@ -56,7 +59,7 @@ class Admin:
                 yield disaster
                 disaster.kept = self._survivors(list(before))
             self._settle(disaster, list(before)[len(disaster.kept) :], reload)
-            self._mend()
+            self._mend({number: before[number] for number in disaster.kept})
 
     def change(self, change: SiteChange) -> None:
         """Have this site added, and make its first load, or have it retired."""
@@ -88,12 +91,14 @@ class Admin:
     def _put(self, number: int) -> Receipt:
         return insist(f"batch {number}", lambda: self._workload.put(self._site, number).receipt)
 
-    def _answer_every_batch(self) -> dict[int, Receipt]:
+    def _answer_every_batch(self, known: dict[int, Receipt]) -> dict[int, Receipt]:
+        """The known receipts, and one for every other batch of the site's life, oldest first."""
         life = (self._site, self._workload.lives[self._site])
-        sent = {put.number for put in self._record.of(Put) if (put.site, put.life) == life}
-        for number in sorted(sent - Facts(self._record).receipts[life].keys()):
-            self._put(number)
-        return Facts(self._record).receipts[life]
+        sent = [put for put in self._record.of(Put) if (put.site, put.life) == life]
+        receipts = {put.number: put.receipt for put in sent if put.receipt} | known
+        for number in sorted({put.number for put in sent} - receipts.keys()):
+            receipts[number] = self._put(number)
+        return dict(sorted(receipts.items(), key=lambda pair: pair[1].time_us))
 
     def _survivors(self, numbers: list[int]) -> list[int]:
         """A log loses only its end. The last recalls check that."""
@@ -118,13 +123,38 @@ class Admin:
             word = Resume(rows="reloaded" if reload else "lost")
             insist("a settlement", partial(self._operator.resume, word))
 
-    def _mend(self) -> None:
-        """Send the batches whose files are lost, and wait for the latest versions."""
+    def _load_in_full(self, kept: dict[int, Receipt]) -> None:
+        """Send the rows that the site's receipts add up to, so that versions must not change."""
+        workload, site = self._workload, self._site
+        with workload.loaders_stopped(site):
+            batches = list(self._answer_every_batch(kept))
+            load = FullLoad(site=site, batch_id=f"full{workload.next_batch(site)}", batches=batches)
+            with self._record.during(load):
+                self._send_full(load)
+
+    def _send_full(self, load: FullLoad) -> None:
+        seed, index = self._workload.setup.seed, self._workload.sites.index(self._site)
+        history = History([make_rows(seed, index, number) for number in load.batches])
+        batch = history.after(len(load.batches)).batch(self._site)
+        put = partial(self._client.rows.put, self._dataset, load.batch_id, batch)
+        insist("a full load", partial(put, full_from=load.batch_id))
+
+    def _mend(self, kept: dict[int, Receipt]) -> None:
+        """Send the batches of lost files, or else all rows, and wait for the latest versions."""
         setup = self._workload.setup
 
         def mended() -> bool:
-            for batch in self._client.rows.holdings(self._dataset).batches_to_send or ():
-                self._put(int(batch[1:]))
+            batches = self._client.rows.holdings(self._dataset).batches_to_send
+            if batches is None:
+                self._load_in_full(kept)
+            loads = {
+                load.batch_id: load for load in self._record.of(FullLoad) if load.site == self._site
+            }
+            for batch in batches or ():
+                if batch in loads:
+                    self._send_full(loads[batch])
+                else:
+                    self._put(int(batch[1:]))
             return not unmended(self._client, setup)
 
         self._workload.nights.load(self._site)

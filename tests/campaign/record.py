@@ -56,6 +56,13 @@ class Put(Event, kw_only=True):
     receipt: Receipt | None = None
 
 
+class FullLoad(Event, kw_only=True):
+    """The rows after these batches, sent as one, since no batch could repair a lost file."""
+
+    batch_id: str
+    batches: list[int]
+
+
 class Recall(Event, kw_only=True):
     """What the healed site says became of a batch."""
 
@@ -215,7 +222,7 @@ E = TypeVar("E", bound=Event)
 AnyEvent = (
     Setup | Put | Recall | Submit | Poll | Cancel | Wave | Open | Witness | Read | Content | Twin
     | Fault | LoopError | Disaster | Change | Goal | Ledger | Disk
-    | DayPut | Night | Rollback | Exposure | Renew
+    | DayPut | Night | Rollback | Exposure | Renew | FullLoad
 )  # fmt: skip
 
 

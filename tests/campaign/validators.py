@@ -27,6 +27,7 @@ from tests.campaign.record import (
     Disaster,
     Disk,
     Fault,
+    FullLoad,
     Goal,
     Open,
     Poll,
@@ -227,6 +228,7 @@ def resumed(facts: Facts) -> Findings:
             or (status.state == "refused" and facts.job_disturbed(job) and _is_loss(reason))
             or (status.state == "refused" and budget_was_used_up(facts, job))
             or ("erasure that is due" in reason and _met_a_leap_of_a_site(facts, job))
+            or ("reload of lost rows" in reason and _met_a_full_load(facts, job))
         )
         if status.ended and status.state != "committed" and not asked_for:
             yield f"{job} ended as {status.state}: {reason}"
@@ -247,6 +249,14 @@ def _met_a_leap_of_a_site(facts: Facts, job: str) -> bool:
     begun_s, ended_s = facts.job_spans[job]
     leaps = (fault for fault in facts.record.of(Fault) if fault.kind == "leap of the site")
     return any(leap.start_s < ended_s and begun_s < leap.end_s + AFTER_A_LEAP_S for leap in leaps)
+
+
+def _met_a_full_load(facts: Facts, job: str) -> bool:
+    """It replaces lost files, so the cuts that came before it can never be read."""
+    begun_s, ended_s = facts.job_spans[job]
+    return any(
+        load.start_s < ended_s and begun_s < load.end_s for load in facts.record.of(FullLoad)
+    )
 
 
 def _is_loss(reason: str) -> bool:
@@ -375,6 +385,7 @@ def errors_are_explicit(facts: Facts) -> Findings:
     """A fault shows only as an error that means "try again", and no node ends by itself."""
     allowed = {
         Put: {"Unavailable"},
+        FullLoad: set(),
         Recall: {"Unavailable"},
         Submit: {"Unavailable", "Refused"},
         Poll: {"Unavailable"},
