@@ -10,20 +10,38 @@ does not show them. --large rounds and steps as a job with over 2^23 values does
 
 import farspan.node.pinning  # noqa: F401  # isort: skip
 
+import argparse
 import time
 from collections import deque
+from pathlib import Path
 
 import numpy as np
 import scipy.sparse as sp
-from tail import data_options, loading_errors, site_rows
+from fit import split
 
 from farspan.algorithm.layout import Layout
+from farspan.inputs.generate import Recipe, matrix
 from farspan.report.accuracy import check, exact_pca
 from farspan.sim.inprocess import fit
 from farspan.specs import SolverSettings
 
+SITES = 6
 HELD_BACK, LATE_ITEMS, TREND_ITEMS = 0.1, 0.05, 200
 CREEP, SUDDEN = 0.06, {10: 1.5, 30: 1.15}  # added in a night, over the kth variance
+
+
+def site_rows(options):
+    if options.data:
+        return [sp.csr_array(x, dtype=np.float32) for x in split(options.data)]
+    shape = int(options.rows), int(options.columns), options.row_length, options.popularity
+    return [matrix(Recipe(*shape), site) for site in range(SITES)]
+
+
+def loading_errors(components, exact):
+    """Each item's distance from its exact loadings, over their length."""
+    left, _, right = np.linalg.svd(exact @ components.T)
+    off = np.linalg.norm((left @ right) @ components - exact, axis=0)
+    return off / np.maximum(np.linalg.norm(exact, axis=0), 1e-30)
 
 
 def nights(pools, options, rng):
@@ -55,7 +73,13 @@ def nights(pools, options, rng):
 
 
 def main():
-    parser = data_options(__doc__)
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("-k", type=int, default=64)
+    parser.add_argument("--data", type=Path, help="an npz file, in place of generated rows")
+    parser.add_argument("--rows", type=float, default=40e3)
+    parser.add_argument("--columns", type=float, default=100e3)
+    parser.add_argument("--row-length", type=float, default=100)
+    parser.add_argument("--popularity", choices=["zipf", "equal"], default="zipf")
     parser.add_argument("--nights", type=int, default=100)
     parser.add_argument("--changed", type=float, default=0.02)
     parser.add_argument("--policy", choices=["open", "private"], default="open")
