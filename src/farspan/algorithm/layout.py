@@ -7,6 +7,7 @@ from functools import cached_property
 from farspan.specs import SolverSettings
 
 SCOUTS = 4
+BUILD_BYTES_PER_ENTRY = 24  # of memory, while a shard is laid out
 _FOUND_SCOUTS, _WARM_SUMMARY = 8, 28
 _PRODUCT_WIDTH = 32  # products cost as much as the next multiple of this
 _SCALE_BYTES = 4  # follow an item's int8 values, and are best in the same cache line

@@ -7,7 +7,7 @@ from functools import partial
 import numpy as np
 
 from farspan.algorithm.job import Job
-from farspan.algorithm.layout import Layout
+from farspan.algorithm.layout import BUILD_BYTES_PER_ENTRY, Layout
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array
 from farspan.concurrency import together
@@ -16,8 +16,6 @@ from farspan.dataflow.parts import Parts
 from farspan.dataflow.site import Arrays, Site
 from farspan.kernels import products
 from farspan.kernels.rows import Renumbering
-
-_BUILD_BYTES_PER_ENTRY = 24
 
 Pick = Callable[[int, Array], Awaitable[Arrays]]
 """Gives the lines at some places of a whole strip."""
@@ -104,7 +102,7 @@ async def select(whole: Rows, job: Job, items: Array) -> Selection:
         return await _gathered(site, whole.layout, items[layout.span(strip)], read_shares)
 
     entries = own.entries * whole.count // own.rows // len(whole.shard_holders)
-    task_bytes = _BUILD_BYTES_PER_ENTRY * entries
+    task_bytes = BUILD_BYTES_PER_ENTRY * entries
     tiles = Parts(site, "chosen tiles", whole.shard_holders, make_tiles, task_bytes)
     shares = Parts(site, "chosen shares", job.split(site, layout.strips).holders, make_shares)
     scale = whole.scale * own.scale / whole.columns.scale

@@ -1,4 +1,4 @@
-"""Turns a site's snapshot into the matrix that the rounds multiply by, and pools its moments."""
+"""Turns a site's snapshot into the matrix that the rounds multiply by."""
 
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -8,10 +8,11 @@ import numpy as np
 
 from farspan.algorithm import moments
 from farspan.algorithm.by_column import ByColumn
-from farspan.algorithm.columns import Columns, decode_band
+from farspan.algorithm.columns import Columns
 from farspan.algorithm.job import Job, Shard, Source
 from farspan.algorithm.lasting import ByRow, Lasting, Long
-from farspan.algorithm.layout import Layout, shard_count
+from farspan.algorithm.layout import BUILD_BYTES_PER_ENTRY, Layout, shard_count
+from farspan.algorithm.pooling import Pooling
 from farspan.algorithm.privacy import mean, noise, sizes
 from farspan.algorithm.privacy.sizes import Guard, RowSizes, Survey
 from farspan.algorithm.rows import Rows
@@ -19,19 +20,16 @@ from farspan.arrays import Array
 from farspan.codec.exact import pack
 from farspan.concurrency import both
 from farspan.dataflow.homes import at_home
-from farspan.dataflow.messages import Channel, Message, exchange, note
+from farspan.dataflow.messages import note
 from farspan.dataflow.parts import Parts, on_every_node
 from farspan.dataflow.site import Arrays, Site
 from farspan.errors import BadInput, Refused
 from farspan.kernels.products import lay_out
 from farspan.kernels.rows import rewrite
-from farspan.kernels.tally import Tally
 from farspan.specs import LONG_ROW, Weighting
-from farspan.weighting import inverse_frequency, weigh
+from farspan.weighting import weigh
 
 _PLAIN_OCTAVES = 30  # values whose scale is within this many of 1 are stored as they are
-_AWAITED_BANDS = 64
-_BUILD_BYTES_PER_ENTRY = 24
 # A shard of ones takes 5 bytes an entry, and no other kind of task claims its half of the memory.
 _LIGHTER_AS_ONES = 9
 _LIGHTER_PATCHED = {False: 12, True: 6}  # by whether it has values
@@ -78,8 +76,7 @@ class Snapshot:
         self._layout = job.layout
         self._source = source
         self._lasting = None if job.model.weighting.idf or job.layout.textbook else lasting
-        self._split = job.split(site, job.layout.strips)
-        self._bands = job.split(site, job.layout.bands)
+        self._pooling = Pooling(site, job, source)
         self.idf: Array | None = None
         self.recounted = 0.0  # the exposure of the moments, if they were sent a second time
         self._private = job.policy != "open"
@@ -102,13 +99,13 @@ class Snapshot:
             self._lasting.note_shards(count)
         self._source.begin("moments")
         if not weighted:
-            await self._count_idf(tallies, size)
+            self.idf = await self._pooling.idf(tallies, size, await self._survey(0))
         if count != guess or not weighted:
             tallies.drop()
             tiles.drop()
             tallies, tiles = self._read(count, weighted=True)
 
-        survey = await sizes.survey(site, 1, self._sizes) if self._private else None
+        survey = await self._survey(1)
         if survey and survey.amplitude_bound:
             tallies.drop()
             tiles.drop()
@@ -121,21 +118,13 @@ class Snapshot:
             self._lasting = None
         by_column = ByColumn(site, tiles, self._lasting)
         by_column.start()
-
-        async def pooled(job: Job, round: int) -> tuple[Channel, Channel, Columns]:
-            if survey:
-                await noise.pay_for_tally(job, self._source, survey, "moments")
-            combine = partial(moments.pack_mean, centre=layout.settings.centre)
-            own, means = self._pool(job, ("moments", "mean"), round, tallies, size, combine, survey)
-            bands = await self._all_bands(means, partial(decode_band, layout=layout))
-            return own, means, await site.compute(Columns, bands, layout)
-
-        own, means, columns = await pooled(self._job, 0)
-        if columns.rows >= 2 and (
-            finer := await mean.recount(site, self._job, self._source, columns)
+        pooled = await self._pooling.moments(self._job, 0, tallies, size, survey)
+        if pooled.columns.rows >= 2 and (
+            finer := await mean.recount(site, self._job, self._source, pooled.columns)
         ):
-            own, means, columns = await pooled(finer, 1)
+            pooled = await self._pooling.moments(finer, 1, tallies, size, survey)
             self.recounted = noise.tally_exposure(finer, "moments")
+        columns = pooled.columns
         tallies.drop()
         if columns.rows < 2:
             raise Refused(f"the snapshot has {columns.rows} rows, and a variance needs 2 or more")
@@ -153,7 +142,7 @@ class Snapshot:
             )
             by_column = ByColumn(site, tiles, None)
         scale = columns.scale if plain and not layout.textbook else 1.0
-        shares = self._shares(own, means)
+        shares = self._pooling.shares(pooled)
         return await Rows.of(
             site, self._job, columns, int(size[0]), tiles, scale, shares, by_column
         )
@@ -176,6 +165,9 @@ class Snapshot:
         """A shard's matrix entries."""
         rows = await self._weigh(await self._source.shard(shard, count))
         return (await self._site.compute(sizes.bounded, rows, self._most_amplitude))[0]
+
+    async def _survey(self, number: int) -> Survey | None:
+        return await sizes.survey(self._site, number, self._sizes) if self._private else None
 
     async def _weigh(self, rows: Shard) -> Shard:
         try:
@@ -258,7 +250,7 @@ class Snapshot:
         return tallies, tiles
 
     def _task_bytes(self, count: int) -> int:
-        return _BUILD_BYTES_PER_ENTRY * self._source.size_bound[1] // count
+        return BUILD_BYTES_PER_ENTRY * self._source.size_bound[1] // count
 
     async def _centred(self, columns: Columns, count: int, shard: int) -> Arrays:
         rows = await self.weighted(shard, count)
@@ -276,92 +268,6 @@ class Snapshot:
 
         by_node = on_every_node(self._site, "sizes", on_this_node)
         return (await note(self._site, "size", 0, count)).arrays(("i8", 2))[0]
-
-    def _pool(
-        self,
-        job: Job,
-        kinds: tuple[str, str],
-        round: int,
-        tallies: Parts,
-        size: Array,
-        combine: Callable[[Array, Tally], bytes],
-        survey: Survey | None,
-    ) -> tuple[Channel, Channel]:
-        """Have each band's owner `combine` the sites' sizes and their joint tally."""
-        site, layout = self._site, self._layout
-        size = np.r_[size, self._private, self._job.policy == "masked"]
-
-        def encode(band: int, parts: list[Arrays]) -> bytes:
-            own = moments.site_tally(parts)
-            if survey:
-                return noise.pack_tally(job, survey, kinds[0], own, layout.band(band), size)
-            return moments.pack_tally(own, size, kinds[0] == "fill")
-
-        async def on_this_node(band: int) -> Arrays:
-            parts = zip(tallies.units, await tallies.local(), strict=True)
-            own = {shard: part[1:] for shard, part in parts}
-            return await site.compute(moments.band_part, own, band, layout.band(band))
-
-        async def send(band: int) -> bytes:
-            return await site.compute(encode, band, await by_node(band))
-
-        async def answer(band: int, messages: list[Message]) -> bytes:
-            items = self._band_items(band)
-            return await site.compute(lambda: combine(*moments.pool(messages, items)))
-
-        by_node = on_every_node(site, f"{kinds[0]} {round} by node", on_this_node)
-        return exchange(site, kinds, round, self._bands, send, answer)
-
-    def _band_items(self, band: int) -> int:
-        span = self._layout.band(band)
-        return int(span.stop - span.start)
-
-    async def _count_idf(self, tallies: Parts, size: Array) -> None:
-        def combine(sizes: Array, joint: Tally) -> bytes:
-            return pack(inverse_frequency(joint.entries, int(sizes[:, 0].sum())))
-
-        def decode(message: Message) -> Arrays:
-            return message.arrays(("f4", self._band_items(message.address.part)))
-
-        survey = await sizes.survey(self._site, 0, self._sizes) if self._private else None
-        if survey:
-            await noise.pay_for_tally(self._job, self._source, survey, "fill")
-        _, answers = self._pool(self._job, ("fill", "idf"), 0, tallies, size, combine, survey)
-        self.idf = np.concatenate([idf for (idf,) in await self._all_bands(answers, decode)])
-
-    def _all_bands(
-        self, channel: Channel, decode: Callable[[Message], Arrays]
-    ) -> Awaitable[list[Arrays]]:
-        async def one(band: int) -> Arrays:
-            return await self._site.compute(decode, await channel.read(band))
-
-        return self._site.each(range(self._layout.bands), one, _AWAITED_BANDS)
-
-    def _shares(self, own: Channel, means: Channel) -> Parts:
-        """The site's part of each item's entries, by strip."""
-        site, layout, name = self._site, self._layout, "shares from a band"
-
-        def divide(tally: Message, mean: Message) -> Arrays:
-            items = self._band_items(mean.address.part)
-            counts = moments.unpack_tally(tally, items)[1].entries
-            return [(counts / moments.unpack_mean(mean, items)[-2].clip(1)).astype(np.float32)]
-
-        async def of_band(band: int) -> Arrays:
-            return await site.compute(
-                divide, await own.read(band, site.name), await means.read(band)
-            )
-
-        async def from_band(strip: int) -> Arrays:
-            band, start = divmod(layout.span(strip).start, layout.band_width)
-            return [(await bands(band))[0][start : start + layout.strip_width]]
-
-        async def of_strip(strip: int) -> Arrays:
-            holder = bands.holders[layout.span(strip).start // layout.band_width]
-            return await site.ask(holder, name, strip)
-
-        bands = Parts(site, "shares of bands", self._bands.holders, of_band)
-        site.define(name, from_band)
-        return Parts(site, "shares", self._split.holders, of_strip)
 
 
 def centred(rows: Shard, columns: Columns) -> tuple[Array, Array, Array]:
