@@ -198,7 +198,7 @@ class Stage:
     async def tidy(self):
         """Wait until no site keeps a cut, scratch files or an unpublished version."""
         for site in SITES:
-            await eventually(lambda: not self.services(site).rows.pinned_jobs())  # noqa: B023
+            await eventually(lambda: not self.services(site).rows.store.state.pins)  # noqa: B023
         await eventually(lambda: not any(self.script.kept.values()))
 
 

@@ -13,8 +13,7 @@ def offer(
     """Cold jobs that are ahead of it may not have paid yet, so it leaves room for them."""
     others = (each.definition for each in site.state.undecided())
     ahead = sum(
-        other.model.spec.dataset == model.dataset
-        and not site.starts_from(other.request, other.parent)
+        other.dataset == model.dataset and not site.starts_from(other.request, other.parent)
         for other in takewhile(lambda other: other.job != job, others)
     )
     start = parent if site.starts_from(request, parent) else None

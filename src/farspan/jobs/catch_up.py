@@ -11,12 +11,11 @@ from farspan.jobs import repair
 from farspan.jobs.commands import CatchUp, Fetched, Recollect
 from farspan.jobs.declarations import PIECE_TIMEOUT_S
 from farspan.jobs.protocol import Directive, Inventory, VersionName
-from farspan.jobs.site import RETRY_S, Site
+from farspan.jobs.site import LONGEST_PAUSE_S, RETRY_S, Site
 from farspan.rows.api import Dataset
 from farspan.specs import Name
 from farspan.transport.api import Method
 
-LONGEST_PAUSE_S = 30.0
 JOBS_A_COMMAND = 100
 
 INVENTORY: Method[None, Inventory] = Method("jobs.inventory", None, Inventory)
@@ -41,9 +40,9 @@ class CatchingUp:
         site.host.log.while_leader("jobs.catch_up", self._run)
 
     async def _run(self) -> None:
-        await together(
-            [*map(self._keep_asking, self._site.host.config.peers), self._keep_fetching()]
-        )
+        site = self._site
+        copying = repair.keep_copying(site, lambda: list(site.state.wanted.items()), self._fetch)
+        await together([*map(self._keep_asking, site.host.config.peers), copying])
 
     async def _keep_asking(self, peer: str) -> None:
         site, pause_s = self._site, RETRY_S
@@ -84,18 +83,6 @@ class CatchingUp:
             before, columns = columns, (await site.rows.adopt(dataset.owner, piece)).columns
             if columns == before:
                 raise Conflict(f"its columns from {before} on do not fit this site's")
-
-    async def _keep_fetching(self) -> None:
-        site, pause_s = self._site, RETRY_S
-        while True:
-            await site.host.log.until(lambda: site.state.wanted)
-            for model, version in list(site.state.wanted.items()):
-                try:
-                    await self._fetch(model, version)
-                    pause_s = RETRY_S
-                except FarspanError as error:
-                    logger.warning("cannot fetch the latest version of %s yet: %s", model, error)
-                    await asyncio.sleep(pause_s := min(2 * pause_s, LONGEST_PAUSE_S))
 
     async def _fetch(self, model: str, version: VersionName) -> None:
         site = self._site

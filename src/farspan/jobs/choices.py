@@ -1,17 +1,15 @@
 """Carries admins' rollbacks and promotions to every site, and fetches the versions they choose."""
 
-import asyncio
 import logging
+from functools import partial
 
 from farspan.concurrency import Backoff, together
 from farspan.errors import FarspanError
 from farspan.jobs import repair
-from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, Site
+from farspan.jobs.site import CALL_TIMEOUT_S, LONGEST_PAUSE_S, RETRY_S, Site
 from farspan.specs import Name
 from farspan.transport.api import Method
 from farspan.versions.api import Choice
-
-LONGEST_PAUSE_S = 30.0
 
 ByModel = dict[Name, Choice]
 TRADE: Method[ByModel, ByModel] = Method("jobs.choices", ByModel, ByModel)
@@ -33,8 +31,9 @@ class Choices:
         site.host.log.while_leader("jobs.choices", self._run)
 
     async def _run(self) -> None:
-        peers = self._site.host.config.peers
-        await together([*map(self._keep_trading, peers), self._keep_fetching()])
+        site = self._site
+        copying = repair.keep_copying(site, self._missing, partial(repair.copy_version, site))
+        await together([*map(self._keep_trading, site.host.config.peers), copying])
 
     async def _keep_trading(self, peer: str) -> None:
         site, backoff = self._site, Backoff(RETRY_S, LONGEST_PAUSE_S)
@@ -63,18 +62,6 @@ class Choices:
         if current := {m: choice for m, choice in theirs.items() if choice.to >= first.get(m, 1)}:
             await site.versions.hear_choices(peer, current)
         return site.versions.choices()
-
-    async def _keep_fetching(self) -> None:
-        site, pause_s = self._site, RETRY_S
-        while True:
-            await site.host.log.until(self._missing)
-            for model, number in self._missing():
-                try:
-                    await repair.copy_version(site, model, number)
-                    pause_s = RETRY_S
-                except FarspanError as error:
-                    logger.warning("cannot fetch version %d of %s yet: %s", number, model, error)
-                    await asyncio.sleep(pause_s := min(2 * pause_s, LONGEST_PAUSE_S))
 
     def _missing(self) -> list[tuple[str, int]]:
         """But for those that an open job will publish, or that catching up may overtake."""

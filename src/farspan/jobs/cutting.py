@@ -34,7 +34,7 @@ async def make_cut(site: Site, job: Job, on_step: OnStep) -> Cut:
 
 async def _cut_when_due(site: Site, job: Job, on_step: OnStep) -> Cut:
     definition, request = job.definition, job.definition.request
-    name, owner = definition.model.spec.dataset, definition.dataset_owner
+    name, owner = definition.dataset, definition.dataset_owner
 
     def waiting(kind: Literal["site", "cutoff", "seal"], what: str, advice: str) -> None:
         cause = f"site {site.name} is waiting for {what}"
@@ -42,7 +42,7 @@ async def _cut_when_due(site: Site, job: Job, on_step: OnStep) -> Cut:
 
     advice = f"If this lasts, run `farspan model create` again at site {owner}."
     waiting("site", f"site {owner}'s declaration of dataset {name}", advice)
-    await site.until(lambda: any(dataset.name == name for dataset in site.rows.datasets()))
+    await site.until(lambda: site.rows.has_dataset(name))
     _check_same_dataset(site, definition)
     if site.name in request.keep_previous_cut:
         return await site.rows.keep_previous_cut(name, definition.job)
@@ -72,7 +72,7 @@ async def _cut_when_due(site: Site, job: Job, on_step: OnStep) -> Cut:
 
 
 def _check_same_dataset(site: Site, definition: Definition) -> None:
-    name = definition.model.spec.dataset
+    name = definition.dataset
     if (owner := site.rows.dataset(name).owner) != definition.dataset_owner:
         raise Refused(
             f"at site {site.name}, dataset {name} is the one that site {owner} declared, not "

@@ -123,7 +123,7 @@ class Declarations:
         """A site must not take rows with new columns before it has cut for a narrower plan."""
         site, deciders = self._site, self._runner.deciders
         return any(
-            job.definition.model.spec.dataset == dataset
+            job.definition.dataset == dataset
             and job.plan
             and job.plan.columns < site.rows.dataset(dataset).columns
             and not (job.definition.job in deciders and deciders[job.definition.job].joined(peer))
@@ -143,5 +143,5 @@ class Declarations:
         site = self._site
         await site.propose(Declare(model))
         await race(site.border.warm(), asyncio.sleep(WARM_S))
-        known = any(dataset.name == model.spec.dataset for dataset in site.rows.datasets())
-        return site.capacity(model.spec.dataset) if known else None
+        dataset = model.spec.dataset
+        return site.capacity(dataset) if site.rows.has_dataset(dataset) else None

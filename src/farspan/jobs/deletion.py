@@ -39,7 +39,7 @@ async def delete_dataset(site: Site, name: str) -> Dataset:
 
 def _is_closing(site: Site, model: str) -> bool:
     jobs = site.state.open.values()
-    return any(job.outcome and job.definition.model.spec.name == model for job in jobs)
+    return any(job.outcome and job.definition.model_name == model for job in jobs)
 
 
 def _is_shared(site: Site, kind: str, name: str) -> bool:

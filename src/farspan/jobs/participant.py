@@ -143,7 +143,7 @@ class Participant:
             await site.until(lambda: not self._at_home and to_report() != told)  # noqa: B023
             telling = to_report()
             try:
-                if await site.call(home, REPORT, self.report(), self._name, backoff) is False:
+                if not await site.call(home, REPORT, self.report(), self._name, backoff):
                     await self._recall()
                 told, backoff = telling, Backoff(RETRY_S)
             except FarspanError as error:
@@ -363,10 +363,10 @@ class Participant:
             await self._amend(cuts=outcome.cuts, cutoff_us=cutoff_us, losses=list(outcome.losses))
             await site.rows.keep_cut(self._name)
             failpoint("jobs.before_publish")
-            await site.versions.publish(definition.model.spec.name, definition.version)
+            await site.versions.publish(definition.model_name, definition.version)
             failpoint("jobs.after_publish")
             with contextlib.suppress(NotFound):  # a wiped site may still lack the dataset
-                self._capacity = site.capacity(definition.model.spec.dataset)  # with measured links
+                self._capacity = site.capacity(definition.dataset)  # with measured links
         else:
             await site.versions.discard(self._name)
             self._wanted_outcome = outcome
@@ -375,6 +375,6 @@ class Participant:
 
     async def _amend(self, **fields: object) -> None:
         versions, definition = self._site.versions, self._job.definition
-        manifest = versions.manifest(definition.model.spec.name, definition.version)
+        manifest = versions.manifest(definition.model_name, definition.version)
         if manifest and manifest.job == self._name:
             await versions.amend(replace(manifest, **fields))

@@ -47,6 +47,14 @@ class Definition(Struct, frozen=True, kw_only=True):
         return self.model.home
 
     @property
+    def model_name(self) -> str:
+        return self.model.spec.name
+
+    @property
+    def dataset(self) -> str:
+        return self.model.spec.dataset
+
+    @property
     def allowed_us(self) -> int:
         """From the submission to the deadline."""
         return int(self.request.deadline_s * 1e6)
@@ -187,7 +195,7 @@ class Inspection(Struct, frozen=True, kw_only=True):
 DIRECT: Method[tuple[Directive, Timing], Answer] = Method(
     "jobs.direct", tuple[Directive, Timing], Answer
 )
-REPORT: Method[Report, bool | None] = Method("jobs.report", Report, bool | None)
+REPORT: Method[Report, bool] = Method("jobs.report", Report, bool)
 """The answer is False if the home does not have the job open."""
 RECALL: Method[Directive, Directive] = Method("jobs.recall", Directive, Directive)
 """Shows the home a job that it does not have open, and gets the directive that ends it."""

@@ -6,7 +6,9 @@ A job that starts from the version pays for the copy. Otherwise it is background
 import asyncio
 import logging
 import math
+from collections.abc import Awaitable, Callable
 from time import monotonic
+from typing import TypeVar
 
 from farspan.border.api import Purpose
 from farspan.concurrency import Backoff, first_of
@@ -14,7 +16,7 @@ from farspan.errors import FarspanError, NotFound, Refused, Unavailable
 from farspan.jobs import budget
 from farspan.jobs.commands import KeepBlocks
 from farspan.jobs.protocol import Definition
-from farspan.jobs.site import RETRY_S, Site
+from farspan.jobs.site import LONGEST_PAUSE_S, RETRY_S, Site
 from farspan.jobs.state import Job
 from farspan.specs import Name
 from farspan.transport.api import Answer, Method, Request
@@ -30,6 +32,8 @@ MANIFEST_TIMEOUT_S = 20.0
 MANIFEST: Method[tuple[str, int], Manifest] = Method("jobs.manifest", tuple[Name, int], Manifest)
 BLOCK: Method[tuple[str, int, int], bytes] = Method("jobs.block", tuple[Name, int, int], bytes)
 
+
+Version = TypeVar("Version")
 
 logger = logging.getLogger(__name__)
 
@@ -56,12 +60,12 @@ def serve(site: Site) -> None:
 
     site.serve(MANIFEST, manifest)
     site.serve(BLOCK, block)
-    _Mender(site)
+    _Repairer(site)
 
 
 async def obtain(site: Site, definition: Definition, number: int) -> None:
     """Make sure that this site has a committed version of a job's model."""
-    model = definition.model.spec.name
+    model = definition.model_name
     if site.versions.manifest(model, number):
         await _publish_copied_parent(site, site.state.job(definition.job))
         return
@@ -75,6 +79,24 @@ async def obtain(site: Site, definition: Definition, number: int) -> None:
 async def copy_version(site: Site, model: str, number: int) -> None:
     """Outside any job: copy a version that the jobs table wants, and so keeps the blocks of."""
     await _copy_whole(site, await _fetch_manifest(site, model, number))
+
+
+async def keep_copying(
+    site: Site,
+    missing: Callable[[], list[tuple[str, Version]]],
+    copy: Callable[[str, Version], Awaitable[None]],
+) -> None:
+    """Copy each model's missing version, with ever longer pauses while that fails."""
+    pause_s = RETRY_S
+    while True:
+        await site.host.log.until(missing)
+        for model, version in missing():
+            try:
+                await copy(model, version)
+                pause_s = RETRY_S
+            except FarspanError as error:
+                logger.warning("cannot copy version %s of %s yet: %s", version, model, error)
+                await asyncio.sleep(pause_s := min(2 * pause_s, LONGEST_PAUSE_S))
 
 
 def _check_affordable(site: Site, definition: Definition, manifest: Manifest) -> None:
@@ -109,7 +131,7 @@ async def _copy_whole(site: Site, manifest: Manifest) -> None:
 
 async def _publish_copied_parent(site: Site, job: Job) -> None:
     """Finish an `obtain` that stopped after its hold. Only a published version is ever retired."""
-    model, number = job.definition.model.spec.name, job.definition.parent
+    model, number = job.definition.model_name, job.definition.parent
     if number is None or site.versions.published(model, number):
         return
     manifest = site.versions.manifest(model, number)
@@ -117,7 +139,7 @@ async def _publish_copied_parent(site: Site, job: Job) -> None:
         await site.versions.publish(model, number)
 
 
-class _Mender:
+class _Repairer:
     """Every node watches for lost blocks, so that a new leader does not start to wait afresh."""
 
     def __init__(self, site: Site) -> None:
@@ -177,7 +199,7 @@ async def _copy(site: Site, manifest: Manifest, index: int) -> StagedBlock:
 def _payer(site: Site, version: tuple[str, int]) -> str | None:
     """A job that starts from the version, if there is one."""
     definitions = (job.definition for job in site.state.undecided())
-    return next((c.job for c in definitions if (c.model.spec.name, c.parent) == version), None)
+    return next((d.job for d in definitions if (d.model_name, d.parent) == version), None)
 
 
 async def _from_any(

@@ -94,7 +94,7 @@ class JobRunner:
             if (submitted := _placed(timing, heard, now_us)) is None:
                 return Answer(heard, None)
             age_us = heard.us - submitted.us
-            dataset = directive.definition.model.spec.dataset
+            dataset = directive.definition.dataset
             cutoff_us = await self._cutoff_us(dataset, submitted, now_us - age_us)
         if job is None or job.directive(site.name) != directive:
             failpoint("jobs.before_follow")
@@ -118,7 +118,7 @@ class JobRunner:
     async def _hear(self, peer: str, report: Report) -> bool:
         self.start_new_jobs()
         decider, job = self.deciders.get(report.job), self._site.state.find(report.job)
-        if not (decider and job and report.submitted_us in (0, job.definition.submitted_us)):
+        if not (decider and job and report.submitted_us == job.definition.submitted_us):
             return False
         decider.hear(peer, report)
         return True

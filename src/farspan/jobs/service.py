@@ -19,6 +19,7 @@ from farspan.jobs.choices import Choices
 from farspan.jobs.declarations import Declarations
 from farspan.jobs.deletion import delete_dataset, delete_model
 from farspan.jobs.extension import Extensions
+from farspan.jobs.inspector import Inspector
 from farspan.jobs.models import create_model, set_limits
 from farspan.jobs.protocol import CANCEL, SUBMIT, Submission
 from farspan.jobs.renewal import RENEW, Renewal, past_deleted
@@ -26,7 +27,7 @@ from farspan.jobs.runner import JobRunner
 from farspan.jobs.site import Engine, Site
 from farspan.jobs.site_routes import SiteRoutes, who
 from farspan.jobs.status import status_of
-from farspan.jobs.why import Inspector, explain
+from farspan.jobs.why import explain
 from farspan.rows.service import RowService
 from farspan.sitelog.host import Host
 from farspan.specs import ModelSpec, Spec
@@ -230,7 +231,7 @@ class JobService:
         """The jobs whose staged blocks must be kept, each with the version that it starts from."""
         jobs = self._site.state.open.values()
         definitions = [job.definition for job in jobs if not job.outcome or job.outcome.committed]
-        parents = {c.job: (c.model.spec.name, c.parent) if c.parent else None for c in definitions}
+        parents = {d.job: (d.model_name, d.parent) if d.parent else None for d in definitions}
         copied = [job.copied_job for job in jobs if job.copied_job]
         copied += [version.job for version in self._site.state.wanted.values()]
         return dict.fromkeys(copied) | parents

@@ -32,6 +32,7 @@ from farspan.versions.service import VersionService
 
 CALL_TIMEOUT_S = 5.0
 RETRY_S = 0.2
+LONGEST_PAUSE_S = 30.0  # between tries to get what this site lacks
 
 
 class Engine(Protocol):

@@ -92,13 +92,11 @@ class Sizing:
             settings = (
                 replace(s, seed=0, max_privacy_cost=None) for s in (old.settings, request.settings)
             )
-            quality = old.solution.quality
-            was_private = quality.exposure is not None or quality.privacy_cost > 0
             return (
                 len(set(settings)) == 1
                 and (old.warm, sorted(old.cuts)) == (warm, site.sites)
                 and old.solution.arithmetic == site.host.log.arithmetic()
-                and (was_private or not site.engine.budget.enforced)
+                and (old.solution.quality.exposure is not None or not site.engine.budget.enforced)
             )
 
         numbers = (summary.version for summary in site.versions.reads.summaries(request.model))

@@ -94,11 +94,11 @@ class Jobs(Struct):
     def deleted(self, job: Job) -> bool:
         """Whether the job's model is gone, though another may have its name."""
         definition = job.definition
-        return definition.version < self.first_versions.get(definition.model.spec.name, 1)
+        return definition.version < self.first_versions.get(definition.model_name, 1)
 
     def lacks_version(self, job: Job) -> bool:
         """Whether the job's version is on its way back to this site, after a loss."""
-        wanted = self.wanted.get(job.definition.model.spec.name)
+        wanted = self.wanted.get(job.definition.model_name)
         recollected = self.unasked and not job.allowances  # its version is not yet asked for
         return bool(recollected or (wanted and wanted.job == job.definition.job))
 
@@ -113,9 +113,7 @@ class Jobs(Struct):
     def highest_number(self, model: str) -> int:
         """The highest that this site has seen a job of the model have."""
         definitions = [job.definition for job in (self.open | self.closed).values()]
-        seen = [
-            definition.version for definition in definitions if definition.model.spec.name == model
-        ]
+        seen = [definition.version for definition in definitions if definition.model_name == model]
         return max([self.numbers.get(model, 0), *seen])
 
     def refusal(self) -> Outcome | None:

@@ -44,7 +44,7 @@ def status_of(
 
 def _account(site: Site, job: Job) -> Account | None:
     """Shown only once the manifest has it too, so that a reader who waited finds it there."""
-    manifest = site.versions.manifest(job.definition.model.spec.name, job.definition.version)
+    manifest = site.versions.manifest(job.definition.model_name, job.definition.version)
     pending = manifest and manifest.job == job.definition.job and manifest.seconds is None
     return None if pending else job.account
 
@@ -63,7 +63,7 @@ def _state(
         return "committing" if job.promised else "running"
     on_its_way = definition.job in site.state.open or site.state.lacks_version(job)
     if job.outcome.committed and on_its_way:
-        readable = site.versions.published(definition.model.spec.name, definition.version)
+        readable = site.versions.published(definition.model_name, definition.version)
         return "committed" if readable else "committing"
     return job.outcome.ending
 
@@ -88,7 +88,7 @@ def setbacks(site: Site) -> dict[str, JobStatus | None]:
     last: dict[str, Job] = {}
     remembered = set()
     for job in sorted((state.closed | state.open).values(), key=lambda j: j.definition.version):
-        if (model := job.definition.model.spec.name) in state.models and not state.deleted(job):
+        if (model := job.definition.model_name) in state.models and not state.deleted(job):
             remembered.add(model)
             if job.outcome and job.outcome.ending != "cancelled":
                 last[model] = job

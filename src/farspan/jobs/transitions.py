@@ -160,7 +160,7 @@ def _delete(state: Jobs, model: Model) -> None:
         return
     state.check_caught_up()
     for job in state.open.values():
-        if job.definition.model.spec.name == name:
+        if job.definition.model_name == name:
             kind, what = (NotReady, "reach every site") if job.outcome else (Conflict, "end")
             raise kind(f"job {job.definition.job} of model {name} has yet to {what}")
     if name not in state.first_versions and len(state.first_versions) >= MAX_DELETED:
@@ -292,7 +292,7 @@ def _follow(state: Jobs, command: Follow, entry: Entry) -> None:
     if job is None:
         _check_number_is_free(state, definition)
         _declare(state, definition.model)
-        _count(state, definition.model.spec.name, definition.version)
+        _count(state, definition.model_name, definition.version)
         job = state.open[definition.job] = Job(
             definition=definition,
             submitted_us=command.now_us - command.age_us,
@@ -303,7 +303,7 @@ def _follow(state: Jobs, command: Follow, entry: Entry) -> None:
         )
     elif job.definition != definition:
         raise Conflict(
-            f"job id {definition.job} is taken by a job of model {job.definition.model.spec.name}"
+            f"job id {definition.job} is taken by a job of model {job.definition.model_name}"
             "; submit a new job"
         )
     allowance = job.allowances.get(command.site, 0)
@@ -316,10 +316,10 @@ def _follow(state: Jobs, command: Follow, entry: Entry) -> None:
 
 
 def _check_number_is_free(state: Jobs, definition: Definition) -> None:
-    model = definition.model.spec.name
+    model = definition.model_name
     for job in (state.open | state.closed).values():
         other = job.definition
-        if job.committed and (other.model.spec.name, other.version) == (model, definition.version):
+        if job.committed and (other.model_name, other.version) == (model, definition.version):
             raise Conflict(
                 f"version {other.version} of model {model} came from job {other.job}, which site "
                 f"{definition.home} has forgotten; run `farspan status` there"
@@ -332,7 +332,7 @@ def _reopen(state: Jobs, command: Reopen, entry: Entry) -> None:
         return
     if definition.job in state.open:
         raise NotReady(f"another job with the id {definition.job} has yet to end")
-    _count(state, definition.model.spec.name, definition.version)
+    _count(state, definition.model_name, definition.version)
     state.closed.pop(definition.job, None)
     forgotten = f"the job's home, site {definition.home}, lost its record of it; submit a new job"
     state.open[definition.job] = Job(

@@ -64,6 +64,9 @@ class RowService:
     def dataset(self, name: str) -> Dataset:
         return self._ledger(name).dataset
 
+    def has_dataset(self, name: str) -> bool:
+        return name in self.store.state.ledgers
+
     def datasets(self) -> list[Dataset]:
         return [ledger.dataset for _, ledger in sorted(self.store.state.ledgers.items())]
 
@@ -176,9 +179,6 @@ class RowService:
     def check_cut(self, cut: Cut) -> None:
         """Raise Refused if an erasure that has fallen due has made the cut unreadable."""
         self.store.state.check_readable(cut)
-
-    def pinned_jobs(self) -> list[str]:
-        return list(self.store.state.pins)
 
     async def release(self, job: str) -> None:
         await self.store.table.propose(Release(job))
