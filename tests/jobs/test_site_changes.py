@@ -15,7 +15,7 @@ from farspan.errors import Conflict, Forbidden, NotFound, NotReady, Refused
 from farspan.jobs import deletion
 from farspan.jobs.api import JobRequest, Resume, SiteChange
 from farspan.jobs.commands import Close
-from farspan.jobs.site import Site
+from farspan.jobs.site import SiteServices
 from farspan.rows.api import Dataset
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
@@ -85,14 +85,14 @@ async def test_a_job_that_waits_for_a_site_is_refused_when_that_is_retired(stage
 
 @on_stage()
 async def test_a_model_can_be_deleted_as_soon_as_its_job_is_final(stage, monkeypatch):
-    asked, propose, is_closing = asyncio.Event(), Site.propose, deletion._is_closing
+    asked, propose, is_closing = asyncio.Event(), SiteServices.propose, deletion._is_closing
 
     async def closing_late(site, command):
         if isinstance(command, Close):
             await asked.wait()
         await propose(site, command)
 
-    monkeypatch.setattr(Site, "propose", closing_late)
+    monkeypatch.setattr(SiteServices, "propose", closing_late)
     monkeypatch.setattr(deletion, "_is_closing", lambda *model: asked.set() or is_closing(*model))
     await stage.commit("j")
     assert await stage.jobs["a"].delete_model("m") == []

@@ -28,7 +28,7 @@ from farspan.specs import LONG_ROW
 _MOST_FRESH = 0.3  # of the rows; their entries take four bytes each on the way to the grid
 _FACTS = np.dtype([("square", "f8"), ("entries", "i8"), ("digest", "V32")])
 
-Order = Literal["row", "column"]
+TileOrder = Literal["row", "column"]
 
 
 class Kept(NamedTuple):
@@ -55,19 +55,21 @@ class Lasting(Protocol):
     async def rows(self, shard: int, count: int, places: Array) -> Shard:
         """Some rows of a shard that has identities."""
 
-    def get(self, order: Order, shard: int) -> tuple[Kept, Crowded] | None:
+    def get(self, order: TileOrder, shard: int) -> tuple[Kept, Crowded] | None:
         """What an earlier job has left."""
 
-    def shards(self, order: Order) -> list[int]:
+    def shards(self, order: TileOrder) -> list[int]:
         """Those that it has left anything of."""
 
-    async def put(self, order: Order, shard: int, kept: Kept, name: str, tiles: Arrays) -> Arrays:
+    async def put(
+        self, order: TileOrder, shard: int, kept: Kept, name: str, tiles: Arrays
+    ) -> Arrays:
         """`Site.keep`, in place of the earlier tiles, and for later jobs unless dropped."""
 
-    def forget(self, order: Order, shard: int) -> None:
+    def forget(self, order: TileOrder, shard: int) -> None:
         """Give up a shard's tiles."""
 
-    def count(self, order: Order, reused: int, laid_out: int) -> None:
+    def count(self, order: TileOrder, reused: int, laid_out: int) -> None:
         """Tell the operator what became of some rows."""
 
 

@@ -13,7 +13,7 @@ from farspan.jobs.commands import Accept, Decide, Withdraw
 from farspan.jobs.planning import make_plan, worth_asking, worth_measuring
 from farspan.jobs.protocol import CANCEL, SUBMIT, Outcome, Submission
 from farspan.jobs.runner import JobRunner
-from farspan.jobs.site import CALL_TIMEOUT_S, Site
+from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
 from farspan.jobs.sizing import Sizing
 from farspan.rows.api import Dataset
 
@@ -26,7 +26,7 @@ REPORTS_LAST_US = 600_000_000  # after that, a site or link may well have anothe
 class Admission:
     """Acts at the model's home, or passes the request on to it."""
 
-    def __init__(self, site: Site, runner: JobRunner) -> None:
+    def __init__(self, site: SiteServices, runner: JobRunner) -> None:
         self._site = site
         self._runner = runner
         self._sizing = Sizing(site)

@@ -3,12 +3,17 @@
 from itertools import takewhile
 
 from farspan.jobs.api import JobRequest
-from farspan.jobs.site import Site
+from farspan.jobs.site import SiteServices
 from farspan.specs import Allowance, Cut, ModelSpec
 
 
 def offer(
-    site: Site, job: str, model: ModelSpec, request: JobRequest, parent: int | None, cut: Cut | None
+    site: SiteServices,
+    job: str,
+    model: ModelSpec,
+    request: JobRequest,
+    parent: int | None,
+    cut: Cut | None,
 ) -> Allowance:
     """Cold jobs that are ahead of it may not have paid yet, so it leaves room for them."""
     others = (each.definition for each in site.state.undecided())

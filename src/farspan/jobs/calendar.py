@@ -9,7 +9,7 @@ from farspan.border.accounts import DAY_US
 from farspan.concurrency import Backoff
 from farspan.errors import FarspanError, Unavailable
 from farspan.jobs.protocol import Count
-from farspan.jobs.site import Site
+from farspan.jobs.site import SiteServices
 from farspan.jobs.state import Job
 from farspan.sitelog.clock import OtherSites, Poll, median
 from farspan.steady import Instant, Span
@@ -50,7 +50,7 @@ def _needed_from_us(job: Job) -> int:
 class Calendar:
     """Runs on the leader. It sends nothing unless a job starts or something has grown old."""
 
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: SiteServices) -> None:
         self._site = site
         site.serve(TIME, self._tell)
         site.host.clock.ask_other_sites = self._ask_before_deleting

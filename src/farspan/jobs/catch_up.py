@@ -11,7 +11,7 @@ from farspan.jobs import repair
 from farspan.jobs.commands import CatchUp, Fetched, Recollect
 from farspan.jobs.declarations import PIECE_TIMEOUT_S
 from farspan.jobs.protocol import Directive, Inventory, VersionName
-from farspan.jobs.site import LONGEST_PAUSE_S, RETRY_S, Site
+from farspan.jobs.site import LONGEST_PAUSE_S, RETRY_S, SiteServices
 from farspan.rows.api import Dataset
 from farspan.specs import Name
 from farspan.transport.api import Method
@@ -30,7 +30,7 @@ logger = logging.getLogger(__name__)
 class CatchingUp:
     """Runs on the leader, and is idle unless the jobs table says that something is missing."""
 
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: SiteServices) -> None:
         self._site = site
         self._copying = asyncio.Lock()  # so that only one site sends each catalogue
         site.serve(INVENTORY, self._inventory)

@@ -6,7 +6,7 @@ from functools import partial
 from farspan.concurrency import Backoff, together
 from farspan.errors import FarspanError
 from farspan.jobs import repair
-from farspan.jobs.site import CALL_TIMEOUT_S, LONGEST_PAUSE_S, RETRY_S, Site
+from farspan.jobs.site import CALL_TIMEOUT_S, LONGEST_PAUSE_S, RETRY_S, SiteServices
 from farspan.specs import Name
 from farspan.transport.api import Method
 from farspan.versions.api import Choice
@@ -24,7 +24,7 @@ class Choices:
     that it sends nothing until there is a new choice.
     """
 
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: SiteServices) -> None:
         self._site = site
         site.versions.reads.peers = lambda: site.peers
         site.serve(TRADE, self._hear)

@@ -10,7 +10,7 @@ from farspan.errors import Refused
 from farspan.failpoints import failpoint
 from farspan.jobs.api import Finding
 from farspan.jobs.protocol import Definition
-from farspan.jobs.site import Site
+from farspan.jobs.site import SiteServices
 from farspan.jobs.state import Job
 from farspan.specs import Cut
 
@@ -20,7 +20,7 @@ OnStep: TypeAlias = Callable[[str, Finding | None], None]
 """Is told what the site is doing, and what it needs from people meanwhile."""
 
 
-async def make_cut(site: Site, job: Job, on_step: OnStep) -> Cut:
+async def make_cut(site: SiteServices, job: Job, on_step: OnStep) -> Cut:
     """Gives the same cut each time."""
     cut = await _cut_when_due(site, job, on_step)
     earliest_us = site.state.history.earliest_cutoffs_us.get(cut.dataset, 0)
@@ -32,7 +32,7 @@ async def make_cut(site: Site, job: Job, on_step: OnStep) -> Cut:
     return replace(cut, columns=min(cut.columns, job.plan.columns)) if job.plan else cut
 
 
-async def _cut_when_due(site: Site, job: Job, on_step: OnStep) -> Cut:
+async def _cut_when_due(site: SiteServices, job: Job, on_step: OnStep) -> Cut:
     definition, request = job.definition, job.definition.request
     name, owner = definition.dataset, definition.dataset_owner
 
@@ -71,7 +71,7 @@ async def _cut_when_due(site: Site, job: Job, on_step: OnStep) -> Cut:
     return cut
 
 
-def _check_same_dataset(site: Site, definition: Definition) -> None:
+def _check_same_dataset(site: SiteServices, definition: Definition) -> None:
     name = definition.dataset
     if (owner := site.rows.dataset(name).owner) != definition.dataset_owner:
         raise Refused(
@@ -87,7 +87,7 @@ def _check_same_dataset(site: Site, definition: Definition) -> None:
             )
 
 
-async def _logged_at(site: Site, dataset: str, time_us: int) -> int:
+async def _logged_at(site: SiteServices, dataset: str, time_us: int) -> int:
     """Wait for a time, and return the log's time then. That follows the leader's clock, or a leap.
 
     A cut ahead of the log would push later receipts past the next job's cutoff.

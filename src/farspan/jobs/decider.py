@@ -12,7 +12,7 @@ from farspan.jobs.commands import Command, Date, Decide
 from farspan.jobs.decisions import behind, merged, next_command
 from farspan.jobs.participant import MAX_INTERNAL_ERRORS, Participant
 from farspan.jobs.protocol import DELAY_US, DIRECT, Directive, Outcome, Report, Stage, Timing
-from farspan.jobs.site import RETRY_S, Site
+from farspan.jobs.site import RETRY_S, SiteServices
 from farspan.jobs.state import Job
 from farspan.steady import Instant
 
@@ -26,7 +26,9 @@ logger = logging.getLogger(__name__)
 class Decider:
     """Runs on the home's leader. It keeps reports in memory only: a new leader asks again."""
 
-    def __init__(self, site: Site, name: str, participant: Participant, calendar: Calendar) -> None:
+    def __init__(
+        self, site: SiteServices, name: str, participant: Participant, calendar: Calendar
+    ) -> None:
         self._site = site
         self._name = name
         self._participant = participant

@@ -12,7 +12,7 @@ from farspan.jobs.api import Model, ModelStatus, Spread
 from farspan.jobs.commands import Declare, Delivered, Measured
 from farspan.jobs.protocol import Capacity
 from farspan.jobs.runner import JobRunner
-from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, Site
+from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, SiteServices
 from farspan.jobs.state import Delivery, topic
 from farspan.transport.api import Method
 
@@ -28,7 +28,7 @@ logger = logging.getLogger(__name__)
 class Declarations:
     """Sends nothing while every site has everything."""
 
-    def __init__(self, site: Site, runner: JobRunner) -> None:
+    def __init__(self, site: SiteServices, runner: JobRunner) -> None:
         self._site = site
         self._runner = runner
         site.serve(DATASET, self._adopt_dataset)

@@ -3,13 +3,13 @@
 from farspan.concurrency import wait_at_most
 from farspan.errors import Conflict, Forbidden, NotReady
 from farspan.jobs.commands import Delete, Disown
-from farspan.jobs.site import Site
+from farspan.jobs.site import SiteServices
 from farspan.rows.api import Dataset
 
 CLOSING_WAIT_S = 5.0  # a job stays open for a round trip after its submitter has its last status
 
 
-async def delete_model(site: Site, name: str) -> None:
+async def delete_model(site: SiteServices, name: str) -> None:
     await site.host.log.sync()
     if name in site.state.models or name not in site.state.first_versions:
         model = site.state.model(name)
@@ -21,7 +21,7 @@ async def delete_model(site: Site, name: str) -> None:
     await site.versions.drop_before(name, site.state.first_versions.get(name, 1))
 
 
-async def delete_dataset(site: Site, name: str) -> Dataset:
+async def delete_dataset(site: SiteServices, name: str) -> Dataset:
     await site.host.log.sync()
     site.state.check_caught_up()
     dataset = site.rows.dataset(name)
@@ -37,12 +37,12 @@ async def delete_dataset(site: Site, name: str) -> Dataset:
     return dataset
 
 
-def _is_closing(site: Site, model: str) -> bool:
+def _is_closing(site: SiteServices, model: str) -> bool:
     jobs = site.state.open.values()
     return any(job.outcome and job.definition.model_name == model for job in jobs)
 
 
-def _is_shared(site: Site, kind: str, name: str) -> bool:
+def _is_shared(site: SiteServices, kind: str, name: str) -> bool:
     """Whether all sites have this site's declaration, or none does.
 
     A deletion goes by name, so it must not reach a site that has something else under that name.

@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from farspan.concurrency import first_of, wait_at_most
 from farspan.errors import BadInput, Conflict, Unavailable
-from farspan.jobs.site import Site
+from farspan.jobs.site import SiteServices
 from farspan.rows.api import Dataset, Extension, Items
 from farspan.rows.routes import MAX_NAMES_JSON_BYTES
 from farspan.specs import Name
@@ -35,7 +35,7 @@ AskLeader: TypeAlias = Callable[[Method[_Request, int], _Request, float], Awaita
 class Extensions:
     """Each request adds only what is missing, so it is safe to repeat."""
 
-    def __init__(self, site: Site, ask_leader: AskLeader) -> None:
+    def __init__(self, site: SiteServices, ask_leader: AskLeader) -> None:
         self._site = site
         self._ask_leader = ask_leader
         self._appending = asyncio.Lock()

@@ -11,7 +11,7 @@ from farspan.failpoints import failpoint
 from farspan.jobs.commands import CheckMark, HearMark, OfferMark
 from farspan.jobs.history import Remembered, Told
 from farspan.jobs.membership_sync import MembershipSync
-from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, Site
+from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, SiteServices
 from farspan.transport.api import Method
 from farspan.versions.api import Loss
 
@@ -28,7 +28,7 @@ logger = logging.getLogger(__name__)
 class HistorySync:
     """Runs on the leader. It sends nothing while nothing changes."""
 
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: SiteServices) -> None:
         self._site = site
         self._membership = MembershipSync(site)
         self._checked: set[str] = set()

@@ -15,7 +15,7 @@ from farspan.jobs.participant import Participant
 from farspan.jobs.protocol import INSPECT, Inspection, Link
 from farspan.jobs.reach import Reach
 from farspan.jobs.runner import JobRunner
-from farspan.jobs.site import Site
+from farspan.jobs.site import SiteServices
 from farspan.jobs.state import Job
 from farspan.jobs.status import status_of
 from farspan.jobs.why import GOES_ON, LONG_TRIP_S, STALLED_S, explain
@@ -30,7 +30,7 @@ DOUBT_S = 2.0
 class Inspector:
     """Runs on the leader. It needs no other site to answer."""
 
-    def __init__(self, site: Site, runner: JobRunner) -> None:
+    def __init__(self, site: SiteServices, runner: JobRunner) -> None:
         self._site = site
         self._runner = runner
         site.serve(INSPECT, self._inspect_for)

@@ -4,7 +4,7 @@ from farspan.failpoints import failpoint
 from farspan.jobs.commands import HearView
 from farspan.jobs.history import Mark
 from farspan.jobs.membership import View
-from farspan.jobs.site import CALL_TIMEOUT_S, Site
+from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
 from farspan.transport.api import Method
 
 VIEW: Method[View, View] = Method("jobs.view", View, View)
@@ -13,7 +13,7 @@ VIEW: Method[View, View] = Method("jobs.view", View, View)
 class MembershipSync:
     """Runs on the leader."""
 
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: SiteServices) -> None:
         self._site = site
         site.border.serve(VIEW, self._answer)  # also to sites that are not members, so they know
         site.host.log.while_leader("jobs.drop_deleted", self._keep_dropping)

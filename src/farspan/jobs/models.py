@@ -7,11 +7,11 @@ import msgspec
 from farspan.errors import BadInput, Conflict, Forbidden
 from farspan.jobs.api import LIMITS, Model
 from farspan.jobs.commands import Declare, Revise
-from farspan.jobs.site import Site
+from farspan.jobs.site import SiteServices
 from farspan.specs import ModelSpec
 
 
-async def create_model(site: Site, spec: ModelSpec) -> None:
+async def create_model(site: SiteServices, spec: ModelSpec) -> None:
     await site.host.log.sync()
     columns = site.rows.dataset(spec.dataset).columns
     if spec.k > columns:
@@ -29,7 +29,7 @@ async def create_model(site: Site, spec: ModelSpec) -> None:
     await site.propose(Declare(model))
 
 
-async def set_limits(site: Site, name: str, limits: dict[str, Any]) -> None:
+async def set_limits(site: SiteServices, name: str, limits: dict[str, Any]) -> None:
     """Jobs that are already submitted keep the limits that they have."""
     if not limits or limits.keys() - LIMITS:
         raise BadInput(f"name one or more of {', '.join(LIMITS)}; nothing else can be changed")

@@ -24,7 +24,7 @@ from farspan.jobs.decisions import deadline_outcome
 from farspan.jobs.history_sync import HistorySync
 from farspan.jobs.planning import worth_measuring
 from farspan.jobs.protocol import RECALL, REPORT, Capacity, Outcome, Report, Stage
-from farspan.jobs.site import RETRY_S, Site
+from farspan.jobs.site import RETRY_S, SiteServices
 from farspan.jobs.state import Job
 from farspan.runtime.order import Order, Progress
 from farspan.specs import Allowance, Cut
@@ -40,7 +40,7 @@ logger = logging.getLogger(__name__)
 class Participant:
     """Works for one job until the site can forget it."""
 
-    def __init__(self, site: Site, history: HistorySync, name: str) -> None:
+    def __init__(self, site: SiteServices, history: HistorySync, name: str) -> None:
         self._site = site
         self._history = history
         self._remembered = False  # every other site has a mark from after the cut

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from farspan.border.api import LinkState
 from farspan.errors import FarspanError, Unavailable
-from farspan.jobs.site import Site
+from farspan.jobs.site import SiteServices
 from farspan.transport.api import Method
 
 REACH_TIMEOUT_S = 3.5  # enough to connect over a long link, or through a relay
@@ -20,7 +20,7 @@ LINKS: Method[float, dict[str, LinkState]] = Method("status.reach", float, dict[
 class Reach:
     """Works on the leader. No job pays for its calls."""
 
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: SiteServices) -> None:
         self._site = site
         self._trying = asyncio.Lock()
         self._tried_s = -math.inf

@@ -11,7 +11,7 @@ import msgspec
 from farspan.concurrency import together
 from farspan.errors import BadInput, Unavailable
 from farspan.jobs.api import JobRequest
-from farspan.jobs.site import CALL_TIMEOUT_S, Site
+from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
 from farspan.jobs.state import Job, Jobs
 from farspan.specs import Name
 from farspan.transport.api import Method
@@ -44,7 +44,7 @@ def past_deleted(state: Jobs, first: str) -> str:
 class Renewal:
     """Runs on the leader."""
 
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: SiteServices) -> None:
         self._site = site
         site.host.rpc.serve(RENEW, self._renew)
         site.serve(CHANGED, self._changed_here)

@@ -16,7 +16,7 @@ from farspan.errors import FarspanError, NotFound, Refused, Unavailable
 from farspan.jobs import budget
 from farspan.jobs.commands import KeepBlocks
 from farspan.jobs.protocol import Definition
-from farspan.jobs.site import LONGEST_PAUSE_S, RETRY_S, Site
+from farspan.jobs.site import LONGEST_PAUSE_S, RETRY_S, SiteServices
 from farspan.jobs.state import Job
 from farspan.specs import Name
 from farspan.transport.api import Answer, Method, Request
@@ -42,7 +42,7 @@ class _Nowhere(Unavailable):
     """Every other site has answered that it lacks the version."""
 
 
-def serve(site: Site) -> None:
+def serve(site: SiteServices) -> None:
     """Let other sites copy the versions that are published here, and repair this site's."""
 
     def published(model: str, number: int) -> Manifest:
@@ -63,7 +63,7 @@ def serve(site: Site) -> None:
     _Repairer(site)
 
 
-async def obtain(site: Site, definition: Definition, number: int) -> None:
+async def obtain(site: SiteServices, definition: Definition, number: int) -> None:
     """Make sure that this site has a committed version of a job's model."""
     model = definition.model_name
     if site.versions.manifest(model, number):
@@ -76,13 +76,13 @@ async def obtain(site: Site, definition: Definition, number: int) -> None:
     await _copy_whole(site, manifest)
 
 
-async def copy_version(site: Site, model: str, number: int) -> None:
+async def copy_version(site: SiteServices, model: str, number: int) -> None:
     """Outside any job: copy a version that the jobs table wants, and so keeps the blocks of."""
     await _copy_whole(site, await _fetch_manifest(site, model, number))
 
 
 async def keep_copying(
-    site: Site,
+    site: SiteServices,
     missing: Callable[[], list[tuple[str, Version]]],
     copy: Callable[[str, Version], Awaitable[None]],
 ) -> None:
@@ -99,7 +99,7 @@ async def keep_copying(
                 await asyncio.sleep(pause_s := min(2 * pause_s, LONGEST_PAUSE_S))
 
 
-def _check_affordable(site: Site, definition: Definition, manifest: Manifest) -> None:
+def _check_affordable(site: SiteServices, definition: Definition, manifest: Manifest) -> None:
     solution, copied = manifest.solution, len(site.copying[_key(manifest)].blocks)
     columns = max(0, solution.columns - copied * solution.strip_width)
     words = record_words(solution.k, has_idf=True, has_reliability=True)
@@ -117,7 +117,7 @@ def _key(manifest: Manifest) -> tuple[str, int]:
     return manifest.model.name, manifest.version
 
 
-async def _copy_whole(site: Site, manifest: Manifest) -> None:
+async def _copy_whole(site: SiteServices, manifest: Manifest) -> None:
     copying = site.copying[key := _key(manifest)]
     async with copying.lock:
         if not site.versions.published(*key):
@@ -129,7 +129,7 @@ async def _copy_whole(site: Site, manifest: Manifest) -> None:
         await site.versions.publish(*key)
 
 
-async def _publish_copied_parent(site: Site, job: Job) -> None:
+async def _publish_copied_parent(site: SiteServices, job: Job) -> None:
     """Finish an `obtain` that stopped after its hold. Only a published version is ever retired."""
     model, number = job.definition.model_name, job.definition.parent
     if number is None or site.versions.published(model, number):
@@ -142,7 +142,7 @@ async def _publish_copied_parent(site: Site, job: Job) -> None:
 class _Repairer:
     """Every node watches for lost blocks, so that a new leader does not start to wait afresh."""
 
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: SiteServices) -> None:
         self._site = site
         self._lost_at: dict[str, float] = {}  # by the version's job
         site.host.keep_running("jobs.watch_versions", self._keep_watching)
@@ -186,24 +186,24 @@ class _Repairer:
                 await site.versions.give_up(*key)
 
 
-async def _fetch_manifest(site: Site, model: str, number: int) -> Manifest:
+async def _fetch_manifest(site: SiteServices, model: str, number: int) -> Manifest:
     return await _from_any(site, (model, number), MANIFEST, (model, number), Purpose.CALLS)
 
 
-async def _copy(site: Site, manifest: Manifest, index: int) -> StagedBlock:
+async def _copy(site: SiteServices, manifest: Manifest, index: int) -> StagedBlock:
     key = _key(manifest)
     payload = await _from_any(site, key, BLOCK, (*key, index), Purpose.MESSAGES)
     return await site.versions.import_block(manifest.job, payload, manifest.digests[index])
 
 
-def _payer(site: Site, version: tuple[str, int]) -> str | None:
+def _payer(site: SiteServices, version: tuple[str, int]) -> str | None:
     """A job that starts from the version, if there is one."""
     definitions = (job.definition for job in site.state.undecided())
     return next((d.job for d in definitions if (d.model_name, d.parent) == version), None)
 
 
 async def _from_any(
-    site: Site,
+    site: SiteServices,
     version: tuple[str, int],
     method: Method[Request, Answer],
     request: Request,
@@ -241,7 +241,7 @@ async def _from_any(
     raise kind(f"site {site.name} has lost a version, and cannot copy {request}: {cause}")
 
 
-async def _fail_when_silent(site: Site, peer: str) -> None:
+async def _fail_when_silent(site: SiteServices, peer: str) -> None:
     await asyncio.sleep(SILENT_AFTER_S)
     while site.border.links()[peer].silent_s < SILENT_AFTER_S:
         await asyncio.sleep(TICK_S)

@@ -23,7 +23,7 @@ from farspan.jobs.protocol import (
     Stage,
     Timing,
 )
-from farspan.jobs.site import RETRY_S, Site
+from farspan.jobs.site import RETRY_S, SiteServices
 from farspan.steady import Instant
 
 PROMPT_US = 1_000_000  # until this age, the job's submitter still waits for its answer
@@ -34,7 +34,7 @@ logger = logging.getLogger(__name__)
 class JobRunner:
     """Holds a `Participant` for each open job, and a `Decider` for each whose home is here."""
 
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: SiteServices) -> None:
         self._site = site
         self._history = HistorySync(site)
         self._calendar = Calendar(site)

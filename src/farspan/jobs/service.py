@@ -24,7 +24,7 @@ from farspan.jobs.models import create_model, set_limits
 from farspan.jobs.protocol import CANCEL, SUBMIT, Submission
 from farspan.jobs.renewal import RENEW, Renewal, past_deleted
 from farspan.jobs.runner import JobRunner
-from farspan.jobs.site import Engine, Site
+from farspan.jobs.site import Engine, SiteServices
 from farspan.jobs.site_routes import SiteRoutes, who
 from farspan.jobs.status import status_of
 from farspan.jobs.why import explain
@@ -60,7 +60,7 @@ class JobService:
         self, host: Host, rows: RowService, versions: VersionService, border: Border, engine: Engine
     ) -> None:
         self._host = host
-        site = self._site = self.site = Site(host, rows, versions, border, engine)
+        site = self._site = self.site = SiteServices(host, rows, versions, border, engine)
         runner = JobRunner(site)
         admission, inspector = Admission(site, runner), Inspector(site, runner)
         self._declarations = Declarations(site, runner)

@@ -56,7 +56,7 @@ class Copying:
         self.backoff = Backoff(RETRY_S)
 
 
-class Site:
+class SiteServices:
     """This site, seen from one of its nodes."""
 
     def __init__(

@@ -9,7 +9,7 @@ from farspan.concurrency import wait_at_most
 from farspan.errors import BadInput, Conflict
 from farspan.jobs.api import Consent, Resume, SiteChange, Sites
 from farspan.jobs.commands import GiveConsent, Settle, WithdrawConsent
-from farspan.jobs.site import Site
+from farspan.jobs.site import SiteServices
 from farspan.rows import expiry
 from farspan.rows.commands.upkeep import Revive
 from farspan.transport.http import caller, json_response, read_json
@@ -21,7 +21,7 @@ CATCH_UP_WAIT_S = 10.0
 class SiteRoutes:
     """Any node answers them."""
 
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: SiteServices) -> None:
         self._site = site
         route = site.host.api.route
         route("GET", "/v1/sites", "submitter", self._list_sites)

@@ -11,7 +11,7 @@ from farspan.jobs.api import JobRequest, Prediction
 from farspan.jobs.commands import Measured
 from farspan.jobs.planning import Precedent, predict
 from farspan.jobs.protocol import SURVEY, Capacity, Survey
-from farspan.jobs.site import Site
+from farspan.jobs.site import SiteServices
 from farspan.runtime import popularity
 from farspan.runtime.estimate import Data, Estimate, estimate, most_masked_bytes
 from farspan.versions.api import Manifest
@@ -23,7 +23,7 @@ COARSENESS = 2 ** (1 / 8)  # by which a site's reported rows and entries are too
 class Sizing:
     """Works on the leader. `warm` says whether the job would start from a parent."""
 
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: SiteServices) -> None:
         self._site = site
         site.serve(SURVEY, self._survey_for)
 

@@ -4,7 +4,7 @@ from farspan.jobs.api import Account, JobState, JobStatus
 from farspan.jobs.decider import Decider
 from farspan.jobs.participant import Participant
 from farspan.jobs.protocol import Stage
-from farspan.jobs.site import Site
+from farspan.jobs.site import SiteServices
 from farspan.jobs.state import Job
 from farspan.jobs.transitions import KEPT_JOBS
 
@@ -13,7 +13,10 @@ DELETED = "its model was deleted, with every version; submit a new job"
 
 
 def status_of(
-    site: Site, job: Job, participant: Participant | None = None, decider: Decider | None = None
+    site: SiteServices,
+    job: Job,
+    participant: Participant | None = None,
+    decider: Decider | None = None,
 ) -> JobStatus:
     """Without `participant`, it lacks only the progress and whom the job waits for."""
     definition, name, account = job.definition, job.definition.job, _account(site, job)
@@ -42,7 +45,7 @@ def status_of(
     )
 
 
-def _account(site: Site, job: Job) -> Account | None:
+def _account(site: SiteServices, job: Job) -> Account | None:
     """Shown only once the manifest has it too, so that a reader who waited finds it there."""
     manifest = site.versions.manifest(job.definition.model_name, job.definition.version)
     pending = manifest and manifest.job == job.definition.job and manifest.seconds is None
@@ -50,7 +53,7 @@ def _account(site: Site, job: Job) -> Account | None:
 
 
 def _state(
-    site: Site, job: Job, participant: Participant | None, decider: Decider | None
+    site: SiteServices, job: Job, participant: Participant | None, decider: Decider | None
 ) -> JobState:
     definition = job.definition
     if site.state.deleted(job):
@@ -69,7 +72,7 @@ def _state(
 
 
 def _waiting_for(
-    site: Site, job: Job, participant: Participant, decider: Decider | None
+    site: SiteServices, job: Job, participant: Participant, decider: Decider | None
 ) -> dict[str, float]:
     waits = participant.waiting_for()
     if job.plan is None or job.outcome or participant.stage >= Stage.HELD:
@@ -82,7 +85,7 @@ def _waiting_for(
     return {peer: s for peer, s in sorted(waits.items()) if s >= OVERDUE_S or peer in away}
 
 
-def setbacks(site: Site) -> dict[str, JobStatus | None]:
+def setbacks(site: SiteServices) -> dict[str, JobStatus | None]:
     """By model, its last job, if that was refused or failed. None: it is too old to be known."""
     state = site.state
     last: dict[str, Job] = {}

@@ -12,7 +12,7 @@ import numpy as np
 
 from farspan.algorithm import lasting
 from farspan.algorithm.job import Shard
-from farspan.algorithm.lasting import Kept, Order
+from farspan.algorithm.lasting import Kept, TileOrder
 from farspan.arrays import Array
 from farspan.dataflow.site import Arrays, Site
 from farspan.errors import FarspanError
@@ -47,7 +47,7 @@ class Slot(NamedTuple):
     """A node has one set of tiles for each."""
 
     matrix: Matrix
-    order: Order
+    order: TileOrder
     shard: int
 
 
@@ -221,23 +221,25 @@ class JobTiles:
         only = Only(listing.key_hashes[places], listing)
         return Shard(*await on_disk("rows", self._cache.rows.shard(self._cut, shard, count, only)))
 
-    def get(self, order: Order, shard: int) -> tuple[Kept, Crowded] | None:
+    def get(self, order: TileOrder, shard: int) -> tuple[Kept, Crowded] | None:
         return self._cache.get(Slot(self._matrix, order, shard))
 
-    def shards(self, order: Order) -> list[int]:
+    def shards(self, order: TileOrder) -> list[int]:
         return sorted(s.shard for s in self._cache.slots() if s[:2] == (self._matrix, order))
 
-    async def put(self, order: Order, shard: int, kept: Kept, name: str, tiles: Arrays) -> Arrays:
+    async def put(
+        self, order: TileOrder, shard: int, kept: Kept, name: str, tiles: Arrays
+    ) -> Arrays:
         self.forget(order, shard)
         tiles = await self._site.keep(name, shard, tiles)
         entry = Entry(kept, Key(self._job, name, shard), self._cut)
         self._cache.set(Slot(self._matrix, order, shard), entry)
         return tiles
 
-    def forget(self, order: Order, shard: int) -> None:
+    def forget(self, order: TileOrder, shard: int) -> None:
         self._cache.forget(Slot(self._matrix, order, shard))
 
-    def count(self, order: Order, reused: int, laid_out: int) -> None:
+    def count(self, order: TileOrder, reused: int, laid_out: int) -> None:
         self._cache.counts.update({f"reused by {order}": reused, f"laid out by {order}": laid_out})
 
     async def _listing(self, shard: int, count: int) -> Listing:
