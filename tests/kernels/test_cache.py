@@ -32,6 +32,12 @@ def run_twice(folder, *numbers, before=""):
     return subprocess.check_output([sys.executable, "-B", "-c", script], cwd=folder).split()
 
 
+def test_a_kernel_from_the_cache_can_be_compiled_into_another(tmp_path):
+    run_twice(tmp_path, 2)
+    caller = f"{IMPORT}print(kernel(lambda x: twice(x) + 1)(3))"
+    assert run_twice(tmp_path, 2, before=caller) == [b"7", b"4", b"1"]
+
+
 @pytest.mark.parametrize("kept", [0, 0.5])
 def test_files_that_a_power_cut_tore_are_compiled_again(tmp_path, kept):
     run_twice(tmp_path, 2)

@@ -30,6 +30,17 @@ def test_an_element_does_not_depend_on_its_place_in_a_tile():
     assert np.array_equal(part, whole[5:14, 50:63])
 
 
+@pytest.mark.parametrize("add", [add_product, add_short_product])
+def test_a_blank_output_counts_as_zeros(add):
+    rng = np.random.default_rng(0)
+    a, b = rng.standard_normal((131, 300), "f4"), rng.standard_normal((300, 70), "f4")
+    a[::3] = 0
+    zeros, blank = np.zeros((131, 70), "f4"), np.full((131, 70), np.nan, "f4")
+    add(zeros, a, b)
+    add(blank, a, b, blank=True)
+    assert np.array_equal(blank, zeros)
+
+
 def test_shapes_are_checked():
     with pytest.raises(ValueError, match="do not fit"):
         add_product(np.zeros((2, 2), "f4"), np.zeros((2, 3), "f4"), np.zeros((4, 2), "f4"))

@@ -88,7 +88,7 @@ def _step(rows: Rows, sums: CodedSum, round: int, state: State, decision: Decisi
     async def decode(strip: int) -> Deferred:
         return partial(rows.code.decode, await steps.read(strip), len(unit))
 
-    step = rows.directions(f"step {round}", len(unit), decode, precision is EXACT)
+    step = rows.directions(f"step {round}", len(unit), decode, precision is EXACT, alike=True)
     if state.scores:
         step = step._replace(scores=state.scores.ahead_of(step.scores))
     anew = decision.precise and (not state.precise or bool(decision.restart))
@@ -119,7 +119,7 @@ def _restart(rows: Rows, sums: CodedSum, round: int, state: State, decision: Dec
     mix, *forecast = map(matrix, decision.restart)
     how: Arithmetic = "float64" if decision.precise else "plain"
     strips, scores = map(list, zip(*state.basis, strict=True))
-    (sent,), (heard,) = sums.folded(state.told, strips, Forecast(*forecast))
+    (sent,), (heard,) = sums.folded(round, state.told, strips, Forecast(*forecast))
 
     async def by_strip(strip: int) -> Arrays:
         owned = rows.split.owners[strip] == site.name

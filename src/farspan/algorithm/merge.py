@@ -115,7 +115,7 @@ async def merge(
     blank = np.r_[~mix.any(axis=0), np.ones(layout.random_scouts, bool)]
     starts = Channel(site, "start", 0, split)
     starts.send_to_all(send_start, summaries)
-    return rows.directions("start", width, start), layout, float(room)
+    return rows.directions("start", width, start, alike=True), layout, float(room)
 
 
 def _merged_mix(gram: Array, each: int, layouts: list[Layout], bits: int) -> bytes:

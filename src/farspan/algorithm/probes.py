@@ -1,5 +1,6 @@
 """Seeded random directions, which every node can make for itself."""
 
+from collections.abc import Callable
 from functools import partial
 
 import numpy as np
@@ -36,8 +37,8 @@ def random_directions(
             return narrow(signs * reciprocal(scale)[:, None], dtype)
         return Narrow(signs.astype(dtype, copy=False), np.sign(scale))
 
-    async def part(strip: int) -> partial[Narrow]:
-        return partial(make, strip)
+    async def part(strip: int) -> Callable[[], Narrow]:
+        return await rows.site.alike((name, strip), partial(make, strip))
 
     return rows.rounded_directions(name, width, dtype, part)
 

@@ -17,6 +17,7 @@ from farspan.dataflow.blocks import Block, Deferred, cached, inner, mixed
 from farspan.dataflow.messages import note
 from farspan.dataflow.parts import on_every_node, total
 from farspan.dataflow.site import Arrays
+from farspan.kernels import dense
 from farspan.parameters import Parameters
 from farspan.specs import Quality, Solution
 
@@ -123,7 +124,7 @@ async def publish(
             (mean()[:, 0] if mean else columns.mean[span]).astype(np.float32),
             None if idf is None else idf[span],
             reliability()[:, 0].astype(np.float32) if reliability else None,
-            spares().astype(np.float16) if spares else None,
+            dense.halves(spares()) if spares else None,
         ).packed(found.places(strip))
 
     async def stage(strip: int) -> Arrays:
@@ -160,7 +161,7 @@ async def publish(
 
 def extreme(rows: Array | Sequence[Array]) -> Array:
     """Each column's entry of largest magnitude; a tie goes to the positive one."""
-    high, low = np.max(rows, axis=0, initial=0), np.min(rows, axis=0, initial=0)
+    high, low = dense.extremes(np.asarray(rows))
     chosen: Array = np.where(high >= -low, high, low)
     return chosen
 

@@ -119,16 +119,22 @@ class Rows:
         part: Callable[[int], Awaitable[Deferred]],
         precise: bool = False,
         reused: bool = True,
+        alike: bool = False,
     ) -> Directions:
         """Directions whose strips any node can make, rounded to bytes unless `precise`.
 
         Holders cache their strips of those that are `reused`, which spares decoding them.
+        `alike` says that every site has the same ones.
         """
         dtype = self.layout.exact_type or ("float32" if precise else "int8")
 
         async def rounded(strip: int) -> Callable[[], Narrow]:
             make = await part(strip)
-            return lambda: products.narrow(make(), dtype)
+
+            def work() -> Narrow:
+                return products.narrow(make(), dtype)
+
+            return await self.site.alike((name, strip), work) if alike else work
 
         async def round_here(strip: int) -> Arrays:
             return await self.site.compute(await rounded(strip))

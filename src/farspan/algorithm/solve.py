@@ -4,8 +4,10 @@ from farspan.algorithm import loop, narrow, textbook
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.lasting import Lasting
 from farspan.algorithm.privacy import solve as privacy
-from farspan.algorithm.publish import publish
+from farspan.algorithm.publish import Components, publish
+from farspan.algorithm.rows import Rows
 from farspan.algorithm.snapshot import Snapshot
+from farspan.arrays import Array
 from farspan.dataflow.site import Site
 from farspan.errors import Refused
 from farspan.specs import Solution
@@ -17,6 +19,14 @@ async def solve(
     site: Site, job: Job, source: Source, lasting: Lasting | None = None
 ) -> tuple[Solution, list[bytes]]:
     """The result's small part and, at the leader, the receipts of its blocks."""
+    rows, found, idf = await find(site, job, source, lasting)
+    return await publish(rows, job, source, found, idf)
+
+
+async def find(
+    site: Site, job: Job, source: Source, lasting: Lasting | None = None
+) -> tuple[Rows, Components, Array | None]:
+    """All that other sites need of this one. Returns what `publish` takes; the last is the IDF."""
     if job.model.k > job.columns:
         raise Refused(f"k = {job.model.k} is more than the dataset's {job.columns} columns")
     snapshot = Snapshot(site, job, source, lasting)
@@ -25,7 +35,7 @@ async def solve(
         found = await privacy.solve(
             rows, await snapshot.guard(rows), job, source, snapshot.recounted
         )
-        return await publish(rows, job, source, found, snapshot.idf)
+        return rows, found, snapshot.idf
     is_narrow = narrow.is_narrow(rows.columns, job.layout)
     rows.columns.check_range(_NARROW_OCTAVES if is_narrow else _WIDE_OCTAVES)
     if is_narrow:
@@ -34,4 +44,4 @@ async def solve(
         found = await textbook.refine(rows, source)
     else:
         found = await loop.refine(rows, source)
-    return await publish(rows, job, source, found, snapshot.idf)
+    return rows, found, snapshot.idf

@@ -37,7 +37,6 @@ if TYPE_CHECKING:
     from farspan.sim.fitting import Fitted, Inputs
 
 NAME = "fit"  # of the dataset and the model
-_OBJECTS_A_COLLECTION = 100_000  # imports make many that stay
 
 app = typer.Typer()
 
@@ -102,7 +101,6 @@ def fit_files(
     on_nodes = folder is not None or not shape.keys() <= {"policy", "threads"}
     if on_nodes and workers > 1:
         raise BadInput("--workers is for a fit without nodes; use --nodes for more processes")
-    gc.set_threshold(_OBJECTS_A_COLLECTION)
     with Steps(quiet=as_json) as steps, ExitStack() as stack:
         if on_nodes:
             shape["nursery"] = stack.enter_context(closing(Nodes()))

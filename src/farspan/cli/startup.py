@@ -1,9 +1,13 @@
 """Settings for a process that is one command, and reads large files."""
 
+import atexit
+import gc
 import importlib
 import sys
 
 from farspan.heap import keep_freed_memory
+
+_OBJECTS_A_COLLECTION = 100_000  # imports make many that stay
 
 
 class _NoPandas:
@@ -16,6 +20,8 @@ class _NoPandas:
 
 def tune_for_files() -> None:
     """Call it before numpy is imported."""
+    gc.set_threshold(_OBJECTS_A_COLLECTION)
+    atexit.register(gc.freeze)  # or the interpreter would look at them all once more
     importlib.import_module("farspan.node.pinning")
     keep_freed_memory()
     sys.meta_path.insert(0, _NoPandas())

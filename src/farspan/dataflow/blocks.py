@@ -73,14 +73,14 @@ def combine(parts: Sequence[Deferred], mix: Array, arithmetic: Arithmetic = "pla
     done = 0
     for part in parts:
         a = part().astype(np.float64, copy=False) if arithmetic == "float64" else part()
-        own, done = mix[done : done + a.shape[1]], done + a.shape[1]
-        total = np.zeros((len(a), mix.shape[1]), a.dtype) if total is None else total
+        own, done, blank = mix[done : done + a.shape[1]], done + a.shape[1], total is None
+        total = np.empty((len(a), mix.shape[1]), a.dtype) if total is None else total
         if not a.dtype == total.dtype == np.float32:
-            total += a @ own
+            np.add(0 if blank else total, a @ own, out=total)
         elif arithmetic == "int16" and min(own.shape) >= _SHORT_FROM and len(own) <= MOST_TERMS:
-            add_short_product(total, a, own)
+            add_short_product(total, a, own, blank)
         else:
-            add_product(total, a, own)
+            add_product(total, a, own, blank)
     assert total is not None and done == len(mix)
     return total
 
@@ -97,8 +97,7 @@ def inner(a: Array, b: Array, precise: bool = False) -> Array:
         left = a[start : start + _CHUNK_ROWS].astype(own.dtype, copy=False)
         right = left if b is a else b[start : start + _CHUNK_ROWS].astype(own.dtype, copy=False)
         if quick:
-            own.fill(0)
-            add_inner(own, left, right)
+            add_inner(own, left, right, blank=True)
         else:
             np.matmul(left.T, right, out=own)
         product += own

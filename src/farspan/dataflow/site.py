@@ -9,7 +9,7 @@ what it was made of. Stored messages end that chain, which makes them the job's 
 import asyncio
 from abc import ABC, abstractmethod
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, Sequence
 from contextlib import nullcontext
 from typing import Any, NamedTuple, TypeVar, TypeVarTuple
 
@@ -153,6 +153,13 @@ class Site(ABC):
         Each call has its own bound, so work that waits for other work cannot block it.
         """
         return await together_within(asyncio.Semaphore(at_once or self.tasks), work, units)
+
+    async def alike(self, key: Hashable, work: Callable[[], T]) -> Callable[[], T]:
+        """Array work that gives the same bits at every site, so that one process may do it once.
+
+        Its result must not be changed.
+        """
+        return work
 
     @abstractmethod
     def place(self, units: Sequence[int]) -> list[str]:

@@ -9,20 +9,48 @@ import hashlib
 import zlib
 from collections.abc import Callable
 from contextlib import suppress
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
-import llvmlite
+import llvmlite.binding
 import numba
 from numba.core import event
-from numba.core.caching import FunctionCache, IndexDataCacheFile
+from numba.core.caching import CompileResultCacheImpl, FunctionCache, IndexDataCacheFile
 
 DIGEST_BYTES = 32
 
 
+class _Contents(CompileResultCacheImpl):  # type: ignore[misc]
+    """numba's own, less what only the compiler or an object-mode function would read.
+
+    Those parts take three quarters of the time to load a kernel.
+    """
+
+    def reduce(self, compiled: Any) -> tuple[Any, ...]:
+        *kept, _environments_of_callees = super().reduce(compiled)
+        return *kept, ()
+
+    def rebuild(self, context: Any, contents: tuple[Any, ...]) -> Any:
+        (name, kind, (machine_code, bitcode)), function, *rest = contents
+        context.codegen()._engine._defined_symbols.add(function.llvm_cpython_wrapper_name)
+        library = name, kind, (machine_code, _no_bitcode())
+        compiled = super().rebuild(context, (library, function, *rest))
+        compiled.library._get_module_for_linking = cache(
+            partial(llvmlite.binding.parse_bitcode, bitcode)
+        )
+        return compiled
+
+
+@cache
+def _no_bitcode() -> bytes:
+    return bytes(llvmlite.binding.parse_assembly("").as_bitcode())
+
+
 class KernelCache(FunctionCache):  # type: ignore[misc]
     """numba picks the folder, and raises RuntimeError if it finds none that can be written."""
+
+    _impl_class = _Contents
 
     def __init__(self, function: Callable[..., Any]) -> None:
         super().__init__(function)

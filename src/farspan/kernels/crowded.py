@@ -9,7 +9,6 @@ small multiples of their units. Otherwise it is one chain of fused multiply-adds
 
 import threading
 from collections.abc import Iterator, Sequence
-from functools import cache
 
 import numpy as np
 from numpy.typing import DTypeLike
@@ -23,6 +22,7 @@ from farspan.kernels.jit import (
     address,
     aligned,
     element,
+    family,
     inlined,
     kernel,
 )
@@ -177,7 +177,7 @@ def _weigh(scale: Array, count: int, weights: Array) -> tuple[float, float, int]
     return unit, largest, signs
 
 
-@cache
+@family
 def _kernel(lanes: int, whole: bool) -> Compiled:
     """`whole` says whether the dense side allows exact sums. Quads are only faster than pairs."""
     has_quads = whole and HAS_QUADS

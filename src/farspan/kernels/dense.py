@@ -29,6 +29,22 @@ def rescale(
     return out
 
 
+def extremes(a: Array) -> Array:
+    """(2, m): each column's greatest and least entry, or 0 if that lies beyond them."""
+    out = np.zeros((2, a.shape[1]), a.dtype)
+    _extremes(frozen(a), out[0], out[1])
+    return out
+
+
+def halves(a: Array) -> Array:
+    """a.astype(np.float16), which numpy does one value at a time."""
+    if a.dtype != np.float32:
+        return a.astype(np.float16)
+    out = np.empty(a.size, np.uint16)
+    _halves(frozen(a).reshape(-1).view(np.int32), out)
+    return out.view(np.float16).reshape(a.shape)
+
+
 def add_digits(total: Array, x: Array, scale: float, base: float) -> None:
     """Add the nearest integer to x * scale to total[0], and each further digit to the next."""
     check_output(
@@ -45,6 +61,25 @@ def _add_digits(total: Array, x: Array, scale: float, base: float) -> None:
             whole = np.rint(rest)
             total[digit, place] += np.int64(whole)
             rest = (rest - whole) * base
+
+
+@kernel
+def _extremes(a: Array, high: Array, low: Array) -> None:
+    for i in range(a.shape[0]):
+        row = a[i]
+        for j in range(len(high)):
+            high[j], low[j] = max(high[j], row[j]), min(low[j], row[j])
+
+
+@kernel
+def _halves(words: Array, out: Array) -> None:
+    """Rounds to even. A subnormal result's last bit is that of its sum with one half."""
+    for place in range(len(words)):
+        size = np.int32(words[place] & 0x7FFFFFFF)
+        normal = np.int32(size - (112 << 23) + 0xFFF + (size >> 13 & 1)) >> 13
+        subnormal = np.float32(size.view(np.float32) + np.float32(0.5)).view(np.int32) - (126 << 23)
+        half = subnormal if size < 113 << 23 else min(normal, 0x7C00)
+        out[place] = (0x7E00 if size > 0x7F800000 else half) | words[place] >> 16 & 0x8000
 
 
 @kernel

@@ -2,8 +2,10 @@
 
 import ctypes
 import math
+import threading
 from collections.abc import Callable
 from contextlib import suppress
+from functools import cache, wraps
 from typing import Any, cast
 
 import numba
@@ -36,6 +38,18 @@ def kernel(function: Compiled, nogil: bool = True) -> Compiled:
 def brief(function: Compiled) -> Compiled:
     """A kernel of a few microseconds. It keeps the GIL, as a hand-off would take far longer."""
     return kernel(function, nogil=False)
+
+
+def family(make: Callable[..., Compiled]) -> Callable[..., Compiled]:
+    """Kernels that differ in some constants. Each is made once, however many threads ask."""
+    made, lock = cache(make), threading.Lock()
+
+    @wraps(make)
+    def get(*constants: object) -> Compiled:
+        with lock:
+            return made(*constants)
+
+    return get
 
 
 def inlined(function: Compiled) -> Compiled:

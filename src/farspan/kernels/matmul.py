@@ -21,24 +21,24 @@ _DEPTH = 256  # terms that are added while a panel is in the cache
 _BLOCK = 20 * _ROWS  # rows that pass all panels while they are in the cache
 
 
-def add_product(out: Array, a: Array, b: Array) -> None:
-    """out += a @ b."""
-    _run(out, frozen(a, np.float32), False, frozen(b, np.float32), False)
+def add_product(out: Array, a: Array, b: Array, blank: bool = False) -> None:
+    """out += a @ b. A `blank` out counts as zeros, which spares a pass over it to clear it."""
+    _run(out, frozen(a, np.float32), False, frozen(b, np.float32), False, blank)
 
 
-def add_inner(out: Array, a: Array, b: Array) -> None:
+def add_inner(out: Array, a: Array, b: Array, blank: bool = False) -> None:
     """out += a.T @ b. If `b` is `a`, what lies above the diagonal may be left out."""
-    _run(out, frozen(a, np.float32), True, frozen(b, np.float32), b is a)
+    _run(out, frozen(a, np.float32), True, frozen(b, np.float32), b is a, blank)
 
 
-def _run(out: Array, a: Array, transposed: bool, b: Array, lower: bool) -> None:
+def _run(out: Array, a: Array, transposed: bool, b: Array, lower: bool, blank: bool) -> None:
     rows, depth = a.shape[::-1] if transposed else a.shape
     if depth != len(b):
         raise ValueError(f"{depth} terms of a {a.shape} matrix do not fit a {b.shape} one")
     check_output("out", out, (rows, b.shape[1]), np.dtype(np.float32))
     strides = (1, rows) if transposed else (depth, 1)
     panels = aligned(_DEPTH * (b.shape[1] + _LANES), np.float32)
-    _multiply(out, a.reshape(-1), *strides, b, lower, panels)
+    _multiply(out, a.reshape(-1), *strides, b, lower, blank, panels)
 
 
 @pasted
@@ -99,11 +99,18 @@ def _tile(out: Array, a: Any, row: int, column: int, depth: int, panels: Array, 
 
 @kernel
 def _multiply(
-    out: Array, a: Array, row_stride: int, term_stride: int, b: Array, lower: bool, panels: Array
+    out: Array,
+    a: Array,
+    row_stride: int,
+    term_stride: int,
+    b: Array,
+    lower: bool,
+    blank: bool,
+    panels: Array,
 ) -> None:
     n = b.shape[1]
     wide = (n + _LANES - 1) // 64 * 64 if PANEL == 64 else 0  # columns in panels of 64
-    for first in range(0, len(b), _DEPTH):
+    for first in range(0, max(len(b), 1), _DEPTH):
         depth = min(_DEPTH, len(b) - first)
         source = a, first * term_stride, row_stride, term_stride
         for column in range(0, wide, 64):
@@ -112,6 +119,8 @@ def _multiply(
             _pack(b, first, depth, column, panels, 64)
         for block in range(0, len(out), _BLOCK):
             stop = min(block + _BLOCK, len(out))
+            if blank and not first:
+                out[block:stop].fill(0)
             for column in range(0, wide, 64):
                 for row in range(block, stop, _ROWS):
                     if not lower or column < row + _ROWS:

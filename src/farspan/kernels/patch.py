@@ -5,13 +5,12 @@ Rows that stay keep their order, and `places` has each old row's new number, or 
 """
 
 from collections.abc import Callable, Sequence
-from functools import cache
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from farspan.kernels import runs, thin
-from farspan.kernels.jit import Array, Compiled, element, frozen, inlined, kernel
+from farspan.kernels.jit import Array, Compiled, element, family, frozen, inlined, kernel
 from farspan.kernels.narrow import SLAB
 from farspan.kernels.runs import HOP, STEP, Crowded, clear, hops_in, padded, slabs_of
 from farspan.kernels.thin import ROW_BITS, Thin
@@ -213,7 +212,7 @@ def _append(gaps: Array, values: Array, end: int, gap: int, source: Array, entry
     return int(end + hops + 1)
 
 
-@cache
+@family
 def _merger(weighted: bool) -> Compiled:
     """It writes one strip's runs for one slab, from the old slabs from `low` on.
 

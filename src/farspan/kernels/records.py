@@ -4,13 +4,13 @@ import math
 from functools import cache
 
 import numpy as np
-from numpy.lib.stride_tricks import as_strided
 from numpy.typing import DTypeLike
 
-from farspan.kernels.jit import LINE_BYTES, Array, aligned
-from farspan.kernels.narrow import Narrow, read_only
+from farspan.kernels.jit import LINE_BYTES, Array, address, aligned, element, kernel
+from farspan.kernels.narrow import Narrow, check, read_only
+from farspan.kernels.vectors import UINT8, array_at, load_lanes, store
 
-_SCALE_BYTES = 4
+_SCALE_BYTES, _COPY_BYTES = 4, 16
 _MOST_STRADDLING = 1.1  # lines that a record touches, over those that it must
 
 
@@ -25,10 +25,27 @@ class Records(Narrow):
     def put(self, first: int, rows: Narrow) -> None:
         """Write some rows."""
         span = slice(first, first + len(rows.scale))
-        self.values[span], self.scale[span] = rows
-        own = self.values[span]
-        whole = as_strided(own, (len(own), own.strides[0] // own.itemsize), own.strides)
-        whole.view(np.float32)[:, -1] = rows.scale
+        own, (values, scale) = self.values[span], read_only(rows)
+        check(rows, len(own))
+        if own.shape != values.shape or own.dtype != values.dtype:
+            raise ValueError(f"{values.dtype} {values.shape} is not {own.dtype} {own.shape}")
+        _put(values.view(np.uint8), scale, address(own), own.strides[0], self.scale[span])
+
+
+@kernel
+def _put(rows: Array, scale: Array, start: int, stride: int, scales: Array) -> None:
+    size = rows.shape[1]
+    for row in range(len(rows)):
+        record = array_at(start + row * stride, UINT8)
+        if size >= _COPY_BYTES:
+            for at in range(0, size, _COPY_BYTES):
+                at = min(at, size - _COPY_BYTES)
+                store(record, at, load_lanes(rows, row * size + at, _COPY_BYTES))
+        else:
+            for at in range(size):
+                store(record, at, load_lanes(rows, row * size + at, 1))
+        scales[row] = own = element(scale, row)
+        array_at(start + (row + 1) * stride - _SCALE_BYTES, scales)[0] = own
 
 
 def in_place(a: Narrow) -> Narrow:

@@ -37,8 +37,8 @@ MOST_TERMS = 2**12
 _SMALLEST = np.float32(2.0**-100).view(np.int32)  # a row below it counts as zeros
 
 
-def add_short_product(out: Array, a: Array, b: Array) -> None:
-    """out += a @ b, for float32 `out` and `a`. Rows of zeros cost nothing."""
+def add_short_product(out: Array, a: Array, b: Array, blank: bool = False) -> None:
+    """Like `add_product`, for float32 `out` and `a`. Rows of zeros cost nothing."""
     (rows, depth), columns = a.shape, b.shape[1]
     if not depth == len(b) <= MOST_TERMS:
         raise ValueError(f"{depth} terms of a {a.shape} matrix do not fit a {b.shape} one")
@@ -49,7 +49,7 @@ def add_short_product(out: Array, a: Array, b: Array) -> None:
     _pack(frozen(b, np.float64), weights, scales, panels, padded[0], np.empty((2, columns)))
     left = aligned((_BLOCK + _ROWS) * padded[0], np.int32)
     places = np.empty(_BLOCK + _ROWS, np.int64), np.empty(_BLOCK + _ROWS, np.float32)
-    _multiply(out, frozen(a, np.float32), weights, scales, panels, padded[0], left, *places)
+    _multiply(out, frozen(a, np.float32), blank, weights, scales, panels, padded[0], left, *places)
 
 
 @operation
@@ -155,6 +155,7 @@ def _tile(out: Array, left: Any, first: int, right: Any, column: int, lanes: int
 def _multiply(
     out: Array,
     a: Array,
+    cleared: bool,
     weights: Array,
     scales: Array,
     panels: Array,
@@ -169,6 +170,8 @@ def _multiply(
     while row < len(a):
         count = 0
         while row < len(a) and count < _BLOCK:
+            if cleared:
+                out[row].fill(0)
             places[count], row_scales[count] = row, _shorten(a, row, weights, pairs, count * depth)
             row, count = row + 1, count + (row_scales[count] > 0)
         for spare in range(count, count + _ROWS):  # these fill the last tile, and add nothing

@@ -18,6 +18,7 @@ from farspan.kernels.jit import (
     address,
     aligned,
     element,
+    family,
     frozen,
     inlined,
     kernel,
@@ -276,7 +277,7 @@ def _float_at(address: int) -> np.float32:
     return array_at(address, FLOAT32)[0]  # type: ignore[no-any-return]
 
 
-@cache
+@family
 def _scores(half: int) -> Compiled:
     """Wide rows take so many instructions that the CPU would look up few pages at once."""
     burst = _BURST if half >= _BURST_HALF else 1
@@ -319,7 +320,7 @@ def _scores(half: int) -> Compiled:
     return run
 
 
-@cache
+@family
 def _add_runs(half: int) -> Compiled:
     """Every entry adds to its item's row, though only a run's last one adds more than zeros."""
     lanes = 2 * half
@@ -401,7 +402,7 @@ def _merge(table: Array, low: int, scaled: bool, counts: Array, merged: Array) -
     return high
 
 
-@cache
+@family
 def _add_merged(half: int) -> Compiled:
     lanes = 2 * half
 

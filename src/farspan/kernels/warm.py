@@ -13,6 +13,7 @@ from farspan.kernels import (
     matmul,
     patch,
     products,
+    records,
     rows,
     short_matmul,
     tally,
@@ -99,5 +100,7 @@ def compile_passes() -> None:
         lengths.squared_lengths(np.arange(2), values)
     gaussian.add_gaussian(np.zeros((1, 1), np.float32), np.zeros((1, 1), np.uint16), ones[:1])
     dense.add_digits(np.zeros((1, _SIDE), np.int64), ones, 1.0, 1.0)
+    dense.halves(dense.extremes(ones[:, None]))
+    records.packed(products.narrow(ones[:, None], np.int8))
     dense.column_squares(ones[:, None], ones)
     dense.rescale(row[:, None], ones, ones[:1], ones, ones[:1])

@@ -12,26 +12,27 @@ import signal
 import socket
 import time
 import traceback
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
 from itertools import combinations, product
 from pathlib import Path
-from typing import NamedTuple, NoReturn
+from typing import NamedTuple, NoReturn, TypeVar
 
 import numpy as np
 import uvloop
 from msgspec import msgpack
 
-from farspan.algorithm.job import Job, Shard
-from farspan.algorithm.solve import solve
+from farspan.algorithm.job import Job, Shard, Source
+from farspan.algorithm.solve import find, solve
 from farspan.client.items import LocalCatalogue
 from farspan.client.local import LocalVersion
 from farspan.client.model import Model
 from farspan.concurrency import both, first_of, together
 from farspan.config import EXPOSURE_LIMIT, machine_memory_bytes
-from farspan.dataflow.site import Address
+from farspan.dataflow.site import Address, Site
 from farspan.errors import FarspanError, Refused, Unavailable
 from farspan.exposure import pacing
 from farspan.exposure.books import Books, Purpose
@@ -47,7 +48,7 @@ from farspan.runtime.memory import divide
 from farspan.sim.fitting import Fitted, Inputs, Show, about_row, show_loaded, show_progress
 from farspan.sim.inprocess import LocalSource
 from farspan.sim.local_rows import LocalRows
-from farspan.sim.local_site import PlainSite, Traffic
+from farspan.sim.local_site import Common, PlainSite, Traffic
 from farspan.sim.processes import fair_threads
 from farspan.sim.wan import SITE_NAMES
 from farspan.specs import Cut, ModelSpec, Policy, RoundTimes, Solution
@@ -59,14 +60,12 @@ from farspan.versions.api import Manifest
 _FEWEST_THREADS, _WORK_OF_ONE_THREAD = 4, 1e8  # in entries times directions
 _ENTRIES_A_COLUMN = 10  # that would cost about as much
 
-
+T = TypeVar("T")
 _LastWord = list[RoundTimes] | Failure
 _Ends = dict[tuple[str, str], socket.socket]  # by site and peer
 
 
 class _Source(LocalSource):
-    """Only a site that can `show` its progress keeps its copy of the result."""
-
     def __init__(
         self, site: PlainSite, rows: LocalRows, arithmetic: str, show: Show | None
     ) -> None:
@@ -85,8 +84,7 @@ class _Source(LocalSource):
             self.blocks[strip] = parameters._replace(spares=None, spared=None)
             self.digests[strip] = block.digest_of(block.encode(strip, parameters))
 
-        if self._show:
-            await self._site.compute(save)
+        await self._site.compute(save)
         return b""
 
     async def blame(self, key_hash: int, cause: str) -> None:
@@ -132,11 +130,14 @@ class _Worker:
             )
             for name in names
         }
+        common = Common(min(2 * layout.strips * strip_bytes, memory.work_bytes))
         for site in self.sites.values():
-            site.neighbours = self.sites
+            site.neighbours, site.common = self.sites, common if len(names) > 1 else None
 
-    async def solve(self, name: str, show: Show | None) -> tuple[Solution, _Source]:
-        """One site's part, once all have loaded their rows."""
+    async def take_part(
+        self, name: str, program: Callable[[Site, Job, Source], Awaitable[T]], show: Show | None
+    ) -> tuple[T, _Source]:
+        """Run one site's program, once all have loaded their rows."""
         run, site = self._run, self.sites[name]
         load = partial(LocalRows, run.staged[name], self.pool, partial(site.hold, "rows"))
         rows = await asyncio.to_thread(load)
@@ -150,18 +151,18 @@ class _Worker:
         source = _Source(site, rows, run.arithmetic, show)
         site.begin("snapshot")
         try:
-            solution, _ = await site.run(solve(site, run.jobs[name], source))
+            result = await site.run(program(site, run.jobs[name], source))
         except Refused as error:
             raise Refused(f"{error}{source.blamed}") from None
         site.begin("")
-        return solution, source
+        return result, source
 
     async def follow(self, name: str) -> None:
-        """Solve, and tell the first site how it went."""
+        """Help the first site, which alone forms the result, and tell it how that went."""
         site = self.sites[name]
         word: _LastWord
         try:
-            await self.solve(name, None)
+            await self.take_part(name, find, None)
             word = site.timeline
         except FarspanError as error:
             word = Failure.of(error)
@@ -321,8 +322,9 @@ async def _lead(run: _Run, names: list[str], ends: _Ends, show: Show) -> _Outcom
     first, listeners = worker.sites[names[0]], await worker.connect(ends)
     try:
         others = both(together(map(hear, first.sites[1:])), together(map(worker.follow, names[1:])))
-        found, (timelines, _) = await both(worker.solve(first.name, show), others)
+        own = worker.take_part(first.name, solve, show)
+        ((solution, _), source), (timelines, _) = await both(own, others)
     finally:
         worker.pool.shutdown(cancel_futures=True)
     each = zip(first.sites, [first.timeline, *timelines], strict=True)
-    return _Outcome(*found, {name: phases[1:] for name, phases in each})
+    return _Outcome(solution, source, {name: phases[1:] for name, phases in each})

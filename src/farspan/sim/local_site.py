@@ -4,9 +4,10 @@ import asyncio
 import socket
 import struct
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Hashable, Iterable, Sequence
 from concurrent.futures import Executor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
@@ -16,6 +17,7 @@ from numpy.typing import DTypeLike
 
 from farspan.arrays import Array
 from farspan.dataflow.local import LocalSite, Mail
+from farspan.dataflow.shared import Shared
 from farspan.dataflow.site import Address, Arrays
 from farspan.errors import Refused
 from farspan.runtime.memory import Memory
@@ -55,6 +57,26 @@ class Traffic:
         }
 
 
+class Common:
+    """The latest results that the sites of one process all need, up to a size."""
+
+    def __init__(self, limit_bytes: int) -> None:
+        self._work, self._room_bytes = Shared(), limit_bytes
+        self._sizes_bytes: dict[Hashable, int] = {}
+
+    async def get(self, key: Hashable, make: Callable[[], Awaitable[T]]) -> T:
+        """An array or a tuple of them, made by the first to ask."""
+        result = await self._work.run(key, make)
+        if key not in self._sizes_bytes:
+            arrays = result if isinstance(result, tuple) else (result,)
+            self._sizes_bytes[key] = sum(np.asarray(array).nbytes for array in arrays)
+            self._room_bytes -= self._sizes_bytes[key]
+        while self._room_bytes < 0:
+            self._work.forget(oldest := next(iter(self._sizes_bytes)))
+            self._room_bytes += self._sizes_bytes.pop(oldest)
+        return result
+
+
 class PlainSite(LocalSite):
     """What does not fit into `memory` goes to `folder`."""
 
@@ -71,6 +93,7 @@ class PlainSite(LocalSite):
         super().__init__(name, sites, Mail(), pool, memory.tasks, memory.work_bytes)
         self.timeline: list[RoundTimes] = []
         self.neighbours: dict[str, PlainSite] = {}  # in the same process, which need no socket
+        self.common: Common | None = None  # with those
         self._thread_count, self._kept_bytes = threads, memory.kept_bytes
         self._scratch, self._traffic = Scratch(folder), traffic
         self._payloads: dict[Address, Array] = {}
@@ -125,6 +148,12 @@ class PlainSite(LocalSite):
         result, wall_s = await super().compute(timed)
         self._phase.compute_s += wall_s / self._thread_count
         return result
+
+    async def alike(self, key: Hashable, work: Callable[[], T]) -> Callable[[], T]:
+        if self.common is None:
+            return work
+        result = await self.common.get(key, partial(self.compute, work))
+        return lambda: result
 
     def cached(self, name: str, unit: int) -> Arrays | None:
         return self._scratch.get(Key("", name, unit))

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.arrays import Array
-from farspan.dataflow.blocks import Arithmetic, Block, Deferred, cached, combine, parts_of
+from farspan.dataflow.blocks import Arithmetic, Block, Deferred, cached, combine, mixed, parts_of
 from farspan.dataflow.messages import Channel, Message, Split, exchange
 from farspan.dataflow.site import Site
 from farspan.sums.strips import StripCode
@@ -69,10 +69,9 @@ class CodedSum:
         site, code, width = self._site, self._code, request.products.width
         told, known = request.forecast
         how: Arithmetic = "int16" if request.rough else "plain"
-        own = self._forecast(
-            before.sent, request.basis, Forecast(told, known + request.expected), how
-        )
-        joint = self._forecast(before.heard, request.basis, request.forecast, how, shared=False)
+        part_of_sum = Forecast(told, known + request.expected)
+        own = self._own(f"forecast {request.round}", before.sent, request.basis, part_of_sum, how)
+        joint = _joint(before.heard, request.basis, request.forecast, how)
 
         async def send(strip: int) -> bytes:
             product, forecast = await request.products.part(strip), await own.part(strip)
@@ -105,33 +104,46 @@ class CodedSum:
         own_news = Block(width, sent, up.drop)
         return down, Told([*before.sent, own_news], [*before.heard, all_news])
 
-    def folded(self, before: Told, basis: Sequence[Block], forecast: Forecast) -> Told:
+    def folded(self, round: int, before: Told, basis: Sequence[Block], forecast: Forecast) -> Told:
         """One block that stands for all earlier sums, as if this forecast had been sent."""
         return Told(
-            [self._forecast(before.sent, basis, forecast, "plain")],
-            [self._forecast(before.heard, basis, forecast, "plain", shared=False)],
+            [self._own(f"folded {round}", before.sent, basis, forecast, "plain")],
+            [_joint(before.heard, basis, forecast, "plain")],
         )
 
-    def _forecast(
+    def _own(
         self,
-        told: Sequence[Block],
+        name: str,
+        sent: Sequence[Block],
         basis: Sequence[Block],
         forecast: Forecast,
         how: Arithmetic,
-        shared: bool = True,
     ) -> Block:
+        """The forecast of this site's part."""
+        known = mixed(basis, forecast.known, how)
+
         async def part(strip: int) -> Deferred:
-            known, earlier = await parts_of(basis, strip), await parts_of(told, strip)
-            shares = await self._shares(strip) if shared else None
+            whole = await self._site.alike((name, strip), await known.part(strip))
+            shares, earlier = await self._shares(strip), await parts_of(sent, strip)
+            return lambda: _with_told(whole() * shares[:, None], earlier, forecast, how)
 
-            def work() -> Array:
-                a = combine(known, forecast.known, how)
-                if shares is not None:
-                    a *= shares[:, None]
-                if earlier:
-                    a += combine(earlier, forecast.told, how)
-                return a.astype(np.float32, copy=False)
+        return Block(known.width, part)
 
-            return work
 
-        return Block(forecast.known.shape[1], part)
+def _joint(
+    heard: Sequence[Block], basis: Sequence[Block], forecast: Forecast, how: Arithmetic
+) -> Block:
+    """The forecast of the sum of all sites' parts."""
+    known = mixed(basis, forecast.known, how)
+
+    async def part(strip: int) -> Deferred:
+        whole, earlier = await known.part(strip), await parts_of(heard, strip)
+        return lambda: _with_told(whole(), earlier, forecast, how)
+
+    return Block(known.width, part)
+
+
+def _with_told(a: Array, told: Sequence[Deferred], forecast: Forecast, how: Arithmetic) -> Array:
+    if told:
+        a += combine(told, forecast.told, how)
+    return a.astype(np.float32, copy=False)
