@@ -203,11 +203,7 @@ def check(client, recipe, options):
     }
 
 
-def main():
-    commands = {each.__name__: each for each in (declare, load, run, pick, multiply, check)}
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("command", choices=commands)
-    parser.add_argument("profile")
+def add_job_options(parser):
     parser.add_argument("--name", default="benchmark", help="of the dataset and the model")
     parser.add_argument("--rows", type=float, default=40e6)
     parser.add_argument("--columns", type=float, default=8e6)
@@ -223,20 +219,32 @@ def main():
     parser.add_argument("--method", default="fast")
     parser.add_argument("--rounds", type=int)
     parser.add_argument("--max-privacy-cost", type=float)
-    parser.add_argument("--components", type=int, default=1024, help="to check, first to last")
-    parser.add_argument("--folder", type=Path, default=Path(), help="for the check's files")
-    parser.add_argument("--site", type=int, default=0)
-    parser.add_argument("--part", type=int, default=0)
-    parser.add_argument("--parts", type=int, default=1)
-    options = parser.parse_args()
+
+
+def recipe_of(options):
     shape = int(options.rows), int(options.columns), options.row_length, options.popularity
-    recipe = Recipe(
+    return Recipe(
         *shape,
         sites=options.sites,
         planted=options.planted,
         unevenness=options.unevenness,
         values=options.values,
     )
+
+
+def main():
+    commands = {each.__name__: each for each in (declare, load, run, pick, multiply, check)}
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("command", choices=commands)
+    parser.add_argument("profile")
+    add_job_options(parser)
+    parser.add_argument("--components", type=int, default=1024, help="to check, first to last")
+    parser.add_argument("--folder", type=Path, default=Path(), help="for the check's files")
+    parser.add_argument("--site", type=int, default=0)
+    parser.add_argument("--part", type=int, default=0)
+    parser.add_argument("--parts", type=int, default=1)
+    options = parser.parse_args()
+    recipe = recipe_of(options)
     started_s = time.perf_counter()
     with nullcontext() if options.command == "check" else Client(options.profile) as client:
         result = commands[options.command](client, recipe, options)
