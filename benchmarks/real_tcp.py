@@ -133,8 +133,9 @@ def main():
         clients = start_sites(network, folder, options)
         with network.inside(network.sites[0]):
             deployed.declare(clients[network.sites[0]], recipe, options)
-        for options.night in range(options.nights + 1):
-            for options.site, site in enumerate(network.sites):
+        for night in range(options.nights + 1):
+            for place, site in enumerate(network.sites):
+                options.night, options.site = night, place
                 with network.inside(site):
                     deployed.load(clients[site], recipe, options)
             for _ in range(1 if options.night else options.repeats):
