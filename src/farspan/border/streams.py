@@ -13,9 +13,10 @@ from time import monotonic
 from typing import NamedTuple, cast
 
 from farspan.border.frames import HEADER, NUMBERS
+from farspan.border.pacing import Pacer
 from farspan.concurrency import Tasks, Wakeup
 from farspan.errors import BadInput, Unavailable
-from farspan.transport.sockets import TCP_NOTSENT_LOWAT, tune_for_distance
+from farspan.transport.sockets import TCP_NOTSENT_LOWAT
 
 MAX_STREAMS = 16
 READ_BUFFER_BYTES = 2**20
@@ -63,10 +64,11 @@ class Streams:
                 each.transport.set_write_buffer_limits(high=unsent_bytes)
                 sock = each.get_extra_info("socket")
                 sock.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, unsent_bytes)
-        tune_for_distance(writer.get_extra_info("socket"))
+        pacer = Pacer(writer.get_extra_info("socket"))
         self._tasks.start(self._read_all(reader))
         if sends:
-            self._tasks.start(self._write_all(writer))
+            self._tasks.start(self._write_all(writer, pacer))
+            self._tasks.start(pacer.run())
 
     def narrow(self) -> bool:
         """Whether buffers have lately held the streams up, on a link that lost few packets."""
@@ -122,12 +124,15 @@ class Streams:
         except (OSError, asyncio.IncompleteReadError):
             self._end(Unavailable("the connection closed"))
 
-    async def _write_all(self, writer: asyncio.StreamWriter) -> None:
+    async def _write_all(self, writer: asyncio.StreamWriter, pacer: Pacer) -> None:
         try:
             while True:
-                burst_bytes = 0
+                burst_bytes, begun = 0, False
                 while frame := self._take(self._sent % NUMBERS):
                     self._sent += 1
+                    if not begun:
+                        begun = True
+                        pacer.begin_burst()
                     writer.write(frame)
                     await writer.drain()
                     if (burst_bytes := burst_bytes + len(frame)) > READ_BUFFER_BYTES:
