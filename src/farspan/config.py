@@ -19,7 +19,7 @@ COPIES = 2  # the nodes that hold each file of rows, block, message and line of 
 MIN_NODES = 3
 MAX_NODES = 64
 MIB = 2**20
-EXPOSURE_LIMIT = 18.0  # see journal/exposure-budget.md
+EXPOSURE_LIMIT = 10.0  # see journal/exposure-budget.md
 
 _ADDRESS_PATTERN = r"\A(\[[0-9A-Fa-f:.]+\]|[A-Za-z0-9_.-]+):[0-9]{1,5}\Z"
 

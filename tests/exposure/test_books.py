@@ -6,13 +6,14 @@ from datetime import date, timedelta
 
 import pytest
 
+from farspan.config import EXPOSURE_LIMIT
 from farspan.errors import Refused
 from farspan.exposure.api import Renewal
 from farspan.exposure.books import NO_DAY, Bill, Books, Purpose, Window
 from farspan.exposure.pacing import covers, least, offer, standing
 from farspan.specs import Allowance, ModelSpec, SolverSettings
 
-LIMIT = 18.0
+LIMIT, NIGHTS = EXPOSURE_LIMIT, 5.5
 START = date(2030, 1, 1)
 NUMBERS = itertools.count(1)
 
@@ -35,8 +36,8 @@ def run(books, warm, window=None, model="m", spend="usual", limit=LIMIT):
 def test_a_year_of_nights_fits_beside_a_first_job_and_then_the_budget_ends():
     books = Books()
     assert run(books, warm=False) == 3
-    assert standing(books, "d", LIMIT, None).nights_left == 405
-    assert {run(books, warm=True) for _ in range(405)} == {13.5 / 365}
+    assert standing(books, "d", LIMIT, None).nights_left == 464
+    assert {run(books, warm=True) for _ in range(464)} == {NIGHTS / 365}
     assert standing(books, "d", LIMIT, None).nights_left <= 2
     with pytest.raises(Refused, match="farspan exposure renew"):
         for _ in range(4):
@@ -49,7 +50,7 @@ def test_models_share_the_nights():
     for model in "ab":
         run(books, False, model=model)
     nights = [run(books, True, model=model) for _ in range(360) for model in "ab"]
-    assert 0.4 * 13.5 / 365 < min(nights) <= max(nights[1:]) <= 0.5 * 13.5 / 365
+    assert 0.4 * NIGHTS / 365 < min(nights) <= max(nights[1:]) <= 0.5 * NIGHTS / 365
     assert standing(books, "d", LIMIT, None).nightly == pytest.approx(nights[-1], rel=0.2)
 
 
@@ -74,7 +75,7 @@ def test_a_window_lasts_at_the_full_pace():
     books = Books()
     run(books, False, Window(START, 30))
     windows = [Window(START + timedelta(night), 30) for night in range(1, 100)]
-    assert {run(books, True, window) for window in windows} == {13.5 / 31}
+    assert {run(books, True, window) for window in windows} == {NIGHTS / 31}
     assert standing(books, "d", LIMIT, windows[-1]).nights_left is None
 
 
@@ -93,12 +94,12 @@ def test_a_repeat_has_the_same_allowance_and_is_free_when_nothing_is_left():
     first = Purpose.of(spec, SolverSettings(), None, "rows")
     books.pay(bill := Bill("first", first, offer(books, LIMIT, first)), b"pass", 3.0, LIMIT)
     books.pay(bill, b"pass", 3.0, LIMIT)  # a replay
-    books.pay(Bill("other", purpose(False), Allowance(15, 15)), b"other", 15.0, LIMIT)
+    books.pay(Bill("other", purpose(False), Allowance(7, 7)), b"other", 7.0, LIMIT)
     repeat = Purpose.of(spec, SolverSettings(max_privacy_cost=1), None, "rows")
     assert offer(books, LIMIT, repeat) == bill.allowance
     books.pay(Bill("repeat", repeat, bill.allowance), b"pass", 3.0, LIMIT)
     assert books.spent(None) == LIMIT
-    with pytest.raises(Refused, match="18 of 18"):
+    with pytest.raises(Refused, match="10 of 10"):
         books.pay(Bill("changed", repeat, bill.allowance), b"other bits", 0.1, LIMIT)
 
 

@@ -8,11 +8,11 @@ import scipy.sparse
 from farspan.errors import Refused
 from farspan.jobs.api import JobRequest, Resume
 from farspan.rows.batch import Batch
-from farspan.specs import COLD_ALLOWANCE, ModelSpec, SolverSettings
+from farspan.specs import COLD_ALLOWANCE, Allowance, ModelSpec, SolverSettings
 from tests.jobs.stage import COLUMNS, SITES, on_stage
 from tests.support.site import eventually
 
-NIGHT = 13.5 / 365
+NIGHT = 5.5 / 365
 
 
 async def spent(stage, *amounts):
@@ -45,29 +45,29 @@ async def test_jobs_pay_once_whatever_becomes_of_them_and_their_rows(stage):
     await stage.jobs["a"].create_model(ModelSpec(name="m", dataset="d", k=3))
     await stage.jobs["a"].wait_declared("m")
     budgets = (await stage.jobs["a"].plan(JobRequest(model="m"))).exposure
-    assert [(round(b.spent, 2), b.nights_left) for b in budgets.values()] == [(3.04, 404)] * 3
+    assert [(round(b.spent, 2), b.nights_left) for b in budgets.values()] == [(3.02, 463)] * 3
 
 
 @on_stage()
 async def test_a_site_that_loses_its_log_gets_nothing_back_until_its_admin_renews(stage):
-    stage.script.pays = True
-    await stage.commit("first")
+    stage.script.pays, alike = True, Allowance(2, 2)
+    await stage.commit("first", allowance=alike)
     await stage.back_up("b")
     await stage.put("b", "second")
-    await stage.commit("second", warm=False, settings=SolverSettings(seed=1))
-    await spent(stage, 3, 6, 3)  # the others' passes had the same bits
+    await stage.commit("second", warm=False, settings=SolverSettings(seed=1), allowance=alike)
+    await spent(stage, 2, 4, 2)  # the others' passes had the same bits
     await eventually(lambda: not any(stage.table(site).open for site in SITES))
     for site in "bc":
         await stage.lose(site)
         await eventually(lambda: stage.table(site).history.open_loss())  # noqa: B023
         await stage.operator[site].resume(Resume(rows="lost"))
-    await spent(stage, 3, 6, 6)
+    await spent(stage, 2, 4, 4)
 
     await stage.submit("poorer", warm=False, settings=SolverSettings(seed=2))
-    assert (await stage.wait("poorer")).plan.allowance.usual < 3
+    assert (await stage.wait("poorer")).plan.allowance.usual < 2
     renewed = await stage.operator["b"].renew_exposure("d")
     assert (renewed.spent, renewed.renewal.by) == (0, "admin@b")
-    assert stage.spent("c") > 6
+    assert stage.spent("c") > 4
 
 
 @on_stage()
@@ -76,11 +76,11 @@ async def test_one_site_that_has_used_its_budget_up_refuses_the_job(stage):
     await stage.commit("first")
     budget = stage.cluster["c"].services[stage.cluster["c"].nodes[0]].jobs.site.engine.budget
     seen = (await budget.testify())["d"]
-    await budget.recover({"d": type(seen)(dict.fromkeys(seen.exposure, 18.0), 0, 0.0)})
-    await spent(stage, 3, 3, 18)
+    await budget.recover({"d": type(seen)(dict.fromkeys(seen.exposure, 10.0), 0, 0.0)})
+    await spent(stage, 3, 3, 10)
     for job in ("planned-early", "planned-late"):
         await stage.submit(job)
-        with pytest.raises(Refused, match=r"site c, dataset d: .* 18 of 18 is spent"):
+        with pytest.raises(Refused, match=r"site c, dataset d: .* 10 of 10 is spent"):
             await stage.wait(job)
     await stage.operator["c"].renew_exposure("d")
     await stage.commit("renewed")
@@ -97,7 +97,7 @@ async def test_a_window_paces_the_nights_and_a_load_dated_ahead_keeps_its_exposu
     for job in ("first", "night"):
         await stage.jobs["a"].submit(JobRequest(model="w"), job)
         status = await stage.wait(job)
-    assert status.plan.allowance.usual == 13.5 / 90
+    assert status.plan.allowance.usual == 5.5 / 90
     seen = (await stage.services("a").jobs.site.engine.budget.testify())["w"]
-    assert seen.exposure == {today + timedelta(1): pytest.approx(3.15)}
-    assert stage.spent("a", "w") == pytest.approx(3.15)
+    assert seen.exposure == {today + timedelta(1): pytest.approx(3 + 5.5 / 90)}
+    assert stage.spent("a", "w") == pytest.approx(3 + 5.5 / 90)

@@ -18,6 +18,7 @@ from datetime import date, timedelta
 import numpy as np
 import scipy.sparse as sp
 
+from farspan.config import EXPOSURE_LIMIT
 from farspan.errors import Refused
 from farspan.exposure.books import Bill, Books, Purpose, Window
 from farspan.exposure.pacing import offer
@@ -52,7 +53,7 @@ def arguments():
     parser.add_argument("--joining", type=int, default=0, help="seek rows that join half way")
     parser.add_argument("--repeats", action="store_true", help="then cold jobs, to the limit")
     parser.add_argument("--planted", action="store_true", help="add unusual rows at five sites")
-    parser.add_argument("--limit", type=float, default=18, help="of each site's exposure")
+    parser.add_argument("--limit", type=float, default=EXPOSURE_LIMIT, help="of the exposure")
     parser.add_argument("--secret", type=int, default=0, help="the seed of the sites' secrets")
     parser.add_argument("--starts", type=int, default=1500, help="of each search")
     parser.add_argument("--threads", type=int, default=0, help="of each job in this process")

@@ -4,6 +4,7 @@ The observer is helped: it is told the sought rows' covariance, how the caps sca
 to take the centring off.
 """
 
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
@@ -60,13 +61,20 @@ def lengths(a):
 def condensed(stacks, width):
     """The mix of all columns whose noise is white, and in which the sought rows are loudest."""
     *fields, each = zip(*stacks, strict=True)
-    (stale, *_, scores), fresh = (fields := list(map(np.hstack, fields))), block_diag(*each)
+    stale, scores, fresh = np.hstack(fields[0]), np.hstack(fields[-1]), block_diag(*each)
     noise = fresh + stale.T @ stale if stale.any() else fresh
     root = cholesky(noise.astype(float), lower=True).astype(np.float32)
     scores = solve_triangular(root, scores.T, lower=True)
     loudest = max(len(root) - width, 0), len(root) - 1
     mix = solve_triangular(root.T, eigh(scores @ scores.T, subset_by_index=loudest)[1])
-    return Stack(*(field @ mix for field in fields), mix.T @ fresh @ mix)
+
+    def mixed(parts):
+        """In bands, as all the parts side by side take gigabytes."""
+        bands = zip(*(np.array_split(part, 32) for part in parts), strict=True)
+        return np.vstack([np.hstack(band) @ mix for band in bands])
+
+    with ThreadPoolExecutor(len(fields)) as pool:
+        return Stack(*pool.map(mixed, fields), mix.T @ fresh @ mix)
 
 
 class Collection:

@@ -88,7 +88,7 @@ class Watcher:
         site, strips = sums._site, len(sums._split.owners)
         forecast = request.forecast._replace(known=request.forecast.known + request.expected)
         how = "int16" if request.rough else "plain"
-        forecast = sums._forecast(before.sent, request.basis, forecast, how)
+        forecast = sums._own(f"seen {request.round}", before.sent, request.basis, forecast, how)
 
         async def news(strip):
             address = Address("residual", request.round, strip, site.name)

@@ -9,10 +9,10 @@ from farspan.exposure.books import SLACK, Books, Purpose, Window, used_up
 from farspan.specs import Allowance
 
 YEAR_NIGHTS = 365
-NIGHTS_SHARE = 0.75  # of the limit; the rest is for first jobs, trends and refusals
-COLD_SHARE = 1 / 6  # of the limit, at most
+NIGHTS_SHARE = 0.55  # of the limit; the rest is for first jobs, trends and refusals
+COLD_SHARE = 0.3  # of the limit, at most
 COLD_MARGIN = 1.5  # for its further passes
-SPARE_SHARE = 1 / 3  # of what the nights can spare, for one job
+SPARE_SHARE = 0.35  # of what the nights can spare, for one job
 THINNEST_NIGHT = 1 / 4  # of the full pace, however much other jobs take; it doubles sigma
 THINNEST_COLD = 1 / 16  # of a night at the full pace
 
