@@ -21,6 +21,7 @@ from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array, reciprocal
 from farspan.dataflow.blocks import Arithmetic, Block, Deferred, mixed, parts_of
 from farspan.dataflow.checkpoint import Checkpoint
+from farspan.dataflow.messages import expect
 from farspan.dataflow.site import Arrays
 from farspan.sums.coded import CodedSum, Forecast, Request, Told
 
@@ -49,6 +50,7 @@ async def refine(rows: Rows, source: Source) -> Components:
     state = State(first.basis, precise_from_the_start(rows.layout), spent=[*first.drop])
     coordinator = Consultations(rows, Coordinator(first.layout, rows.columns, first.room))
     sums = CodedSum(rows.site, rows.split, rows.code, rows.shares)
+    expect(rows.site, "residual", 0, rows.split)
     for round in count():
         old, new = state.basis[: state.measured], state.basis[state.measured :]
         decision = await coordinator.ask(old, new, state.precise)

@@ -14,7 +14,7 @@ from farspan.codec import matrices
 from farspan.codec.exact import pack
 from farspan.codec.matrices import FULL_BITS, Rounded
 from farspan.dataflow.blocks import Block, Deferred, combine, gram_rows, inner
-from farspan.dataflow.messages import Channel, Message, exchange, whole
+from farspan.dataflow.messages import Channel, Message, exchange, expect, whole
 from farspan.dataflow.parts import Parts, total
 from farspan.sums.strip_gram import StripGram
 
@@ -68,6 +68,7 @@ async def merge(
     summaries = Channel(site, "summary", 0, split)
     summaries.send_to_owners(send_summary)
     summaries.prefetch()
+    expect(site, "start", 0, split, answers=True)
     exponent = rows.columns.kth_spread_exponent() - bits - len(site.sites).bit_length()
     # Heavy items can make that spread far larger than eigenvalue k, the more so in a wide job.
     cheap_bits = min(_MOST_CHEAP_BITS, layout.columns * layout.k // (_CHEAP * side * side))

@@ -13,7 +13,7 @@ from farspan.algorithm.privacy import noise
 from farspan.algorithm.privacy.sizes import Survey
 from farspan.arrays import Array
 from farspan.codec.exact import pack
-from farspan.dataflow.messages import Channel, Message, exchange
+from farspan.dataflow.messages import Channel, Message, exchange, expect
 from farspan.dataflow.parts import Parts, on_every_node
 from farspan.dataflow.site import Arrays, Site
 from farspan.kernels.tally import Tally
@@ -41,6 +41,7 @@ class Pooling:
         self._layout = job.layout
         self._source = source
         self._bands = job.split(site, job.layout.bands)
+        expect(site, "fill" if job.model.weighting.idf else "moments", 0, self._bands)
 
     async def moments(
         self, job: Job, round: int, tallies: Parts, size: Array, survey: Survey | None

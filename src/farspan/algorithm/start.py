@@ -15,7 +15,7 @@ from farspan.algorithm.parent import Packed, read_parent
 from farspan.algorithm.rows import Directions, Rows
 from farspan.codec.exact import pack
 from farspan.dataflow.blocks import Block
-from farspan.dataflow.messages import note
+from farspan.dataflow.messages import expect, note
 from farspan.dataflow.parts import Parts
 from farspan.dataflow.site import Arrays
 from farspan.kernels.products import Narrow, narrow
@@ -33,6 +33,7 @@ class Start(NamedTuple):
 async def begin(rows: Rows, source: Source) -> Start:
     """A warm job starts from its parent, and its local SVDs look only outside that."""
     source.begin("local SVD")
+    expect(rows.site, "summary", 0, rows.split)
     layout, basis, means = rows.layout, [], None
     if layout.inherited:
         layout = await _with_spares(rows, source)

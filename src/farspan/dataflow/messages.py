@@ -200,6 +200,26 @@ def exchange(
     return up, down
 
 
+def expect(site: Site, kind: str, round: int, split: Split, answers: bool = False) -> None:
+    """Ask now for the messages that this site will get as an owner, or else for the `answers`.
+
+    A message leaves only once it is asked for, so the slowest site would wait a crossing longer.
+    """
+    addresses = [
+        Address(kind, round, part, author)
+        for part, owner in enumerate(split.owners)
+        for author in ([owner] if answers else site.sites * (owner == site.name))
+        if author != site.name
+    ]
+
+    async def ask() -> None:
+        for address in addresses:
+            await site.expect(address)
+
+    if site.leads:
+        site.spawn(ask())
+
+
 async def pooled(
     site: Site,
     kinds: tuple[str, str],

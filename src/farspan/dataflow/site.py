@@ -205,6 +205,9 @@ class Site(ABC):
     def offer(self, address: Address, to: Sequence[str]) -> None:
         """Let other sites pull a stored message."""
 
+    async def expect(self, address: Address) -> None:  # noqa: B027
+        """Ask for another site's message ahead of need, where asking takes time."""
+
     @abstractmethod
     async def arrival(self, address: Address) -> None:
         """Wait until the site holds a message."""

@@ -137,6 +137,11 @@ class NodeSite(Site):
         for site in to:
             self.trace.sending(site)
 
+    async def expect(self, address: Address) -> None:
+        self._wanted.add(address)
+        self.trace.sending(address.author)
+        await self._exchange.expect(MessageName(*address))
+
     async def arrival(self, address: Address) -> None:
         if address.author != self.name:
             if address not in self._wanted:
