@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from farspan.codec import ans, contexts, header, lossy, stream, tokens
+from farspan.codec import ans, contexts, header, lossy, steps, stream, tokens
 from farspan.kernels.jit import frozen
 
 _NO_ITEMS, _BLANK = frozen(np.empty(0, np.float32)), header.Header.blank(1).with_runs(0)
@@ -11,6 +11,7 @@ _NO_ITEMS, _BLANK = frozen(np.empty(0, np.float32)), header.Header.blank(1).with
 def _whole() -> None:
     scale = np.ones(2, np.float32)
     lossy.decode(lossy.encode(np.eye(2, dtype=np.float32), scale, np.zeros(2)), scale, 2)
+    steps.misled(scale, *np.ones((2, 2), np.int32), frozen(np.ones(2)))
 
 
 def _tokens() -> None:

@@ -46,7 +46,7 @@ def add_short_product(out: Array, a: Array, b: Array, blank: bool = False) -> No
     padded = [-(-size // LANES) * LANES for size in (depth, columns)]
     weights, scales = (np.zeros(size + PANEL, np.float32) for size in padded)
     panels = aligned(padded[0] * (padded[1] + PANEL), np.int16)
-    _pack(frozen(b, np.float64), weights, scales, panels, padded[0], np.empty((2, columns)))
+    _pack(frozen(b, np.float64), weights, scales, panels, padded[0], np.zeros((2, columns)))
     left = aligned((_BLOCK + _ROWS) * padded[0], np.int32)
     places = np.empty(_BLOCK + _ROWS, np.int64), np.empty(_BLOCK + _ROWS, np.float32)
     _multiply(out, frozen(a, np.float32), blank, weights, scales, panels, padded[0], left, *places)
@@ -77,25 +77,27 @@ def _wide_columns(columns: int) -> int:
 @kernel
 def _pack(b: Array, weights: Array, scales: Array, panels: Array, depth: int, sizes: Array) -> None:
     """Each row of b gives its largest size to `weights`, which puts the left side's terms level."""
-    sizes[:] = 0
+    peaks, sums, n = sizes[0], sizes[1], b.shape[1]
     for k in range(len(b)):
-        for j in range(b.shape[1]):
-            weights[k] = max(weights[k], abs(b[k, j]))
+        row, top = b[k], 0
+        for word in row.view(np.int64):  # sizes order as their bits do, which vectorises
+            top = max(top, word & (1 << 63) - 1)
+        weights[k] = np.int64(top).view(np.float64)
         inverse = 1 / np.float64(weights[k]) if weights[k] > 0 else 0.0
-        for j in range(b.shape[1]):
-            size = abs(b[k, j]) * inverse
-            sizes[0, j], sizes[1, j] = max(sizes[0, j], size), sizes[1, j] + size
-    for j in range(b.shape[1]):
-        scales[j] = 1.0001 * max(sizes[0, j] / _RIGHT_PEAK, sizes[1, j] / _RIGHT_SUM)
-        sizes[0, j] = 1 / np.float64(scales[j]) if scales[j] > 2.0**-100 else 0.0
-    panels[:] = 0
-    wide = _wide_columns(b.shape[1])
+        for j in range(n):
+            size = abs(row[j]) * inverse
+            peaks[j], sums[j] = max(peaks[j], size), sums[j] + size
+    for j in range(n):
+        scales[j] = 1.0001 * max(peaks[j] / _RIGHT_PEAK, sums[j] / _RIGHT_SUM)
+        peaks[j] = 1 / np.float64(scales[j]) if scales[j] > 2.0**-100 else 0.0
+    panels.fill(0)
+    wide = _wide_columns(n)
     for k in range(len(b)):
         inverse = 1 / np.float64(weights[k]) if weights[k] > 0 else 0.0
-        for j in range(b.shape[1]):
+        for j in range(n):
             lanes = 64 if j < wide else LANES
             at = (j & -lanes) * depth + (k & -2) * lanes + 2 * (j & lanes - 1) + (k & 1)
-            panels[at] = np.int16(np.rint(b[k, j] * inverse * sizes[0, j]))
+            panels[np.uint64(at)] = np.int16(np.rint(b[k, j] * inverse * peaks[j]))
 
 
 @pasted

@@ -7,6 +7,7 @@ from functools import partial
 import numpy as np
 
 from farspan.kernels import (
+    compact,
     dense,
     gaussian,
     lengths,
@@ -21,29 +22,34 @@ from farspan.kernels import (
 from farspan.kernels.runs import Crowded
 
 _SIDE = 64
-_WIDTHS = (16, 32, 64, 96, 128, 256)
+_WIDTHS = (8, 16, 32, 64, 96, 128, 256)
 _VALUES = (1, 2, 0.3)  # beside ones, each gives another type of tile
 
 Task = Callable[[], None]
 
 
 def all_tasks() -> list[Task]:
-    """Products in floats, and of under 9 columns, compile when a job first needs them."""
+    """Products in floats, and of under 5 columns, compile when a job first needs them."""
     layouts = [partial(_lay_out, crowded, value) for crowded in (True, False) for value in _VALUES]
     kinds = itertools.product((True, False), ("int8", "int16"), _WIDTHS)
     return [
         *_DENSE,
-        compile_passes,
+        *_PASSES,
         _patch,
         *layouts,
-        *(partial(_multiply, *kind) for kind in kinds),
+        *(partial(each, *kind) for kind in kinds for each in _PRODUCTS),
     ]
 
 
-def tasks_of_job(width: int, crowded: bool) -> list[Task]:
-    """The slowest of those that a job with so many directions is likely to need."""
-    widths = {"int8": (width, *_WIDTHS[:2]), "int16": (width,)}
-    return [*_DENSE, *(partial(_multiply, crowded, t, m) for t in widths for m in widths[t])]
+def tasks_of_job(width: int, crowded: bool) -> tuple[list[Task], list[Task]]:
+    """Those that a job with so many directions is likely to need, and those that it may need."""
+    likely = [("int8", width), ("int16", width), *(("int8", m) for m in _WIDTHS[:3])]
+    own = next((m for m in _WIDTHS if m >= width), 0)
+    nearest = sorted(set(_WIDTHS) - {own}, key=lambda m: abs(m - width))
+    kinds = [*likely, *((dtype, m) for m in nearest for dtype in ("int16", "int8"))]
+    tasks: list[Task] = [partial(each, crowded, *kind) for kind in kinds for each in _PRODUCTS]
+    count = len(_PRODUCTS) * len(likely)
+    return [*_DENSE, *tasks[:count], *_PASSES], tasks[count:]
 
 
 def compile_short_product() -> None:
@@ -78,16 +84,30 @@ def _patch() -> None:
         patch.by_column(np.r_[_SIDE - 1, tiles.shape[1:]], [origin])
 
 
-def _multiply(crowded: bool, dtype: str, m: int) -> None:
-    tiles, w = _tiles(crowded, 1), products.narrow(np.ones((_SIDE, m), np.float32), dtype)
-    z = products.narrow(products.scores(tiles, w), dtype)
-    part = products.loadings([(products.transposed(tiles), z)], 0, np.ones(_SIDE))
-    products.add_loadings(products.widen(w).astype(np.int32), part)
-    dense.weighted_sum(w.values, w.scale)
+def _ones(dtype: str, m: int) -> products.Narrow:
+    return products.Narrow(np.ones((_SIDE, m), dtype), np.ones(_SIDE, np.float32))
 
 
-def compile_passes() -> None:
-    """Run the single passes over entries and dense matrices."""
+def _scores(crowded: bool, dtype: str, m: int) -> None:
+    products.scores(_tiles(crowded, 1), _ones(dtype, m))
+
+
+def _loadings(crowded: bool, dtype: str, m: int) -> None:
+    tiles = products.transposed(_tiles(crowded, 1))
+    products.loadings([(tiles, _ones(dtype, m))], 0, np.ones(_SIDE))
+
+
+_PRODUCTS = _loadings, _scores
+
+
+def _round() -> None:
+    for dtype in "int8", "int16":
+        rounded = products.narrow(products.widen(_ones(dtype, 1)), dtype)
+        dense.weighted_sum(*rounded)
+        records.packed(rounded)
+
+
+def _pass_over_entries() -> None:
     row, ones = np.arange(_SIDE, dtype=np.int32), np.ones(_SIDE, np.float32)
     tally.by_band(row, ones, _SIDE, _SIDE)
     _, items, moved = tally.by_band(row, ones.astype(np.int8), _SIDE, _SIDE)
@@ -98,9 +118,16 @@ def compile_passes() -> None:
     rows.rewrite((np.arange(2), row, ones), row[:0], row[:0], ones[:0], 1.0, np.float32)
     for values in ones, ones.astype(np.float64):
         lengths.squared_lengths(np.arange(2), values)
+
+
+def _pass_over_matrices() -> None:
+    row, ones = np.arange(_SIDE, dtype=np.int32), np.ones(_SIDE, np.float32)
+    products.add_loadings(row[:, None], compact.of(row[:, None], 1))
     gaussian.add_gaussian(np.zeros((1, 1), np.float32), np.zeros((1, 1), np.uint16), ones[:1])
     dense.add_digits(np.zeros((1, _SIDE), np.int64), ones, 1.0, 1.0)
     dense.halves(dense.extremes(ones[:, None]))
-    records.packed(products.narrow(ones[:, None], np.int8))
     dense.column_squares(ones[:, None], ones)
     dense.rescale(row[:, None], ones, ones[:1], ones, ones[:1])
+
+
+_PASSES = _pass_over_entries, _pass_over_matrices, _round

@@ -20,7 +20,7 @@ from farspan.kernels import warm as kernels
 from farspan.kernels.cache import runs_from_cache
 from farspan.kernels.warm import Task
 
-_MOST_WORKERS = 12  # more would mostly compile the same kernels twice
+_MOST_WORKERS = 32  # of 150 MB each
 
 
 def _all_tasks() -> list[Task]:
@@ -57,6 +57,20 @@ def compile_for_job(width: int, crowded: bool) -> None:
                 os.killpg(child.pid, signal.SIGKILL)
 
 
+def _hash_keys() -> None:
+    from farspan.rows.segment import hash_keys
+    from farspan.rows.texts import Texts
+
+    hash_keys(Texts.of(["key"]))
+
+
+def _tasks_of_job(width: int, crowded: bool) -> list[Task]:
+    """Those that it may not need go only to cores that would be idle."""
+    likely, possible = kernels.tasks_of_job(width, crowded)
+    tasks = [*codec.TASKS, *likely, _hash_keys]
+    return [*tasks, *possible][: max(len(tasks), min(usable_cores(), _MOST_WORKERS))]
+
+
 def _fill_cache(tasks: Sequence[Task]) -> None:
     if missing := [task for task in tasks if not runs_from_cache(task)]:
         workers = min(len(missing), usable_cores(), _MOST_WORKERS)
@@ -67,6 +81,6 @@ def _fill_cache(tasks: Sequence[Task]) -> None:
 if __name__ == "__main__":
     match sys.argv[1:]:
         case [width, kind]:
-            _fill_cache([*codec.TASKS, *kernels.tasks_of_job(int(width), kind == "crowded")])
+            _fill_cache(_tasks_of_job(int(width), kind == "crowded"))
         case _:
             _fill_cache(_all_tasks())
