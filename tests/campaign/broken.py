@@ -61,7 +61,7 @@ MISTAKES = {
     ),
     "the-home-always-grants-bytes": Mistake(
         "contained",
-        "jobs/budget.py",
+        "jobs/byte_cap.py",
         "return cap_bytes - sites * (RESERVE_BYTES + LAST_WORD_BYTES)",
         "return 10 * cap_bytes",
     ),

@@ -2,7 +2,7 @@
 
 from itertools import count
 
-from farspan.jobs import budget
+from farspan.jobs import byte_cap
 from farspan.jobs.api import JobRequest, Model
 from farspan.jobs.commands import Accept, Declare
 from farspan.jobs.protocol import Capacity, Link, Report, Stage, Submission
@@ -39,7 +39,7 @@ def acceptance(job="j", queue_limit=8, **request):
         estimate_bytes=10**6,
         columns=1000,
         arithmetic="test",
-        allowances=budget.first_allowances(CAP_BYTES, SITES),
+        allowances=byte_cap.first_allowances(CAP_BYTES, SITES),
         plan=None,
         queue_limit=queue_limit,
         now_us=1000 * SECOND_US,

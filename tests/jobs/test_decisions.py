@@ -3,7 +3,7 @@ import random
 import pytest
 
 from farspan.errors import Refused
-from farspan.jobs import budget
+from farspan.jobs import byte_cap
 from farspan.jobs.commands import Decide, FixPlan, Grant, RecordAccount
 from farspan.jobs.decisions import merged, next_command
 from farspan.jobs.protocol import Outcome, Stage
@@ -101,12 +101,12 @@ def test_sites_can_use_nearly_all_of_the_cap_and_never_more(weights):
         if ruling := rule(job, {s: report(Stage.CUT, needs_bytes=n) for s, n in needs.items()}):
             assert isinstance(ruling, Grant | Decide)
             log.run(ruling)
-        assert sum(job.allowances.values()) <= budget.spendable(CAP_BYTES, len(SITES))
+        assert sum(job.allowances.values()) <= byte_cap.spendable(CAP_BYTES, len(SITES))
     assert f"byte cap of {CAP_BYTES:,}" in job.outcome.reason
     assert sum(needs.values()) > 0.95 * CAP_BYTES
 
 
 def test_admission_keeps_enough_back_to_end_the_job():
-    budget.admit(budget.default_cap(10**9), 10**9, 12)
+    byte_cap.admit(byte_cap.default_cap(10**9), 10**9, 12)
     with pytest.raises(Refused, match="estimated to send 1,000,000 bytes"):
-        budget.admit(10**6, 10**6, 2)
+        byte_cap.admit(10**6, 10**6, 2)

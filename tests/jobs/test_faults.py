@@ -13,7 +13,7 @@ import scipy.sparse
 from farspan.client.site import Client
 from farspan.errors import EXIT_RETRY, NotFound, NotReady, Refused
 from farspan.failpoints import Trap
-from farspan.jobs import budget
+from farspan.jobs import byte_cap
 from farspan.jobs.api import JobRequest
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
@@ -223,7 +223,7 @@ def test_a_cut_off_site_ends_the_job_at_its_deadline(world):
 def test_the_links_never_carry_more_than_the_cap_through_crashes(world):
     world.wait(world.submit())
     estimate_bytes = world.at[HOME].jobs.plan(JobRequest(model="m", parent="none")).wan_bytes
-    cap_bytes = estimate_bytes - budget.spendable(0, len(SITES))
+    cap_bytes = estimate_bytes - byte_cap.spendable(0, len(SITES))
     leader = world.fed.leader(FAR)
     world.fed.arm(FAR, leader, {"border.after_lease": Trap("crash", 3)})
     status = world.submit(cap_bytes=cap_bytes)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from farspan.errors import BadInput, Conflict, NotFound, Refused, Unavailable
 from farspan.exposure.pacing import covers
 from farspan.failpoints import failpoint
-from farspan.jobs import allowance, budget
+from farspan.jobs import allowance, byte_cap
 from farspan.jobs.api import JobRequest, Model, Plan, Prediction
 from farspan.jobs.commands import Accept, Decide, Withdraw
 from farspan.jobs.planning import make_plan, worth_asking, worth_measuring
@@ -110,7 +110,7 @@ class Admission:
             estimate_bytes=estimate_bytes,
             columns=dataset.columns,
             arithmetic=site.host.log.arithmetic(),
-            allowances=budget.first_allowances(cap_bytes, sites),
+            allowances=byte_cap.first_allowances(cap_bytes, sites),
             plan=self._early_plan(submission, model, dataset, estimate_bytes),
             queue_limit=site.host.config.limits.max_queued_jobs,
             now_us=now_us,

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from farspan.border.api import ends_of_hop, second_hop
 from farspan.errors import Refused
 from farspan.exposure.pacing import least
-from farspan.jobs import budget
+from farspan.jobs import byte_cap
 from farspan.jobs.api import Account
 from farspan.jobs.commands import Command, Decide, FixPlan, Grant, RecordAccount, Reinstate
 from farspan.jobs.planning import make_plan
@@ -111,7 +111,7 @@ def _grant(job: Job, reports: dict[str, Report]) -> Grant | None:
         needs = max(report.needs_bytes, sum(report.sent_bytes.values()))
         if needs <= job.allowances[site]:
             continue
-        allowance = budget.top_up(cap, job.allowances, site, needs)
+        allowance = byte_cap.top_up(cap, job.allowances, site, needs)
         if allowance is None:
             others = sum(job.allowances.values()) - job.allowances[site]
             raise Refused(
@@ -120,7 +120,7 @@ def _grant(job: Job, reports: dict[str, Report]) -> Grant | None:
                 "raise the cap, or ask for less accuracy or a lower k"
             )
         return Grant(
-            job.definition.job, site, allowance, budget.spendable(cap, len(job.allowances))
+            job.definition.job, site, allowance, byte_cap.spendable(cap, len(job.allowances))
         )
     return None
 
@@ -130,7 +130,7 @@ def _fix(job: Job, reports: dict[str, Report]) -> FixPlan:
     definition, k = job.definition, job.definition.model.spec.k
     columns = max(cut.columns for cut in _cuts(reports).values())
     estimate_bytes = definition.estimate_bytes * columns // max(1, definition.columns)
-    budget.admit(definition.cap_bytes, estimate_bytes, len(reports))
+    byte_cap.admit(definition.cap_bytes, estimate_bytes, len(reports))
     plan = make_plan(definition.request, k, columns, _capacities(reports))
     offers = [definition.request.allowance, *(report.allowance for report in reports.values())]
     allowance = least(filter(None, offers))

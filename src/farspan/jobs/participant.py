@@ -16,7 +16,7 @@ from farspan.border.exchange import Exchange
 from farspan.concurrency import Backoff, race
 from farspan.errors import FarspanError, NotFound, NotReady, Refused, Unavailable
 from farspan.failpoints import failpoint
-from farspan.jobs import allowance, budget, repair
+from farspan.jobs import allowance, byte_cap, repair
 from farspan.jobs.api import Finding, Plan
 from farspan.jobs.commands import Follow, Promise, Withdraw
 from farspan.jobs.cutting import make_cut
@@ -117,7 +117,7 @@ class Participant:
         """The submitter, the allowance and the reserve, as the border takes them."""
         job, sites = self._job, len(self._site.sites)
         allowance = job.allowances[self._site.name]
-        return job.definition.submitter, allowance, budget.reserve(sites, self._at_home)
+        return job.definition.submitter, allowance, byte_cap.reserve(sites, self._at_home)
 
     async def _keep_allowed(self) -> None:
         """Pass each grant on to the meter, whatever the job is doing."""

@@ -13,7 +13,7 @@ from typing import TypeVar
 from farspan.border.api import Purpose
 from farspan.concurrency import Backoff, first_of
 from farspan.errors import FarspanError, NotFound, Refused, Unavailable
-from farspan.jobs import budget
+from farspan.jobs import byte_cap
 from farspan.jobs.commands import KeepBlocks
 from farspan.jobs.protocol import Definition
 from farspan.jobs.site import LONGEST_PAUSE_S, RETRY_S, SiteServices
@@ -104,7 +104,7 @@ def _check_affordable(site: SiteServices, definition: Definition, manifest: Mani
     columns = max(0, solution.columns - copied * solution.strip_width)
     words = record_words(solution.k, has_idf=True, has_reliability=True)
     size_bytes = 4 * columns * (words + solution.k // 8)  # with the spare directions
-    room_bytes = budget.spendable(definition.cap_bytes, len(site.sites))
+    room_bytes = byte_cap.spendable(definition.cap_bytes, len(site.sites))
     if size_bytes + definition.estimate_bytes > room_bytes:
         raise Refused(
             f"site {site.name} lacks version {manifest.version}, which the job starts from, and "

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 
 from farspan.errors import Forbidden, Unavailable
 from farspan.failpoints import failpoint
-from farspan.jobs import budget
+from farspan.jobs import byte_cap
 from farspan.jobs.calendar import Calendar
 from farspan.jobs.commands import Close, Follow, Reopen
 from farspan.jobs.decider import Decider
@@ -127,7 +127,7 @@ class JobRunner:
         site, definition = self._site, directive.definition
         if definition.home != site.name:
             raise Forbidden(f"site {site.name} is not the home of job {definition.job}")
-        allowances = budget.first_allowances(definition.cap_bytes, site.sites)
+        allowances = byte_cap.first_allowances(definition.cap_bytes, site.sites)
         await site.propose(Reopen(directive, allowances))
         return site.state.job(definition.job).directive(peer)
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from farspan.concurrency import race
 from farspan.errors import Unavailable
-from farspan.jobs import budget
+from farspan.jobs import byte_cap
 from farspan.jobs.api import JobRequest, Prediction
 from farspan.jobs.commands import Measured
 from farspan.jobs.planning import Precedent, predict
@@ -60,8 +60,8 @@ class Sizing:
     def _cap_bytes(self, request: JobRequest, expected: Estimate) -> int:
         job = *self._shape(request), request.settings
         most_bytes = max(expected.bytes, estimate(*job).bytes)
-        cap_bytes = request.cap_bytes or budget.default_cap(most_bytes, most_masked_bytes(*job))
-        budget.admit(cap_bytes, expected.bytes, len(self._site.sites))
+        cap_bytes = request.cap_bytes or byte_cap.default_cap(most_bytes, most_masked_bytes(*job))
+        byte_cap.admit(cap_bytes, expected.bytes, len(self._site.sites))
         return cap_bytes
 
     async def _expect(

@@ -37,7 +37,7 @@ from farspan.errors import FarspanError, Refused, Unavailable
 from farspan.exposure import pacing
 from farspan.exposure.books import Books, Purpose
 from farspan.inputs.staging import Staged
-from farspan.jobs import budget
+from farspan.jobs import byte_cap
 from farspan.jobs.api import JobRequest
 from farspan.kernels import runs
 from farspan.keystream import Key
@@ -198,7 +198,7 @@ def fit(
         from farspan.runtime.estimate import estimate  # slow to import
 
         expected = estimate(columns, model.k, len(names), settings)
-        budget.admit(request.cap_bytes, expected.bytes, len(names))
+        byte_cap.admit(request.cap_bytes, expected.bytes, len(names))
     allowance = pacing.offer(Books(), EXPOSURE_LIMIT, Purpose.of(model, settings, None, None))
     traffic = Traffic(memoryview(mmap.mmap(-1, 8 * len(names) ** 2)), names, request.cap_bytes)
     jobs = {
