@@ -25,6 +25,7 @@ MODULES = [
     "exposure",
     "credentials",
     "versions",
+    "models",
     "jobs",
     "status",
 ]
