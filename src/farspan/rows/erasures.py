@@ -67,7 +67,8 @@ def _load_id(batch_id: str) -> str:
 def _oldest_unrecorded_us(ledger: Ledger) -> int:
     """Earlier releases kept only the receipts of a load, so theirs come first."""
     first = next((each for each in ledger.receipts.values() if each.load_id), None)
-    return first.time_us if first and first.load_id not in ledger.loads else FOREVER_US
+    load = ledger.loads.get(first.load_id) if first else None  # a rerun may have recorded it since
+    return first.time_us if first and (not load or first.index < load.index) else FOREVER_US
 
 
 def _marks(keys: Texts) -> NDArray[np.uint64]:
