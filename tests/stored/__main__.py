@@ -15,9 +15,11 @@ from importlib import metadata
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
 import scipy.sparse as sp
 
 from farspan import Client
+from farspan.border.demand import WARM_S
 from farspan.client.operator import OperatorClient
 from farspan.jobs.api import JobRequest
 from farspan.node.api import Revoke
@@ -25,7 +27,7 @@ from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
 from farspan.sitelog.machine import COMPACT_RECORDS
 from farspan.specs import ModelSpec, Weighting
-from tests.stored.survey import DATASET, SITES, WINDOWED, survey
+from tests.stored.survey import DATASET, LINES, LOADED, SITES, WINDOWED, survey
 
 ITEMS = ["007", "naïve", *(f"track {number}" for number in range(22))]
 KEPT = ("node.json", "sitelog", "rows", "versions", "audit")  # the rest is cache
@@ -98,6 +100,13 @@ def slide_a_window(history):
     return {"today": str(today), "days": list(map(str, days[1:])), "day_rows": DAY_ROWS}
 
 
+def load_and_erase(client):
+    """Leave a load's record, an entry that waits for its item, and the mark of an erased key."""
+    client.rows.create_dataset(LOADED, items=["a"])
+    client.ingest(LOADED, pa.table(LINES), load_id="night", unknown_items="skip")
+    client.rows.erase(LOADED, ["ann"])
+
+
 def live(federation):
     """Play the history, and return what a later release must find."""
     history, (east, west) = History(federation), SITES
@@ -105,7 +114,8 @@ def live(federation):
     home.rows.create_dataset(DATASET, items=ITEMS[:20])
     home.rows.add_items(DATASET, ITEMS[20:])
     weighting = Weighting(values="log1p", idf=True, row_norm="unit")
-    for name, fields in (("raw", {}), ("weighted", {"weighting": weighting})):
+    models = {"raw": {}, "weighted": {"weighting": weighting}, "gated": {"max_row_change": 0.01}}
+    for name, fields in models.items():
         home.jobs.create_model(
             ModelSpec(name=name, dataset=DATASET, k=3, max_privacy_cost=1, **fields)
         )
@@ -114,6 +124,7 @@ def live(federation):
         history.put(site, range(80))
         history.at[site].rows.seal(DATASET, "monday")
     history.run("raw", wait_for_seal="monday")
+    history.run("gated")
 
     history.erase(east, 3, within_s=0)  # compacted at once
     until(lambda: home.rows.holdings(DATASET).erasures[0].done)
@@ -124,17 +135,27 @@ def live(federation):
     history.at[west].rows.quarantine(DATASET, "listener 5", "a robot")
     del history.rows[west]["listener 5"]
     history.run("raw", warm=True)
-    history.run("weighted")
+    history.run("gated")  # which is held back
+    for _ in range(2):
+        history.run("weighted")
+    home.versions.roll_back("weighted")
+    until(lambda: not home.versions.history("weighted")[0].unaware)
+    load_and_erase(home)
     window = slide_a_window(history)
     OperatorClient(home.connection).revoke(Revoke(east, "abc123", "lost"))
 
     # One site's log keeps every command, and the other's becomes a checkpoint of every table.
     with ThreadPoolExecutor(16) as pool:
         list(pool.map(lambda _: home.rows.seal(DATASET, "monday"), range(COMPACT_RECORDS)))
+    time.sleep(WARM_S)  # until then, the last jobs pay for keeping the link up, in the ledger too
     return {
         "batch_ids": history.batch_ids,
         "jobs": history.jobs,
         "window": window,
+        "exposure": {
+            site: standing.spent
+            for site, standing in home.jobs.plan(JobRequest(model="raw")).exposure.items()
+        },
         "rows": {s: [row.tolist() for row in rows.values()] for s, rows in history.rows.items()},
         "survey": survey(federation, history.batch_ids, history.jobs),
     }

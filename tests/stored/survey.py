@@ -8,6 +8,8 @@ from farspan.client.operator import OperatorClient
 SITES = ("east", "west")
 DATASET = "plays"
 WINDOWED = "recent"  # a dataset and its model, which the first release lacks
+LOADED = "loaded"  # a dataset that `ingest` filled, from 0.2.0 on
+LINES = {"user": ["ann", "bo", "bo"], "item": ["a", "a", "late"], "value": [1, 2, 3]}
 
 
 def survey(federation, batch_ids, jobs):
@@ -43,11 +45,17 @@ def _versions(client, name):
             versions.append(
                 {
                     "latest": summary.latest,
+                    "held back": summary.held_back,
                     "manifest": model.manifest,
                     "components": model.components_.tolist(),
                     "mean": model.mean_.tolist(),
-                    "idf": None if model.idf_ is None else model.idf_.tolist(),
+                    "idf": _listed(model.idf_),
+                    "reliability": _listed(model.reliability_),
                     "looked up": model.lookup([1]).components.tolist(),
                 }
             )
     return versions
+
+
+def _listed(array):
+    return None if array is None else array.tolist()

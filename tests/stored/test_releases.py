@@ -8,9 +8,11 @@ import shutil
 import tarfile
 import time
 from datetime import datetime
+from functools import partial
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
 import pytest
 import scipy.sparse as sp
 
@@ -20,7 +22,7 @@ from farspan.jobs.api import JobRequest
 from farspan.report.accuracy import check
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
-from tests.stored.survey import DATASET, SITES, WINDOWED, survey
+from tests.stored.survey import DATASET, LINES, LOADED, SITES, WINDOWED, survey
 
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 YEAR_S = 365 * 86_400
@@ -89,6 +91,13 @@ def test_everything_is_read_back_and_the_next_job_runs(archive, years, tmp_path)
         with pytest.raises(Conflict):
             client.rows.put(DATASET, "batch-0", Batch.from_matrix(["listener 9"], rows[1][[0]]))
 
+        # Where it recorded loads, they are still known by their lines.
+        if LOADED in {dataset["name"] for dataset in found[SITES[0]]["datasets"]}:
+            owner = Client(federation.connect(SITES[0]))
+            load = partial(owner.ingest, LOADED, pa.table(LINES), unknown_items="skip")
+            assert owner.rows.awaited_items(LOADED) == ["late"]
+            assert load(load_id="night").batches_found == load().erased_rows == 1
+
 
 @pytest.mark.parametrize(
     "archive", [each for each in ARCHIVES if each.name != "0.1.0.tar.xz"], ids=lambda p: p.name
@@ -98,13 +107,17 @@ def test_a_private_window_goes_on_the_next_night(archive, tmp_path):
         for site in SITES:  # so that the days are never seen under today's clock
             federation.kill(site)
         shutil.rmtree(tmp_path / "data")
-        window = unpack(archive, tmp_path)["window"]
+        expected = unpack(archive, tmp_path)
+        window = expected["window"]
         next_noon_s = datetime.fromisoformat(f"{window['today']}T12:00Z").timestamp() + 86_400
         for site in SITES:
             federation.skew_clock(site, offset_s=next_noon_s - time.time())
             federation.start(site)
         federation.wait_ready()
         client = Client(federation.connect(SITES[1]))
+        standings = client.jobs.plan(JobRequest(model="raw")).exposure
+        spent = {site: standing.spent for site, standing in standings.items()}
+        assert spent == expected.get("exposure", dict.fromkeys(SITES, 0))
 
         def night():
             job = client.jobs.submit(JobRequest(model=WINDOWED)).job
