@@ -26,13 +26,13 @@ from farspan.specs import SolverSettings
 from tests.engine.harness import Run
 
 PINNED = {  # cold, then warm
-    "crowded": ["6b1c7b92f1d20234", "9d1fb218621320b4"],
+    "crowded": ["6b1c7b92f1d20234", "02c380824930b404"],
     "crowded binary": ["46320182544c3cd2", "790d1057ae1afef4"],
-    "crowded private": ["0f0801acbc4225e0", "799ba04335fd61bf"],
-    "thin": ["70fbec1aeae8178b", "888db17337e49f8f"],
-    "thin private": ["390ffc8a2b90b58a", "7c00760a8535cc93"],
-    "thin wide": ["411c2b2fc3606df9", "35f6d84eadff9bbb"],
-    "thin wide private": ["a6a165fb9ccbf833", "998cbf37470c293f"],
+    "crowded private": ["d47f89cc06d45133", "de5e7b282b598254"],
+    "thin": ["0c9ebd73878619bd", "d0f0e065e30f184d"],
+    "thin private": ["cac6672a8431c849", "d6bb9448c8c84ce1"],
+    "thin wide": ["e310db4a362dd675", "a8d7913b6cdcf0f3"],
+    "thin wide private": ["26a7ac2d9678ed71", "defc2eb8102f07d6"],
 }
 NEW_ROWS = 60
 SETTINGS = SolverSettings(max_privacy_cost=1)

@@ -5,6 +5,7 @@ import pytest
 import scipy.sparse as sp
 
 from farspan.errors import BadInput, Refused
+from farspan.sim.inprocess import fit
 from farspan.specs import SolverSettings, Weighting
 from farspan.weighting import inverse_frequency, weigh
 from tests.engine.harness import Run, split, tastes
@@ -217,19 +218,34 @@ def test_a_warm_start_finds_a_new_trend_and_keeps_its_axes(open_sites):
     assert (overlap.min(axis=1) > -0.5).all()
 
 
-def test_a_warm_start_is_cheaper_and_finds_a_trend_too_thin_for_any_site(open_sites):
+def rows_and_a_thin_trend():
     matrices, k = buried_direction()
-    old = [x.tocsr()[:4000] for x in matrices]
-    run = Run(open_sites, old, k)
-    cold = run.fit().manifest
     trend = sp.lil_array((100, 1300))
     trend[:, :10] = 0.85
+    return [x.tocsr()[:4000] for x in matrices], trend.tocsr(), k
+
+
+def test_a_warm_start_finds_a_trend_too_thin_for_any_site(open_sites):
+    old, trend, k = rows_and_a_thin_trend()
+    run = Run(open_sites, old, k)
+    run.fit()
     for site in range(3):
-        run.put(site, 10_000 + np.arange(100), trend.tocsr())
+        run.put(site, 10_000 + np.arange(100), trend)
     model = run.fit(parent="latest", warm=True)
-    assert run.accuracy(model, [*old, *[trend.tocsr()] * 3]).passes
+    assert run.accuracy(model, [*old, *[trend] * 3]).passes
     assert np.linalg.norm(model.components_[0, :10]) > 0.99
-    assert model.manifest.solution.rounds < cold.solution.rounds
+
+
+def test_a_warm_start_is_cheaper_although_it_has_a_trend_to_find():
+    """A search takes 2 to 8 rounds by chance, so one seed would show nothing."""
+    old, trend, k = rows_and_a_thin_trend()
+    new, rounds = [sp.vstack([x, trend], format="csr") for x in old], []
+    for seed in range(8):
+        cold = fit(old, k, settings := SolverSettings(seed=seed))
+        warm = fit(new, k, settings, parent=cold, warm=True)
+        rounds.append((cold.solution.rounds, warm.solution.rounds))
+    cold_rounds, warm_rounds = np.mean(rounds, axis=0)
+    assert warm_rounds < cold_rounds - 1
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -6,7 +6,7 @@ from farspan.algorithm import effort, ritz, rounding, stop
 from farspan.algorithm.columns import Columns
 from farspan.algorithm.decision import Columnwise, Decision
 from farspan.algorithm.layout import Layout
-from farspan.algorithm.ritz import Gram, Spectrum
+from farspan.algorithm.ritz import Gram, Span, Spectrum
 from farspan.algorithm.search import Search
 from farspan.arrays import Array, reciprocal
 from farspan.codec.exact import pack
@@ -59,7 +59,7 @@ class Coordinator:
         self._columns = columns
         self._room = room
         self._search = Search(layout, columns.used_count)
-        self._scatter, self._overlap = Gram(), Gram()
+        self._scatter, self._overlap, self._span = Gram(), Gram(), Span()
         self._history: list[Spectrum] = []
         self._precise = precise_from_the_start(layout)
         self._scouting = np.arange(layout.width) >= layout.m  # for each column of the basis
@@ -70,8 +70,9 @@ class Coordinator:
         layout = self._layout
         self._scatter = self._scatter.extended(scatter_rows)
         self._overlap = self._overlap.extended(overlap_rows)
-        unit = ritz.orthonormal(self._overlap.basis, self._precise)
-        values, mix = self._best(unit)
+        kept = self._span if len(scatter_rows) < len(self._scatter.basis) else Span()
+        self._span = kept.extended(self._scatter.basis, self._overlap.basis, self._precise)
+        values, mix = self._best()
         now = ritz.spectrum(self._scatter, self._overlap, values, mix)
         fragile = not self._precise and self._fragile(now.values, mix)
         evidence = self._search.evidence(now, mix, stop.sought(now.values, layout), not fragile)
@@ -88,7 +89,7 @@ class Coordinator:
             return final(now, mix[:, : layout.m], layout.k, missed, self._columns)
 
         wanted = np.flatnonzero(wanted) if wanted.any() else np.zeros(1, np.int64)
-        moves = self._follow(now, mix, unit)
+        moves = self._follow(now, mix)
         self._history.append(now)
         numbers, allowed = self._plan(now, shares)
         restart = []
@@ -113,19 +114,19 @@ class Coordinator:
             rough=rounding.rough(rung, allowed[wanted]),
         )
 
-    def _best(self, unit: Array) -> tuple[Array, Array]:
+    def _best(self) -> tuple[Array, Array]:
         """The top m Ritz pairs, then the scouts'.
 
         Scouts climb on their own, outside the others, so that truncation cannot discard them.
         """
-        scatter, overlap = self._scatter.basis, self._overlap.basis
-        values, mix = ritz.eigenpairs(scatter, unit, self._layout.m)
+        scatter, overlap, unit = self._scatter.basis, self._overlap.basis, self._span.unit
+        values, mix = ritz.eigenpairs(self._span, self._layout.m)
         theirs = overlap[:, self._scouting]
         outside = unit @ (unit.T @ theirs) - mix @ (mix.T @ theirs)
         own = outside.T @ overlap @ outside
         outside *= np.diag(own) > 1e-3 * np.diag(overlap)[self._scouting]  # else it has joined them
         unit = outside @ ritz.orthonormal(outside.T @ overlap @ outside, self._precise)
-        more_values, more = ritz.eigenpairs(scatter, unit, self._layout.scouts)
+        more_values, more = ritz.eigenpairs(Span.of(unit, scatter), self._layout.scouts)
         return np.r_[values, more_values], np.hstack([mix, more])
 
     def _fragile(self, values: Array, mix: Array) -> bool:
@@ -137,7 +138,7 @@ class Coordinator:
             or self._overlap.cancels(mix, np.ones(len(values))).any()
         )
 
-    def _follow(self, now: Spectrum, mix: Array, unit: Array) -> Array:
+    def _follow(self, now: Spectrum, mix: Array) -> Array:
         """Carry the forecast over to the new Ritz vectors, and return how those have moved.
 
         A residual turns as the vectors have turned, and loses its part within the new basis.
@@ -145,7 +146,7 @@ class Coordinator:
         before, known = (
             np.pad(a, ((0, len(mix) - len(a)), (0, 0))) for a in (self._mix, self._known)
         )
-        turn = before.T @ self._overlap.basis @ mix
+        turn, unit = before.T @ self._overlap.basis @ mix, self._span.unit
         if self._history:
             values = self._history[-1].values
             image = unit @ (unit.T @ (self._scatter.basis @ before)) * reciprocal(values)
@@ -153,7 +154,7 @@ class Coordinator:
             passing = np.minimum(values[:, None] * reciprocal(now.values), _MOST_PASSING)
             self._told, known = self._told @ (turn * passing), known @ (turn * passing)
         self._mix, self._known = mix, known
-        moves: Array = unit @ (unit.T @ (self._overlap.basis @ (mix - before @ turn)))
+        moves: Array = mix - before @ turn
         return moves
 
     def _plan(self, now: Spectrum, shares: Array) -> tuple[Columnwise, Array]:
@@ -185,6 +186,7 @@ class Coordinator:
 
     def _restart(self, moves: Array, wanted: Array, allowed: Array) -> list[bytes]:
         """Keep only the Ritz vectors and their last moves, as LOBPCG does every round."""
+        moves = self._span.unit @ (self._span.unit.T @ (self._overlap.basis @ moves))
         layout, squares = self._layout, (moves * (self._overlap.basis @ moves)).sum(axis=0)
         wanted = wanted[(squares > 0)[wanted] & ~self._overlap.cancels(moves, squares)[wanted]]
         kept = np.hstack([self._mix, moves[:, wanted] / np.sqrt(squares[wanted])])
@@ -196,6 +198,7 @@ class Coordinator:
         ]
         kept = packed[0].value()
         self._scatter, self._overlap = self._scatter.mixed(kept), self._overlap.mixed(kept)
+        self._span = Span()
         self._scouting = np.r_[np.arange(layout.width), wanted] >= layout.m
         self._search.restart(kept)
         self._mix = np.eye(kept.shape[1], layout.width)

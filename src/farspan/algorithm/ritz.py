@@ -51,12 +51,34 @@ class Spectrum(NamedTuple):
     sketch: Array  # (probes, width): unit vectors at about the angles of the residuals
 
 
-def orthonormal(overlap: Array, precise: bool) -> Array:
-    """The mix of B that is an orthonormal basis of it, less what is nearly dependent."""
+class Span(NamedTuple):
+    """An orthonormal mix U of B, and U'B'CBU. All sites wait while it grows, so it is kept."""
+
+    unit: Array = np.zeros((0, 0))
+    scatter: Array = np.zeros((0, 0))
+
+    @staticmethod
+    def of(unit: Array, scatter: Array) -> "Span":
+        """From B'CB."""
+        return Span(unit, unit.T @ scatter @ unit)
+
+    def extended(self, scatter: Array, overlap: Array, precise: bool) -> "Span":
+        """With the columns that B'CB and B'B have gained."""
+        unit, old = orthonormal(overlap, precise, self.unit), len(self.scatter)
+        rows = unit[:, old:].T @ scatter @ unit
+        return Span(unit, np.block([[self.scatter, rows[:, :old].T], [rows]]))
+
+
+def orthonormal(overlap: Array, precise: bool, known: Array | None = None) -> Array:
+    """The mix of B that is an orthonormal basis of it, less what is nearly dependent.
+
+    `known` is that of B's first columns.
+    """
     squares = np.diag(overlap)
     scale = reciprocal(np.sqrt(np.where(squares > _SHORTEST_SQUARE[precise], squares, 0)))
-    mix = np.zeros((len(overlap), 0))
-    for first in range(0, len(overlap), _CHUNK):
+    known = np.zeros((0, 0)) if known is None else known
+    mix = np.pad(known, ((0, len(overlap) - len(known)), (0, 0)))
+    for first in range(len(known), len(overlap), _CHUNK):
         span = slice(first, first + _CHUNK)
         along = mix.T @ overlap[:, span] * scale[span]
         new = -mix @ along
@@ -68,12 +90,12 @@ def orthonormal(overlap: Array, precise: bool) -> Array:
     return mix
 
 
-def eigenpairs(scatter: Array, unit: Array, count: int) -> tuple[Array, Array]:
-    """The top Ritz values and their mix, within the orthonormal mix `unit`, padded with zeros.
+def eigenpairs(span: Span, count: int) -> tuple[Array, Array]:
+    """The top Ritz values and their mix of B, padded with zeros.
 
     Past the data's rank the values are rounding errors, so the mixes that cancel least go first.
     """
-    values, vectors = np.linalg.eigh(unit.T @ scatter @ unit)
+    unit, (values, vectors) = span.unit, np.linalg.eigh(span.scatter)
     zero = NULL * values.max(initial=0)
     real = values > zero
     faint = real & (values < zero / NULL * _FAINT)

@@ -78,9 +78,8 @@ class _Coordinator:
     def decide(self, scatter_rows: Array, overlap_rows: Array) -> Decision:
         layout = self._rows.layout
         scatter, overlap = ritz.Gram().extended(scatter_rows), ritz.Gram().extended(overlap_rows)
-        values, mix = ritz.eigenpairs(
-            scatter.basis, ritz.orthonormal(overlap.basis, True), layout.k
-        )
+        span = ritz.Span().extended(scatter.basis, overlap.basis, True)
+        values, mix = ritz.eigenpairs(span, layout.k)
         now = ritz.spectrum(scatter, overlap, values, mix)
         if not now.values.all():
             raise Refused(
