@@ -42,9 +42,11 @@ RUNS_FILE = Path(__file__).with_name("runs.jsonl")
 # For a thread of speed 1, from the kernels' benchmarks and the CPU time of whole jobs. Few runs
 # cannot tell ten weights apart, so leaving one by a factor of e costs as much as a 10% error.
 PRIORS = {
+    "tallied": 1e-6,  # a column, at every node on one thread
     "set_up": 2.5e-8,  # an entry: assembling, counting and laying out a shard
     "sparse": 6e-11,  # an entry times a direction, in both products of a pass
     "touched": 2.5e-9,  # a value of W that a shard reads, and of X'Z that it writes
+    "scored": 3e-8,  # a row's score in a pass: mixing, capping, rounding, and fresh memory
     "dense": 6.5e-12,  # a floating-point operation
     "streamed": 9e-9,  # a value of W that passes through a node
     "coded": 5e-8,  # a byte of the lossy code, made or read
@@ -81,6 +83,8 @@ class Run(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     mbit_s: float = 50
     warm: bool = False
     private: bool = False
+    crossing: float = 1.0  # as in `Estimate`
+    refined: float = 1.0
     rounds: int
     local_passes: int = 2  # 3 from about 750,000 equally popular items at k = 200
     bits_per_entry: float
@@ -124,7 +128,7 @@ def model_of(run, weights, uplink=False):
         for index, (site, nodes) in enumerate(zip(sites, run.nodes, strict=True))
     }
     sent_bytes = int(run.bits_per_entry * (len(sites) - 1) * run.columns * run.k / 8)
-    expected = Estimate(sent_bytes, run.rounds, run.warm, run.private)
+    expected = Estimate(sent_bytes, run.rounds, run.warm, run.private, run.crossing, run.refined)
     job = run.columns, run.k, SolverSettings()
     return CostModel(capacities, *job, expected, weights, run.local_passes)
 

@@ -14,11 +14,12 @@ from farspan.jobs.network import Network, steadied
 from farspan.jobs.protocol import Capacity
 from farspan.jobs.weights import WEIGHTS
 from farspan.runtime.estimate import Estimate, estimate, searched_share
-from farspan.specs import SolverSettings
+from farspan.specs import LONG_ROW, SolverSettings
 
 OTHER_PHASES = 3  # beside the pairs of an exchange and a consultation
 PRIVATE_CONSULTATIONS = 4  # the first and last Gram matrices, and two for the price
 OTHER_TRIPS = 3.5  # the directive, the moments, the variances and the commit
+PATCHED = 0.25  # of laying out long rows: what patching the last job's tiles takes
 
 Shares: TypeAlias = Mapping[str, float]
 """Each site's part in the ownership of strips. They sum to 1."""
@@ -48,6 +49,7 @@ class CostModel:
         self.speed = steadied({site: c.speed for site, c in capacities.items()})
         self.layout = Layout(columns, k, settings)
         self.width = min(columns, self.layout.width)
+        self._crossing = math.ceil(columns * self.estimate.crossing)
         self._capacities = capacities
         self._weights = weights
         rounds, warm = self.estimate.rounds, self.estimate.warm
@@ -55,7 +57,7 @@ class CostModel:
             self._exchanges = rounds + (1 if warm else 2)
             self._consultations, self._stack = 2 * self._exchanges + PRIVATE_CONSULTATIONS, 0
             wide = searched_share(self.layout) if warm else 1
-            self.passes = self._exchanges + 1 - rounds * (1 - wide)
+            self.passes = self._exchanges - rounds * (1 - wide) + self.estimate.refined
         else:  # the merged start is an exchange too, and asks the coordinator twice
             layout = Layout(columns, k, settings, k * warm)
             self._exchanges, self._consultations = rounds + 1, rounds + 2
@@ -68,13 +70,16 @@ class CostModel:
 
     def _own(self, site: Capacity) -> dict[str, float]:
         """What a site does whatever its share."""
-        columns, passed = self.layout.columns, self.passes * self.width
-        shards = shard_count(site.rows, site.entries, columns)
+        columns, passed = self._crossing, self.passes * self.width
+        shards = shard_count(site.rows, site.entries, self.layout.columns)
         senders = min(site.nodes, shards)
+        patched = self.estimate.warm and site.entries >= LONG_ROW * site.rows
         return {
-            "set_up": site.entries,
+            "tallied": self.layout.columns * site.threads,
+            "set_up": site.entries * (PATCHED if patched else 1),
             "sparse": passed * site.entries,
             "touched": passed * _touched(site.entries, columns, shards),
+            "scored": passed * site.rows,
             "dense": passed * self.width * 12 * (site.rows + columns),
             "streamed": passed * columns * (2 + senders),
             "coded": self._coded_bytes * (1 + senders),
@@ -84,7 +89,7 @@ class CostModel:
 
     def _owners(self) -> dict[str, float]:
         """What the owners of all strips do between them."""
-        columns = self.layout.columns
+        columns = self._crossing
         return {
             "dense": columns * self._stack**2,
             "streamed": self._exchanges * columns * self.width * (len(self.sites) + 1),
