@@ -128,8 +128,11 @@ class Columns:
 
     def error_share(self, strip: int) -> float:
         """The part of a column's rounding error that falls on a strip."""
-        return float(np.sqrt(self.used[self._layout.span(strip)].sum() / self.used_count))
+        return float(
+            np.sqrt(np.count_nonzero(self.used[self._layout.span(strip)]) / self.used_count)
+        )
 
+    @_kept
     def length(self, strip: int) -> Array:
         """The length of each scaled, centred column, or a little more. It is 0 if unused."""
         return self._by_level(self._lengths, self.level[self._layout.span(strip)])

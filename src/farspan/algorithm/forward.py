@@ -50,10 +50,8 @@ class Forward(NamedTuple):
             w = room_for(stop - first, width, dtype)
 
             def place(strip: int, make: Callable[[], Narrow]) -> Array:
-                values, scale = make()
-                scaled = Narrow(values, scale * np.float32(self.scale))
-                w.put(layout.span(strip).start - first, scaled)
-                return weighted_sum(values, scale * self.columns.centre(strip))
+                w.put(layout.span(strip).start - first, own := make(), self.scale)
+                return weighted_sum(*own, self.columns.centre(strip))
 
             async def one(strip: int) -> Array:
                 return await site.compute(place, strip, await part(strip))

@@ -21,7 +21,7 @@ from farspan.dataflow.messages import Split
 from farspan.dataflow.parts import Parts, total
 from farspan.dataflow.site import Arrays, Site
 from farspan.kernels import products
-from farspan.kernels.dense import rescale, weighted_sum
+from farspan.kernels.dense import greater_of, rescale, weighted_sum
 from farspan.kernels.products import Narrow
 from farspan.kernels.records import Records, packed
 from farspan.sums.strips import StripCode
@@ -232,7 +232,7 @@ class Rows:
         integer = np.dtype(np.int64 if np.dtype(precision.dtype).kind == "f" else np.int32)
         factors = np.ones(z.width) if factors is None else factors
         term_bits = precision.bits + rows.bit_length() // 2  # a score is about 1 / sqrt(rows)
-        fineness = np.ldexp(1.0, [[-term_bits], [_HEADROOM_BITS - 8 * integer.itemsize]])
+        fineness = np.ldexp(1.0, [-term_bits, _HEADROOM_BITS - 8 * integer.itemsize])
 
         async def round_scores(shard: int) -> Arrays:
             make = await z.part(shard)
@@ -247,13 +247,12 @@ class Rows:
         async def rounded(shard: int) -> Deferred:
             return partial(products.widen, unpacked(await operands(shard)))
 
-        def steps(strip: int, sizes: Array) -> Array:
-            own: Array = (sizes[:, self.layout.span(strip)] * fineness).max(axis=0)
-            return own
+        def steps(strip: int, sizes: Array, scale: float = 1.0) -> Array:
+            term, length = sizes[:, self.layout.span(strip)]
+            return greater_of(term, fineness[0], length, fineness[1], scale)
 
         async def steps_of_tiles() -> Callable[[int], Array]:
-            sizes = await self._sizes()
-            return lambda strip: steps(strip, sizes) / self.scale
+            return partial(steps, sizes=await self._sizes(), scale=self.scale)
 
         def drop() -> None:
             forget()
@@ -266,8 +265,8 @@ class Rows:
                 whole = np.zeros((self.layout.items(strip), z.width), integer)
                 for own in parts:
                     products.add_loadings(whole, own)
-                units = steps(strip, sizes).astype(self.float_type)
-                return rescale(whole, units, factors, columns.centre(strip), sums * factors)
+                shift = columns.centre(strip), sums * factors
+                return rescale(whole, (steps(strip, sizes), factors), shift, self.float_type)
 
             return add_up
 

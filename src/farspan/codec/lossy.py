@@ -38,7 +38,7 @@ def encode(a: Array, item_scale: Array, error: Array) -> bytes:
         np.empty(n, np.float32),
         small_zeros(np.int32, width),
     )
-    count = steps.survey(a, item_scale, rows, weights, peaks)
+    count, used = steps.survey(a, item_scale, rows, weights, peaks)
     if not peaks.view(np.float32).max(initial=0) < steps.LARGEST_VALUE:
         raise ValueError(f"a value over its item's scale is NaN or past {steps.LARGEST_VALUE:.1e}")
     if count == 0:
@@ -60,7 +60,7 @@ def encode(a: Array, item_scale: Array, error: Array) -> bytes:
     words, root_sums = words[:count], np.empty(count, np.int32)
     roots = small_zeros(np.float32, width)
     trellis.trace(costs, small_zeros(np.int32, width), words, root_sums, roots)
-    front = _model(words, root_sums, roots[:m], np.count_nonzero(item_scale > 0) - count)
+    front = _model(words, root_sums, roots[:m], used - count)
     front.codes[:] = codes[0, :m]
     buffer = np.empty(header.most_bytes(m) + 8, np.uint8)
     head = buffer[: header.write(buffer, *front)]

@@ -45,12 +45,15 @@ def row_part(a: Array, row: int, j: int) -> Any:
 
 
 @kernel
-def survey(a: Array, item_scale: Array, rows: Array, weights: Array, peaks: Array) -> int:
-    """List the rows that have anything to send, and their weights. Returns how many.
+def survey(
+    a: Array, item_scale: Array, rows: Array, weights: Array, peaks: Array
+) -> tuple[int, int]:
+    """List the rows that have anything to send, and their weights.
 
+    Returns how many, and how many have a scale.
     `peaks` (int32) gets the bits of each column's largest size. Those of NaN are above all others.
     """
-    count = 0
+    count = used = 0
     for row in range(len(a)):
         if item_scale[row] > 0:
             weight = np.float32(min(1 / np.float64(item_scale[row]), LARGEST_VALUE * 128))
@@ -62,7 +65,8 @@ def survey(a: Array, item_scale: Array, rows: Array, weights: Array, peaks: Arra
                 top = maximum(top, size)
             rows[count], weights[count] = row, weight
             count += lane_max(top) > 0
-    return count
+            used += 1
+    return count, used
 
 
 @inlined

@@ -6,6 +6,7 @@ holds few expanded parts, however many tasks wait.
 
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
+from itertools import accumulate, count
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -13,6 +14,8 @@ import numpy as np
 from farspan.arrays import Array
 from farspan.dataflow.parts import Parts
 from farspan.dataflow.site import Arrays, Site
+from farspan.kernels.dense import add_small
+from farspan.kernels.jit import small_zeros
 from farspan.kernels.matmul import add_inner, add_product
 from farspan.kernels.short_matmul import MOST_TERMS, add_short_product
 
@@ -91,8 +94,13 @@ def inner(a: Array, b: Array, precise: bool = False) -> Array:
     If `b` is `a`, only the lower triangle is sure to be filled.
     """
     product = np.zeros((a.shape[1], b.shape[1]))
+    _add_inner(product, a, b, precise)
+    return product
+
+
+def _add_inner(total: Array, a: Array, b: Array, precise: bool) -> None:
     quick = not precise and a.dtype == b.dtype == np.float32
-    own = np.empty(product.shape, np.float32 if quick else np.float64)
+    own = np.empty((a.shape[1], b.shape[1]), np.float32 if quick else np.float64)
     for start in range(0, len(a), _CHUNK_ROWS):
         left = a[start : start + _CHUNK_ROWS].astype(own.dtype, copy=False)
         right = left if b is a else b[start : start + _CHUNK_ROWS].astype(own.dtype, copy=False)
@@ -100,16 +108,18 @@ def inner(a: Array, b: Array, precise: bool = False) -> Array:
             add_inner(own, left, right, blank=True)
         else:
             np.matmul(left.T, right, out=own)
-        product += own
-    return product
+        add_small(total, own)
 
 
 def gram_rows(old: Sequence[Deferred], new: Sequence[Deferred], precise: bool) -> Array:
     """[new]' [old, new], of which only what lies on and below the diagonal is right."""
     fresh = [part() for part in new]
-    ends = np.cumsum([a.shape[1] for a in fresh])
-    columns = [np.vstack([inner(a, b, precise) for a in fresh]) for b in (part() for part in old)]
-    for place, b in enumerate(fresh):
-        above = np.zeros((ends[place] - b.shape[1], b.shape[1]))
-        columns.append(np.vstack([above, *(inner(a, b, precise) for a in fresh[place:])]))
-    return np.hstack(columns)
+    *tops, height = accumulate((a.shape[1] for a in fresh), initial=0)
+
+    def columns(b: Array, first: int = 0) -> Array:
+        own = small_zeros(np.float64, height, b.shape[1])
+        for top, a in zip(tops[first:], fresh[first:], strict=True):
+            _add_inner(own[top : top + a.shape[1]], a, b, precise)
+        return own
+
+    return np.hstack([*(columns(part()) for part in old), *map(columns, fresh, count())])

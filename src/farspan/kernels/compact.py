@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from farspan.kernels.jit import Array, check_output, frozen, inlined, kernel
+from farspan.kernels.jit import Array, brief, check_output, frozen, inlined, kernel
 from farspan.kernels.lanes import LANES
 from farspan.kernels.vectors import (
     INT8,
@@ -51,10 +51,18 @@ def add(total: Array, part: Sequence[Array]) -> None:
     sizes, payload = (frozen(array, np.uint8) for array in part)
     wide = total.dtype == np.int64
     check_output("total", total, (len(sizes), total.shape[1]), np.dtype("i8" if wide else "i4"))
-    if int(sizes.sum()) * total.shape[1] + SLACK_BYTES != len(payload):
+    if _sum(sizes) * total.shape[1] + SLACK_BYTES != len(payload):
         raise ValueError(f"{len(payload)} bytes are not these rows of {total.shape[1]} values")
     if not _add(sizes, payload, total):
         raise ValueError(f"the rows have sizes {np.unique(sizes)}, which {total.dtype} lacks")
+
+
+@brief
+def _sum(sizes: Array) -> int:
+    total = 0
+    for size in sizes:
+        total += size
+    return total
 
 
 @inlined

@@ -1,32 +1,64 @@
-"""Single passes over a dense matrix, which numpy would need several temporaries for."""
+"""Single passes over a dense matrix, which numpy would need several temporaries for.
+
+They work out each row's factor as they go. For each operation on a strip's factors, numpy would
+hand off the GIL, which takes ten times as long as the operation.
+"""
+
+from typing import Any
 
 import numpy as np
+from numpy.typing import DTypeLike
 
-from farspan.kernels.jit import Array, check_output, frozen, kernel
+from farspan.kernels.jit import Array, brief, check_output, frozen, inlined, kernel
+
+_NONE = np.empty(0)
 
 
-def column_squares(a: Array, row_weights: Array) -> Array:
-    """The float64 sum of squares of each column of a * row_weights[:, None]."""
+def column_squares(a: Array, row_weights: Array, inverted: bool = False) -> Array:
+    """The float64 sum of squares of each column of a * row_weights[:, None].
+
+    If the weights are `inverted`, their reciprocals count, and a weight of 0 stays 0.
+    """
     out = np.zeros(a.shape[1])
-    _column_squares(frozen(a), frozen(row_weights, np.float64), out)
+    _column_squares(frozen(a), frozen(row_weights), inverted, out)
     return out
 
 
-def weighted_sum(a: Array, row_weights: Array) -> Array:
-    """row_weights @ a. numpy would hold the interpreter lock for so short a result."""
+def weighted_sum(a: Array, row_weights: Array, more_weights: Array = _NONE) -> Array:
+    """(row_weights * more_weights) @ a, in float64."""
     out = np.zeros(a.shape[1])
-    _weighted_sum(frozen(a), frozen(row_weights, np.float64), out)
+    _weighted_sum(frozen(a), frozen(row_weights), frozen(more_weights, np.float64), out)
+    return out
+
+
+def reciprocals(x: Array, dtype: DTypeLike) -> Array:
+    """`arrays.reciprocal` of a vector, after it is rounded to a type."""
+    out = np.empty(len(x), dtype)
+    _reciprocals(frozen(x, np.float64), out)
+    return out
+
+
+def greater_of(a: Array, a_factor: float, b: Array, b_factor: float, divisor: float) -> Array:
+    """max(a * a_factor, b * b_factor) / divisor for two vectors, in float64."""
+    out = np.empty(len(a))
+    _greater_of(frozen(a), a_factor, frozen(b), b_factor, float(divisor), out)
     return out
 
 
 def rescale(
-    integers: Array, row_scale: Array, column_scale: Array, left: Array, right: Array
+    integers: Array, scales: tuple[Array, Array], shift: tuple[Array, Array], dtype: DTypeLike
 ) -> Array:
-    """integers * outer(row_scale, column_scale) - outer(left, right), typed as `row_scale`."""
-    out = np.empty(integers.shape, row_scale.dtype)
-    vectors = (frozen(vector, out.dtype) for vector in (row_scale, column_scale, left, right))
-    _rescale(frozen(integers), *vectors, out)
+    """integers * outer(*scales) - outer(*shift), all in one type."""
+    out = np.empty(integers.shape, dtype)
+    by_row = (frozen(pair[0], np.float64) for pair in (scales, shift))
+    _rescale(frozen(integers), *by_row, *(frozen(pair[1], dtype) for pair in (scales, shift)), out)
     return out
+
+
+def add_small(total: Array, term: Array) -> None:
+    """total += term, for a float64 total."""
+    check_output("total", total, (len(term), term.shape[1]), np.dtype(np.float64))
+    _add_small(total.reshape(-1), frozen(term).reshape(-1))
 
 
 def extremes(a: Array) -> Array:
@@ -51,6 +83,32 @@ def add_digits(total: Array, x: Array, scale: float, base: float) -> None:
         "total", digits := total.reshape(len(total), x.size), (len(total), x.size), np.dtype("i8")
     )
     _add_digits(digits, frozen(x, np.float64).reshape(-1), scale, base)
+
+
+@inlined
+def _reciprocal(x: float, like: Array) -> Any:
+    own = like.dtype.type(x)
+    return like.dtype.type(1) / own if own > 0 else like.dtype.type(0)
+
+
+@brief
+def _reciprocals(x: Array, out: Array) -> None:
+    for i in range(len(out)):
+        out[i] = _reciprocal(x[i], out)
+
+
+@brief
+def _greater_of(
+    a: Array, a_factor: float, b: Array, b_factor: float, divisor: float, out: Array
+) -> None:
+    for i in range(len(out)):
+        out[i] = max(a[i] * a_factor, b[i] * b_factor) / divisor
+
+
+@brief
+def _add_small(total: Array, term: Array) -> None:
+    for i in range(len(term)):
+        total[i] += term[i]
 
 
 @kernel
@@ -83,27 +141,29 @@ def _halves(words: Array, out: Array) -> None:
 
 
 @kernel
-def _column_squares(a: Array, row_weights: Array, out: Array) -> None:
+def _column_squares(a: Array, row_weights: Array, inverted: bool, out: Array) -> None:
     for i in range(a.shape[0]):
-        row, weight = a[i], row_weights[i]
+        row, given = a[i], row_weights[i]
+        weight = np.float64(_reciprocal(given, row_weights) if inverted else given)
         for j in range(len(out)):
             value = row[j] * weight
             out[j] += value * value
 
 
 @kernel
-def _weighted_sum(a: Array, row_weights: Array, out: Array) -> None:
+def _weighted_sum(a: Array, row_weights: Array, more: Array, out: Array) -> None:
     for i in range(a.shape[0]):
-        row, weight = a[i], row_weights[i]
+        row, weight = a[i], np.float64(row_weights[i]) * (more[i] if len(more) else 1.0)
         for j in range(len(out)):
             out[j] += row[j] * weight
 
 
 @kernel
 def _rescale(
-    integers: Array, row_scale: Array, column_scale: Array, left: Array, right: Array, out: Array
+    integers: Array, row_scale: Array, left: Array, column_scale: Array, right: Array, out: Array
 ) -> None:
     for i in range(out.shape[0]):
-        source, row, scale, shift = integers[i], out[i], row_scale[i], left[i]
+        source, row = integers[i], out[i]
+        scale, shift = out.dtype.type(row_scale[i]), out.dtype.type(left[i])
         for j in range(len(row)):
             row[j] = out.dtype.type(source[j]) * column_scale[j] * scale - shift * right[j]

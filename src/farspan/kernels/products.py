@@ -11,6 +11,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from farspan.kernels import compact, runs, thin
+from farspan.kernels.dense import reciprocals
 from farspan.kernels.device import CPU, Device, OfStrip, Shard
 from farspan.kernels.jit import Array, check_output, frozen
 from farspan.kernels.narrow import SLAB, Narrow, check, narrow, real_type, widen
@@ -143,8 +144,7 @@ def prepare_loadings(shards: Sequence[tuple[Tiles, Narrow]], device: Device = CP
             raise ValueError(f"strip {strip} of {columns} columns does not have {len(grid)} items")
         if not like.shape[1]:
             return compact.of(np.empty((len(grid), 0), np.int32), 0)
-        grid = grid.astype(real_type(like))
-        return multiply(strip, np.divide(1, grid, out=np.zeros_like(grid), where=grid > 0))
+        return multiply(strip, reciprocals(grid, real_type(like)))
 
     return of_strip
 

@@ -22,18 +22,19 @@ class Records(Narrow):
         """Those that `memory` has or will have. It is bytes, with rows of `record_bytes`."""
         return cls(memory.view(dtype)[:, :m], scale)
 
-    def put(self, first: int, rows: Narrow) -> None:
-        """Write some rows."""
+    def put(self, first: int, rows: Narrow, factor: float = 1.0) -> None:
+        """Write some rows, with their scales times a factor."""
         span = slice(first, first + len(rows.scale))
         own, (values, scale) = self.values[span], read_only(rows)
         check(rows, len(own))
         if own.shape != values.shape or own.dtype != values.dtype:
             raise ValueError(f"{values.dtype} {values.shape} is not {own.dtype} {own.shape}")
-        _put(values.view(np.uint8), scale, address(own), own.strides[0], self.scale[span])
+        target = address(own), own.strides[0], self.scale[span]
+        _put(values.view(np.uint8), scale, float(factor), *target)
 
 
 @kernel
-def _put(rows: Array, scale: Array, start: int, stride: int, scales: Array) -> None:
+def _put(rows: Array, scale: Array, factor: float, start: int, stride: int, scales: Array) -> None:
     size = rows.shape[1]
     for row in range(len(rows)):
         record = array_at(start + row * stride, UINT8)
@@ -44,7 +45,7 @@ def _put(rows: Array, scale: Array, start: int, stride: int, scales: Array) -> N
         else:
             for at in range(size):
                 store(record, at, load_lanes(rows, row * size + at, 1))
-        scales[row] = own = element(scale, row)
+        scales[row] = own = element(scale, row) * np.float32(factor)
         array_at(start + (row + 1) * stride - _SCALE_BYTES, scales)[0] = own
 
 

@@ -22,6 +22,7 @@ from farspan.kernels.jit import (
     frozen,
     inlined,
     kernel,
+    small_zeros,
 )
 from farspan.kernels.narrow import Narrow, fixed_type
 from farspan.kernels.records import like, row_bytes, scale_offset
@@ -138,20 +139,19 @@ class Loadings:
             yield compact.of(sums, m)
             return
         for shard in np.flatnonzero(alone):
-            yield self._sum([shard], strip, inverse)
+            yield self._sum(slice(shard, shard + 1), strip, inverse)
         if not alone.all():
-            yield self._sum(~alone, strip, inverse)
+            yield self._sum(~alone if alone.any() else slice(None), strip, inverse)
 
     def _sum(self, shards: Any, strip: int, inverse: Array) -> list[Array]:
         m, fixed, items = self._like.shape[1], fixed_type(self._like), len(inverse)
         entries, (half, spans) = int(self._entries[strip, shards].sum()), spans_of(m)
         merged = np.empty(2 * (min(entries, max(_MERGED_ENTRIES, self._rows)) + _AHEAD), np.int64)
-        sizes, payload = np.zeros(items, np.uint8), compact.room(min(entries, items), m, fixed)
-        scratch = np.zeros(items, np.int64), merged, np.empty(m, fixed)
+        sizes, payload = small_zeros(np.uint8, items), compact.room(min(entries, items), m, fixed)
+        scratch = small_zeros(np.int64, items), merged, np.empty(m, fixed)
         dense = self._like, self._scale_offset, spans
-        end = _add_merged(half)(
-            self._table[shards], strip, *dense, inverse, *scratch, sizes, payload
-        )
+        table = self._table[shards].copy()  # which the kernel writes to
+        end = _add_merged(half)(table, strip, *dense, inverse, *scratch, sizes, payload)
         return compact.finished(sizes, payload, end)
 
 

@@ -126,8 +126,12 @@ def _pass_over_matrices() -> None:
     gaussian.add_gaussian(np.zeros((1, 1), np.float32), np.zeros((1, 1), np.uint16), ones[:1])
     dense.add_digits(np.zeros((1, _SIDE), np.int64), ones, 1.0, 1.0)
     dense.halves(dense.extremes(ones[:, None]))
-    dense.column_squares(ones[:, None], ones)
-    dense.rescale(row[:, None], ones, ones[:1], ones, ones[:1])
+    for values in ones, ones.astype(np.float64):
+        dense.column_squares(ones[:, None], values)
+        dense.weighted_sum(ones[:, None], values)
+        dense.add_small(np.zeros((_SIDE, 1)), values[:, None])
+    dense.greater_of(ones, 1.0, ones, 1.0, 1.0)
+    dense.rescale(row[:, None], (ones, ones[:1]), (ones, ones[:1]), np.float32)
 
 
 _PASSES = _pass_over_entries, _pass_over_matrices, _round

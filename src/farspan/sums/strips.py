@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from farspan.arrays import Array, reciprocal
+from farspan.arrays import Array
 from farspan.codec import lossy
 from farspan.codec.exact import pack
 from farspan.dataflow.messages import Message
@@ -26,7 +26,7 @@ class StripCode:
 
     def lengths(self, strip: int, a: Array) -> Array:
         """The length of each column, as errors are measured."""
-        return np.sqrt(column_squares(a, reciprocal(self.item_scale(strip))))
+        return np.sqrt(column_squares(a, self.item_scale(strip), inverted=True))
 
     def encode(self, strip: int, a: Array, errors: Array) -> bytes:
         """`errors` (width,) are those to allow in this strip."""
