@@ -6,7 +6,17 @@ from farspan.kernels.short_matmul import add_short_product
 
 
 @pytest.mark.parametrize(
-    "shape", [(1, 1, 1), (7, 300, 17), (131, 5, 64), (250, 513, 115), (0, 3, 2)]
+    "shape",
+    [
+        (1, 1, 1),
+        (7, 300, 17),
+        (131, 5, 64),
+        (250, 513, 115),
+        (0, 3, 2),
+        (5, 0, 3),
+        (9, 8192, 3),
+        (9, 8200, 70),
+    ],
 )
 def test_products_are_exact_on_integers_and_stay_inside_their_output(shape):
     rows, depth, columns = shape
@@ -14,9 +24,9 @@ def test_products_are_exact_on_integers_and_stay_inside_their_output(shape):
     a, b = (rng.integers(-9, 9, size).astype("f4") for size in ((rows, depth), (depth, columns)))
     room = np.ones((rows + 2, columns), "f4")
     add_product(room[1:-1], a, b)
-    add_inner(room[1:-1], a.T.copy(), b)
+    add_inner((room := room.astype("f8"))[1:-1], a.T.copy(), b)
     assert np.array_equal(room[1:-1], 1 + 2 * a @ b) and (room[[0, -1]] == 1).all()
-    gram = np.zeros((columns, columns), "f4")
+    gram = np.zeros((columns, columns))
     add_inner(gram, b, b)
     assert np.array_equal(np.tril(gram), np.tril(b.T @ b))
 

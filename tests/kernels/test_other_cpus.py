@@ -22,7 +22,7 @@ parts = list(product_bits()) if sys.argv[1:] else []
 for errors in 2.0 ** -(np.arange(43) % 16), np.full(43, 5.0), np.full(13, 5.0):
     payload = lossy.encode(z[:, : len(errors)], scale, errors)
     parts += payload, lossy.decode(payload, scale, len(errors)).tobytes()
-gram, mixed = np.zeros((70, 70), np.float32), np.zeros((600, 70), np.float32)
+gram, mixed = np.zeros((70, 70)), np.zeros((600, 70), np.float32)
 wide = z.reshape(-1)[:42000].reshape(600, 70)
 add_inner(gram, wide, wide.copy())
 add_short_product(mixed, wide, gram)

@@ -14,9 +14,8 @@ import numpy as np
 from farspan.arrays import Array
 from farspan.dataflow.parts import Parts
 from farspan.dataflow.site import Arrays, Site
-from farspan.kernels.dense import add_small
 from farspan.kernels.jit import small_zeros
-from farspan.kernels.matmul import add_inner, add_product
+from farspan.kernels.matmul import CHUNK_ROWS, add_inner, add_product
 from farspan.kernels.short_matmul import MOST_TERMS, add_short_product
 
 Deferred = Callable[[], Array]
@@ -26,7 +25,6 @@ Arithmetic = Literal["int16", "plain", "float64"]
 """Of a mix. "plain" is the parts' own type; "int16" is faster, and exact to about 3e-4."""
 
 _SHORT_FROM = 32  # columns; narrower products are bound by memory
-_CHUNK_ROWS = 4096  # float32 sums run over at most this many rows
 
 
 class Block(NamedTuple):
@@ -99,16 +97,13 @@ def inner(a: Array, b: Array, precise: bool = False) -> Array:
 
 
 def _add_inner(total: Array, a: Array, b: Array, precise: bool) -> None:
-    quick = not precise and a.dtype == b.dtype == np.float32
-    own = np.empty((a.shape[1], b.shape[1]), np.float32 if quick else np.float64)
-    for start in range(0, len(a), _CHUNK_ROWS):
-        left = a[start : start + _CHUNK_ROWS].astype(own.dtype, copy=False)
-        right = left if b is a else b[start : start + _CHUNK_ROWS].astype(own.dtype, copy=False)
-        if quick:
-            add_inner(own, left, right, blank=True)
-        else:
-            np.matmul(left.T, right, out=own)
-        add_small(total, own)
+    if not precise and a.dtype == b.dtype == np.float32:
+        add_inner(total, a, b)
+        return
+    for start in range(0, len(a), CHUNK_ROWS):
+        left = a[start : start + CHUNK_ROWS].astype(np.float64, copy=False)
+        right = left if b is a else b[start : start + CHUNK_ROWS].astype(np.float64, copy=False)
+        total += left.T @ right
 
 
 def gram_rows(old: Sequence[Deferred], new: Sequence[Deferred], precise: bool) -> Array:

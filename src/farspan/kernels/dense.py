@@ -55,12 +55,6 @@ def rescale(
     return out
 
 
-def add_small(total: Array, term: Array) -> None:
-    """total += term, for a float64 total."""
-    check_output("total", total, (len(term), term.shape[1]), np.dtype(np.float64))
-    _add_small(total.reshape(-1), frozen(term).reshape(-1))
-
-
 def extremes(a: Array) -> Array:
     """(2, m): each column's greatest and least entry, or 0 if that lies beyond them."""
     out = np.zeros((2, a.shape[1]), a.dtype)
@@ -103,12 +97,6 @@ def _greater_of(
 ) -> None:
     for i in range(len(out)):
         out[i] = max(a[i] * a_factor, b[i] * b_factor) / divisor
-
-
-@brief
-def _add_small(total: Array, term: Array) -> None:
-    for i in range(len(term)):
-        total[i] += term[i]
 
 
 @kernel

@@ -19,26 +19,35 @@ _ROWS = 6  # of a tile
 PANEL = 64 if "+avx512f" in (config.CPU_FEATURES or get_host_cpu_features()) else _LANES
 _DEPTH = 256  # terms that are added while a panel is in the cache
 _BLOCK = 20 * _ROWS  # rows that pass all panels while they are in the cache
+CHUNK_ROWS = 16 * _DEPTH  # an inner product's float32 sums run over at most this many
+_NO_TOTAL = np.empty((0, 0))
 
 
 def add_product(out: Array, a: Array, b: Array, blank: bool = False) -> None:
     """out += a @ b. A `blank` out counts as zeros, which spares a pass over it to clear it."""
-    _run(out, frozen(a, np.float32), False, frozen(b, np.float32), False, blank)
+    _run(out, frozen(a, np.float32), False, frozen(b, np.float32), False, blank, _NO_TOTAL)
 
 
-def add_inner(out: Array, a: Array, b: Array, blank: bool = False) -> None:
-    """out += a.T @ b. If `b` is `a`, what lies above the diagonal may be left out."""
-    _run(out, frozen(a, np.float32), True, frozen(b, np.float32), b is a, blank)
+def add_inner(total: Array, a: Array, b: Array) -> None:
+    """total += a.T @ b, in float64 from one `CHUNK_ROWS` to the next.
+
+    If `b` is `a`, what lies above the diagonal may be left out.
+    """
+    check_output("total", total, (a.shape[1], b.shape[1]), np.dtype(np.float64))
+    out = np.empty((a.shape[1], b.shape[1]), np.float32)
+    _run(out, frozen(a, np.float32), True, frozen(b, np.float32), b is a, True, total)
 
 
-def _run(out: Array, a: Array, transposed: bool, b: Array, lower: bool, blank: bool) -> None:
+def _run(
+    out: Array, a: Array, transposed: bool, b: Array, lower: bool, blank: bool, total: Array
+) -> None:
     rows, depth = a.shape[::-1] if transposed else a.shape
     if depth != len(b):
         raise ValueError(f"{depth} terms of a {a.shape} matrix do not fit a {b.shape} one")
     check_output("out", out, (rows, b.shape[1]), np.dtype(np.float32))
     strides = (1, rows) if transposed else (depth, 1)
     panels = aligned(_DEPTH * (b.shape[1] + _LANES), np.float32)
-    _multiply(out, a.reshape(-1), *strides, b, lower, blank, panels)
+    _multiply(out, a.reshape(-1), *strides, b, lower, blank, panels, total)
 
 
 @pasted
@@ -107,8 +116,10 @@ def _multiply(
     lower: bool,
     blank: bool,
     panels: Array,
+    total: Array,
 ) -> None:
-    n = b.shape[1]
+    """If there is a `total`, `out` is added to it after each chunk, and starts again."""
+    n, chunk = b.shape[1], CHUNK_ROWS if len(total) else len(b) + 1
     wide = (n + _LANES - 1) // 64 * 64 if PANEL == 64 else 0  # columns in panels of 64
     for first in range(0, max(len(b), 1), _DEPTH):
         depth = min(_DEPTH, len(b) - first)
@@ -119,7 +130,7 @@ def _multiply(
             _pack(b, first, depth, column, panels, 64)
         for block in range(0, len(out), _BLOCK):
             stop = min(block + _BLOCK, len(out))
-            if blank and not first:
+            if blank and not first % chunk:
                 out[block:stop].fill(0)
             for column in range(0, wide, 64):
                 for row in range(block, stop, _ROWS):
@@ -129,3 +140,8 @@ def _multiply(
                 for row in range(block, stop, _ROWS):
                     if not lower or column < row + _ROWS:
                         _tile(out, source, row, column, depth, panels, 64)
+        if not (first + depth) % chunk or first + depth == len(b):
+            for row in range(len(total)):
+                target, own = total[row], out[row]
+                for column in range(n):
+                    target[column] += own[column]

@@ -129,7 +129,6 @@ def _pass_over_matrices() -> None:
     for values in ones, ones.astype(np.float64):
         dense.column_squares(ones[:, None], values)
         dense.weighted_sum(ones[:, None], values)
-        dense.add_small(np.zeros((_SIDE, 1)), values[:, None])
     dense.greater_of(ones, 1.0, ones, 1.0, 1.0)
     dense.rescale(row[:, None], (ones, ones[:1]), (ones, ones[:1]), np.float32)
 
