@@ -5,7 +5,8 @@
 Each night replaces a share of every site's rows: half its oldest, and half erased at random.
 Some new items come every night. One trend creeps in throughout, and two come suddenly, at 1.5 and
 1.15 times the kth variance, and then fade with their rows. Trends have random signs, so the mean
-does not show them. --large rounds and steps as a job with over 2^23 values does.
+does not show them. A trend shows once half of it lies in the components.
+--large rounds and steps as a job with over 2^23 values does.
 """
 
 import farspan.node.pinning  # noqa: F401  # isort: skip
@@ -45,18 +46,19 @@ def loading_errors(components, exact):
 
 
 def nights(pools, options, rng):
-    """Each night's rows. Those that were removed come round again, without their trends."""
+    """Each night's rows and the trends. Removed rows come round again, without their trends."""
     pools = [x[rng.permutation(x.shape[0])] for x in pools]
     held = [np.arange(int((1 - HELD_BACK) * x.shape[0])) for x in pools]
     waiting = [deque(range(len(ids), x.shape[0])) for ids, x in zip(held, pools, strict=True)]
     rows, columns = [x[ids] for x, ids in zip(pools, held, strict=True)], pools[0].shape[1]
     widths = np.linspace((1 - LATE_ITEMS) * columns, columns, options.nights + 1).astype(int)
-    yield (first := [x[:, : widths[0]] for x in rows])
-
+    first = [x[:, : widths[0]] for x in rows]
     level = exact_pca(first, options.k).variances[options.k - 1]
     items = rng.choice(widths[0], 3 * TREND_ITEMS, replace=False)
     axes = np.full(len(items), TREND_ITEMS**-0.5), items, np.arange(4) * TREND_ITEMS
     trends = sp.csr_array(axes, (3, columns))
+    yield first, trends[:, : widths[0]]
+
     for night, width in enumerate(widths[1:], 1):
         sizes = level * np.array([CREEP, *(s * (night == when) for when, s in SUDDEN.items())])
         for site, pool in enumerate(pools):
@@ -69,7 +71,7 @@ def nights(pools, options, rng):
             scores = signs * np.sqrt(sizes * len(ids) / np.maximum(np.square(signs).sum(axis=0), 1))
             added = (pool[new] + sp.csr_array(scores) @ trends).astype(np.float32)
             held[site], rows[site] = np.r_[ids[kept], new], sp.vstack([rows[site][kept], added])
-        yield [x[:, :width] for x in rows]
+        yield [x[:, :width] for x in rows], trends[:, :width]
 
 
 def main():
@@ -89,7 +91,8 @@ def main():
         Layout.small = False
     settings = SolverSettings(max_privacy_cost=1)
     print(" night  rounds    bits   CPU s  miss %  said %  item %")
-    for night, rows in enumerate(nights(site_rows(options), options, np.random.default_rng(0))):
+    chain, shown = nights(site_rows(options), options, np.random.default_rng(0)), []
+    for night, (rows, trends) in enumerate(chain):
         start = time.process_time()
         result = fit(rows, options.k, settings, policy=options.policy, parent=result, warm=True)
         cpu_s, solution, truth = (
@@ -103,11 +106,18 @@ def main():
         item = np.median(loading_errors(result.components, truth.components)[used])
         shares = accuracy.missed, solution.quality.missed_in_all or np.nan, item
         table.append([solution.rounds, result.bits_per_entry, cpu_s, *(100 * s for s in shares)])
+        spans = truth.components[: options.k], result.components
+        shown.append([np.square(trends @ w.T).sum(axis=1) > 0.5 for w in spans])
         failed += not accuracy.passes
         remark = "" if accuracy.passes else accuracy
         print(f"{night:6}", *(f"{v:7.3f}" for v in table[-1]), remark, flush=True)
     for over in np.median, np.mean, np.max:
         print(f"{over.__name__:6}", *(f"{v:7.3f}" for v in over(table[1:], axis=0)))
+    for name, both in zip(["creeping", *SUDDEN.values()], np.transpose(shown), strict=True):
+        exact, found = (
+            f"{a.sum()} nights from night {a.argmax()}" if a.any() else "never" for a in both
+        )
+        print(f"trend {name}: exact PCA shows it {exact}, the job {found}")
     print(f"{failed} of {len(table)} versions miss the contract")
 
 
