@@ -28,11 +28,11 @@ from tests.engine.harness import Run
 PINNED = {  # cold, then warm
     "crowded": ["6b1c7b92f1d20234", "02c380824930b404"],
     "crowded binary": ["46320182544c3cd2", "790d1057ae1afef4"],
-    "crowded private": ["d47f89cc06d45133", "de5e7b282b598254"],
+    "crowded private": ["4196f9627d054988", "9d8df6f1d78f41d7"],
     "thin": ["0c9ebd73878619bd", "d0f0e065e30f184d"],
-    "thin private": ["cac6672a8431c849", "d6bb9448c8c84ce1"],
+    "thin private": ["75836be04b81d1af", "12befd6fc3ae5b5b"],
     "thin wide": ["e310db4a362dd675", "a8d7913b6cdcf0f3"],
-    "thin wide private": ["26a7ac2d9678ed71", "defc2eb8102f07d6"],
+    "thin wide private": ["374346516730ea08", "4198ee2b55d3b43e"],
 }
 NEW_ROWS = 60
 SETTINGS = SolverSettings(max_privacy_cost=1)

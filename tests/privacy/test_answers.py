@@ -1,5 +1,7 @@
 """Private jobs find what exact PCA finds, and say truly what they do not."""
 
+from itertools import islice
+
 import numpy as np
 import pytest
 import scipy.sparse as sp
@@ -12,20 +14,30 @@ from farspan.specs import MIN_RELIABILITY, Allowance, SolverSettings
 from tests.privacy import trials
 from tests.privacy.test_price import ANY_COST, generated
 
+SHORT_WINDOW = Allowance(0.037, 0.5)  # a night of about 150
+
 
 @pytest.mark.parametrize("seed", [2, 3], ids=trials.TRENDS[2:4])
 def test_a_chain_with_a_trend_keeps_every_promise(seed):
     assert [each.faults() for each in trials.chain(seed, nights=2)] == [[]] * 3
 
 
-def test_many_noisy_rounds_leave_no_false_component():
-    matrices, result = generated(40_000, 800, 40, values="binary", planted=4), None
-    c = trials.covariance(matrices)
-    for rounds in (None, 9):
-        settings = SolverSettings(rounds=rounds, max_privacy_cost=1)
-        result = fit(matrices, 40, settings, policy="private", parent=result, warm=bool(result))
-        along = np.diag(result.components @ c @ result.components.T)
-        np.testing.assert_allclose(along, trials.top(c, 40)[::-1], rtol=0.05)
+@pytest.mark.parametrize(("seed", "jobs"), [(2139, 1), (7009, 3), (7044, 2)])
+def test_a_hidden_trend_just_above_the_weakest_component_is_priced_closely(seed, jobs):
+    """It lies partly in the spares, it covaries with the components, or it has very few rows."""
+    found = islice(trials.chain(seed, allowance=SHORT_WINDOW), jobs)
+    assert [each.faults() for each in found] == [[]] * jobs
+
+
+@pytest.mark.parametrize("first", [None, Allowance(1, 1)], ids=["usual parent", "weak parent"])
+def test_many_noisy_rounds_leave_no_false_component(first):
+    matrices = generated(40_000, 800, 40, values="binary", planted=4)
+    c, settings = trials.covariance(matrices), SolverSettings(rounds=9, max_privacy_cost=1)
+    parent = fit(matrices, 40, ANY_COST, policy="private", allowance=first)
+    night = fit(matrices, 40, settings, policy="private", parent=parent, warm=True)
+    before, after = (np.diag(each.components @ c @ each.components.T) for each in (parent, night))
+    np.testing.assert_allclose([before, after], [trials.top(c, 40)[::-1]] * 2, rtol=0.025)
+    assert after.sum() > (1 - settings.loss) * before.sum()
 
 
 def test_items_that_cannot_rise_above_the_noise_do_not_cross(monkeypatch):
@@ -68,7 +80,8 @@ def test_bulky_nights_lose_no_items_and_do_not_overrate_faint_ones(monkeypatch):
     pools, results = generated(40_000, 10_000, 30, sites=6), [None]
     for day in range(5):
         matrices = [x[day * (n := x.shape[0] // 54) :][: 50 * n] for x in pools]
-        results.append(fit(matrices, 8, ANY_COST, policy="private", parent=results[-1], warm=True))
+        how = {"parent": results[-1], "warm": True, "allowance": SHORT_WINDOW} if day else {}
+        results.append(fit(matrices, 8, ANY_COST, policy="private", **how))
     _, cold, *_, night = results
     before, after = (each.solution.quality.resolved_items for each in (cold, night))
     assert 0.5 < before < 0.98 and after > before - 0.01
@@ -82,14 +95,18 @@ def test_empty_items_do_not_overshoot_on_a_flat_spectrum():
     result = fit(matrices, 4, policy="private")
     found = trials.outcome("", matrices, result)
     assert found.true < 0.001 and not found.faults()
+    assert result.components[:, 300:].any(axis=0).mean() < 0.1
 
 
 def test_items_that_no_row_has_are_not_published():
     matrices = generated(80_000, 3000, 18, sites=3)
     for x in matrices:
         x.resize((x.shape[0], 3500))
-    published = fit(matrices, 16, ANY_COST, policy="private").components.any(axis=0)
-    assert published[3000:].mean() < 0.1 and published[:3000].mean() > 0.8
+    result = None
+    for _ in range(3):
+        result = fit(matrices, 16, ANY_COST, policy="private", parent=result, warm=bool(result))
+        published = result.components.any(axis=0)
+        assert published[3000:].mean() < 0.02 and published[:3000].mean() > 0.8
 
 
 def test_a_hopeless_bulky_job_is_refused_before_its_passes_with_a_figure_that_works(monkeypatch):

@@ -1,6 +1,7 @@
 """Private nights whose parent was averaged."""
 
 import numpy as np
+import pytest
 
 from farspan.inputs.generate import Recipe, matrix
 from farspan.sim.inprocess import fit
@@ -28,3 +29,18 @@ def test_a_night_does_not_split_the_strongest_component():
     night = job(0.98, averaged).solution
     np.testing.assert_allclose(night.explained_variance, first.solution.explained_variance, 0.05)
     assert night.quality.privacy_cost < 0.03
+
+
+@pytest.mark.parametrize("secret", range(3))
+def test_the_means_noise_does_not_pass_for_a_component(secret):
+    """The scout follows it. Once chosen, it made nine tenths of the items unresolved."""
+    recipe = Recipe(2000, 8000, 30, sites=4, tastes=20, values="binary")
+    sites, settings = (
+        [matrix(recipe, site) for site in range(4)],
+        SolverSettings(max_privacy_cost=1),
+    )
+    first = fit(sites, K, settings, policy="private", secret=secret)
+    night = fit(sites, K, settings, policy="private", secret=secret, parent=first, warm=True)
+    before, after = first.solution, night.solution
+    assert after.quality.resolved_items > 0.9 * before.quality.resolved_items
+    assert sum(after.explained_variance) > 0.98 * sum(before.explained_variance)

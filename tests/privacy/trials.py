@@ -60,7 +60,7 @@ def outcome(name, sites, result):
     return Outcome(name, true, quality.privacy_cost, ratios, quality.exposure)
 
 
-def chain(seed, nights=NIGHTS):
+def chain(seed, nights=NIGHTS, allowance=None):
     rng = np.random.default_rng(seed)
     rows, columns = int(rng.choice([40_000, 80_000, 160_000])), int(rng.choice([500, 1000, 2000]))
     k, length = int(rng.choice([4, 8, 16, 32])), int(rng.choice([15, 30]))
@@ -96,9 +96,8 @@ def chain(seed, nights=NIGHTS):
     result, settings = None, SolverSettings(max_privacy_cost=1)
     for night, level in enumerate(levels):
         sites = list(night_rows(night, min(level * even, 0.3)))
-        result = fit(
-            sites, k, settings, policy="private", secret=seed, parent=result, warm=night > 0
-        )
+        how = {"parent": result, "warm": True, "allowance": allowance} if night else {}
+        result = fit(sites, k, settings, policy="private", secret=seed, **how)
         yield outcome(f"{name} at {level:.2f}, night {night}", sites, result)
 
 

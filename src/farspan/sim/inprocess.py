@@ -30,7 +30,7 @@ from farspan.specs import (
     Weighting,
 )
 
-NIGHTLY_ALLOWANCE = Allowance(0.037, 0.5)  # under the default limit, with a window of 150 days
+NIGHTLY_ALLOWANCE = Allowance(0.015, 0.5)  # about that of a year's nights, under the default limit
 
 
 class Result(NamedTuple):

@@ -77,6 +77,7 @@ async def refine(
         scores = np.sqrt(values / n)
         product, caps = mixed([total.lines], np.diag(scores)), total.noise * scores / sigma
         if parent and number == 1:
+            product = await _recentred(rows, parent, product)
             average, changed = await _compared(rows, kept, w, product, caps)
             left = min(job.allowance.most, _FIRST_JOB * COLD_ALLOWANCE.usual) - trail.spent
             if changed and job.settings.rounds is None and left > _RESTART_PASSES / sigma**2:
@@ -161,6 +162,22 @@ async def _inherited(rows: Rows, parent: Inherited, w: Block) -> _Kept | None:
     values = np.diag(right.T @ left.T @ overlap) / _STORED_NOISE
     lines = mixed([stored], np.pad(left @ right / _STORED_NOISE, ((0, 1), (0, w.width - k))))
     return _Kept(lines, squares / marks / _STORED_NOISE, values.clip(np.median(values) / 4 + 1e-9))
+
+
+async def _recentred(rows: Rows, parent: Inherited, product: Block) -> Block:
+    """Without the noise of tonight's means, which gets in as capped scores do not sum to 0."""
+
+    async def part(strip: int) -> Deferred:
+        old = await parent(span := rows.layout.span(strip))
+        return lambda: ((rows.columns.mean[span] - old.mean) * rows.columns.scale)[:, None]
+
+    def term(move: Array, lines: Array) -> Array:
+        return np.asarray(move[:, 0] @ np.c_[lines[:, : rows.layout.k], move])
+
+    move, m = Block(1, part), product.width
+    sums = await noted(rows, "kept", 2, [move, product], term, rows.layout.k + 1)
+    slopes = np.pad(sums[:-1] / (sums[-1] or 1), (0, m - rows.layout.k))
+    return mixed([product, move], np.vstack([np.eye(m), -slopes]))
 
 
 async def _compared(

@@ -26,7 +26,8 @@ from farspan.dataflow.parts import Parts, total
 from farspan.dataflow.site import Arrays
 
 _STEPS = 4  # of rounding, in one deviation of the noise
-_SURE = 4  # deviations
+_SURE = 3.5  # deviations
+_DRIFT = 0.005  # of eigenvalue k: about how far a night moves a direction's value
 _FEW_ROWS = 64  # whose own squares would show in the noise's level
 _DILUTION = 2  # an average item shows this many times less in a Gram matrix than in a pass
 _NEGLIGIBLE = 1e-6  # in a mix; a diagonal one needs no product
@@ -114,7 +115,8 @@ async def extended(
 
     async def term(strip: int) -> Deferred:
         old = await parts_of([block.strips for block in basis.blocks], strip)
-        return partial(of_strip, strip, old, await new.strips.part(strip))
+        work = partial(of_strip, strip, old, await new.strips.part(strip))
+        return await site.alike(("overlap", round, strip), work)
 
     async def ones(shard: int) -> Deferred:
         return partial(np.ones, (len((await guard.sizes(shard))[0]), 1), rows.float_type)
@@ -177,7 +179,7 @@ async def best(
         return pack(narrowest(steps), squares, sums, np.array([line, trail.private]))
 
     def decide(messages: list[Message]) -> bytes:
-        (gram, variances), sums = np.zeros((2, rank, rank)), np.zeros(rank)
+        (gram, variances), (sums, doubts) = np.zeros((2, rank, rank)), np.zeros((2, rank))
         for message in messages:
             forms = (INTEGERS, int(lower.sum())), ("f8", rank), ("f4", rank), ("f8", 2)
             steps, squares, own, (line, private) = message.arrays(*forms)
@@ -185,10 +187,12 @@ async def best(
             gram[lower] += steps * deviations[lower] / _STEPS
             variances += np.square(deviations) * (private + 1 / (12 * _STEPS**2))
             sums += own * rows.layout.settings.centre
+            doubts += sigma * sigma * m * squares * private
         gram += np.tril(gram, -1).T - np.outer(sums, sums) / rows.columns.rows
-        if not turning:  # and a spare must beat a component by more than noise
-            margins = _SURE * np.sqrt(np.diag(variances)) * (np.arange(rank) >= k)
-            gram = np.diag(np.diag(gram) - margins)
+        # Along the means' noise, the mean score dwarfs the rest, and so does its own noise's part.
+        centring = np.outer(np.square(sums / rows.columns.rows), doubts)
+        variances += (centring + centring.T) * (1 + np.eye(rank))
+        gram = gram if turning else np.diag(np.diag(gram))
         values, turn, gain = _decide(gram, variances, axes.T @ basis.overlap @ before, k)
         centre = sums @ turn / rows.columns.rows
         return pack(values, turn.astype(np.float32), centre, gain)
@@ -208,13 +212,20 @@ async def best(
 
 
 def _decide(gram: Array, variances: Array, before: Array, k: int) -> tuple[Array, Array, Array]:
-    """The values, their axes, and the gain with its deviation. All axes are orthonormal."""
+    """The values, their axes, and the gain with its deviation. All axes are orthonormal.
+
+    The first k axes have won all earlier comparisons. So the noisier this one is, the more another
+    must beat them by, or each pass would swap some at random.
+    """
     m, rank = before.shape[1], len(gram)
     if not variances.any():
         return np.ones(m), np.eye(rank, m), np.zeros(3)
     variances = np.maximum(variances, 1e-24 * variances.max())
-    shrunk = shrink.symmetric(gram, variances, m)
-    values, turn = (a[..., ::-1][..., :m] for a in np.linalg.eigh(shrunk))
+    shrunk, weakest = shrink.symmetric(gram, variances, m), np.diag(gram)[:k].argmin()
+    doubts = np.sqrt(np.diag(variances) + variances[weakest, weakest]) * (np.arange(rank) >= k)
+    margins = _SURE * doubts**2 * reciprocal(doubts + _SURE * _DRIFT * abs(gram[weakest, weakest]))
+    values, turn = (a[..., ::-1][..., :m] for a in np.linalg.eigh(shrunk - np.diag(margins)))
+    values = np.minimum.accumulate(values + margins @ np.square(turn))
     lacking = 0, m - len(values)
     values, turn = np.pad(values, lacking), np.pad(turn, ((0, 0), lacking))
     change = turn[:, :k] @ turn[:, :k].T - before[:, :k] @ before[:, :k].T

@@ -30,7 +30,7 @@ async def refine(
     """Make passes until they no longer pay, or the job's allowance is spent."""
     site, k, (basis, ritz, errors, trail, history, *_) = rows.site, job.model.k, first
     m, spent, pace = len(ritz.values), list[Directions](), Pace(job, rows.columns)
-    moved, before = np.full(m, DRIFT), ritz.mix
+    moved, before, precision = np.full(m, DRIFT), ritz.mix, 0.0
     if pace.can_wait(values := ritz.values[:k]):
         errors = cached(site, "inherited errors", rows.split.holders, errors)
         pace.quiet = pace.can_wait(values, await _news(rows, errors, values, pace.sigma))
@@ -53,10 +53,11 @@ async def refine(
         how = turn.sigma, turn.masked, turn.components
         plan = passes.Plan(number, w, scores, values, True, *how)
         aging = moved[:k].mean() if turn.components else None
-        steps, errors, _ = await passes.summed(
+        steps, errors, noise = await passes.summed(
             rows, guard, trail, plan, partial(stepper, rows, plan, errors, aging)
         )
-        lines = rows.directions(f"step {number}", steps.width, steps.part)
+        precision += turn.components / k / np.square(noise[: turn.components or None]).mean()
+        lines = rows.directions(f"step {number}", steps.width, steps.part, alike=True)
         blur = sum_of(rows, f"errors {number}", [errors], lambda a: a.sum(axis=0))
         basis, digest, blurred = await extended(
             rows, guard, number, basis, lines, ritz.values[:k], blur
@@ -73,9 +74,8 @@ async def refine(
         history.append(float(ritz.values[:k].sum()))
         pace.note(old, ritz, float(blurred[0]) * k / rows.columns.rows / history[-1])
         source.converging(pace.missed, [each / rows.columns.trace for each in history])
-    return State(
-        basis, ritz, errors, trail, history[pace.opening :], pace.missed, pace.sigma, number
-    )
+    rest = history[pace.opening :], pace.missed, pace.sigma, number, None, precision
+    return State(basis, ritz, errors, trail, *rest)
 
 
 async def _news(rows: Rows, errors: Block, values: Array, sigma: float) -> float:

@@ -27,6 +27,8 @@ SCOUTS = 3  # directions that each night starts anew
 _CHURN = 0.03  # of what chance gives a line: the error that a night's new rows add
 _STORED = 256  # times a kept line, as float16 would round a rare item's away
 _EMPTY = 3  # deviations of its noise: a spread that no row need have given
+_STANDING = 18  # times its errors: a line's large squares, which need no rows to vouch for them
+_COHERENT = 2  # times what usual items of its spread have: the most that a line holds
 _HOPEFUL = 0.05  # a cosine
 _LOW_CAPS = 0.72  # the cosine that the averaging loop's caps leave to a line without noise
 
@@ -45,6 +47,7 @@ class State(NamedTuple):
     sigma: float
     round: int  # of the last Gram matrix
     spares: Block | None = None  # to publish, in place of the weaker Ritz vectors
+    precision: float = 0.0  # the sum over passes of one over the variance of a line's noise
 
 
 async def measured(
@@ -57,36 +60,49 @@ async def measured(
     return basis, await best(rows, guard, trail, round, basis, mix, mix, sigma, turning), trail
 
 
-async def resolve(rows: Rows, guard: Guard, state: State) -> tuple[State, Block]:
+async def resolve(
+    rows: Rows, guard: Guard, state: State, parent: Inherited | None
+) -> tuple[State, Block]:
     """Without the lines that are mostly noise. Also each item's reliability.
 
-    The spares then hold all lines as they were, so that later nights can add to them.
+    Rayleigh-Ritz and rounding add noise that the errors do not know of, and that can be all of a
+    faint line. So no line counts for more than the passes can have taught of it. The spares hold
+    that much of the unresolved ones, so that later nights can add to them.
     """
     site, (basis, ritz, errors, trail, *_), k = rows.site, state, rows.layout.k
     w = cached(site, "last directions", rows.split.holders, basis.strips(ritz.mix))
 
-    def cosines(make: Deferred, error: Deferred) -> Array:
-        """The share of a line that is signal is fitted to cosines in journal/privacy-noise.md."""
-        power = power_of(rows, make(), ritz.values[:k] if state.spares else _even(ritz.values[:k]))
-        share = power * reciprocal(power + error())
-        return np.asarray(share * (_LOW_CAPS if state.spares else (4 + share) / 5), np.float32)
+    def rate(strip: int, make: Deferred, error: Deferred, old: Parent | None) -> Array:
+        """The cosines, as fitted in journal/privacy-noise.md, and the part of each line to keep."""
+        lines, doubt, values = make()[:, :k], error(), ritz.values[:k]
+        power = power_of(rows, lines, values if state.spares else _even(values))
+        seen = power * reciprocal(power + doubt)
+        if state.spares:
+            return np.hstack([_LOW_CAPS * seen * np.sqrt(seen), np.ones_like(seen)], dtype="f4")
+        known = _known(old) if old else np.zeros(1)
+        taught = _most_signal(rows, strip, lines, _even(values)[0], doubt, known) * state.precision
+        share = np.minimum(seen, 1 - (1 - known) / (1 + (1 - known) * taught))
+        kept = np.sqrt(share * (1 - seen) * reciprocal(seen * (1 - share)))
+        return np.hstack([share, np.where(share < MIN_RELIABILITY, kept, 1)], dtype="f4")
 
-    def published(make: Deferred, error: Deferred) -> Array:
-        own = cosines(make, error)
-        return np.where(own >= np.float32(MIN_RELIABILITY), own, np.float32(0))
+    async def rating(strip: int) -> Deferred:
+        old = await parent(rows.layout.span(strip)) if parent else None
+        return partial(rate, strip, await w.part(strip), await errors.part(strip), old)
 
     async def reliability_part(strip: int) -> Deferred:
-        return partial(published, await w.part(strip), await errors.part(strip))
+        make = await rated.part(strip)
+        return lambda: (own := make()[:, :1]) * (own >= np.float32(MIN_RELIABILITY))
 
     async def whole(strip: int) -> Deferred:
-        make, error = await w.part(strip), await errors.part(strip)
-        return lambda: np.hstack([make()[:, k:], make()[:, :k] * _STORED, cosines(make, error)])
+        make, (cosines, kept) = await w.part(strip), np.hsplit((await rated.part(strip))(), 2)
+        return lambda: np.hstack([make()[:, k:], make()[:, :k] * (kept * _STORED), cosines])
 
     async def resolved(strip: int) -> Deferred:
         make, known = await w.part(strip), await reliability.part(strip)
         return lambda: make() * (known() > 0)
 
-    reliability = cached(site, "reliability", rows.split.holders, Block(1, reliability_part))
+    rated = cached(site, "rated", rows.split.holders, Block(2, rating))
+    reliability = Block(1, reliability_part)
     if await noted(rows, "unresolved", 0, [reliability], lambda a: (a == 0).sum(axis=0), 1) == 0:
         return state, reliability
     for block in basis.blocks:
@@ -97,6 +113,31 @@ async def resolve(rows: Rows, guard: Guard, state: State) -> tuple[State, Block]
     kept, again, _ = await measured(rows, guard, trail, round, last, state.sigma, turning)
     spares = state.spares or (Block(w.width + 1, whole) if w.width > k else None)
     return state._replace(basis=kept, ritz=again, spares=spares), reliability
+
+
+def _most_signal(
+    rows: Rows, strip: int, lines: Array, value: float, errors: Array, known: Array
+) -> Array:
+    """The mean square that each true line may have.
+
+    Unless a line is `known` or stands out of its errors, that grows with its spread's square.
+    """
+    columns, squares = rows.columns, np.square(lines, dtype=np.float64)
+    peak = np.square(squares).sum(axis=1) * reciprocal(squares.sum(axis=1)) * columns.rows * value
+    (spreads, counts), spread = columns.spreads(), _sure_spread(rows, strip)
+    every = counts @ np.square(np.minimum(spreads, columns.kth_spread()))
+    usual = spread + _COHERENT * np.square(spread) * columns.rows * value / (every or 1)
+    standing, whole = (peak[:, None] - _STANDING * errors).clip(0), errors + peak[:, None]
+    return np.asarray(np.minimum(whole, usual + standing + known * whole))
+
+
+def _sure_spread(rows: Rows, strip: int) -> Array:
+    """Less what the moments' noise may have added: (items, 1). Counts show small ones best."""
+    columns = rows.columns
+    count = columns.counts[rows.layout.span(strip)] - columns.count_noise / 2
+    spread = np.square(columns.length(strip)) - _EMPTY * columns.spread_noise
+    counted = count.astype(np.float64) * columns.trace / max(columns.entries, 1)
+    return np.asarray(np.maximum(spread, counted).clip(0)[:, None])
 
 
 def unresolved(old: Parent, m: int) -> Parent:
@@ -214,23 +255,27 @@ def _even(values: Array) -> Array:
     return np.full(len(values), 1 / (1 / values).mean())
 
 
+def _known(old: Parent) -> Array:
+    """The share of each line that is signal."""
+    return np.asarray(old.reliability * old.components.any(axis=1), np.float64)[:, None]
+
+
 def inherited_errors(rows: Rows, basis: Basis, ritz: Ritz, parent: Inherited | None) -> Block:
     """What the parent's reliability implies. An unknown line is as chance would have it."""
     w, values = basis.strips(ritz.mix[:, : rows.layout.k]), _even(ritz.values[: rows.layout.k])
 
-    def implied(strip: int, make: Deferred, cosines: Array) -> Array:
-        power = power_of(rows, make(), values)
-        share = np.sqrt(5 * cosines + 4, dtype=np.float64)[:, None] - 2
+    def implied(strip: int, make: Deferred, old: Parent) -> Array:
+        power, share = power_of(rows, make(), values), _known(old)
         chance = np.square(rows.columns.length(strip))[:, None]
-        known = power * (reciprocal(share) - 1) + _CHURN * np.minimum(power, chance)
+        known = power * (reciprocal(share) - 1) + _CHURN * np.minimum(
+            power, _sure_spread(rows, strip)
+        )
         return np.where(power * share > 0, known, chance)
 
     async def part(strip: int) -> Deferred:
         if parent is None:
             return lambda: np.square(rows.columns.length(strip))[:, None]
-        old = await parent(rows.layout.span(strip))
-        known = old.reliability * old.components.any(axis=1)
-        return partial(implied, strip, await w.part(strip), known)
+        return partial(implied, strip, await w.part(strip), await parent(rows.layout.span(strip)))
 
     return Block(1, part)
 

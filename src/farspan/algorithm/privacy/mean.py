@@ -23,6 +23,7 @@ from farspan.specs import COLD_ALLOWANCE, Allowance
 
 _CHURN = 0.04  # of an item's spread: the variance of its sum's move in a night
 _OUTSTANDING = 30  # a move's square over its noise, which one item in 20 million has by chance
+_UNFIT = 12  # the same for the one move along the whole mean
 _CLOSE_ENOUGH = 0.01  # the mean's error over its length
 _WORTH = 2  # times less squared error, for which the moments are sent again
 _SPARE_SHARE = 0.5  # of what a job may spend beyond the usual; the passes need the rest
@@ -90,7 +91,7 @@ async def _misfit(site: Site, job: Job, source: Source, columns: Columns) -> tup
     summed = total(site, "misfit", [s for s, node in enumerate(holders) if node == site.node], term)
     doubt, square, along, old = (await note(site, "misfit", 0, make)).arrays(("f8", 4))[0].tolist()
     along *= along / (old or 1)
-    return max(doubt, along * (along > _OUTSTANDING)), square
+    return max(doubt, along * (along > _UNFIT)), square
 
 
 async def recount(site: Site, job: Job, source: Source, columns: Columns) -> Job | None:

@@ -23,7 +23,7 @@ from farspan.codec import lossy
 from farspan.codec.exact import pack
 from farspan.codec.matrices import mirrored
 from farspan.dataflow.blocks import Block, Deferred, inner, mixed
-from farspan.dataflow.messages import Channel, Message, exchange, note, pooled
+from farspan.dataflow.messages import Channel, Message, exchange, expect, note, pooled
 from farspan.dataflow.parts import total
 from farspan.kernels.dense import column_squares
 from farspan.kernels.gaussian import add_gaussian
@@ -87,6 +87,7 @@ Refine = Callable[[int], Awaitable[Callable[[Array, Array], tuple[Array, Array, 
 async def summed(rows: Rows, guard: Guard, trail: Trail, plan: Plan, refine: Refine) -> Total:
     """The sum of the sites' products with the directions. The pass must have been paid for."""
     site, columns, name, width = rows.site, rows.columns, f"pass {plan.number}", plan.w.width
+    expect(site, "masked" if plan.masked else "residual", plan.number, rows.split)
     deviations = np.sqrt(plan.values / columns.rows)
     chance = columns.trace / columns.rows / plan.values.min()
     coarse = _COARSE_COST * chance < rows.layout.settings.loss and not rows.layout.small

@@ -39,6 +39,7 @@ from farspan.specs import COLD_ALLOWANCE
 _PROBES = 124, 252  # in a large job and a small one; a length comes out within 6% and 4%
 _FEW_PROBES, _ROWS_PER_PROBE = 12, 8  # that may leave a site of few rows, where they could name one
 _MEAN_PROBES = 32  # the mean's squared error comes out within a quarter
+_NEAREST = 32  # spares, with which spikes are compared
 _SURE = 1.5  # times the probes' error, which is added, as understating is the worse fault
 _USUAL = 0.9  # the quantile of the rows whose parts these sums' noise covers
 _LOUD = 2  # times the usual amplitude
@@ -68,6 +69,7 @@ class Origin(NamedTuple):
     state: State
     mean: Block | None  # to publish, if that is not the columns'
     places: Places  # of their lines in each strip
+    spares: Block | None  # the next best directions come first
 
 
 class _Report(NamedTuple):
@@ -105,15 +107,15 @@ async def price(
     rows: Rows, guard: Guard, origin: Origin, w: Block, scores: Scores, probes: Directions
 ) -> Price:
     """The same at every site."""
-    job, state, mean, places = origin
+    job, state, mean, places, spares = origin
     site, columns, k, p = rows.site, rows.columns, w.width, probes.strips.width
     shown = min(max(columns.smallest_site_rows // _ROWS_PER_PROBE, _FEW_PROBES), p)
     checked = min(shown, _MEAN_PROBES) if mean else 0
     first_noise = count_noise(replace(job, allowance=COLD_ALLOWANCE))
 
-    async def along_term(strip: int) -> Deferred:
-        make, signs = await w.part(strip), await probes.strips.part(strip)
-        return lambda: inner(signs()[places(strip)], make())
+    async def along_term(block: Block, width: int, strip: int) -> Deferred:
+        make, signs = await block.part(strip), await probes.strips.part(strip)
+        return lambda: inner(signs()[places(strip)], make()[:, :width])
 
     async def moved_term(strip: int) -> Deferred:
         assert mean is not None
@@ -126,22 +128,27 @@ async def price(
     async def send() -> bytes:
         return pack(*await report())
 
-    def appraise(messages: list[Message], along: Array, moved: Array) -> bytes:
-        each = "f8", k
-        forms = each, each, ("f4", shown, k), each, each, ("f8", 2), ("f8", spikes.SPIKES)
-        rest = ("i1", spikes.SPIKES, p), ("f8", checked), ("f8", 1)
-        reports = [_Report(*m.arrays(*forms, *rest)) for m in messages]
+    def appraise(reports: list[_Report], along: Array, beside: Array, moved: Array) -> bytes:
         astray = _astray(reports, columns, moved, first_noise) if checked else 0.0
         values, residuals, *scalars = _appraised(
-            reports, columns, rows.layout.settings.centre, along, astray, state
+            reports, columns, rows.layout.settings.centre, along, beside, astray, state
         )
         return pack(values, residuals, np.array(scalars))
 
     async def answer(messages: list[Message]) -> bytes:
+        each = "f8", k
+        forms = each, each, ("f4", shown, k), each, each, ("f8", 2), ("f8", spikes.SPIKES)
+        rest = ("i1", spikes.SPIKES, p), ("f8", checked), ("f8", 1)
+        reports = [_Report(*m.arrays(*forms, *rest)) for m in messages]
         offsets = await moved() if checked else np.zeros(0)
-        return await site.compute(appraise, messages, (await along())[:shown], offsets)
+        near = (
+            await beside() if spares and any(r.spikes.any() for r in reports) else np.ones((p, 0))
+        )
+        return await site.compute(appraise, reports, (await along())[:shown], near, offsets)
 
-    along = total(site, "probes along", rows.own_strips, along_term)
+    along = total(site, "probes along", rows.own_strips, partial(along_term, w, k))
+    nearest = partial(along_term, spares or w, min(len(state.ritz.values) - k, _NEAREST))
+    beside = total(site, "probes along the spares", rows.own_strips, nearest)
     moved = total(site, "probes along the mean", rows.own_strips, moved_term)
     # All probes together show a row no more than one of its counts does in the moments.
     cover = np.full(checked, count_noise(job) * guard.survey.usual_amplitude * math.sqrt(checked))
@@ -259,10 +266,11 @@ def _appraised(
     columns: Columns,
     centre: bool,
     along: Array,
+    beside: Array,
     astray: float,
     state: State,
 ) -> tuple[Array, Array, float, float]:
-    """The fields of `Price`."""
+    """The fields of `Price`. `along` and `beside` are the components' and the spares' probes."""
     joint, n = (
         _Report(*(np.sum(field, axis=0) for field in zip(*reports, strict=True))),
         columns.rows,
@@ -274,6 +282,11 @@ def _appraised(
 
     probed = joint.probed * float(n) - along * values
     squares = (np.square(probed).mean(axis=0) - joint.variances).clip(0) + joint.loud
+    others, couplings = np.zeros(0), np.zeros(len(values))
+    if (found := np.concatenate([r.spikes for r in reports])).any():
+        marks = np.concatenate([r.marks for r in reports])
+        others, strongest = spikes.joined(found, marks, beside, trace / n)
+        couplings = np.minimum(abs(strongest[: len(along)] @ probed) / len(along), np.sqrt(squares))
     least = max(values.min(), 1e-6 * values.max())
     effective = max(columns.effective_count(len(values)), 1)
     chance = (trace - values.sum()) * (1 / effective + 1 / n)
@@ -283,14 +296,11 @@ def _appraised(
     gaps = np.maximum(values - least, 0) + headroom * way
     slopes = 2 * reciprocal(gaps + np.sqrt(gaps * gaps + 4 * squares))
     errors = slopes * (squares + joint.variances) * math.sqrt(2 / len(along))
-    gain = slopes @ squares + _SURE * np.sqrt(errors @ errors)
+    gain = slopes @ (squares - np.square(couplings)) + _SURE * np.sqrt(errors @ errors)
+    gain += spikes.gain(values, others, couplings)
     gain += _UNSETTLED_SHARE * missed * missed / (missed + _UNSETTLED) * values.sum()
-    found = (
-        np.concatenate(each) for each in zip(*((r.spikes, r.marks) for r in reports), strict=True)
-    )
-    hidden = spikes.gain(values, *found)
     doubt = 2 * np.sqrt(joint.scalars[1])
-    captured, gain = values.sum() - doubt, min(gain + hidden, trace - values.sum() + doubt)
+    captured, gain = values.sum() - doubt, min(gain, trace - values.sum() + doubt)
     cost = (
         min(1, (gain + astray) / (captured + gain))
         if captured > 0

@@ -20,7 +20,7 @@ from farspan.algorithm.selection import Selection, select
 from farspan.arrays import Array
 from farspan.codec.exact import pack
 from farspan.dataflow.blocks import Block, Deferred, cached
-from farspan.dataflow.messages import note
+from farspan.dataflow.messages import expect_pooled, note
 from farspan.dataflow.parts import Parts
 from farspan.dataflow.site import Arrays
 from farspan.errors import Refused
@@ -48,6 +48,8 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
     def probe() -> Awaitable[object]:
         return site.each(whole.tiles.units, probes.scores.part)
 
+    for kind, round in ("gram", 0), ("caps", 1), ("variance", 0):
+        expect_pooled(site, kind, round)
     guard = guard._replace(idle=partial(site.shared.start, "probing", probe))
     _check(job, *dose.foreseen_cost(whole.columns, job))
     chosen = await _choose(whole, job, source, probes)
@@ -58,10 +60,10 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
     trail = Trail.of(job, guard.survey, source.arithmetic.partition("-")[0], known, *site.sites)
     trail, warm = replace(trail, spent=trail.spent + spent), job.layout.inherited > 0
     state = await _refine(rows, guard, own_job, source, trail, parent if warm else None)
-    parents.drop()
 
     source.begin("price")
-    state, reliability = await lines.resolve(rows, guard, state)
+    state, reliability = await lines.resolve(rows, guard, state, parent if warm else None)
+    parents.drop()
     basis, ritz = state.basis, state.ritz
     w = cached(site, "unsorted components", rows.split.holders, basis.strips(ritz.mix))
     scores = basis.scores(ritz.mix[:, :k], ritz.centre[:k])
@@ -75,7 +77,7 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
         reliability = chosen.scattered("reliability", reliability)
     blending = mean.is_blended(job, whole.columns)
     blend = mean.blended(site, job, source, whole.columns) if blending else None
-    origin = Origin(job, state, blend, places)
+    origin = Origin(job, state, blend, places, spares)
     measured = await price(whole, guard, origin, _columns(w, np.arange(k)), scores, probes)
     for block in probes.scores, *scores.blocks:
         block.drop()

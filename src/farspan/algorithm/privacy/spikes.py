@@ -29,8 +29,10 @@ _STRONG = 0.25, 0.6  # of the site's share of eigenvalue k: for several rows, an
 _GROUPS = 1.5, 4  # times the longest row's square: the variance of a few rows, and of many
 _MARKS = 32, 120  # signs, of what may be one row and of a few. Many rows show all probes, rounded.
 _ALIKE = 3.4, 2.4, 2.0  # deviations by which marks must agree, if none, one or both are a group's
-_MOST_RAISED, _SLIGHT = 1.3, 0.15  # of a joint variance, and of a site's even part in it
-_CLEARLY = 1.03  # times eigenvalue k; the best of many that lie just under it comes out above
+_MOST_RAISED, _SLIGHT = 0.3, 0.15  # of a joint variance, and of a site's even part in it
+_SUMMED, _LEANING, _BEST_OF_MANY = 0.7, 0.5, 0.02
+_SPARED = 0.6  # of a direction in the spares, from which it is no trend but one of the usual ones
+_BESIDE = 0.3  # a trend that lies partly there gains from them what no one site finds
 _BITS = 7  # of a variance
 
 
@@ -159,11 +161,12 @@ def _spikes(
     return np.ldexp(np.rint(fraction * 2**_BITS), exponent - _BITS), marks.astype(np.int8)
 
 
-def gain(values: Array, spikes: Array, marks: Array) -> float:
-    """What all sites' spikes would add to the values, where like ones of several sites add up.
+def joined(spikes: Array, marks: Array, spares: Array, row: float) -> tuple[Array, Array]:
+    """All sites' spikes, of which like ones add up: the variances, and the strongest one's probes.
 
-    Their joint variance lacks what each site has along its other spikes, or rough marks lose.
-    The sum of the sites' own variances is too high by about as much.
+    Their joint variance lacks what each site has along its other spikes, or rough marks lose. The
+    sum of the sites' own is too high: each leans to its own rows, whose mean square is `row`, and
+    to its own mix of the `spares` (probes, any). The weights are from journal/privacy-noise.md.
     """
     some = np.flatnonzero(spikes > 0)
     lengths, marks, site = np.sqrt(spikes[some]), marks[some].astype(np.float64), some // SPIKES
@@ -179,8 +182,25 @@ def gain(values: Array, spikes: Array, marks: Array) -> float:
     cosines *= alike * (site != site[:, None])
     joint, axes = np.linalg.eigh((cosines + np.eye(len(site))) * lengths * lengths[:, None])
     own = (np.unique(site)[:, None] == site).astype(np.float64)
-    shares = (own @ np.square(axes)).clip(_SLIGHT / max(len(own), 1))
-    summed = (own * spikes[some] @ np.square(axes) / shares).sum(axis=0)
-    others = np.minimum((joint + summed) / 2, _MOST_RAISED * joint)
-    others = others[others > _CLEARLY * values.min()]
-    return float((np.sort(np.r_[values, others])[len(others) :] - np.sort(values)).sum())
+    shares = own @ np.square(axes)
+    least = shares.clip(_SLIGHT / len(own))
+    beyond = (own * spikes[some] @ np.square(axes) / least).sum(axis=0) - joint
+
+    ways = units.T * lengths @ axes
+    ways *= reciprocal(np.linalg.norm(ways, axis=0))
+    chance = spares.shape[1] / len(spares)
+    spared = np.square(np.linalg.qr(spares)[0].T @ ways).sum(axis=0)
+    spared = ((spared - chance) / (1 - chance)).clip(0, 1)
+    beyond *= _SUMMED * np.where(beyond > 0, 1 - np.square(spared / _SPARED), 1).clip(0)
+    joint += np.minimum(
+        beyond - _LEANING * row * (shares / least).sum(axis=0), _MOST_RAISED * joint
+    )
+    joint *= 1 + _BESIDE * spared * (1 - spared) - _BEST_OF_MANY
+    return joint, ways[:, joint.argmax()] * np.sqrt(len(ways))
+
+
+def gain(values: Array, others: Array, couplings: Array) -> float:
+    """What directions would add to the values, with the strongest one's covariances with them."""
+    gaps = abs(others.max(initial=0) - values) / 2
+    swapped = np.sort(np.r_[values, others])[len(others) :].sum() - values.sum()
+    return float(swapped + (np.hypot(gaps, couplings) - gaps).sum())
