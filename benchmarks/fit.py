@@ -85,8 +85,8 @@ def judge(files, out, manifest):
     matrices = [scipy.sparse.load_npz(file) for file in files]
     truth = exact_answer(files, matrices, k, settings["centre"])
     result = [np.load(out / f"{name}.npy") for name in ("components", "explained_variance", "mean")]
-    loss = settings["loss"] + manifest["quality"].get("privacy_cost", 0)
-    return check(matrices, *result, truth, centre=settings["centre"], loss=loss)
+    terms = {"loss": settings["loss"], "privacy_cost": manifest["quality"].get("privacy_cost") or 0}
+    return check(matrices, *result, truth, centre=settings["centre"], **terms)
 
 
 def run_once(files, options):
