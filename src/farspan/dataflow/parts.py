@@ -140,6 +140,10 @@ def total_limbs(
 ) -> Callable[[], Awaitable[Array]]:
     """`total` times `scale`, before its limbs become a float."""
 
+    async def add_up(sums: list[Array]) -> Array:
+        first, *rest = sums
+        return await site.compute(lambda: sum(rest, first)) if rest else first
+
     async def on_this_node(_: int) -> Arrays:
         sums: list[Array] = []  # one for each task that runs at once
 
@@ -151,11 +155,11 @@ def total_limbs(
             sums.append(await site.compute(add, work, sums.pop() if sums else None))
 
         await site.each(units, one)
-        return [await site.compute(sum, sums[1:], sums[0])] if sums else []
+        return [await add_up(sums)] if sums else []
 
     async def value() -> Array:
-        sums = [own for reply in await by_node(0) for own in reply] or [np.zeros(1, np.int64)]
-        return await site.compute(lambda: sum(sums[1:], sums[0]))
+        sums = [own for reply in await by_node(0) for own in reply]
+        return await add_up(sums or [np.zeros(1, np.int64)])
 
     by_node = on_every_node(site, name, on_this_node)
     return value
