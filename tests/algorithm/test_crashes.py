@@ -1,5 +1,6 @@
 """In every loop, a job that resumes again and again sends the same messages, and ends."""
 
+from dataclasses import replace
 from functools import cache
 
 import numpy as np
@@ -61,15 +62,17 @@ def calm(case, warm, idf):
     return result, jobs, sources, still.steps
 
 
-def endure(kind, case, warm, seed=0, idf=False, crashes=5):
+def endure(kind, case, warm, seed=0, idf=False, crashes=5, all_decide=False):
     """Returns the number of crashes."""
     expected, jobs, sources, steps = calm(case, warm, idf)
+    jobs = {site: replace(job, all_decide=all_decide) for site, job in jobs.items()}
     storm = kind(f"{case} {warm} {seed}", crashes, steps // 2)
     storm.payloads = dict(expected.mail.payloads)
     for source in sources.values():
         source.blocks.clear()
     assert storm.run(jobs, sources) == [expected.solution] * len(jobs)
     assert storm.crashes < crashes
+    assert not all_decide or {a.author for a in storm.payloads if a.kind == "ritz"} == set(jobs)
     for source in sources.values():
         whole = Parameters.joined(block for _, block in sorted(source.blocks.items()))
         components, mean, _, reliability, spares, _ = whole.unpacked()
@@ -88,6 +91,11 @@ def test_a_job_that_resumes_has_the_same_bits(place, case):
 def test_the_coordinator_makes_several_lost_decisions_again_at_once():
     """Its cache lets it run ahead of the first one."""
     endure(LostMessages, "restarts", warm=True)
+
+
+@pytest.mark.parametrize(("kind", "case"), [(Storm, "open"), (LostMessages, "restarts")])
+def test_sites_that_all_decide_get_the_coordinators_bits(kind, case):
+    assert endure(kind, case, warm=case == "restarts", all_decide=True)
 
 
 def test_parts_that_are_lost_after_the_last_sum_come_out_the_same():

@@ -67,6 +67,20 @@ def test_the_coordinator_is_central_unless_forced():
     assert place(line, forced="f")[0] == "f"
 
 
+def test_all_sites_decide_only_where_that_saves_time_for_few_bytes():
+    def all_decide(sites, columns=10**6, k=200, **request):
+        return planning.make_plan(JobRequest(model="m", **request), k, columns, sites).all_decide
+
+    assert all_decide(federation())
+    assert not all_decide(federation(), coordinator="b")
+    assert not all_decide(federation(), settings=SolverSettings(method="textbook"))
+    assert not all_decide(federation(), columns=10**5)
+    assert not all_decide(federation(), k=4)
+    assert not all_decide(federation(trip=lambda a, b: 0.001))
+    assert not all_decide(federation(speeds={"c": 0.3}))
+    assert not all_decide(federation(lambda a, b: RATE / (5 if {a, b} == {"a", "b"} else 1)))
+
+
 def test_a_site_with_slow_links_owns_nothing_and_does_not_coordinate():
     coordinator, shares = place(federation(lambda a, b: RATE / 5 if "a" in (a, b) else RATE))
     assert coordinator != "a" and shares["a"] == 0

@@ -15,7 +15,7 @@ from farspan.codec.exact import pack
 from farspan.codec.matrices import FULL_BITS, Rounded, forms, rounded_gram
 from farspan.concurrency import both
 from farspan.dataflow.blocks import Deferred, gram_rows, parts_of
-from farspan.dataflow.messages import Channel, Message, arrays_of, exchange, whole
+from farspan.dataflow.messages import Channel, Message, arrays_of, consult
 from farspan.errors import BadInput
 from farspan.kernels.jit import frozen
 from farspan.sums.strip_gram import StripGram
@@ -99,7 +99,7 @@ class Consultations:
             bits = FULL_BITS if precise else _GRAM_BITS
             return pack(*rounded_gram(scatter_rows, bits), *overlap_rows)
 
-        async def send(_: int) -> bytes:
+        async def send() -> bytes:
             return await site.compute(encode, *await both(scatter(), overlap.own()))
 
         def decide(messages: list[Message]) -> Decision:
@@ -108,7 +108,7 @@ class Consultations:
             overlap_rows = overlap.add_up([own[3:] for own in sites])
             return self._decider.decide(scatter_rows, overlap_rows)
 
-        async def answer(_: int, __: list[Message]) -> bytes:
+        async def answer(_: list[Message]) -> bytes:
             return await self._decision(round)
 
         scores = [block.scores for block in old], [block.scores for block in new]
@@ -117,9 +117,7 @@ class Consultations:
         overlap = StripGram(
             site, f"overlap {round}", self._measurers, overlap_term, shape, exponent
         )
-        grams, answers = exchange(
-            site, ("gram", "ritz"), round, whole(site, rows.coordinator), send, answer
-        )
+        grams, answers = consult(site, ("gram", "ritz"), round, send, answer, rows.decider)
         self._asked.append((grams, decide))
         with (await answers.read(0)).decoding() as payload:
             return _checked(msgpack.decode(payload, type=Decision), shape[1] - PROBES)

@@ -28,6 +28,7 @@ class Job:
     warm: bool = False
     parent_version: int = 0
     allowance: Allowance = COLD_ALLOWANCE
+    all_decide: bool = False  # each site solves the rounds' small matrices, to the same bits
 
     @property
     def max_privacy_cost(self) -> float:

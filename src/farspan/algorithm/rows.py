@@ -70,6 +70,7 @@ class Rows:
         self.site = site
         self.layout = layout = job.layout
         self.coordinator = job.coordinator
+        self.decider = None if job.all_decide else job.coordinator  # of the rounds
         self.split = split
         self.own_strips = [strip for strip, node in enumerate(split.holders) if node == site.node]
         self.columns = columns

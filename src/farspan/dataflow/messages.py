@@ -225,6 +225,31 @@ def expect_pooled(site: Site, kind: str, round: int) -> None:
     expect(site, kind, round, whole(site, site.name))
 
 
+def consult(
+    site: Site,
+    kinds: tuple[str, str],
+    round: int,
+    make: Callable[[], Awaitable[bytes]],
+    combine: Callable[[list[Message]], Awaitable[bytes]],
+    owner: str | None,
+) -> tuple[Channel, Channel]:
+    """An `exchange` of small messages.
+
+    With no `owner`, each site gets them all and answers itself: one crossing's delay for two.
+    """
+    split = whole(site, owner or site.name)
+    if owner:
+        return exchange(site, kinds, round, split, lambda _: make(), lambda _, m: combine(m))
+
+    async def answer(part: int) -> bytes:
+        return await combine(await up.from_all(part))
+
+    up, down = (Channel(site, kind, round, split) for kind in kinds)
+    up.send_to_all(lambda _: make())
+    down.keep_at_site(answer)
+    return up, down
+
+
 async def pooled(
     site: Site,
     kinds: tuple[str, str],
@@ -233,21 +258,8 @@ async def pooled(
     combine: Callable[[list[Message]], Awaitable[bytes]],
     owner: str | None = None,
 ) -> Message:
-    """The answer to all sites' small messages.
-
-    With no `owner`, each site gets them all and answers itself: one crossing's delay for two.
-    """
-    if owner:
-        split = whole(site, owner)
-        _, down = exchange(site, kinds, round, split, lambda _: make(), lambda _, m: combine(m))
-        return await down.read(0)
-
-    async def answer() -> bytes:
-        return await combine(await up.from_all(0))
-
-    up = Channel(site, kinds[0], round, whole(site, site.name))
-    up.send_to_all(lambda _: make())
-    return await note(site, kinds[1], round, answer)
+    """The answer of `consult`."""
+    return await consult(site, kinds, round, make, combine, owner)[1].read(0)
 
 
 async def note(site: Site, kind: str, round: int, make: Callable[[], Awaitable[bytes]]) -> Message:

@@ -333,6 +333,7 @@ class Participant:
             parent=definition.parent,
             warm=self._site.starts_from(definition.request, definition.parent),
             allowance=plan.allowance,
+            all_decide=plan.all_decide,
         )
 
     def _note(self, progress: Progress) -> None:

@@ -11,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from farspan.border.rate import LONG_TRIP_S
 from farspan.jobs.api import JobRequest, Plan, Prediction
 from farspan.jobs.cost import CostModel, Shares
 from farspan.jobs.protocol import Capacity
@@ -22,6 +23,7 @@ LEAST_GAIN = 0.2  # over equal shares, which do not rest on any measurement
 SLOW_SITE = 0.5  # of the usual speed
 NEGLIGIBLE = 0.03  # of a job's time
 SLOW_SITE_RISK = 0.1  # a slow site also answers late, which the model does not count
+COLUMNS_PER_GRAM_ROW = 128  # with fewer, sending those to all adds over a tenth to a job's bytes
 COMMIT_TRIPS = 2  # that no site's timeline shows
 
 ENTRY_BYTES, CROWDED_ENTRY_BYTES = 10, 2.4  # of counts in thin rows, and binary from 0.2% fill
@@ -104,7 +106,21 @@ def _deal(model: CostModel, owners: list[str]) -> dict[str, int]:
 def make_plan(request: JobRequest, k: int, columns: int, capacities: dict[str, Capacity]) -> Plan:
     model = CostModel(capacities, columns, k, request.settings)
     coordinator, shares = place(model, request.coordinator)
-    return Plan(coordinator=coordinator, shares=shares, columns=columns)
+    all_decide = not request.coordinator and _all_decide(model)
+    return Plan(coordinator=coordinator, shares=shares, columns=columns, all_decide=all_decide)
+
+
+def _all_decide(model: CostModel) -> bool:
+    """Whether to send each round's Gram rows to all sites, and so save the answer's crossing.
+
+    They must be few beside the job's other bytes, and no site or link may lag in taking them.
+    """
+    layout, network = model.layout, model.network
+    if layout.small or layout.textbook or network.longest_trip_s() < LONG_TRIP_S:
+        return False
+    speeds = model.speed.values(), network.bytes_per_s.values()
+    even = all(min(each) >= SLOW_SITE * statistics.median(each) for each in speeds)
+    return even and layout.columns >= COLUMNS_PER_GRAM_ROW * len(model.sites) * layout.width
 
 
 def worth_measuring(estimate_bytes: int, sites: int) -> bool:

@@ -101,6 +101,7 @@ class Engine:
             warm=order.warm,
             parent_version=order.parent or 0,
             allowance=order.allowance,
+            all_decide=order.all_decide,
         )
         layout, relayed_bytes = job.layout, config.memory_bytes // 16 * (exchange is not None)
         strip_bytes = layout.strip_width * layout.width * (8 if layout.textbook else 4)
