@@ -5,7 +5,7 @@ import datetime
 import math
 import os
 from pathlib import Path
-from typing import Annotated, Any, TypeVar, get_args, get_origin
+from typing import Annotated, Any, Literal, TypeVar, get_args, get_origin
 
 import msgspec
 from msgspec import Meta, Struct
@@ -26,6 +26,7 @@ _ADDRESS_PATTERN = r"\A(\[[0-9A-Fa-f:.]+\]|[A-Za-z0-9_.-]+):[0-9]{1,5}\Z"
 Address = Annotated[str, Meta(pattern=_ADDRESS_PATTERN)]
 """``host:port``, with an IPv6 host in brackets."""
 Positive = Annotated[int, Meta(ge=1)]
+DeviceKind = Literal["cpu", "gpu"]
 T = TypeVar("T")
 
 
@@ -48,6 +49,7 @@ class NodeEntry(Spec, frozen=True, kw_only=True):
     data_dir: str | None = None
     threads: Positive | None = None
     memory_bytes: Positive | None = None
+    device: DeviceKind | None = None
 
     def __post_init__(self) -> None:
         for address in filter(None, (self.address, self.listen)):
@@ -64,6 +66,7 @@ class SiteEntry(Spec, frozen=True, kw_only=True):
     limits: Limits = Limits()
     threads: Positive | None = None  # default: every core that the process may use
     memory_bytes: Positive | None = None  # default: half of the memory that it may use
+    device: DeviceKind = "cpu"
     keep_versions: Positive = 3  # of each model
     version_lease_s: Annotated[float, Meta(ge=0)] = 3600.0  # an older one is kept after a read
     # Another site's nodes at the addresses that reach them from here: site -> node -> address.
@@ -84,6 +87,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     ca_files: dict[str, Path]  # site -> its authority's certificates
     threads: int
     memory_bytes: int
+    device: DeviceKind
     policy: Policy
     exposure_limit: float
     rehearsal_seed: int | None
@@ -148,6 +152,7 @@ class FederationConfig(Spec, frozen=True, kw_only=True):
             ca_files={name: self.ca_file(folder, name) for name in self.sites},
             threads=entry.threads or home.threads or usable_cores(),
             memory_bytes=entry.memory_bytes or home.memory_bytes or machine_memory_bytes() // 2,
+            device=entry.device or home.device,
             policy=home.policy,
             exposure_limit=home.exposure_limit,
             rehearsal_seed=home.rehearsal_seed,

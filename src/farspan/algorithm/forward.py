@@ -63,7 +63,7 @@ class Forward(NamedTuple):
             if not strips.start:
                 for _, z in pairs:
                     z.fill(0)
-            products.add_scores(pairs, layout.span(strips.start).start, w)
+            products.add_scores(pairs, layout.span(strips.start).start, w, site.device)
             if strips.stop == layout.strips:
                 for _, z in pairs:
                     z -= np.sum(shifts, axis=0).astype(z.dtype)

@@ -62,7 +62,7 @@ class Transposed:
             found: dict[int, tuple[OfStrip, int]] = {}
             for strips, tiles in cells:
                 pairs = list(zip(tiles, every, strict=True))
-                of_strip = await site.compute(products.prepare_loadings, pairs)
+                of_strip = await site.compute(products.prepare_loadings, pairs, site.device)
                 found |= {strip: (of_strip, place) for place, strip in enumerate(strips)}
             return found
 

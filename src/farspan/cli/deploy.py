@@ -41,10 +41,11 @@ LimitNOFILE=65536
 LimitCORE=0
 CacheDirectory=farspan
 Environment=NUMBA_CACHE_DIR=%C/farspan
+Environment=CUPY_CACHE_DIR=%C/farspan
 ProtectSystem=strict
 ReadWritePaths={data_dir}
 PrivateTmp=true
-PrivateDevices=true
+PrivateDevices={private_devices}
 NoNewPrivileges=true
 
 [Install]
@@ -108,6 +109,7 @@ def unit(
     user: Annotated[str, typer.Option(help="The account that runs the node.")] = "farspan",
 ) -> None:
     """Print a systemd unit for a node."""
+    own = load_node(config, site, node)
     print(
         UNIT.format(
             site=site,
@@ -115,7 +117,8 @@ def unit(
             user=_unit_word(user).strip('"'),
             python=_unit_word(sys.executable),
             config=_unit_word(config.absolute()).replace("$", "$$"),
-            data_dir=_unit_word(load_node(config, site, node).data_dir),
+            data_dir=_unit_word(own.data_dir),
+            private_devices="true" if own.device == "cpu" else "false",
             bad_input=BadInput.exit_code,
         )
     )

@@ -57,7 +57,7 @@ def _describe(status: SiteStatus) -> str:
     parts = [f"site {status.site}: {verdict}, as node {status.node} sees it{page}"]
     parts += [printable(f"{p.severity}: {p.cause}\n  {p.advice}") for p in status.problems]
     sections = [
-        (["node", "state", "role", "address", "free disk"], _nodes(status)),
+        (["node", "state", "role", "address", "free disk", "device"], _nodes(status)),
         (["link to", "state", "round trip", "speed to here"], _links(status)),
         (
             ["dataset", "owner", "columns", "batches", "stored", "exposure budget"],
@@ -77,6 +77,7 @@ def _nodes(status: SiteStatus) -> Rows:
             node.role,
             node.address,
             describe_bytes(node.health.free_disk_bytes) if node.health else UNKNOWN,
+            node.health.device if node.health else UNKNOWN,
         ]
         for node in status.nodes
     ]

@@ -19,6 +19,7 @@ from farspan.arrays import Array
 from farspan.concurrency import first_of, together, together_within
 from farspan.dataflow.shared import Shared
 from farspan.errors import Unavailable
+from farspan.kernels.device import CPU, Device
 
 Args = TypeVarTuple("Args")
 T = TypeVar("T")
@@ -53,6 +54,7 @@ class Site(ABC):
         leader: str,
         tasks: int,
         work_bytes: int,
+        device: Device = CPU,
     ) -> None:
         self.name = name
         self.sites = sites  # sorted; sums across sites follow this order
@@ -63,6 +65,7 @@ class Site(ABC):
         self.leads = node == leader
         self.tasks = tasks
         self.work_bytes = work_bytes
+        self.device = device  # of this node's sparse products
         self.shared = Shared()
         self._makers: dict[str, Make] = {}
         self._defined: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)

@@ -1,8 +1,7 @@
 """Where the products run. Every device gives the CPU's bits."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import chain
-from typing import Protocol
 
 import numpy as np
 
@@ -16,36 +15,35 @@ from farspan.kernels.thin import Thin
 Shard = Thin | Crowded
 OfStrip = Callable[[int, Array], list[Array]]
 """A compact result, from a strip and a number for each of its items. Any thread may ask."""
+Terms = Callable[[int, Array], Iterator[list[Array]]]
+"""Like `OfStrip`, as terms that are yet to be added."""
 
 
-class Device(Protocol):
-    """The arguments are known to fit one another, and no result is empty."""
+class Device:
+    """The CPU, unless a subclass takes the crowded shards elsewhere.
 
-    name: str
+    The arguments are known to fit one another, and no result is empty.
+    """
+
+    def __init__(self, name: str = "cpu", trouble: str | None = None) -> None:
+        self.name = name
+        self.trouble = trouble  # why this is the CPU, though a GPU was asked for
 
     def add_scores(self, shards: Sequence[tuple[Shard, Array]], first: int, w: Narrow) -> None:
         """z += X[:, first : first + len(w)] @ w for each (X, z). Each sum goes on from z's."""
-
-    def loadings(self, shards: Sequence[tuple[Shard, Narrow]]) -> OfStrip:
-        """The compact sum of the rounded parts of X[:, strip].T @ z * inverse[:, None]."""
-
-
-class Cpu:
-    name = "cpu"
-
-    def add_scores(self, shards: Sequence[tuple[Shard, Array]], first: int, w: Narrow) -> None:
         w = in_place(w)
         if crowds := [(x, z) for x, z in shards if isinstance(x, Crowded)]:
-            crowded.add_scores(crowds, first, w)
+            self._add_crowded_scores(crowds, first, w)
         for x, z in shards:
             if isinstance(x, Thin):
                 thin.add_scores(x, first, w, z)
 
     def loadings(self, shards: Sequence[tuple[Shard, Narrow]]) -> OfStrip:
+        """The compact sum of the rounded parts of X[:, strip].T @ z * inverse[:, None]."""
         thins = [(x, in_place(z)) for x, z in shards if isinstance(x, Thin)]
         crowds = [(x, in_place(z)) for x, z in shards if isinstance(x, Crowded)]
-        kinds: list[thin.Loadings | crowded.Loadings] = [thin.Loadings(thins)] if thins else []
-        kinds += [crowded.Loadings(crowds)] if crowds else []
+        kinds: list[Terms] = [thin.Loadings(thins)] if thins else []
+        kinds += [self._crowded_loadings(crowds)] if crowds else []
         like = shards[0][1].values
 
         def of_strip(strip: int, inverse: Array) -> list[Array]:
@@ -60,5 +58,13 @@ class Cpu:
 
         return of_strip
 
+    def _add_crowded_scores(
+        self, shards: Sequence[tuple[Crowded, Array]], first: int, w: Narrow
+    ) -> None:
+        crowded.add_scores(shards, first, w)
 
-CPU = Cpu()
+    def _crowded_loadings(self, shards: Sequence[tuple[Crowded, Narrow]]) -> Terms:
+        return crowded.Loadings(shards)
+
+
+CPU = Device()

@@ -26,6 +26,8 @@ class Health(Struct, frozen=True, kw_only=True):
     certificate_serial: str
     certificate_expires_s: float
     arithmetic: str | None = None  # its fingerprint; None from a release that does not tell it
+    device: str = "cpu"  # or the name of the GPU that it multiplies on
+    device_trouble: str | None = None  # why it does not use the GPU that it should
 
 
 class MemberStatus(Struct, frozen=True, kw_only=True):

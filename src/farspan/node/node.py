@@ -7,6 +7,7 @@ from farspan.config import NodeConfig
 from farspan.jobs.service import JobService
 from farspan.node import arithmetic
 from farspan.node.credentials import Credentials
+from farspan.node.device import open_device
 from farspan.node.members import Members
 from farspan.node.metrics import Metrics
 from farspan.node.process import Process
@@ -23,6 +24,7 @@ class Node:
     """Build it inside the event loop. Each service registers its own routes, tables and tasks."""
 
     def __init__(self, config: NodeConfig) -> None:
+        device = open_device(config.device)
         self.server = server = Server(config)
         speed = arithmetic.peak_speed()
         self.host = host = Host(
@@ -34,11 +36,11 @@ class Node:
             arithmetic.hardware(speed),
         )
         host.keep_running("node.measure_speed", Speedometer(host).run)
-        self.process = Process(host)
+        self.process = Process(host, device)
         self.rows = RowService(host)
         self.versions = VersionService(host)
         self.border = Border(host)
-        self.engine = Engine(host, self.rows, self.versions)
+        self.engine = Engine(host, self.rows, self.versions, device)
         self.jobs = JobService(host, self.rows, self.versions, self.border, self.engine)
         status = Status(host, self.process, self.rows, self.versions, self.border, self.jobs)
         Metrics(host, self.process, status, self.engine)

@@ -8,6 +8,7 @@ from importlib import metadata
 from aiohttp import web
 
 from farspan import failpoints
+from farspan.kernels.device import Device
 from farspan.node.api import Health, Restart
 from farspan.sitelog.host import Host
 from farspan.transport.api import ANY_CLIENT
@@ -22,8 +23,9 @@ logger = logging.getLogger(__name__)
 class Process:
     """``stopping`` is set when the node should end, and ``restart`` if it should come back."""
 
-    def __init__(self, host: Host) -> None:
+    def __init__(self, host: Host, device: Device) -> None:
         self._host = host
+        self._device = device
         self._started_us = host.now_us()
         self.stopping = asyncio.Event()
         self.restart = False
@@ -51,6 +53,8 @@ class Process:
             certificate_serial=host.rpc.identity.me.serial,
             certificate_expires_s=host.rpc.identity.me.expires_s,
             arithmetic=log.info.arithmetic,
+            device=self._device.name,
+            device_trouble=self._device.trouble,
         )
 
     async def _health(self, request: web.Request) -> web.Response:

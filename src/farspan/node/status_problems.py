@@ -74,6 +74,9 @@ def _of_node(status: SiteStatus, node: NodeStatus) -> Iterator[Problem]:
         return
     if health.trouble and status.leader:
         yield warning(f"is not ready: {health.trouble}", "Its log has the details.")
+    if health.device_trouble:
+        advice = "Its results are the same. Mend the cause, and restart it."
+        yield warning(f"uses its CPU in place of a GPU: {health.device_trouble}", advice)
     if health.free_disk_bytes < LOW_DISK_BYTES:
         free_mib = health.free_disk_bytes // 2**20
         yield warning(f"has {free_mib} MiB of disk left", "Free some space, or add a node.")

@@ -14,6 +14,7 @@ from farspan.concurrency import first_of
 from farspan.errors import FarspanError, Refused, Unavailable
 from farspan.exposure.service import Budget
 from farspan.heap import release_above, release_freed_memory
+from farspan.kernels.device import Device
 from farspan.rows.service import RowService
 from farspan.runtime.attempts import Attempts, Result
 from farspan.runtime.calls import CALL, OPEN, Assignment, Call, Reply
@@ -38,8 +39,11 @@ _TRIM_EVERY_S, _TRIM_SHARE = 1.0, 0.95  # of the memory budget
 class Engine:
     """Holds one `NodeSite` for each job, which each new attempt replaces."""
 
-    def __init__(self, host: Host, rows: RowService, versions: VersionService) -> None:
+    def __init__(
+        self, host: Host, rows: RowService, versions: VersionService, device: Device
+    ) -> None:
         self._host = host
+        self._device = device
         self._rows = rows
         self._versions = versions
         self._scratch = Scratch(host.config.data_dir / "scratch")
@@ -108,7 +112,7 @@ class Engine:
         memory = divide(
             config.memory_bytes - relayed_bytes, config.threads, job.columns, strip_bytes
         )
-        site = NodeSite(self._host, self._scratch, assignment, memory, exchange)
+        site = NodeSite(self._host, self._scratch, assignment, memory, exchange, self._device)
         arithmetic = self._host.log.arithmetic()
         source = NodeSource(assignment, self._rows, self._versions, arithmetic, timeline)
         if exchange is not None:

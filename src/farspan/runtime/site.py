@@ -16,6 +16,7 @@ from farspan.border.messages import ROUND_KINDS, MessageName
 from farspan.dataflow.site import Address, Arrays, Site
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
+from farspan.kernels.device import Device
 from farspan.runtime.calls import CALL, Assignment, Call, Clock, Reply
 from farspan.runtime.memory import Memory
 from farspan.runtime.placement import place
@@ -39,10 +40,11 @@ class NodeSite(Site):
         assignment: Assignment,
         memory: Memory,
         exchange: Exchange | None,
+        device: Device,
     ) -> None:
         config, nodes = host.config, sorted(assignment.pace)
         place = config.site, assignment.order.sites, config.node, nodes, assignment.leader
-        super().__init__(*place, memory.tasks, memory.work_bytes)
+        super().__init__(*place, memory.tasks, memory.work_bytes, device)
         self.members = sorted(assignment.threads)
         self.assignment = assignment
         self.clock = Clock()

@@ -80,7 +80,13 @@ class Layout:
         sites = {
             site: {
                 **self._settings[site],
-                "nodes": {node: {"address": address} for node, address in addresses.items()},
+                "nodes": {
+                    node: {
+                        "address": address,
+                        **self._settings[site].get("nodes", {}).get(node, {}),
+                    }
+                    for node, address in addresses.items()
+                },
                 "routes": self._routes[site],
             }
             for site, addresses in self.addresses.items()

@@ -69,10 +69,12 @@ function drawNodes() {
     node.role,
     node.address,
     node.threads,
+    node.health?.device,
     bytes(node.health?.free_disk_bytes),
     node.health && duration((node.health.now_us - node.health.started_us) / 1e6),
   ]);
-  fill("nodes", table(["node", "state", "role", "address", "threads", "free disk", "up for"], rows));
+  const header = ["node", "state", "role", "address", "threads", "device", "free disk", "up for"];
+  fill("nodes", table(header, rows));
 }
 
 function drawLinks() {
