@@ -198,7 +198,7 @@ __device__ __forceinline__ void multiply(
 }
 
 #define PRODUCT(name, Value, Real, Sum)                                                        \
-  extern "C" __global__ void __launch_bounds__(256, 3) name(                                   \
+  extern "C" __global__ void __launch_bounds__(256, 4) name(                                   \
       const Line* lines, i64 line_count, i64 group, i64 first_slab, i64 stop_slab, i64 first,  \
       i64 count, i64 m, i64 pitch, const Real* inverse, Sum* out) {                            \
     multiply<Value>(                                                                           \

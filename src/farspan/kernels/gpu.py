@@ -29,8 +29,8 @@ from farspan.kernels.runs import Crowded, slabs_of
 
 _SPARE_SHARE = 0.25  # of the card's memory, for dense sides, sums and streamed parts
 _BATCH_BYTES, _BATCH_SHARDS = 1 << 27, 1 << 12  # that one call has on the card for one launch
-_CACHED_BYTES = 1 << 24  # of the dense side that blocks sweep together, in the L2 cache
-_THREADS, _PANEL_PIECES = 256, 8  # of a block, and of those for each target
+_CACHED_BYTES = 1 << 26  # of the dense side that blocks sweep together, in the L2 cache
+_THREADS, _PANEL_PIECES = 256, 16  # of a block, and of those for each target
 
 T = TypeVar("T")
 
