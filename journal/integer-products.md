@@ -94,6 +94,5 @@ which would run as counts do but lose the exactness of float32.
 
 ## A GPU
 
-There is no GPU back end, because no GPU could be had to run one on. The arithmetic allows one: whether a slab is
-exact depends on the data alone, loadings add as integers in any order, and only a row's slabs of scores must be added
-in order. It would be a second `Device`.
+Whether a slab is exact depends on the data alone, loadings add as integers in any order, and only a row's slabs of scores
+must be added in order. So [a GPU](gpu.md) can give the same bits.
