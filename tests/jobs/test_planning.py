@@ -73,6 +73,7 @@ def test_all_sites_decide_only_where_that_saves_time_for_few_bytes():
 
     assert all_decide(federation())
     assert not all_decide(federation(), coordinator="b")
+    assert not all_decide(federation(), cap_bytes=10**12)
     assert not all_decide(federation(), settings=SolverSettings(method="textbook"))
     assert not all_decide(federation(), columns=10**5)
     assert not all_decide(federation(), k=4)

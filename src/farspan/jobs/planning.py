@@ -23,7 +23,7 @@ LEAST_GAIN = 0.2  # over equal shares, which do not rest on any measurement
 SLOW_SITE = 0.5  # of the usual speed
 NEGLIGIBLE = 0.03  # of a job's time
 SLOW_SITE_RISK = 0.1  # a slow site also answers late, which the model does not count
-COLUMNS_PER_GRAM_ROW = 128  # with fewer, sending those to all adds over a tenth to a job's bytes
+COLUMNS_PER_GRAM_ROW = 192  # with fewer, sending those to all adds a tenth or more to the bytes
 COMMIT_TRIPS = 2  # that no site's timeline shows
 
 ENTRY_BYTES, CROWDED_ENTRY_BYTES = 10, 2.4  # of counts in thin rows, and binary from 0.2% fill
@@ -106,7 +106,7 @@ def _deal(model: CostModel, owners: list[str]) -> dict[str, int]:
 def make_plan(request: JobRequest, k: int, columns: int, capacities: dict[str, Capacity]) -> Plan:
     model = CostModel(capacities, columns, k, request.settings)
     coordinator, shares = place(model, request.coordinator)
-    all_decide = not request.coordinator and _all_decide(model)
+    all_decide = not (request.coordinator or request.cap_bytes) and _all_decide(model)
     return Plan(coordinator=coordinator, shares=shares, columns=columns, all_decide=all_decide)
 
 
