@@ -33,3 +33,26 @@ since it does not keep the order of its waits.
 
 Small jobs wait for round trips. A request that leaves when its round begins can cost one more crossing, so the messages that
 recur are now asked for a round ahead. That should save up to a twentieth of a small job, which was too little to measure on a busy machine.
+
+## Shortening it
+
+`python benchmarks/real_tcp.py --timeline` also draws each link's use. Once the bursts were [paced](filling-links.md#pacing-the-bursts), the job above
+took 18.1 s on an idle machine, of which its busiest link needed 7.7. Between two rounds the links stood idle for 0.9 to 1.6 s: the last
+product, the Gram rows, the decision, its answer, and the first product.
+
+| wait | change | gain by itself |
+| --- | --- | --- |
+| A message leaves only once it is asked for, and the slowest site asks last. | The first messages of each kind are asked for early too. | 0.1 s in the moments, and about 0.1 s in each of a private night's first and last exchanges, on a busy machine. |
+| The coordinator built its orthonormal basis anew in each round. | It extends the last one. | About a third of a late decision, which took 0.4 s. Over half of the rest is one `eigh`. |
+| Gram rows and the answer crossed in turn. | Every site gets the rows and decides. | The answer's 0.01 to 0.14 s and part of a crossing, in each round. It adds 2.4% to this job's bytes, and 6.7% at six sites and 200k x 100. |
+
+At 100k x 100 it would add 14%, so the plan asks for 192 columns for each site and direction. It also keeps the coordinator where a site or link is slow, or the submitter sets a cap.
+
+Considered and left:
+
+| wait | why |
+| --- | --- |
+| The commit, 0.4 to 0.5 s | It is three crossings and little else: the promises, the decision and the reports. Only the home may decide, since it may also cancel. |
+| The fourth round, 1.8 s | One component's estimate is 13% over its limit after three. Moving the limit would be tuning to one data set. |
+| A private pass's five crossings | Each needs the one before. Sending every part to every site would save one, for three times the bytes at six sites. |
+| Sending B'B ahead of B'CB | About 0.2 s by its size, for a new kind of message. |

@@ -23,6 +23,56 @@ its module, so the systemd unit does.
 With one BBR stream the job took 28 to 37 s in six runs, and 30 to 41 s with loss in five. The bulk then ran at the cap, 2 s a
 round. The rest was the loop's: computing, and Gram messages of up to 5 MB that nothing overlaps.
 
+## Real TCP on one machine
+
+`benchmarks/namespaces.py` joins network namespaces through TUN devices, with a rate, a queue of 100 ms, a delay and seeded loss.
+Mbit/s of one long transfer at 50 Mbit/s and 250 ms, one run each:
+
+| streams | machines | namespaces | machines, 0.1% loss | namespaces, 0.1% loss |
+| --- | --- | --- | --- | --- |
+| one, BBR | 40 | 38 | 38 | 37 |
+| one, CUBIC | 30 | 38 | 8 | 4.4 |
+| eight, CUBIC | 43 | 43 | 32 | 20 |
+
+BBR agrees, and its bursts of 5.2 MB took 1.0 to 1.5 s, or 1.1 to 1.8 with loss. CUBIC agrees only roughly, and its bursts were faster than on the machines.
+**The job was not run with CUBIC as the default.** This host's default is BBR, and its kernel does not let a namespace choose CUBIC in its place.
+The border's sockets ask for BBR as soon as their handshake ends, so the default should govern only that and the traffic inside a site.
+
+## Pacing the bursts
+
+The job's longest link stalled in every round, and sent 18% of its bytes twice with no loss injected. `ss -ti` showed two faults of BBR under bursts:
+
+- **It never ended its first search.** The send buffer of a stock host holds 2.7 MB, and the link 1.6. So the stream looked limited by its
+  application, and BBR ignores such rounds. It kept sending at 2.9 times the link's speed. Mending the losses then filled the buffer, and the link stood still.
+- **Once it has ended, short bursts pass for a slow link.** A private night sent its first pass at a fifth of the link's speed. A bare burst of 12 MB once took 19 s.
+
+`border/pacing.py` makes BBR search anew at each burst, which keeps the window. `SO_MAX_PACING_RATE` holds that search to 1.04 times the speed that last overran the link,
+or 1.25 while the speed rises. Neither needs a privilege. A long burst ends the search, and then BBR is on its own, so it still yields to other traffic.
+
+Seconds for the job's seven bursts (42 MB, at least 7.85 s) on bare sockets, both ways at once, on a connection that had sent them before. One run each, or the range of three:
+
+| sender | no loss | 0.1% loss | verdict |
+| --- | --- | --- | --- |
+| BBR alone | 9.5 to 11.7 | 11.0 to 13.6 | |
+| BBR alone, four streams | 10.1 | 9.5 | |
+| limit a search to 1.1 times BBR's own estimate, once there is a queue | 8.8 | 10.3 | It leaves the second fault. Jitter would pass for a queue, and stop a first search early. |
+| search anew, limited by the best rate of acknowledgements | 10.3 | 10.9 | Acknowledgements queue behind the other direction's data and come in bunches. That read 8 MB/s on a link of 6, and 12 at 80 ms. |
+| **the same, with the queue's delay added to the time** | 8.1 | 10.1 | Such a speed cannot be too high. |
+| that, on two streams | 8.1 | 8.5 | Not taken. A second buffer helps only with loss, and one stream meets the goal. |
+
+| link | BBR alone | paced |
+| --- | --- | --- |
+| queue of 5, 20 and 400 ms | 9.8, 10.2, 9.7 | 9.7, 8.5, 8.0 |
+| round trip of 80 ms | 7.3 | 7.3 |
+| 150 Mbit/s at 100 ms | 4.2 | 2.7 |
+| just doubled, and just halved | 7.2, 18.2 | 5.3, 16.6 |
+
+A first version also limited the first search, and read BBR's state before its first acknowledgement as a speed of zero. It took up to 43 s.
+A limit that is too low costs far more than none, so only a loss of an eighth of the packets, or a queue of half a round trip and 0.1 s, sets one.
+
+A new connection still starts slowly, and overruns the link once: the same bursts take 2 to 3 s more. Connections stay open between jobs.
+Padding during the local SVD might hide half of that, for 5% more bytes in a gateway's first job. It was not built.
+
 ## Several streams
 
 At 150 Mbit/s and 200 ms one stream carried 8.5 of 18.75 MB/s, which is 1.7 MB a round trip. A socket cannot raise its buffers past

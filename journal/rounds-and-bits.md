@@ -171,7 +171,7 @@ and more spares only cost them bits. A night keeps its parent's number: with 2% 
 | That, and 28% error where the plan takes 22% | 18.7 bits, but an estimate of 0.074%, too near a fourth round. |
 | Summary at 60%, start at 40% | 19.8 bits, and finer last steps took back half of the gain. |
 | Small jobs step as sparingly as large ones | The same rounds on 23 of 24 inputs, and 3% fewer bits (20% on real nights). Their bytes are cheap, so they keep the margin. |
-| Every site solves the small matrices itself | Not built. It would save a crossing a round, but Gowalla would send about 31 bits. |
+| Every site solves the small matrices itself | Gowalla would send about 31 bits, so [only wide jobs do](critical-path.md#shortening-it). |
 
 16 bits are out of reach for equal popularity. Its loadings are dense, so an error of 0.04% of their square needs 5.6 bits a value
 downwards, about as many upwards, and a quarter more for the spares. That is 14 with no loss at all to the rounds.
