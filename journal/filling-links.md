@@ -44,10 +44,10 @@ The job's longest link stalled in every round, and sent 18% of its bytes twice w
 
 - **It never ended its first search.** The send buffer of a stock host holds 2.7 MB, and the link 1.6. So the stream looked limited by its
   application, and BBR ignores such rounds. It kept sending at 2.9 times the link's speed. Mending the losses then filled the buffer, and the link stood still.
-- **Once it has ended, short bursts pass for a slow link.** A private night sent its first pass at a fifth of the link's speed. A bare burst of 12 MB once took 19 s.
+- **Once it has ended, short bursts pass for a slow link.** A private night sent its first pass at a quarter of the link's speed. A bare burst of 12 MB once took 19 s.
 
 `border/pacing.py` makes BBR search anew at each burst, which keeps the window. `SO_MAX_PACING_RATE` holds that search to 1.04 times the speed that last overran the link,
-or 1.25 while the speed rises. Neither needs a privilege. A long burst ends the search, and then BBR is on its own, so it still yields to other traffic.
+or 1.25 while the speed rises. Neither needs a privilege. A long burst ends the search, and BBR is then on its own. Links with other traffic were not tried.
 
 Seconds for the job's seven bursts (42 MB, at least 7.85 s) on bare sockets, both ways at once, on a connection that had sent them before. One run each, or the range of three:
 
@@ -57,7 +57,7 @@ Seconds for the job's seven bursts (42 MB, at least 7.85 s) on bare sockets, bot
 | BBR alone, four streams | 10.1 | 9.5 | |
 | limit a search to 1.1 times BBR's own estimate, once there is a queue | 8.8 | 10.3 | It leaves the second fault. Jitter would pass for a queue, and stop a first search early. |
 | search anew, limited by the best rate of acknowledgements | 10.3 | 10.9 | Acknowledgements queue behind the other direction's data and come in bunches. That read 8 MB/s on a link of 6, and 12 at 80 ms. |
-| **the same, with the queue's delay added to the time** | 8.1 | 10.1 | Such a speed cannot be too high. |
+| **the same, with the queue's delay added to the time** | 8.1 | 10.1 | That allows for the most that they can bunch. |
 | that, on two streams | 8.1 | 8.5 | Not taken. A second buffer helps only with loss, and one stream meets the goal. |
 
 | link | BBR alone | paced |
