@@ -11,6 +11,7 @@ from farspan.node.status_problems import find_problems
 from farspan.runtime.order import Progress
 
 HEALTH = SimpleNamespace(
+    device_trouble=None,
     leader="n0",
     release="1",
     trouble=None,
