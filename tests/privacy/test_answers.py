@@ -22,10 +22,18 @@ def test_a_chain_with_a_trend_keeps_every_promise(seed):
     assert [each.faults() for each in trials.chain(seed, nights=2)] == [[]] * 3
 
 
-@pytest.mark.parametrize(("seed", "jobs"), [(2139, 1), (7009, 3), (7044, 2)])
-def test_a_hidden_trend_just_above_the_weakest_component_is_priced_closely(seed, jobs):
-    """It lies partly in the spares, it covaries with the components, or it has very few rows."""
-    found = islice(trials.chain(seed, allowance=SHORT_WINDOW), jobs)
+HIDDEN = {  # the seed, the jobs and the nights' allowance
+    "partly in the spares": (2139, 1, None),
+    "covarying with the components": (7009, 3, SHORT_WINDOW),
+    "in very few rows": (7044, 2, SHORT_WINDOW),
+    "at half of the sites": (10134, 3, None),
+}
+
+
+@pytest.mark.parametrize("name", HIDDEN)
+def test_a_hidden_trend_just_above_the_weakest_component_is_priced_closely(name):
+    seed, jobs, allowance = HIDDEN[name]
+    found = islice(trials.chain(seed, allowance=allowance), jobs)
     assert [each.faults() for each in found] == [[]] * jobs
 
 

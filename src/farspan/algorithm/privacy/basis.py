@@ -197,7 +197,7 @@ async def best(
         centre = sums @ turn / rows.columns.rows
         return pack(values, turn.astype(np.float32), centre, gain)
 
-    owner = None if rows.layout.small else rows.coordinator
+    owner = None if rows.layout.small else rows.decider
     answer = await pooled(
         site,
         ("gram", "ritz"),

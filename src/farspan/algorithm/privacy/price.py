@@ -285,7 +285,9 @@ def _appraised(
     others, couplings = np.zeros(0), np.zeros(len(values))
     if (found := np.concatenate([r.spikes for r in reports])).any():
         marks = np.concatenate([r.marks for r in reports])
-        others, strongest = spikes.joined(found, marks, beside, trace / n)
+        own = np.array([r.scalars[0] for r in reports]).clip(0)
+        chances = (trace - values.sum()) / columns.used_count * own / (own.sum() or 1)
+        others, strongest = spikes.joined(found, marks, beside, trace / n, chances)
         couplings = np.minimum(abs(strongest[: len(along)] @ probed) / len(along), np.sqrt(squares))
     least = max(values.min(), 1e-6 * values.max())
     effective = max(columns.effective_count(len(values)), 1)

@@ -30,9 +30,10 @@ _GROUPS = 1.5, 4  # times the longest row's square: the variance of a few rows, 
 _MARKS = 32, 120  # signs, of what may be one row and of a few. Many rows show all probes, rounded.
 _ALIKE = 3.4, 2.4, 2.0  # deviations by which marks must agree, if none, one or both are a group's
 _MOST_RAISED, _SLIGHT = 0.3, 0.15  # of a joint variance, and of a site's even part in it
-_SUMMED, _LEANING, _BEST_OF_MANY = 0.7, 0.5, 0.02
+_SUMMED, _LEANING = 0.75, 1.5  # of the way to the sites' sum, and mean rows too many at each
+_SURE = 1.03  # nearly the error of a variance, as understating is the worse fault
 _SPARED = 0.6  # of a direction in the spares, from which it is no trend but one of the usual ones
-_BESIDE = 0.3  # a trend that lies partly there gains from them what no one site finds
+_BESIDE = 0.22  # a trend that lies partly there gains from them what no one site finds
 _BITS = 7  # of a variance
 
 
@@ -161,12 +162,15 @@ def _spikes(
     return np.ldexp(np.rint(fraction * 2**_BITS), exponent - _BITS), marks.astype(np.int8)
 
 
-def joined(spikes: Array, marks: Array, spares: Array, row: float) -> tuple[Array, Array]:
+def joined(
+    spikes: Array, marks: Array, spares: Array, row: float, chances: Array
+) -> tuple[Array, Array]:
     """All sites' spikes, of which like ones add up: the variances, and the strongest one's probes.
 
     Their joint variance lacks what each site has along its other spikes, or rough marks lose. The
     sum of the sites' own is too high: each leans to its own rows, whose mean square is `row`, and
-    to its own mix of the `spares` (probes, any). The weights are from journal/privacy-noise.md.
+    to its own mix of the `spares` (probes, any). A site without a like spike still adds its one of
+    the `chances`. The weights are from journal/privacy-noise.md.
     """
     some = np.flatnonzero(spikes > 0)
     lengths, marks, site = np.sqrt(spikes[some]), marks[some].astype(np.float64), some // SPIKES
@@ -195,7 +199,8 @@ def joined(spikes: Array, marks: Array, spares: Array, row: float) -> tuple[Arra
     joint += np.minimum(
         beyond - _LEANING * row * (shares / least).sum(axis=0), _MOST_RAISED * joint
     )
-    joint *= 1 + _BESIDE * spared * (1 - spared) - _BEST_OF_MANY
+    joint += chances.sum() - chances[np.unique(site)] @ (shares / least)
+    joint *= _SURE + _BESIDE * spared * (1 - spared)
     return joint, ways[:, joint.argmax()] * np.sqrt(len(ways))
 
 
