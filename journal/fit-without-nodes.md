@@ -51,15 +51,38 @@ These were counted, not timed one by one. The rest is a long tail. More threads 
 of 3.4 s on 4, 3.5 on 6, and 4.2 on 9 or 14. So the default grows with the root of the job's size.
 
 `--workers` forks after reading, and joins sites in different processes by socket pairs. It halves the job's time.
-It is off by default because the command is meant to be one process. Sharing what all sites compute alike, such as
-decoded steps and forecasts, was not built; on paper it saves a sixth of the hand-offs.
+It is off by default because the command is meant to be one process.
+
+## A second pass
+
+Gowalla's whole command went from 4.1 to 4.5 s (ce2cfef) to 3.1 to 3.2 s (0b15c92), against scikit-learn's 1.8 to 2.0.
+With `--workers 6` it went from 2.6 to 2.7 s to 2.2. No bit changed. About 1 s is left outside the job, most of it the
+imports of numba, typer with pydantic, numpy and pyarrow, so the goal needs a job of under 1 s.
+
+The hand-offs were counted by line, with a wrapper around `PyEval_SaveThread` and the job on one thread.
+
+| change | measured |
+| --- | --- |
+| `Site.alike`: the steps, probes and forecasts that all sites compute alike are made once. Only the first site forms the result. Dense products clear their output themselves. | 29,400 to 24,600 hand-offs, and 2.8 to 2.3 CPU s outside the GIL. With the next line, the job fell from 3.0 to 3.2 s to 2.2 to 2.6. |
+| A cached kernel loads without parsing its bitcode, or importing the modules of its callees. Threads no longer make one kernel several times. | Those parts were 0.18 of the 0.28 s that 38 kernels took to load under a profiler. |
+| Kernels work out a strip's factors and an inner product's chunks themselves. | 24,600 to 18,300 hand-offs. The command's median went from 3.27 to 3.14 s on another machine, which is within the noise. We had expected 0.3 s. |
+| The first run compiles all of a job's usual kernels side by side, and on idle cores the nearby widths too. | 14.6 to 16.4 s fell to 9.0 to 9.3, for twice the CPU time. Half had been compiled one by one within the job. |
+
+Clearing mattered for an odd reason. A product read its fresh zeros before it wrote them, so each page was mapped to the
+zero page and then copied, with a flush of every core's TLB. That was a tenth of all samples.
+
+| not kept | result |
+| --- | --- |
+| Huge pages for the one process only | Idle: Zipf rows in 6.9 to 7.3 s, against 7.3 to 8.5. Busy: Gowalla in 4.1 to 4.5 s, against 3.7 to 4.5. |
+| 3, 4 or 6 threads on Gowalla, pinning to four cores, `SCHED_BATCH` | All within the noise. So were 4, 6 and 10 threads on the Zipf rows, which keep 3.3 cores busy. |
+| A queue and threads of our own for `run_in_executor` | 30 µs a call for 70, which is 3% of this job and 1% of one on nodes. |
 
 ## Starting
 
 - **Rows** go from the sorted load straight to CSR shards. Going through segments would have needed 18 s of compiling.
   `tests/sim/test_local_rows.py` holds the two ways to the same shards.
 - **numba** imports its whole compiler, and `scipy.linalg`, before it loads a cached kernel. Our cache skips that.
-- **An empty cache** is filled by small tasks on up to 12 processes, and for `fit` only with the job's width and layout.
+- **An empty cache** is filled by small tasks on up to 32 processes, and for `fit` only with the job's width and layout.
   The slowest kernel, the 16-bit dense product, takes 3.7 s by itself.
 - **With nodes,** their parent process loads its code while the files are read.
 

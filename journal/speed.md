@@ -138,3 +138,16 @@ merge (7.5 s) and publishing (4.9 s) hardly moved. `narrow-passes.md` has the at
 On long rows with a flat spectrum, the wider block takes 7 rounds for 9, but 91 bits per entry for 71.
 Its rounds grow from 1.4 to 2.6 s, where 0.1.0's stayed near 1.3, so the job is 10% slower. The largest
 site computes for only 0.4 to 0.8 s of each. The rest was not traced.
+
+## Why thin rows stay behind PyTorch
+
+With `--wan none`, Zipf 400k x 100k at k = 64 takes 3.1 to 3.6 s on 18 nodes, where PyTorch takes 2.3 on the pooled rows.
+The changes in `fit-without-nodes.md` did not move it by more than the noise.
+
+On a busy Zen 5, the job took about 40 CPU s. Array work was 20, and none of its kinds passed 4: forecasts and encoding 3.9,
+the two sparse products 3.2 and 2.8, decoding at every node 2.5, and Gram matrices 2.3. The rest was event loops and the
+system, over 9,000 calls between nodes and 10,000 trips to threads. No function reached 3% of that. On the idle machine,
+the largest site's critical path had 1.4 to 1.9 s of computing, and about 0.3 s each of disk, event loop and site network.
+
+A switch interval of 0.05 ms for 1, compute threads at nice 10, `SCHED_BATCH`, and 2 threads a node for 4 all stayed within
+3.1 to 3.8 s. Twice PyTorch's speed would need fewer rounds and stages, not cheaper ones.
