@@ -4,11 +4,15 @@
 
 Each job spends what the sites' budgets would offer it. A tenth of the rows stay out of the jobs,
 to show what the search finds by chance. It exits with 1 if it rebuilds over half of a solo row.
+
+One hit or none says little. `--redraw 6 10 18` repeats the search of the products under other draws
+of noise, at those exposures.
 """
 
 import farspan.node.pinning  # noqa: F401, I001
 
 import argparse
+import itertools
 import json
 import sys
 import tempfile
@@ -26,7 +30,7 @@ from farspan.inputs.generate import Recipe, matrix
 from farspan.sim.federation import Federation
 from farspan.specs import ModelSpec, SolverSettings
 from tests.engine.harness import Run
-from tests.leak.evidence import Collection, of_model, stack_of
+from tests.leak.evidence import Collection, of_model, redrawn, stack_of
 from tests.leak.marks import mark
 from tests.leak.observe import CODED_VICTIM, Watcher, check_taps, sums_sent
 from tests.leak.sensing import Sensed
@@ -55,6 +59,9 @@ def arguments():
     parser.add_argument("--planted", action="store_true", help="add unusual rows at five sites")
     parser.add_argument("--limit", type=float, default=EXPOSURE_LIMIT, help="of the exposure")
     parser.add_argument("--secret", type=int, default=0, help="the seed of the sites' secrets")
+    parser.add_argument("--without", type=int, nargs="+", default=[], help="hold these rows out")
+    parser.add_argument("--redraw", type=float, nargs="+", default=[], metavar="EXPOSURE")
+    parser.add_argument("--draws", type=int, default=10, help="at each of those")
     parser.add_argument("--starts", type=int, default=1500, help="of each search")
     parser.add_argument("--threads", type=int, default=0, help="of each job in this process")
     parser.add_argument("--no-processes", action="store_true", help="skip the check of the taps")
@@ -78,6 +85,7 @@ class Trial:
         ends = np.cumsum(SHARES[: options.sites]) / sum(SHARES[: options.sites])
         self.site = np.searchsorted(ends, (np.arange(count) + 0.5) / count)
         self.held = rng.random(count) < 0.1
+        self.held[options.without] = True
         if options.planted:
             self._plant(rng)
         self.members = [np.flatnonzero(~self.held & (self.site == s)) for s in range(len(ends))]
@@ -158,7 +166,8 @@ class Trial:
             if self.sought is None:
                 self.sought = self.joining if options.joining else seen
             rows, present = (self.rows[seen], self.rows[self.sought]), joined or not options.joining
-            self.collection.add(stack_of(product, *rows, present, result.mean, options.joining > 0))
+            extras = options.joining > 0, bool(options.redraw)
+            self.collection.add(stack_of(product, *rows, present, result.mean, *extras))
 
     def _on_processes(self, settings, warm):
         for client in self.run.clients:
@@ -205,6 +214,14 @@ class Trial:
         guesses = [*map(standing_out, abs(w)), *search(model, self.options.starts)]
         return found | {"model": mark(guesses, self.rows, ~self.held, self.held)}
 
+    def redraws(self):
+        """Each exposure, with the marks of one draw of noise at a time."""
+        options, own = self.options, np.isin(np.arange(len(self.held)), self.sought)
+        clean = self.collection.evidence((self.rows[own] != 0).sum(axis=0), clean=True)
+        for exposure, draw in itertools.product(options.redraw, range(options.draws)):
+            evidence = redrawn(clean, exposure / self.books.spent(None), (draw, int(exposure)))
+            yield exposure, *mark(search(evidence, options.starts), self.rows, own, self.held)
+
 
 def main():
     with ExitStack() as stack:
@@ -213,6 +230,8 @@ def main():
     found = trial.findings(result)
     for source, (own, chance) in found.items():
         print(f"From the {source}: {own}\n  held-out rows: {chance}", file=sys.stderr)
+    for exposure, own, chance in trial.redraws() if trial.options.redraw else ():
+        print(f"Redrawn at {exposure:g}: {own}\n  held-out rows: {chance}", file=sys.stderr)
     summary = {source: own._asdict() for source, (own, _) in found.items()}
     summary |= {"sought": len(trial.sought), "tapped": trial.taps, "jobs": trial.jobs}
     summary |= {"refused": trial.refused, "exposure": trial.books.spent(None)}

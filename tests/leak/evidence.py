@@ -22,11 +22,12 @@ class Stack(NamedTuple):
     stale: np.ndarray  # what the lasting noise is a map of, or no rows
     atoms: np.ndarray
     lines: np.ndarray
+    clean: np.ndarray  # the lines without their noise, or no rows
     scores: np.ndarray  # of the sought rows
     fresh: np.ndarray  # the covariance of the fresh noise
 
 
-def stack_of(seen, rows, sought, present, mean, joining):
+def stack_of(seen, rows, sought, present, mean, joining, redraws):
     """One product of `rows`. The `sought` ones are among those if they are `present`."""
     w, lines = seen.w, seen.lines
     if seen.items is not None:
@@ -48,9 +49,12 @@ def stack_of(seen, rows, sought, present, mean, joining):
     if seen.residual:
         lines = lines + w @ ((z - shift).T @ capped)
     lines = lines + np.outer(mean, capped.sum(axis=0)) + (rows.T @ weights) * (shift * gains)
+    clean = rows.T @ (weights * z * gains) if redraws else lines[:0]
     if seen.items is not None:
-        lines[np.setdiff1d(np.arange(len(mean)), seen.items)] = 0
-    fields = w[: len(w) * joining] * STALE, w * gains * present, lines, own * gains * present
+        for each in lines, clean:
+            each[np.setdiff1d(np.arange(len(each)), seen.items)] = 0
+    stale, shown = w[: len(w) * joining] * STALE, gains * present
+    fields = stale, w * shown, lines, clean, own * shown
     return Stack(*((a / unit).astype("f4") for a in fields), np.eye(w.shape[1], dtype="f4"))
 
 
@@ -88,11 +92,21 @@ class Collection:
         if sum(len(each.fresh) for each in self._stacks) > MOST_COLUMNS:
             self._stacks = [condensed(self._stacks, KEPT)]
 
-    def evidence(self, counts):
+    def evidence(self, counts, clean=False):
         best, items = condensed(self._stacks, SEARCHED), np.flatnonzero(counts > 0)
         covariance = best.scores.T.astype(float) @ best.scores / len(best.scores)
-        counts = counts[items].astype(np.float32)
-        return Evidence(items, counts, best.atoms[items], best.lines[items], covariance)
+        counts, lines = counts[items].astype(np.float32), best.clean if clean else best.lines
+        return Evidence(items, counts, best.atoms[items], lines[items], covariance)
+
+
+def redrawn(clean, times, seed):
+    """Clean evidence under other noise, as if the same passes had had `times` the exposure.
+
+    Their directions stay those of the real run, so it overstates what a low exposure shows.
+    """
+    noise, gain = np.random.default_rng(seed).standard_normal(clean.lines.shape, "f4"), times**0.5
+    fields = clean.atoms * gain, clean.lines * gain + noise, clean.covariance * times
+    return Evidence(clean.items, clean.counts, *fields)
 
 
 def of_model(components, variances, rows):

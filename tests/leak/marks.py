@@ -7,6 +7,7 @@ import numpy as np
 from tests.leak.search import CHUNK, as_matrix
 
 PURITY = 0.9  # of a guess, for it to count as part of one row
+NEAR = 0.75  # and for it to be a near miss, of which there are enough to show a trend
 SHORT = 5  # a guess of fewer items is often somebody's row by chance
 
 
@@ -18,13 +19,14 @@ class Marks(NamedTuple):
     shared_whole: int = 0
     shared_half: int = 0
     short_whole: int = 0  # of 2 to 4 items, which no other row has all of
+    solo_near: int = 0  # that have most of a solo guess, however little of the row that is
     fragment: tuple[int, int] = (0, 0)  # the most items of a row in a solo guess, and its length
     rebuilt: tuple = ()  # the first few solo rows, each with its length and its items found
 
     def __str__(self):
         return (
-            "solo {} whole, {} over half; shared {} whole, {} over half; {} short; "
-            "largest fragment {} of {}".format(*self[:5], *self.fragment)
+            "solo {} whole, {} over half; shared {} whole, {} over half; {} short; {} near; "
+            "largest fragment {} of {}".format(*self[:6], *self.fragment)
         )
 
 
@@ -39,15 +41,15 @@ def mark(guesses, rows, *groups):
         shared = (chunk @ by_item).tocoo()
         guess, row, count = shared.row, shared.col, shared.data.astype(int)
         size = np.diff(chunk.indptr)[guess]
-        pure = count >= PURITY * size
         halves = np.bincount(guess[2 * count > size], minlength=CHUNK)[guess]
-        holders = np.bincount(guess[pure], minlength=CHUNK)[guess]
-        hits.append(np.array([row, count, size, halves, holders])[:, pure])
+        holders = np.bincount(guess[count >= PURITY * size], minlength=CHUNK)[guess]
+        hits.append(np.array([row, count, size, halves, holders])[:, count >= NEAR * size])
     row, count, size, halves, holders = np.hstack(hits)
     whole, half = (count == size) & (count == lengths[row]), 2 * count > lengths[row]
-    solo, shared = (count >= SHORT) & (halves == 1), (count >= SHORT) & (halves > 1)
-    short = (count < SHORT) & (holders == 1)
-    kinds = solo & whole, solo & half, shared & whole, shared & half, short & whole
+    pure, near = count >= PURITY * size, (count >= SHORT) & (halves == 1)
+    solo, shared = pure & near, pure & (count >= SHORT) & (halves > 1)
+    short = pure & (count < SHORT) & (holders == 1)
+    kinds = solo & whole, solo & half, shared & whole, shared & half, short & whole, near
 
     def of(group):
         own = group[row]
