@@ -24,7 +24,7 @@ DIGEST_BYTES = 32
 class _Contents(CompileResultCacheImpl):  # type: ignore[misc]
     """numba's own, less what only the compiler or an object-mode function would read.
 
-    Those parts take three quarters of the time to load a kernel.
+    Those parts take two thirds of the time to load a kernel.
     """
 
     def reduce(self, compiled: Any) -> tuple[Any, ...]:
