@@ -40,7 +40,7 @@ from farspan.specs import SolverSettings
 RUNS_FILE = Path(__file__).with_name("runs.jsonl")
 
 # For a thread of speed 1, from the kernels' benchmarks and the CPU time of whole jobs. Few runs
-# cannot tell ten weights apart, so leaving one by a factor of e costs as much as a 10% error.
+# cannot tell twelve weights apart, so leaving one by a factor of e costs as much as a 10% error.
 PRIORS = {
     "tallied": 1e-6,  # a column, at every node on one thread
     "set_up": 2.5e-8,  # an entry: assembling, counting and laying out a shard
@@ -105,6 +105,9 @@ TARGET = Run(
     bits_per_entry=13.9,
 )
 PRIVATE_TARGET = replace(TARGET, name="private target", private=True, bits_per_entry=25.8)
+NIGHT_TARGET = replace(
+    PRIVATE_TARGET, name="private night", warm=True, refined=1 / 3, rounds=2, bits_per_entry=1.4
+)
 # As `fit.py` measured on long rows with slowly fading factors, at k = 50.
 FLAT_TARGET = replace(TARGET, name="flat target", rounds=7, bits_per_entry=85)
 
@@ -212,8 +215,8 @@ def project(run, weights):
     for name, bytes_per_s in {"memory": np.inf, "2 GB/s disks": 2e9}.items():
         pair, uplink = ((seconds(m) + (m.passes + 2) * node_bytes / bytes_per_s) for m in models)
         print(
-            f"{run.name} from {name}: {pair / 60:.0f} min with a cap per pair, "
-            f"{uplink / 60:.0f} per uplink"
+            f"{run.name} from {name}: {pair / 60:.1f} min with a cap per pair, "
+            f"{uplink / 60:.1f} per uplink"
         )
 
 
@@ -239,7 +242,7 @@ def main():
             f"{run.name:58} took {run.job_seconds:6.1f} s; modelled without it {held_out_s:6.1f} s "
             f"({held_out_s / run.job_seconds - 1:+.0%})"
         )
-    for target in (TARGET, PRIVATE_TARGET, FLAT_TARGET):
+    for target in (TARGET, PRIVATE_TARGET, NIGHT_TARGET, FLAT_TARGET):
         project(target, weights)
     if options.write:
         write(weights)

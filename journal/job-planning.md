@@ -154,3 +154,25 @@ load of 50 to 80 on 32 cores, gave:
 
 How much of that is the load is not known. Private jobs were shorter still, so two consultations that the model had left out were
 added afterwards.
+
+## Turns, and the items that cross
+
+A first plan of the thin private job at 40M x 8M gave 3.0 bits an entry for a measured 0.83, and 2.9 for its night's 0.49. A cap that
+fitted the job would have been refused. The estimate did not know that crowded data raises its noise, and so lets a quarter as many items
+cross; nor that quiet nights take turns. It now has both, and passes the share of items on to the time model. That made the thin job 28 s for a
+measured 68: the old model had been right by charging the columns for what the rows' scores cost. Scores and the full-width moments now have
+weights of their own. The two-site run was dropped, since its share of items was not recorded.
+
+| first plan, with weights fitted to these runs | bits per entry, planned and measured | seconds |
+| --- | --- | --- |
+| thin Zipf, private | 0.91, 0.83 | 76, 68 |
+| its night | 0.29, 0.49 | 34, 46 |
+| thin Zipf, open | 11.1, 8.8 | 190, 169 |
+| thin equal, open | 25.0, 16.1 | 330, 245 |
+| 1% fill, private | 22.8, 25.8 | 509, 395 |
+| 1% fill, open | 15.2, 13.9 | 334, 364 |
+
+The simulated runs were measured again on an idle machine, as 36 jobs. Before that refit, `job plan` was within 30% of 25 in time and of 30 in
+bytes. The worst were an open night that took one round (+91%, +83%), and a tiny open night after one that had taken four (+78%, +58%).
+The deployed runs predate the last changes to the kernels and the links, so the fit is pulled between two engines. Held out, the open run at
+1% fill went from -16% to -22%.

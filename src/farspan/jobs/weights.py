@@ -1,16 +1,16 @@
 """Seconds for each unit that `cost.py` counts. `benchmarks/cost_model.py` writes this file."""
 
 WEIGHTS = {
-    "tallied": 4.33e-06,
-    "set_up": 2.89e-08,
-    "sparse": 5.41e-11,
-    "touched": 2.57e-09,
-    "scored": 1.57e-07,
-    "dense": 6.14e-12,
-    "streamed": 4.23e-09,
-    "coded": 2.73e-08,
-    "gathered": 6.36e-09,
-    "published": 3.44e-08,
-    "solved": 1.51e-09,
-    "phase": 0.119,
+    "tallied": 1.92e-06,
+    "set_up": 3.21e-08,
+    "sparse": 6.73e-11,
+    "touched": 2.33e-09,
+    "scored": 2.61e-07,
+    "dense": 6.69e-12,
+    "streamed": 3.8e-09,
+    "coded": 7.9e-08,
+    "gathered": 4.88e-09,
+    "published": 3.22e-08,
+    "solved": 3.62e-10,
+    "phase": 0.1,
 }

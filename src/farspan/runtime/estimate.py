@@ -25,7 +25,7 @@ _CODED_BITS = {True: 1.95, False: 1.25}  # for each bit above that, by `Layout.s
 # Of a private job. Its loudness is the noise at a sigma of 1, over what the components hold.
 _CLEAR, _AUDIBLE, _LOUD = 1.6e-4, 0.005, 0.05  # a search needs no masks, is made, or cannot help
 _PRIVATE_ROUNDS, _LOUD_ROUNDS = ((0.55, 0.68, 1.0), (1.7, 4.5, 8.0)), 6.4
-_DEAR, _DEAR_ROUNDS = (0.01, 0.2), 9.5  # a small job then spends most of its allowance
+_DEAR, _DEAR_ROUNDS = (0.01, 0.2), 7  # a small job then spends most of its allowance
 _SEARCHES, _SEARCHED = 2, 28  # a night's further rounds, and the most directions in them
 _LEAST_HELD = 0.1  # by the components, of the variance of long rows
 _QUIET, _TURNS = 0.008, 4  # a row's entries over a component's, below which nights take turns
