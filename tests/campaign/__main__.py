@@ -27,6 +27,7 @@ def main() -> int:
     parser.add_argument("--disasters", type=int, help="restores, losses of two disks and wipes")
     parser.add_argument("--change-sites", action="store_true", help="add one, and retire one")
     parser.add_argument("--policy", default="private", choices=get_args(Policy), help="the sites'")
+    parser.add_argument("--power-loss", action="store_true", help="kills drop unsynced writes")
     parser.add_argument("--seconds", type=float, default=600, help="until outside faults end")
     parser.add_argument("--clocks-move", action="store_true", help="outside faults set clocks")
     parser.add_argument("--record-only", action="store_true", help="to --judge it elsewhere")
@@ -51,6 +52,7 @@ def main() -> int:
             disasters,
             options.change_sites,
             options.policy,
+            options.power_loss,
         )
     print(describe(folder), flush=True)
     if options.record_only:

@@ -16,6 +16,7 @@ from tests.campaign.data import key_prefix
 from tests.campaign.facts import Facts
 from tests.campaign.faults import Saboteur, fail_points
 from tests.campaign.patience import HEAL_S
+from tests.campaign.power import PowerlessFederation
 from tests.campaign.record import (
     Change,
     Disk,
@@ -47,12 +48,13 @@ def simulate(
     disasters: int = 0,
     change_sites: bool = False,
     policy: Policy = "private",
+    power_loss: bool = False,
 ) -> None:
     """Record a campaign on a simulated federation. One site has so little memory that it spills."""
     record = Record(folder)
     names = [f"site{index}" for index in range(sites)]
     overrides = {names[1]: {"memory_bytes": SPILLING_MEMORY_BYTES}}
-    with Federation(
+    with (PowerlessFederation if power_loss else Federation)(
         folder / "federation",
         names,
         nodes,
@@ -87,6 +89,8 @@ def simulate(
             saboteur.run(faults, disasters)
         _run_bad_nights(federation, workload, saboteur)
         _inspect_disks(federation, record)
+        if isinstance(federation, PowerlessFederation):
+            print(_tally(federation.tally.elements()))
 
 
 def _run_bad_nights(federation: Federation, workload: Workload, saboteur: Saboteur) -> None:

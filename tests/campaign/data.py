@@ -46,21 +46,21 @@ def make_rows(seed: int, site: int, number: int, forged: bool = False) -> Rows:
     keys = random.choice(KEYS, count, replace=False)
     if op == "erase":
         return Rows("erase", keys, sparse.csr_array((count, COLUMNS)))
-    return Rows(str(op), keys, _draw(random, site, count))
+    return Rows(str(op), keys, draw(random, site, count))
 
 
 @cache
 def make_day(seed: int, site: int, number: int) -> Rows:
     """A batch of the window, whose users are in no other. Nodes keep such long rows' tiles."""
     random = np.random.default_rng([seed, site, number, DAY_ROWS])
-    rows = _draw(random, site, DAY_ROWS).toarray()
+    rows = draw(random, site, DAY_ROWS).toarray()
     more = (random.random(rows.shape) < 1.1 * LONG_ROW / COLUMNS) & (rows == 0)
     more[:, :MAX_SITES] = False
     rows[more] = random.integers(1, 4, more.sum())
     return Rows("replace", number * DAY_ROWS + np.arange(DAY_ROWS), sparse.csr_array(rows))
 
 
-def _draw(random: np.random.Generator, site: int, count: int) -> sparse.csr_array:
+def draw(random: np.random.Generator, site: int, count: int) -> sparse.csr_array:
     tastes = (TASTES * random.random((count, 1)) ** 1.5).astype(int) + site
     liked = tastes * 67 + random.integers(TASTE_WIDTH, size=(count, ROW_LENGTH))
     other = random.integers(COLUMNS, size=liked.shape)

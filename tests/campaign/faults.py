@@ -102,6 +102,14 @@ class Saboteur:
         kind = "leap" if node else "leap of the site"
         return self._fault(kind, site, node or "", lambda: skew(offset_s), skew, str(offset_s))
 
+    def restart(self, sites: list[str]) -> None:
+        """Kill every node of these sites, and start them again."""
+        self._restart("restart site" if len(sites) == 1 else "restart all", sites, 0)
+
+    def disks_left_alone(self, site: str) -> AbstractContextManager[object]:
+        """Within it, every loss of a disk at the site so far is in the record."""
+        return self._locks["disk", site]
+
     def follower_isolated(self, site: str) -> AbstractContextManager[None]:
         leader = self._federation.leader(site)
         node = next(node for node in self._federation.nodes(site) if node != leader)
