@@ -216,15 +216,21 @@ def test_only_a_budget_that_jobs_have_used_up_excuses_a_refusal(
     assert excused != any("ended as refused" in finding for finding in validators.resumed(facts))
 
 
-@pytest.mark.parametrize("overlaps", [True, False])
-def test_a_full_load_excuses_only_the_refusal_of_a_job_that_it_met(folder, tmp_path, overlaps):
+@pytest.mark.parametrize(
+    ("site", "overlap_s", "excused"),
+    [("site0", 0.001, True), ("site0", -0.001, False), ("site1", 0.001, False)],
+)
+def test_a_full_load_excuses_only_its_sites_refusal_of_a_job_that_it_met(
+    folder, tmp_path, site, overlap_s, excused
+):
     shutil.copy(folder / "record.jsonl", tmp_path)
     facts = Facts(record := Record(tmp_path))
     job = min((c.manifest.job for c in facts.versions.values()), key=facts.job_spans.get)
-    end_s = facts.job_spans[job][0] + (0.001 if overlaps else -0.001)
-    record.add(FullLoad(batch_id="full1", batches=[], start_s=1, end_s=end_s))
-    facts.endings[job] = replace(facts.endings[job], state="refused", reason="reload of lost rows")
-    assert overlaps != any("ended as refused" in finding for finding in validators.resumed(facts))
+    end_s = facts.job_spans[job][0] + overlap_s
+    record.add(FullLoad(site=site, batch_id="full1", batches=[], start_s=1, end_s=end_s))
+    reason = "site site0: the cut is older than a reload of lost rows"
+    facts.endings[job] = replace(facts.endings[job], state="refused", reason=reason)
+    assert excused != any("ended as refused" in finding for finding in validators.resumed(facts))
 
 
 def test_a_large_step_of_every_clock_excuses_no_late_cut(folder, tmp_path):

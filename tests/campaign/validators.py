@@ -228,7 +228,7 @@ def resumed(facts: Facts) -> Findings:
             or (status.state == "refused" and facts.job_disturbed(job) and _is_loss(reason))
             or (status.state == "refused" and budget_was_used_up(facts, job))
             or ("erasure that is due" in reason and _met_a_leap_of_a_site(facts, job))
-            or ("reload of lost rows" in reason and _met_a_full_load(facts, job))
+            or (status.state == "refused" and _met_a_full_load(facts, job, reason))
         )
         if status.ended and status.state != "committed" and not asked_for:
             yield f"{job} ended as {status.state}: {reason}"
@@ -251,11 +251,12 @@ def _met_a_leap_of_a_site(facts: Facts, job: str) -> bool:
     return any(leap.start_s < ended_s and begun_s < leap.end_s + AFTER_A_LEAP_S for leap in leaps)
 
 
-def _met_a_full_load(facts: Facts, job: str) -> bool:
-    """It replaces lost files, so the cuts that came before it can never be read."""
+def _met_a_full_load(facts: Facts, job: str, reason: str) -> bool:
+    """It replaces lost files, so its site's earlier cuts can never be read."""
     begun_s, ended_s = facts.job_spans[job]
-    return any(
-        load.start_s < ended_s and begun_s < load.end_s for load in facts.record.of(FullLoad)
+    return "reload of lost rows" in reason and any(
+        load.start_s < ended_s and begun_s < load.end_s and f"site {load.site}:" in reason
+        for load in facts.record.of(FullLoad)
     )
 
 
