@@ -29,7 +29,9 @@ from farspan import Client
 from farspan.border.api import Crossing
 from farspan.client.audit import AuditClient
 from farspan.client.connection import Connection
+from farspan.client.loading import Loaded
 from farspan.client.operator import OperatorClient
+from farspan.errors import BadInput, NotReady
 from farspan.jobs.api import JobRequest, JobStatus
 from farspan.sim.federation import Federation
 from farspan.specs import ModelSpec, Policy
@@ -261,9 +263,16 @@ class Operator:
     def _ingest(self, site: str, path: Path, rows: Rows) -> None:
         self.tally["loads"] += 1
         options = {"load_id": secrets.token_hex(8), "day": next(iter(rows))[1]}
-        loaded = self._ask(
-            site, "a load", partial(self.clients[site].ingest, NAME, path, **options)
-        )
+
+        def load() -> Loaded:
+            try:
+                return self.clients[site].ingest(NAME, path, **options)
+            except BadInput as error:
+                if "but today is" in str(error):  # by all of the site's clocks, which have leapt
+                    raise NotReady(str(error)) from error
+                raise
+
+        loaded = self._ask(site, "a load", load)
         kept = {at: row for at, row in rows.items() if at[0] not in self._erased[site]}
         if len(kept) < len(rows) or loaded.erased_rows:
             self._expect("old lines bring no user back", len(rows) - len(kept) - loaded.erased_rows)
