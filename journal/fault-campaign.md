@@ -190,3 +190,38 @@ or changed site, a tight cap or a short deadline.
 | --- | --- | --- | --- | --- | --- | --- |
 | `--seed 44 --faults 120 --disasters 4 --change-sites --policy open` | 130 | 193, in 32 loops | 4 | 2,717 | 25 of 40 | none |
 | `--seed 43 --faults 110 --disasters 3 --change-sites --policy private` | 142 | 232, in 32 loops | 3 | 3,914 | 16 of 25 | none |
+
+## A full load, an operator's nights, and power loss
+
+**A full load.** Seed 9300 once failed to mend a loss of two disks. A leap of a site's clocks can make an erasure due, and no old batch may repair
+the file that it rewrites. The manual then asks for a full load, but the campaign's admin only waited. The seed did not repeat it, so `test_admin.py` forces
+that state: the old admin times out, and the new one mends the site. Its load is the replay of the site's receipts, so versions are held to the same rows.
+One excuse is new: that site may refuse a job that overlaps the load, since the job's cut is gone.
+
+**`tests.campaign.operations`** puts the same faults on what the campaign never asked for: files, seals, held-back versions, promotions, readers during rollbacks,
+erasures, quarantines, kept cuts, accuracy against exact PCA, and the senders' ledgers against the receivers'. A quarter of its acknowledged steps are followed at once by
+a crash of that site or of all. One build with a loose limit, an idle sweeper, no bar on old lines and no quarantine failed seven of its checks.
+
+**`--power-loss`** is a simulation. A preloaded library copies whatever a node syncs, and a killed node starts from those copies, half of the time with a random part of its other
+writes. It does not restart steady clocks, or model a disk that ignores fsync. Builds that did not sync a folder, or SQLite's log, each hung before their first version.
+
+| run | faults | power losses | versions, of all jobs | reads | findings |
+| --- | --- | --- | --- | --- | --- |
+| `--seed 9300`, private, before the fix | 164 | | 32 of 45 | 17,864 | none |
+| `--seed 9301`, private | 163 | 87 | 30 of 45 | 21,304 | none |
+| `--seed 9302`, open, with nine losses of two disks and more leaps | 213 | 74 | 27 of 55 | 20,086 | none, with two full loads |
+| `--seed 9303`, private, two sites of five | 210 | 109 | 27 of 45 | 36,588 | `heals`, `reruns_are_right`: see 1 |
+| the same, after 1 | 211 | 104 | 33 of 46 | 38,742 | none |
+| `--seed 9304`, open | 164 | | 30 of 43 | 19,150 | none |
+| operations, 9401, open | 71 | 122 | 9 of 9 | 4,785 | none, but the check of ledgers read no line |
+| operations, 9402, private | 410 | 520 | 29 of 29 | 35,208 | 35 of 8,315 ledger lines: see 2 |
+| operations, 9403, open, with a window | 411 | 598 | 38 of 38 | 36,283 | 65 of 10,023 ledger lines: see 2 |
+| operations, 9404, private, with a window | 412 | | 32 of 32 | 37,235 | an erased row on a disk: see 3 |
+
+Earlier tries of 9302 and 9404 ended when the test machine's disk filled up. Another of 9404 ended since the operator did not retry a load whose day a leap had put in the future.
+
+1. Two sites cannot outvote a wrong clock, so their nights wait, as documented. The campaign held the leap until the night ended. With two sites, it now lasts 8 s.
+2. **A power cut of a whole site loses the ledger's last lines,** though their payloads have left. All 100 came within 1.5 s of one. A send waits for two page caches and not
+   for a sync, [by design](border.md), but the manual did not say so. It does now, and this check runs only without power loss, where 11,963 lines were all there.
+3. **An old disk brought back rows whose erasure was done, for four minutes.** A sweeper deletes an unknown file only after two epochs of 30 s, and counts anew at each restart, of which
+   there were many. Left alone, the node deleted the file in 35 s. The guarantees now say so, and the last check waits as long as for any other repair.
