@@ -82,6 +82,10 @@ night's allowance (40,000 x 800, k = 40):
 | for the longest | also among the steps | 3.4% low | 0.98% |
 | for the longest (chosen) | and values stand out from the universal threshold | 1.4% low | 0.35% |
 
+That last figure was luck. Each pass sorted components and spares by its own noisy values, and forgot all earlier ones, so ten passes were a random walk.
+A spare must now win by a margin, which is nothing where the noise is under a night's drift and 3.5 deviations where it is far above. For six parents,
+at an exposure of 0.024 before and 0.015 after, the worst component went from 2.6 to 10.8% low to 0.4 to 2.2%. Such a night still loses 0.02 to 0.05% to its steps' noise.
+
 ## Small data
 
 The same loop kept more variance on Gowalla (20% lost), but only 0.5 of exact PCA's recall: true Gram matrices chase long rows. So where noise
@@ -104,6 +108,13 @@ moments' noise, so the blended mean converged to that one draw. And turning the 
 
 The average also once started a night's basis beside the components. Both shared one byte-wide line, so heavy items' loadings were rounded away, and the
 strongest component split in two (8.5% missed, for 1.3%). We first blamed the scout, the means' noise and wrapping masks.
+
+A year's pace of 0.015 brought out two more faults, both from the noise on a night's means, which is 100 rows at six sites:
+
+| cause | sign | now |
+| --- | --- | --- |
+| The scout follows that noise. Its variance is a small difference of a large square and a large mean, and the mean's own noise was not counted. | It passed for a component on every other night of CiteULike-a. Then 4 to 10% of the items were resolved, and 50 to 62% was missed. | It is counted: 31 to 33% over 100 nights. |
+| Capped scores do not sum to zero, so the product carries the means' noise. | On 1,500 rows, a night missed up to 4.6% more than its parent. | The mean's move is projected out: at most 0.1% more, for five secrets. |
 
 Of each strip's lines, the longest sixteenth now guide the others. On the stored average, as Gowalla's variance lost and recall:
 
@@ -128,10 +139,32 @@ Faint lines were mostly noise, and `reliability_` did not know. Fitting powers o
 | A line stood out from 2.5 deviations, as 2% do each night by chance. | 0.41 rated for a true 0.14 after 30 nights. | 4 deviations. |
 | Bulky versions forgot unresolved lines. | 89% resolved fell to 43% in 30 nights. | All versions keep them. |
 
-The cosine is now s (4 + s) / 5, with all components weighed alike, and 0.72 s under the averaging loop's low caps. A steeper fit zeroes more items, and
-lowers a tenth's true median faster than its rated one. Bounding a line's prior by its count changed nothing.
-
 On flat spectra, Rayleigh-Ritz lengthens steps fivefold, and empty items' lines overshot. Shortening light items' steps took two jobs from 1.09% and 0.48% to 0.12% and 0.03%.
+
+The share s of signal was still a line's square over that plus its errors, as if all of the line were earned. But Rayleigh-Ritz and int8 rounding mix in a little of the
+scouts: an empty item's square rose from 1.3 to 6.3 in a pass that should add 0.1. And a rare item's prior was mostly the moments' noise. In four Zipf jobs the true cosine
+followed the count far better than the line: a true line's square was about a constant times the count's. So a job may now raise the odds s / (1 - s) only by the signal that
+the count allows, over its passes' noise, unless the line stands out. The cosine is s.
+
+| measure | before | now |
+| --- | --- | --- |
+| Items of no row that a first job publishes, on three flat spectra | 90, 32 and 20% | 3, 1 and 0% |
+| The same after three nights, on two Zipf sets | 13 and 23% | 0% |
+| Tenths over 0.15 off after 30 unmasked nights (107,000 x 30,000, k = 8) | 5, with 73% resolved rising to 84% | 1, with 63% rising to 65% |
+| The same for 400,000 x 80,000, k = 64, and a 90-day window | 2, with 79% resolved | none, with 65% |
+
+Two ideas failed. Regressing a pass's residual on the lines, in groups, and taking that part back cleared two flat cases but raised a Zipf cost from 0.27% to 0.33%.
+Scouts of an eighth of the length round less of the faint lines away (0.85% for 0.86% after 30 nights), but would themselves be rounded away on flat spectra.
+
+Under the averaging loop's low caps, one curve must serve both real sets, though at s = 0.5 Gowalla's cosines are 0.17 and CiteULike-a's 0.43. On Gowalla:
+
+| cosine | root that flattens the lines | resolved | second tenth, true / rated | recall@20 over exact PCA's | variance lost |
+| --- | --- | --- | --- | --- | --- |
+| 0.72 s | 32nd | 45% | 0.24 / 0.40 | 0.90 to 0.91 | 18% |
+| 0.72 s^1.5 (chosen) | 32nd | 27% | 0 / 0, once 0 / 0.30 | 0.90 to 0.92 | 18% |
+| | 16th | 20 to 31% | 0 / 0.31 in two of three | 0.88 to 0.93 | 20% |
+| | 8th | 23% | 0 / 0 | 0.94 | 26% |
+| 0.76 s^2 | 32nd | 19% | 0 / 0 | 0.87 to 0.89 | 18% |
 
 ## The price of long rows
 
@@ -149,6 +182,17 @@ Now the probes only choose directions, on which each site measures its rows. As 
 | and halfway to the sum of the sites' variances (chosen) | | 1.67 / 1.90% | |
 
 Without the last step, 1,000 fresh jobs had 13 understated costs, as rough marks lost small sites' parts. With it, another 1,000 had one.
+
+That estimate is off by 5.5% of eigenvalue k (one deviation), which at k = 4 is 1.3% of the cost. So we kept the messages of 1,765 jobs, of which 1,035 had a trend that
+creeps through eigenvalue k at k = 4 to 16, and priced them again. The weights were chosen on these same jobs. Each line adds to the one above:
+
+| price | understated | overstated |
+| --- | --- | --- |
+| as above, with nothing under 1.03 times eigenvalue k | 10 of 1,675 | 27 |
+| the trend's covariance with the components, from the probes that cross anyway; less for each site's lean; more if it lies partly in the spares, and less if mostly | 0 of 1,675, but 2 of 745 fresh jobs | 27, and 5 |
+| chance's variance for each site that has no like spike, and 3% more (chosen) | 1 of 1,765 | 50 |
+
+No weights gave both promises. An exact figure needs one direction that all sites share, and so a paid pass that is aimed at a few long rows.
 
 Sites of under 2,016 rows once showed 12 probes, and 8 of 12 such jobs were understated. With one for every 8 rows and their error added, none was.
 
@@ -199,7 +243,8 @@ one number for a direction give away none even then, so that part of the search 
   a capped row stands 4.1 deviations above the noise on each of its items, which is about what chance reaches among 41,000. No lower limit was tried.
 - No search tests whether a known row took part.
 - A job whose check finds a trend is refused. It could aim a narrow pass at that trend.
-- Unmasked nights resolve more items than they rate truly. With the bulky path forced at 107,000 x 30,000, k = 8, and a year's pace, 60% rose to 80% in 30 nights,
-  and the last four tenths were rated 0.34 to 0.39 for true medians of 0 to 0.19.
-- Gowalla's items that are rated 0.3 to 0.48 have true cosines of 0.14 to 0.21.
+- A trend in rows of usual length, with random signs, shows in neither the mean nor the long rows' probes. A night's search at an exposure of 0.0015 is too noisy for it,
+  so it is neither found nor priced: see [the hundred nights](#a-hundred-nights).
+- A tenth of which about half is unresolved has a true median near 0 for a rated 0.3 to 0.4.
+- The trials' true miss leaves out the mean's error, which the price includes. A sudden trend's items can lag in the mean, and that counts as overstated.
 - On 50,000 rows at k = 100, a night's pass does not keep up with 2% of new rows, and the cost creeps up.

@@ -48,7 +48,7 @@ One night of 1.2M thin rows at two sites took 41 CPU seconds for 55, and 1.6 bit
 | --- | --- |
 | Add a night's step without Rayleigh-Ritz, which saves its forward product | The plain step lost 0.2% of the variance, where Rayleigh-Ritz gained 0.005%. |
 | Keep the last pass's caps while the components stand still | It saved a tenth of a small job's crossings. On equal popularity it cost 0.81% for 0.67%, and masks' keys would have to outlive a pass. |
-| End those further passes at a gain of half of `loss` | After such a parent, ten passes on a night's allowance left three of 40 components 6% low. Their Gram matrices were too noisy to hold the weakest ones, which is not solved. |
+| End those further passes at a gain of half of `loss` | After such a parent, ten passes on a night's allowance left three of 40 components 6% low. Their Gram matrices were too noisy to hold the weakest ones, which [a margin](privacy-noise.md#one-loop-on-true-gram-matrices) has since mended. |
 | Gram matrices from a sample of the rows | By our estimate it takes 5M rows to lose under a tenth of `loss`, and a uniform sample misses trends in a few long rows. |
 | Scores or restarts in int16 | About 2 s of a thin job's 80, by estimate, and the published variances would no longer be right to 1e-6. |
 | Drop a large first job's fifth pass | It gained 0.04% of the variance, on binary Zipf rows at 1M x 10,000. |

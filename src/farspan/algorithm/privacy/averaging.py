@@ -31,6 +31,7 @@ _CHANGED, _RESTART_PASSES = 0.35, 3  # the share of the average that a night mus
 _DWARFING = 4  # a line's news over what was known of it, squared
 _STORED_NOISE = 2.0**-8  # like a rare item's loadings, and within float16's range
 _DOUBT = 0.1  # a line's expected error, over the variance of its noise
+_NOISIEST = 4  # times the median: a scout that has just become a component is far noisier
 
 
 class _Average(NamedTuple):
@@ -104,7 +105,8 @@ async def refine(
         source.converging(None, [each / rows.columns.trace for each in history])
 
     assert average is not None
-    error = _DOUBT * (noise @ np.square(ritz.mix) * ritz.values * n)[:k].mean()
+    variances = (noise @ np.square(ritz.mix) * ritz.values * n)[:k]
+    error = _DOUBT * np.minimum(variances, _NOISIEST * np.median(variances)).mean()
     unit = _STORED_NOISE / np.sqrt(np.square(deviations[:k], dtype=np.float64).mean())
     stored = [average.lines, _constant(rows, average.variance * _STORED_NOISE)]
     scales = np.pad(ritz.mix[:, :k] * unit, ((0, 1), (0, 1)))
