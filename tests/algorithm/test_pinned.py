@@ -30,9 +30,9 @@ PINNED = {  # cold, then warm
     "crowded binary": ["46320182544c3cd2", "790d1057ae1afef4"],
     "crowded private": ["4196f9627d054988", "9d8df6f1d78f41d7"],
     "thin": ["0c9ebd73878619bd", "d0f0e065e30f184d"],
-    "thin private": ["75836be04b81d1af", "12befd6fc3ae5b5b"],
+    "thin private": ["978bd5275634962b", "504ad554c87284d3"],
     "thin wide": ["e310db4a362dd675", "a8d7913b6cdcf0f3"],
-    "thin wide private": ["374346516730ea08", "4198ee2b55d3b43e"],
+    "thin wide private": ["ef73da4ca0beec9f", "a68baed07f9b542a"],
 }
 NEW_ROWS = 60
 SETTINGS = SolverSettings(max_privacy_cost=1)

@@ -78,7 +78,7 @@ async def resolve(
         power = power_of(rows, lines, values if state.spares else _even(values))
         seen = power * reciprocal(power + doubt)
         if state.spares:
-            return np.hstack([_LOW_CAPS * seen * np.sqrt(seen), np.ones_like(seen)], dtype="f4")
+            return np.hstack([_LOW_CAPS * seen, np.ones_like(seen)], dtype="f4")
         known = _known(old) if old else np.zeros(1)
         taught = _most_signal(rows, strip, lines, _even(values)[0], doubt, known) * state.precision
         share = np.minimum(seen, 1 - (1 - known) / (1 + (1 - known) * taught))
