@@ -14,7 +14,7 @@ is on the clock of every hop of every round. Messages run from 100 bytes to 35 M
 | What carries it? | A TLS stream taken over from HTTP, one write for each frame. | With a request for each message, or WebSockets, the bytes on the wire depend on a library's headers and buffering. Ours cost exactly 5 bytes a frame and 22 a TLS record, known before the send. |
 | Which side dials? | Both. Requests go on one's own connection, and replies come back on it. | A shared connection needs a tie-break. One for each direction of data leaves a request and its reply on connections that fail apart. |
 | Handshakes | Pay 6 KiB, then correct it from the kernel's `TCP_INFO`. They take 2.9 to 3.1 kB. | A fixed charge would overstate a cold start of 30 links by 90 kB, 1% of a Gowalla-sized job. |
-| The ledger | Append-only segments on the keepers. A send waits for two page caches, not for a sync. | In the site log, 200 bytes a message would stay in every node's memory for ever. |
+| The ledger | Append-only segments on the keepers. A send waits for two syncs. With page caches alone, a power cut of a whole site [lost lines](fault-campaign.md). | In the site log, 200 bytes a message would stay in every node's memory for ever. |
 
 Only the chosen designs were built; the last column is reasoning.
 

@@ -13,7 +13,7 @@ from typer.testing import CliRunner
 from farspan.border import ledger, segments
 from farspan.cli.audit import app
 from farspan.client.audit import AuditClient, totals
-from farspan.errors import Forbidden, NotFound
+from farspan.errors import Forbidden, NotFound, Unavailable
 from tests.border.world import ECHO, collect, names, payload, publish, world
 from tests.support.site import eventually
 from tests.support.syncs import recording_syncs
@@ -120,15 +120,20 @@ def test_a_long_torn_tail_does_not_take_the_synced_lines_with_it(tmp_path):
     assert path.read_bytes() == synced
 
 
-def test_a_failed_sync_is_logged_and_spares_the_other_segments(tmp_path, caplog):
+def test_lines_are_confirmed_only_once_synced(tmp_path):
     async def scenario():
         async with world(tmp_path) as w:
             host = w.cluster["a"].hosts["n0"]
+
+            def append(name):
+                return host.rpc.call("n0", segments.APPEND, segments.Piece(name, 0, b"{}\n"))
+
             with recording_syncs(fails=lambda path: path.stem == "bad") as synced:
-                for name in ("bad", "good"):
-                    await host.rpc.call("n0", segments.APPEND, segments.Piece(name, 0, b"{}\n"))
+                for _ in range(2):  # the second finds its lines written
+                    with pytest.raises(Unavailable, match=r"bad\.jsonl"):
+                        await append("bad")
+                await append("good")
                 folder = host.config.data_dir / "audit"
-                await eventually(lambda: {folder, folder / "good.jsonl"} <= set(synced))
-                await eventually(lambda: "bad.jsonl: [Errno 5]" in caplog.text)
+                assert {folder, folder / "good.jsonl"} <= set(synced)
 
     uvloop.run(scenario())

@@ -1,4 +1,4 @@
-"""Writes the audit ledger at the gateway. A payload leaves only once its line is on two nodes."""
+"""Writes the audit ledger at the gateway. A payload leaves only once its line is on two disks."""
 
 import asyncio
 import secrets

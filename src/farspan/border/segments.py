@@ -1,7 +1,6 @@
 """A node's copies of the audit ledger. Segments only grow, so the longest copy is the best."""
 
 import asyncio
-import logging
 import os
 import threading
 from pathlib import Path
@@ -18,10 +17,7 @@ from farspan.transport.api import Method
 
 SUFFIX = ".jsonl"
 TAIL_BYTES = 2**20  # where a power cut usually tears a file
-SYNC_S = 0.5
 REPAIR_S = 60.0
-
-logger = logging.getLogger(__name__)
 
 
 class Piece(Struct, frozen=True):
@@ -45,12 +41,10 @@ class Segments:
         self._folder = host.config.data_dir / "audit"
         self._lock = threading.Lock()
         self._lengths: dict[str, int] = {}
-        self._unsynced: set[str] = set()
-        self._appended = asyncio.Event()
+        self._listed: set[str] = set()  # segments whose folder has been synced
         host.rpc.serve(APPEND, self._append)
         host.rpc.serve(READ, lambda piece: host.io(self._read, piece))
         host.rpc.serve(LENGTHS, lambda _: host.io(self._list))
-        host.keep_running("border.sync_ledger", self._sync_for_ever)
         host.keep_running("border.repair_ledger", self._repair_for_ever)
 
     async def longest(self) -> dict[str, tuple[int, str]]:
@@ -79,10 +73,17 @@ class Segments:
                 await self._append(Piece(segment, offset, lines))
 
     async def _append(self, piece: Piece) -> int:
-        try:
-            return await self._host.io(self._write, piece)
-        finally:
-            self._appended.set()  # only now, or a slow write could miss the sync
+        return await self._host.io(self._save, piece)
+
+    def _save(self, piece: Piece) -> int:
+        """It also syncs lines that were there already, which a killed process may have left."""
+        if length := self._write(piece):
+            with writing_to(path := self._path(piece.segment)):
+                sync_path(path)
+                if piece.segment not in self._listed:
+                    sync_path(self._folder)
+                    self._listed.add(piece.segment)
+        return length
 
     def _path(self, segment: str) -> Path:
         return self._folder / (segment + SUFFIX)
@@ -103,7 +104,6 @@ class Segments:
                 with path.open("ab") as file:
                     file.write(piece.lines[length - piece.offset :])
                 self._lengths[piece.segment] = length = piece.offset + len(piece.lines)
-                self._unsynced.add(piece.segment)
                 failpoint("border.after_ledger")
             return length
 
@@ -120,26 +120,10 @@ class Segments:
             with self._lock:
                 if not self._path(segment).exists():  # an operator removed a damaged copy
                     self._lengths.pop(segment, None)
+                    self._listed.discard(segment)
                 elif length := self._length(segment):
                     lengths[segment] = length
         return lengths
-
-    def _sync(self) -> None:
-        with self._lock:
-            segments, self._unsynced = self._unsynced, set()
-        for path in [*map(self._path, segments), self._folder] if segments else []:
-            try:
-                sync_path(path)
-            except OSError as error:  # the kernel reports it once, so a retry would prove nothing
-                logger.error("a power cut may lose ledger lines: cannot sync %s: %s", path, error)
-
-    async def _sync_for_ever(self) -> None:
-        while True:
-            if not self._unsynced:
-                await self._appended.wait()
-            await asyncio.sleep(SYNC_S)
-            self._appended.clear()
-            await self._host.io(self._sync)
 
     async def _repair_for_ever(self) -> None:
         log, node = self._host.log, self._host.config.node
