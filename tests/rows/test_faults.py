@@ -6,6 +6,7 @@ from asyncio import to_thread
 from functools import partial
 from operator import methodcaller
 from traceback import extract_stack
+from unittest.mock import AsyncMock, patch
 
 import numpy as np
 import pytest
@@ -15,6 +16,7 @@ from farspan.errors import Refused, Unavailable
 from farspan.failpoints import Faults, Trap
 from farspan.rows import ageing, compaction, pages, segment, shards
 from farspan.rows.batch import Batch
+from farspan.rows.sweeper import Sweeper
 from tests.rows.support import (
     COLUMNS,
     copies_on,
@@ -275,6 +277,26 @@ def test_an_erasure_is_not_confirmed_while_its_removals_are_unsynced(tmp_path):
                 await asyncio.sleep(1)
                 assert not rows.holdings("d").erasures[0].done
             await eventually(lambda: rows.holdings("d").erasures[0].done)
+
+    asyncio.run(main())
+
+
+def test_a_disk_from_before_an_erasure_loses_its_rows_at_the_first_sweep(tmp_path):
+    async def main():
+        async with Cluster(tmp_path, quick_service()) as cluster:
+            site, rows = cluster.site, cluster.site.services["n0"]
+            await rows.catalogues.set_width("d", COLUMNS)
+            await rows.put("d", "first", Batch(["secret-key"], [0, 1], [1], [1], "replace"))
+            node = max(disks_with(site, b"secret-key"))
+            folder = site.data_dir(node) / "rows"
+            shutil.copytree(folder, tmp_path / "backup")
+            await rows.put("d", "erase", Batch.erasing(["secret-key"]), erase_within_s=0)
+            await eventually(lambda: rows.holdings("d").erasures[0].done)
+            await eventually(lambda: rows.store.state.epoch >= 2)
+            with patch.object(Sweeper, "_age", AsyncMock()):  # as if it restarted all the time
+                shutil.copytree(tmp_path / "backup", folder, dirs_exist_ok=True)
+                assert node in disks_with(site, b"secret-key")
+                await eventually(lambda: not disks_with(site, b"secret-key"))
 
     asyncio.run(main())
 

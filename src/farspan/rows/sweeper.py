@@ -14,7 +14,7 @@ from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows.commands.upkeep import EndEpoch, Mark, Swept
 from farspan.rows.pages import unknown_format
-from farspan.rows.state import epoch_of
+from farspan.rows.state import Purge, epoch_of
 from farspan.rows.store import COPY_PATTERN, Store, Whole
 from farspan.rows.timing import Timing
 
@@ -78,7 +78,9 @@ class Sweeper:
             for clean in store.caches:
                 await clean()
             await store.table.propose(Swept(node, index))
-        await self._age(epoch, bool(waiting))
+        # If a disk from before an erasure comes back, its first sweep must be free to delete.
+        erased = any(purge.rewritten_epoch >= epoch - 1 for purge in self._rewritten())
+        await self._age(epoch, bool(waiting) or erased)
 
     async def _keep_reserve(self) -> None:
         """A node that holds no row may still be a keeper, whose log an erasure needs."""
@@ -89,7 +91,7 @@ class Sweeper:
                 await self._host.io(store.reserves.keep)
 
     async def _age(self, epoch: int, wanted: bool) -> None:
-        """End the epoch once it has lasted long enough, if some copy waits to expire."""
+        """End the epoch once it has lasted long enough, if that is wanted."""
         if self._epoch_seen[0] != epoch or not wanted:
             self._epoch_seen = (epoch if wanted else -1, time.monotonic())
         elif time.monotonic() > self._epoch_seen[1] + self._timing.epoch_s:
@@ -133,10 +135,14 @@ class Sweeper:
 
     def _unconfirmed_epochs(self) -> list[int]:
         """The epochs in which erasures were rewritten that this node has yet to confirm."""
-        state = self._store.state
-        confirmed = state.swept.get(self._host.config.node, 0)
-        purges = (purge for ledger in state.ledgers.values() for purge in ledger.purges.values())
-        return [purge.rewritten_epoch for purge in purges if purge.rewritten_index > confirmed]
+        confirmed = self._store.state.swept.get(self._host.config.node, 0)
+        return [
+            each.rewritten_epoch for each in self._rewritten() if each.rewritten_index > confirmed
+        ]
+
+    def _rewritten(self) -> list[Purge]:
+        ledgers = self._store.state.ledgers.values()
+        return [each for own in ledgers for each in own.purges.values() if each.rewritten_index]
 
     def _list(self) -> list[str]:
         folder = self._store.folder
