@@ -160,11 +160,15 @@ Under the averaging loop's low caps, one curve must serve both real sets, though
 
 | cosine | root that flattens the lines | resolved | second tenth, true / rated | recall@20 over exact PCA's | variance lost |
 | --- | --- | --- | --- | --- | --- |
-| 0.72 s | 32nd | 45% | 0.24 / 0.40 | 0.90 to 0.91 | 18% |
-| 0.72 s^1.5 (chosen) | 32nd | 27% | 0 / 0, once 0 / 0.30 | 0.90 to 0.92 | 18% |
-| | 16th | 20 to 31% | 0 / 0.31 in two of three | 0.88 to 0.93 | 20% |
+| 0.72 s (chosen) | 32nd | 45% | 0.24 / 0.40 | 0.89 to 0.92 | 18% |
+| 0.72 s^1.5 | 32nd | 27% | 0 / 0, or 0 / 0.30 | 0.87 to 0.92 | 18% |
+| | 16th | 20 to 31% | 0 / 0 in seven of nine | 0.87 to 0.93 | 20% |
+| | 16th and 32nd together | 22% | 0 / 0 | 0.89 to 0.95 | 22% |
 | | 8th | 23% | 0 / 0 | 0.94 | 26% |
 | 0.76 s^2 | 32nd | 19% | 0 / 0 | 0.87 to 0.89 | 18% |
+
+The second line was chosen on three lucky secrets, and taken back after three more. The fourth and fifth have true ratings and keep recall, but cost variance,
+and give rare items more weight in the directions, on which no search has been run.
 
 ## The price of long rows
 
@@ -192,9 +196,25 @@ creeps through eigenvalue k at k = 4 to 16, and priced them again. The weights w
 | the trend's covariance with the components, from the probes that cross anyway; less for each site's lean; more if it lies partly in the spares, and less if mostly | 0 of 1,675, but 2 of 745 fresh jobs | 27, and 5 |
 | chance's variance for each site that has no like spike, and 3% more (chosen) | 1 of 1,765 | 50 |
 
-No weights gave both promises. An exact figure needs one direction that all sites share, and so a paid pass that is aimed at a few long rows.
+Another 1,000 fresh jobs, from seed 11000, then had no understated cost and 6 overstated ones. No weights gave both promises. An exact figure needs one direction that all sites share, and so a paid pass that is aimed at a few long rows.
 
 Sites of under 2,016 rows once showed 12 probes, and 8 of 12 such jobs were understated. With one for every 8 rows and their error added, none was.
+
+## A hundred nights
+
+`benchmarks/nights.py --policy private` at eb9136c, with 0.015 for each night and 2% of the rows replaced. The last columns give how many nights after exact PCA
+half of a trend lay in the components. The sudden ones are 1.5 and 1.15 times eigenvalue k, and fade.
+
+| options | missed: first, median, worst | past the bound | creeping | 1.5 | 1.15 |
+| --- | --- | --- | --- | --- | --- |
+| `--rows 4e4 --columns 8e3 -k 32 --large` | 0.44, 0.85, 1.8% | **20** | 9 | 31 | never |
+| the same, with `--popularity equal` | 6.6, 8.5, 11.7% | **1**, the first job | 17 | 9 | never |
+| `--rows 1e4 --columns 2e4 --row-length 200 -k 32 --large` | 2.4, 4.3, 6.7% | 0 | 56 | never | never |
+| `--data citeulike_a_users.npz` | 30, 31, 33% | 0 | 80 | never | never |
+| `--data gowalla.npz`, at 5c7888b | 18, 19, 32% | 0 | 50 | never | never |
+
+Both kinds of broken bound are also there before these changes. On Gowalla's 51st night a scout became a component, its noise set every line's error,
+and 2% of the items were resolved for 41%. No component's noise now counts for over four times the median.
 
 ## The early refusal
 
@@ -245,6 +265,9 @@ one number for a direction give away none even then, so that part of the search 
 - A job whose check finds a trend is refused. It could aim a narrow pass at that trend.
 - A trend in rows of usual length, with random signs, shows in neither the mean nor the long rows' probes. A night's search at an exposure of 0.0015 is too noisy for it,
   so it is neither found nor priced: see [the hundred nights](#a-hundred-nights).
+- When a trend gets through the averaging loop, its lines take in a whole night's noise in all components. That is the likely cause of Gowalla's miss going from 20% to 31%
+  on the 68th night, and it was still 28% on the 100th. Letting only outstanding values through won back a quarter of it.
+- Gowalla's items that are rated 0.3 to 0.48 have true cosines of 0.14 to 0.24.
 - A tenth of which about half is unresolved has a true median near 0 for a rated 0.3 to 0.4.
 - The trials' true miss leaves out the mean's error, which the price includes. A sudden trend's items can lag in the mean, and that counts as overstated.
 - On 50,000 rows at k = 100, a night's pass does not keep up with 2% of new rows, and the cost creeps up.
