@@ -54,7 +54,7 @@ def narrowed(found, expected):
 
 
 def test_the_earlier_releases_are_kept():
-    assert {"0.1.0.tar.xz", "040411f.tar.xz"} <= {archive.name for archive in ARCHIVES}
+    assert {"0.1.0.tar.xz", "040411f.tar.xz", "0.2.0.tar.xz"} <= {each.name for each in ARCHIVES}
 
 
 @each_release
