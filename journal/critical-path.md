@@ -48,6 +48,20 @@ product, the Gram rows, the decision, its answer, and the first product.
 
 At 100k x 100 it would add 14%, so the plan asks for 192 columns for each site and direction. It also keeps the coordinator where a site or link is slow, or the submitter sets a cap.
 
+Seconds with none of these changes or the pacing, and with all (aef7244), in turns. Each pair of lines is three fresh federations, and every result had the bits of one
+that passed its check against exact PCA. The hosts' default was BBR.
+
+| job | machine | before | after |
+| --- | --- | --- | --- |
+| the job above, on new connections | 32 vCPUs of its own | 26.4, 24.5, 23.7 | 20.2, 19.8, 19.9 |
+| the same, a second time | | 28.4, 22.9, 21.0 | 18.3, 18.6, 17.3 |
+| on new connections | 8 shared cores | | 20.4, 20.5, 20.6; with 0.1% loss on every link 22.1, 21.1, 21.4 |
+| a second time | | | 18.6, 18.2, 18.8; with loss 19.9, 19.1, 19.2 |
+| private, six sites, Zipf 400k x 80k, k = 64, cold | 8 shared cores | 14.6, 14.2, 14.3 | 13.7, 11.9, 12.3 |
+| its first two nights | | 8.6 to 9.6 | 7.3 to 8.6 |
+
+So the goal of 18 s is missed, and that of 1.3 times with loss is met. The host took much CPU time from the first run before. In single busy runs with loss, the job took 28 and 41 s before.
+
 Considered and left:
 
 | wait | why |
