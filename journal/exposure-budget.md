@@ -10,7 +10,42 @@
 | 30 to 36 | 8 | 1 in two of them |
 | 72 to 150 | 6 | 2 to 14 |
 
-So the default limit is 18. It was chosen on these same runs, and its margin is thin.
+So the default limit was 18 at first.
+
+## The limit
+
+At 18, Gowalla at k = 200 gave away 6 of the 9 items of row 26021. We expected a limit of 10 to end that. **It only made it rarer.**
+A *near miss* is a solo guess of which three quarters, and five items or more, are in one of the 18,806 rows. Each search makes 33,000 to 46,000 guesses.
+
+    python -m tests.leak gowalla.npz -k 200 --nights 46 --window 45 --no-processes --secret 1 --redraw 4 6 10 14 18
+
+| jobs | code | secrets | exposure | solo rows over half rebuilt | near misses |
+| --- | --- | --- | --- | --- | --- |
+| a first job alone, products only | b3a40e8's solver | 0 to 9 | 3.8 | none | 2 to 8 |
+| 46 nights, at a limit of 18 | ce2cfef | 0 | 17.0 | row 26021: 6 of 9 items | 43 |
+| 46 nights, at 10 | b3a40e8's solver | 1 | 9.2 | row 23709: 6 of 9 items | not counted |
+| | with 5c7888b | 0, 1 | 9.2 | none | 20, 27 |
+| | eb9136c | 0, 1 | 9.2 | none | 17, 13 |
+
+One hit or none says little, so `--redraw` puts other noise on a run's noiseless products. The real products' noise was 1.03 sigma, with their rounding.
+Ten draws on each of the first three runs at 10 gave, with near misses as means over the two with 5c7888b:
+
+| exposure | 4 | 6 | 10 | 14 | 18 |
+| --- | --- | --- | --- | --- | --- |
+| searches with a solo row over half rebuilt | 0 of 20 | 3 of 30 | 0 of 30 | 9 of 30 | 13 of 30 |
+| near misses | 10 | 14 | 24 | 33 | 38 |
+| near misses of held-out rows, scaled to as many rows | 4 | 11 | 9 | 10 | 10 |
+
+The directions stay those of an exposure of 9.2, so this overstates the lower ones, and draws on one run are not independent. There is no threshold:
+near misses grow about in proportion to the exposure. None of the hits was a whole row.
+
+It is not chance. A few rows of 7 to 22 items keep coming back, and no held-out row did. With five of them held out (`--without 10359 23709 26021 9304 20772`),
+no guess in 11 searches was near any. In those that we looked at, most items are in 2 to 11 rows, whose lines stand out together. The row's own
+part, of up to the root of the exposure in deviations, then picks its items out of that group.
+
+So 10 is a compromise, without a margin. A first job needs its `usual` of 3 for a recall of 0.9, and spends 3.8. A limit of 6 would leave the nights
+a sixth of what they had, and redraws hit there too. At 10 they get 5.5 in place of 13.5, and a second cold job 1.8 in place of 3. That took the 30th night of
+400,000 x 80,000 Zipf rows from a true cost of 0.13% to 0.21%, on b3a40e8's solver.
 
 ## Choices
 
@@ -24,7 +59,7 @@ These were settled by argument and by `tests/exposure`, not by measurement.
 | When exposure lapses | A pass is booked on the last day that its rows can have. It counts while that day is in the next job's own window. | The wall clock: one that leaps would refund rows that are still read. The stored days: deleting and reloading would refund. |
 | The year | Counted in warm jobs. | Counted in days: it needs a clock, and a quiet month would be spent in one night. |
 | A site that lost its log | Every site, an open one too, sums all passes that it sees, free ones too. The lost site pays the difference. | Counting the budget as spent: `site resume` would no longer be enough, and admins would renew by habit. Telling the others before each pass: a round trip a pass. |
-| Cold jobs | Each takes a third of what the nights can spare at a quarter of their pace. | Only the reserve of 4.5: the second model gets half as much as the first, and the fourth an eighth. A fixed 3: six of them end the nights. |
+| Cold jobs | Each takes 35% of what the nights can spare at a quarter of their pace, which gives the first its 3. | Only the reserve of 4.5: the second model gets half as much as the first, and the fourth an eighth. A fixed 3: three of them end the nights. |
 | The same bits | A repeat gets its old allowance. Allowances move in quarter octaves. | An allowance from what is left alone: a repeat would have other noise, and pay again. |
 
 ## What it does not cover

@@ -239,28 +239,28 @@ row has over half of it. *Short* rows have two to four items. The counts are tho
 | rows | k | jobs | exposure | solo rows over half rebuilt | shared rows | whole short rows |
 | --- | --- | --- | --- | --- | --- | --- |
 | CiteULike-a | 64, 200 | one under `open`, one site's rows | | **206, 273** | 127, 164 | 0, 0 |
-| | 64, 200 | 365 nights, then cold jobs until refused | 18.0 | 0, 0 | 55, 89 | 0, 0 |
-| Gowalla | 64, 200 | one under `open`, one site's rows | | **314, 527** | 45, 65 | 15, 79 |
-| | 64 | 365 nights, then cold jobs until refused | 18.0 | 0 | 8 | 0 |
-| | 200 | 46 nights of a 45-day window | 17.0 | **1** | 17 | 2 |
+| | 64, 200 | 365 nights, then cold jobs until refused | 10.0 | 0, 0 | 56, 60 | 0, 0 |
+| Gowalla | 64, 200 | one under `open`, one site's rows | | **314, 522** | 45, 62 | 15, 83 |
+| | 64 | 365 nights, then cold jobs until refused | 10.0 | 0 | 8 | 0 |
+| | 200 | 46 nights of a 45-day window, five times | 9.2 | **1 in one of them** | up to 21 | up to 3 |
 | Zipf, `20000x3000x30` | 16 | one under `open`, one site's rows | | **6** | 0 | 0 |
-| | 16 | 365 nights, then cold jobs until refused | 18.0 | 0 | 0 | 0 |
-| Zipf, `44000x6000x40`, as a large job whose nights are all quiet | 32 | 365 nights, then 14 cold jobs | 18.0 | 0 | 0 | 0 |
+| | 16 | 365 nights, then 14 cold jobs | 10.0 | 0 | 0 | 0 |
+| Zipf, `44000x6000x40`, as a large job whose nights are all quiet | 32 | 365 nights, then 14 cold jobs | 10.0 | 0 | 0 | 0 |
 
 The Zipf sets have planted rows of 10 to 2,000 random items, some with large values. Only the first site's rows change each night.
 The cold jobs vary the settings, and one is of another model. Every job accepts any cost; a night of CiteULike-a that was refused for its
 cost sent the same bytes as one that committed. The jobs run in one process. For three nights of CiteULike-a, all 390 messages in six real
-sites' taps were the same, byte for byte. The 365 nights on real rows, and the first Zipf set's, ran with other noise draws and before the last
-changes to the price's estimate and to when the Davidson loop ends.
+sites' taps were the same, byte for byte. Under `open`, only the products were searched.
+
+The solver changed while these ran, though not in what a site sends. The 365 nights ran on b3a40e8 or ecee170, before 5c7888b changed the ratings, the price
+and what a night takes from its product. The taps and the open jobs ran on 55bbfcf. [The budget's entry](exposure-budget.md#the-limit) has the 46-night runs.
 
 With all signs of the marks shown and no noise on the small sums, the marks give away 5 whole planted rows in 40 nights. The fields with
 one number for a direction give away none even then, so that part of the search has no proven power.
 
 ## Not solved
 
-- The masked totals gave away 6 of the 9 items of Gowalla's row 26021, of which no other row has more than 3:
-  `python -m tests.leak gowalla.npz -k 200 --nights 46 --window 45 --no-processes`. The likely cause is the limit itself. At an exposure of 17,
-  a capped row stands 4.1 deviations above the noise on each of its items, which is about what chance reaches among 41,000. No lower limit was tried.
+- The masked totals can still give away most of a short row of Gowalla at k = 200. [A lower limit](exposure-budget.md#the-limit) only made that rarer.
 - No search tests whether a known row took part.
 - A job whose check finds a trend is refused. It could aim a narrow pass at that trend.
 - A trend in rows of usual length, with random signs, shows in neither the mean nor the long rows' probes. A night's search at an exposure of 0.0015 is too noisy for it,
