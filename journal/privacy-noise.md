@@ -241,7 +241,7 @@ row has over half of it. *Short* rows have two to four items. The counts are tho
 | CiteULike-a | 64, 200 | one under `open`, one site's rows | | **206, 273** | 127, 164 | 0, 0 |
 | | 64, 200 | 365 nights, then cold jobs until refused | 10.0 | 0, 0 | 56, 60 | 0, 0 |
 | Gowalla | 64, 200 | one under `open`, one site's rows | | **314, 522** | 45, 62 | 15, 83 |
-| | 64 | 365 nights, then cold jobs until refused | 10.0 | 0 | 8 | 0 |
+| | 64, 200 | 365 nights, then cold jobs until refused | 10.0 | 0, 0 | 8, 21 | 0, 1 |
 | | 200 | 46 nights of a 45-day window, five times | 9.2 | **1 in one of them** | up to 21 | up to 3 |
 | Zipf, `20000x3000x30` | 16 | one under `open`, one site's rows | | **6** | 0 | 0 |
 | | 16 | 365 nights, then 14 cold jobs | 10.0 | 0 | 0 | 0 |
@@ -253,7 +253,7 @@ cost sent the same bytes as one that committed. The jobs run in one process. For
 sites' taps were the same, byte for byte. Under `open`, only the products were searched.
 
 The solver changed while these ran, though not in what a site sends. The 365 nights ran on b3a40e8 or ecee170, before 5c7888b changed the ratings, the price
-and what a night takes from its product. The taps and the open jobs ran on 55bbfcf. [The budget's entry](exposure-budget.md#the-limit) has the 46-night runs.
+and what a night takes from its product. The open jobs ran on 55bbfcf, and the taps on eb9136c. [The budget's entry](exposure-budget.md#the-limit) has the 46-night runs.
 
 With all signs of the marks shown and no noise on the small sums, the marks give away 5 whole planted rows in 40 nights. The fields with
 one number for a direction give away none even then, so that part of the search has no proven power.
