@@ -39,7 +39,7 @@ from farspan.versions.api import Manifest
 from tests.campaign.accuracy import broken_terms
 from tests.campaign.data import COLUMNS, draw
 from tests.campaign.faults import Saboteur
-from tests.campaign.patience import HEAL_S, PAUSE_S, insist
+from tests.campaign.patience import PAUSE_S, insist
 from tests.campaign.power import PowerlessFederation
 from tests.campaign.record import Fault, Open, Record, Setup, digest_of
 from tests.campaign.workload import PATIENCE_S, table_of
@@ -122,15 +122,9 @@ class Operator:
             future.result()
         self._night()
         self._check_readers()
-        if not isinstance(self._federation, PowerlessFederation):  # lines are synced a little later
-            self._check_ledgers()
-        until_s = time.monotonic() + HEAL_S  # an old disk has them until its node has swept it
+        self._check_ledgers()
         for site in self.members:
-            while (
-                holders := self._holders(site, self._erased[site])
-            ) and time.monotonic() < until_s:
-                time.sleep(1)
-            self._expect("erased rows stay off the disks", holders)
+            self._expect("erased rows stay off the disks", self._holders(site, self._erased[site]))
         exits = [fault for fault in self._record.of(Fault) if fault.kind == "exit"]
         self._expect("no node ends by itself", exits)
 
