@@ -221,7 +221,23 @@ writes. It does not restart steady clocks, or model a disk that ignores fsync. B
 Earlier tries of 9302 and 9404 ended when the test machine's disk filled up. Another of 9404 ended since the operator did not retry a load whose day a leap had put in the future.
 
 1. Two sites cannot outvote a wrong clock, so their nights wait, as documented. The campaign held the leap until the night ended. With two sites, it now lasts 8 s.
-2. **A power cut of a whole site loses the ledger's last lines,** though their payloads have left. All 100 came within 1.5 s of one. A send waits for two page caches and not
-   for a sync, [by design](border.md), but the manual did not say so. It does now, and this check runs only without power loss, where 11,963 lines were all there.
+2. **A power cut of a whole site loses the ledger's last lines,** though their payloads have left. All 100 came within 1.5 s of one. A send waited for two page caches and not
+   for a sync. Without power loss, 11,963 lines were all there. It now waits for the syncs.
 3. **An old disk brought back rows whose erasure was done, for four minutes.** A sweeper deletes an unknown file only after two epochs of 30 s, and counts anew at each restart, of which
-   there were many. Left alone, the node deleted the file in 35 s. The guarantees now say so, and the last check waits as long as for any other repair.
+   there were many. Left alone, the node deleted the file in 35 s. Now any node ends those epochs after an erasure, so a disk that returns later loses the file at its first sweep.
+
+## The runs for 0.2.0
+
+| commit | run | faults | power losses | versions, of all jobs | reads | findings |
+| --- | --- | --- | --- | --- | --- | --- |
+| `eb9136c` | `--seed 9311 --change-sites`, private | 162 | 78 | 31 of 47 | 17,606 | none by the validators; one cost was understated |
+| `eb9136c` | `--seed 9312 --change-sites`, open | 162 | | 27 of 39 | 16,098 | none |
+| `4210ff5` | `--seed 9313`, private | 83 | 31 | 23 of 33 | 9,192 | none |
+| `4210ff5` | `--seed 9314`, open | 82 | 54 | 22 of 29 | 7,001 | none |
+| `4210ff5` | operations, 9402, private | 149 | 225 | 13 of 13 | 10,144 | none |
+| `4210ff5` | operations, 9413, open, with a window | 148 | 227 | 17 of 17 | 12,093 | none |
+
+Each campaign lost three sites' data. `4210ff5` has the fixes of 2 and 3, and all of its 7,707 arrivals were in their senders' ledgers. Its runs were short, and may not have met the case of 3.
+
+Every version here and in the table before was also held to exact PCA, with `accuracy.py`. **One broke the bound on privacy's cost:** a cold job at k = 16 on 11,986 x 4,096,
+with an exposure of 0.12 from a nearly spent budget, missed 17.1% of the variance and reported 12.7%, for a bound of 16.1%. Its twin had the same bits, so no fault caused it.
