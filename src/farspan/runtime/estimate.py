@@ -6,6 +6,7 @@ import numpy as np
 from msgspec import Struct
 
 from farspan.algorithm.layout import Layout
+from farspan.algorithm.privacy.pace import Pace
 from farspan.arrays import Array
 from farspan.runtime.popularity import Popularity
 from farspan.specs import LONG_ROW, SolverSettings
@@ -26,20 +27,16 @@ _CODED_BITS = {True: 1.95, False: 1.25}  # for each bit above that, by `Layout.s
 _CLEAR, _AUDIBLE, _LOUD = 1.6e-4, 0.005, 0.05  # a search needs no masks, is made, or cannot help
 _PRIVATE_ROUNDS, _LOUD_ROUNDS = ((0.55, 0.68, 1.0), (1.7, 4.5, 8.0)), 6.4
 _DEAR, _DEAR_ROUNDS = (0.01, 0.2), 7  # a small job then spends most of its allowance
-_SEARCHES, _SEARCHED = 2, 28  # a night's further rounds, and the most directions in them
 _LEAST_HELD = 0.1  # by the components, of the variance of long rows
-_QUIET, _TURNS = 0.008, 4  # a row's entries over a component's, below which nights take turns
+_QUIET = 0.008  # a row's entries over a component's, below which nights take turns
 _OPENING = 2, 1  # passes before its rounds, cold and warm
 _BULKY = 2**26  # values in a product
 _CHEAP, _BULKY_CHEAP = 1e-5, (0.03, 0.002)  # loudnesses that need no masks; cold and warm
 _MASK_BITS = 2.7, 0.8  # and for each doubling of an item's entries
 _NOISED_BITS, _ANSWER_BITS = 0.8, (1.8, 0.9)
 _LEAST_PICKS = 0.15  # for each direction and each site's noise, that an item needs to cross
-_DROWNED, _CROWDED, _CROWDED_NOISE = (
-    2,
-    2.5e-5,
-    4,
-)  # where losing rare items is cheap, noise is raised
+# Where losing rare items is cheap, noise is raised.
+_DROWNED, _CROWDED, _CROWDED_NOISE = 2, 2.5e-5, 4
 _COUNTS_BLUR = 45, 470  # for one site: fewer picks are lost in the noise of the moments
 _WORTH_SELECTING = 0.8  # of the items
 
@@ -131,9 +128,9 @@ def _private(layout: Layout, warm: bool, data: Data) -> _Work:
         rounds: float = layout.settings.rounds
         searched = 1
     elif warm:
-        rounds = _SEARCHES * (loudness * searched < _AUDIBLE)
+        rounds = Pace.SEARCHES * (loudness * searched < _AUDIBLE)
         if rounds and not layout.small and data.entries / rows < _QUIET * held / width:
-            refined = searched + (1 - searched) / _TURNS
+            refined = searched + (1 - searched) / Pace.TURNS
     elif layout.small and _DEAR[0] < loudness < _DEAR[1]:
         rounds = _DEAR_ROUNDS
     else:
@@ -162,7 +159,7 @@ def _private(layout: Layout, warm: bool, data: Data) -> _Work:
 
 def searched_share(layout: Layout) -> float:
     """Of the directions, those that a private night's further rounds refine."""
-    return min(_SEARCHED, layout.width - layout.k + 2, layout.width) / layout.width
+    return min(Pace.SEARCHED, layout.width - layout.k + 2, layout.width) / layout.width
 
 
 def usual_rounds(settings: SolverSettings, warm: bool, private: bool) -> int:

@@ -18,7 +18,7 @@ from farspan.arrays import Array
 from farspan.specs import MAX_PRIVACY_COST
 
 _COLD_PASSES, _OPENING = 8, 2  # that a first job plans for, and of those, before round 0
-_SEARCHES, _SEARCH_SHARE = 2, 0.1  # a night's narrow passes, and each one's part of its exposure
+_SEARCH_SHARE = 0.1  # of a night's exposure, for each search
 _TOO_LOUD = 3  # noise before shrinking, at which a search would find nothing
 _LOUD_SEARCH = 0.5  # and from which a large job's search is worth the bytes of masks
 _FURTHER_SHARE = 0.15  # of what is left, for a pass beyond the usual exposure
@@ -28,7 +28,6 @@ _NEAR_THE_LIMIT = 0.35 * MAX_PRIVACY_COST  # a cost of noise, at which all costs
 _REACH = 3  # a spare may rise by this many times its last rise
 _CLEAR = 1e-3  # of eigenvalue k: noise that cannot hide a rise
 _MOST_PASSES = 40
-_TURNS = 4  # nights, among which a large job shares out its components
 _STALENESS = 0.06  # of what chance gives a component: what waiting costs, at 2% of new rows a night
 
 
@@ -44,7 +43,9 @@ class Turn(NamedTuple):
 class Pace:
     """It sees only what all sites know, so all decide alike. The job's limit has no say."""
 
+    SEARCHES = 2  # a night's narrow passes
     SEARCHED = 28  # directions, which a product's narrowest form holds
+    TURNS = 4  # nights, among which a large job shares out its components
 
     def __init__(self, job: Job, columns: Columns) -> None:
         self._job, self._columns, self._warm = job, columns, job.layout.inherited > 0
@@ -97,10 +98,11 @@ class Pace:
         everything, spares = np.arange(m), np.arange(m)[max(k - 2, 0) :]
         spares = np.union1d(spares[: self.SEARCHED - 4], spares[-4:])
         searching = self._warm and fixed is None and m > k and self._audible(ritz.values[spares])
-        planned = self._exposure * (1 - _SEARCHES * _SEARCH_SHARE * searching)
+        planned = self._exposure * (1 - self.SEARCHES * _SEARCH_SHARE * searching)
         if self.quiet and searching and not self._passes:
             others = np.split(np.setdiff1d(everything, spares), [k - 2])
-            first, last = (np.array_split(a, _TURNS)[job.parent_version % _TURNS] for a in others)
+            night = job.parent_version % self.TURNS
+            first, last = (np.array_split(a, self.TURNS)[night] for a in others)
             self._share = (len(first) + 2) / k
             self.sigma = dose.sigma_for(self._columns, job, ritz.values, planned, self._least)
             masked = dose.wants_masks(self._columns, job, ritz.values, self.sigma)
@@ -123,7 +125,7 @@ class Pace:
             return self._turn(ritz, everything, exposure)
         if not self._share and self._gain > worth:
             return self._turn(ritz, np.union1d(spares, np.flatnonzero(moved > 0.02)), exposure)
-        due = searching and self._searches < _SEARCHES - (self.quiet and self._calm)
+        due = searching and self._searches < self.SEARCHES - (self.quiet and self._calm)
         if due or (self._rising and self._audible(ritz.values[spares])):
             share = self._exposure * _SEARCH_SHARE
             return self._turn(ritz, spares, share if due else min(exposure, 3 * share), False)
