@@ -79,7 +79,7 @@ class Network(ExitStack):
     def __init__(self, count, options, wan):
         super().__init__()
         self.sites = list(SITE_NAMES[:count])
-        self.hosts = {site: f"10.77.0.{place + 1}" for place, site in enumerate(self.sites)}
+        self.hosts = {site: f"192.0.2.{place + 1}" for place, site in enumerate(self.sites)}
         self._names = {site: f"farspan-{os.getpid()}-{site}" for site in self.sites}
         self._slot_bytes = options.mbit / 8e-6 * SLOT_S
         links = wan.conditions(self.sites)
