@@ -13,7 +13,7 @@ from farspan.disk import make_folder, remove_leftovers, sync_path, write_durably
 from farspan.errors import BadInput, Unavailable
 
 # An older folder needs only its label changed, which keeps older releases out of it.
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 LABEL_FILE = "node.json"
 
 
