@@ -26,6 +26,7 @@ from farspan.cli.signals import ended_by_signals
 from farspan.cli.sim import ShapeOptions, running
 from farspan.cli.units import describe_bytes
 from farspan.config import MIN_NODES
+from farspan.disk import writing_to
 from farspan.errors import BadInput, Refused
 from farspan.inputs.options import ReadOptions
 from farspan.jobs.api import JobRequest
@@ -105,6 +106,7 @@ def fit_files(
         if on_nodes:
             shape["nursery"] = stack.enter_context(closing(Nodes()))
         inputs = _read(files, k, columns, reading, steps)
+        _check_replaceable(out, inputs, model)
         try:
             if on_nodes:
                 manifest = fit_and_export(inputs, model, request, shape, folder, out, steps)
@@ -213,6 +215,15 @@ def _check_writable(out: Path) -> None:
         tempfile.TemporaryFile(dir=nearest).close()
     except OSError as error:
         raise BadInput(f"cannot write the result to the folder {out}: {error.strerror}") from None
+
+
+def _check_replaceable(out: Path, inputs: "Inputs", model: ModelSpec) -> None:
+    """Before the job, as far as the result's files are known by then."""
+    from farspan.client.own_files import NPY_FILES, check_replaceable
+
+    more = {"items.json": inputs.columns.items is not None, "idf.npy": model.weighting.idf}
+    with writing_to(out):
+        check_replaceable(out, [*NPY_FILES, *filter(more.get, more)])
 
 
 def _for_one_owner(refusal: str, sites: Sequence[str], files: Sequence[str]) -> str:

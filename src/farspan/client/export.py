@@ -9,8 +9,9 @@ from typing import TYPE_CHECKING, BinaryIO, Literal
 import msgspec
 import numpy as np
 
-from farspan.client.saved import ARRAYS_DIGESTS, MANIFEST, NAMES_DIGEST, names_digest
-from farspan.disk import sync_path, writing_to
+from farspan.client.own_files import file_digest, move_in
+from farspan.client.saved import ARRAYS_DIGESTS, FILES, MANIFEST, NAMES_DIGEST, names_digest
+from farspan.disk import writing_to
 from farspan.errors import BadInput
 from farspan.parameters import Parameters
 from farspan.versions.block import digest_of, encode
@@ -21,12 +22,6 @@ if TYPE_CHECKING:
 Format = Literal["npy", "parquet"]
 Blocks = Iterator[tuple[int, Parameters]]
 
-# What an earlier export may have written, and this one may not overwrite.
-_OPTIONAL_FILES = (
-    "components.npy", "mean.npy", "idf.npy", "reliability.npy", "rotation.npy", "items.json",
-    "items.parquet",
-)  # fmt: skip
-
 
 def export(
     model: "Model",
@@ -34,7 +29,10 @@ def export(
     format: Format = "npy",
     extra: Mapping[str, object] | None = None,
 ) -> None:
-    """Write `model` into `folder`. The manifest, which `extra` adds to, appears last of all."""
+    """Write `model` into `folder`. The manifest, which `extra` adds to, appears last of all.
+
+    It takes the place of an earlier export, and leaves all other files alone.
+    """
     writers = {"npy": _write_npy, "parquet": _write_parquet}
     if format not in writers:
         raise BadInput(f"the format is {format!r}, but must be npy or parquet")
@@ -54,9 +52,10 @@ def export(
             np.save(draft / "explained_variance.npy", model.explained_variance_)
             if model.rotation_ is not None:
                 np.save(draft / "rotation.npy", model.rotation_)
-            checks = {ARRAYS_DIGESTS: digests, NAMES_DIGEST: names_digest(names)}
+            files = {path.name: file_digest(path) for path in sorted(draft.iterdir())}
+            checks = {ARRAYS_DIGESTS: digests, NAMES_DIGEST: names_digest(names), FILES: files}
             (draft / MANIFEST).write_bytes(_manifest(model, {**checks, **(extra or {})}))
-            _move_in(draft, folder)
+            move_in(draft, files, folder)
 
 
 def make_output_folder(folder: Path) -> None:
@@ -65,20 +64,6 @@ def make_output_folder(folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
     except (FileExistsError, NotADirectoryError, PermissionError) as error:
         raise BadInput(f"cannot make the folder {folder}: {error.strerror}") from None
-
-
-def _move_in(draft: Path, folder: Path) -> None:
-    """Even after a power cut, a manifest stands only beside its own whole files."""
-    paths = list(draft.iterdir())
-    for path in paths:
-        sync_path(path)
-    for stale in (MANIFEST, *_OPTIONAL_FILES):
-        (folder / stale).unlink(missing_ok=True)
-    sync_path(folder)
-    for step in ([path for path in paths if path.name != MANIFEST], [draft / MANIFEST]):
-        for path in step:
-            path.replace(folder / path.name)
-        sync_path(folder)
 
 
 def _manifest(model: "Model", extra: Mapping[str, object]) -> bytes:

@@ -1,10 +1,13 @@
 """Opens the folder that `export` or `farspan fit` wrote, and checks it against its manifest."""
 
+import os
+from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from farspan.client.local import LocalVersion
 from farspan.errors import BadInput
@@ -15,19 +18,27 @@ from farspan.versions.block import digest_of, encode, mean_products
 MANIFEST = "manifest.json"
 NAMES_DIGEST = "items_digest"  # in the manifest: null if the items have no names
 ARRAYS_DIGESTS = "arrays_digests"  # of the blocks without their spares, which a folder lacks
+FILES = "files"  # the SHA-256 of each other file that was written, by its name
+
+
+def read_manifest(folder: Path) -> tuple[Manifest, dict[str, Any]]:
+    """The manifest without its rotation, and all that the file says."""
+    fields = msgspec.json.decode((folder / MANIFEST).read_bytes(), type=dict[str, Any])
+    return msgspec.convert({**fields, "solution": fields}, Manifest), fields
 
 
 def read_folder(folder: Path) -> tuple[LocalVersion, list[str] | None]:
-    """The version, and its items' names."""
+    """The version, and its items' names. Files that the manifest does not list are not read."""
     try:
-        fields = msgspec.json.decode((folder / MANIFEST).read_bytes(), type=dict[str, Any])
-        rotation = None
-        if (path := folder / "rotation.npy").exists():
-            rotation = np.load(path).astype("<f4").tobytes()
-        solution = {**fields, "rotation": rotation}
-        manifest = msgspec.convert({**fields, "solution": solution}, Manifest)
-        read = _read_parquet if (folder / "items.parquet").exists() else _read_npy
-        whole, names = read(folder, manifest)
+        manifest, fields = read_manifest(folder)
+        files = fields.get(FILES) or os.listdir(folder)
+        if "rotation.npy" in files:
+            rotation = np.load(folder / "rotation.npy").astype("<f4").tobytes()
+            manifest = replace(manifest, solution=replace(manifest.solution, rotation=rotation))
+        if "items.parquet" in files:
+            whole, names = _read_parquet(folder, manifest)
+        else:
+            whole, names = _read_npy(folder, manifest, files)
     except (OSError, EOFError, ValueError, KeyError, msgspec.DecodeError) as error:
         raise BadInput(f"cannot open the model in {folder}: {error}") from error
     columns, k = manifest.solution.columns, manifest.solution.k
@@ -53,15 +64,18 @@ def names_digest(names: list[str] | None) -> str | None:
     return None if names is None else digest_of(msgspec.json.encode(names))
 
 
-def _read_npy(folder: Path, manifest: Manifest) -> tuple[Parameters, list[str] | None]:
+def _read_npy(
+    folder: Path, manifest: Manifest, files: Collection[str]
+) -> tuple[Parameters, list[str] | None]:
     components = np.load(folder / "components.npy", mmap_mode="r")
     idf = np.load(folder / "idf.npy") if manifest.model.weighting.idf else None
-    reliability = np.load(path) if (path := folder / "reliability.npy").exists() else None
+    reliability = np.load(folder / "reliability.npy") if "reliability.npy" in files else None
     whole = Parameters(
         np.array(components.T, order="C"), np.load(folder / "mean.npy"), idf, reliability
     )
-    path = folder / "items.json"
-    return whole, msgspec.json.decode(path.read_bytes(), type=list[str]) if path.exists() else None
+    if "items.json" not in files:
+        return whole, None
+    return whole, msgspec.json.decode((folder / "items.json").read_bytes(), type=list[str])
 
 
 def _read_parquet(folder: Path, manifest: Manifest) -> tuple[Parameters, list[str] | None]:
