@@ -27,7 +27,8 @@ arriving late and a label from held-out items.
 - **The projection** W'V is the best linear guess of the old scores, and zeroes a lost axis. But it fades as items leave, which cost boosted trees
   0.03 where half had.
 - **Chosen:** the projection, plus the rotation as far as an axis rests on items whose means have fallen. With the chain in place of that rotation
-  it got 0.735 after a full turnover: wrong in silence, and worse than renewing the axes. So sites keep nothing.
+  it got 0.735 after a full turnover: wrong in silence, and worse than renewing the axes. So sites keep nothing. That rotation
+  [later gave way](bug-lost-axis.md) to scaling the projection up.
 
 Where k is too small for the tastes, axes really are lost, and no map keeps the AUC. `kept_` shows it.
 

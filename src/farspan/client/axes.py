@@ -2,8 +2,9 @@
 
 Let W be the new loadings and V the old. The best linear guess of the old scores is the new ones
 times the overlap W'V. That fades as items leave, though new items may have taken their place in
-the same components. So as far as an old axis rests on items that have left, it gets the nearest
-rotation instead. All sums over items are estimated from a sample, drawn by the length of V's rows.
+the same components. So a direction is scaled up for the share of it that has left, but only if
+items like those have stayed, and so show which new direction it is. Otherwise it is lost, whatever
+has arrived. All sums over items are estimated from a sample, drawn by the length of V's rows.
 """
 
 import io
@@ -19,7 +20,7 @@ from farspan.client.estimator import Doubles, FittedTransformer
 from farspan.client.matrices import Rows
 from farspan.disk import write_durably
 from farspan.errors import BadInput, Conflict
-from farspan.parameters import Floats
+from farspan.parameters import Floats, Mask, Parameters
 from farspan.specs import Weighting
 
 if TYPE_CHECKING:
@@ -27,6 +28,8 @@ if TYPE_CHECKING:
 
 SAMPLE_ITEMS = 2**15
 LEAST_SHARE_IN_USE = 0.15  # of the axes' variance; below it, the rotation is mostly chance
+_GONE_BELOW = 0.25  # of an item's old mean, and of the old length of its loadings
+_LEAST_EVIDENCE = 0.25  # a direction's share in use, over the mean share; twice this is full proof
 _RANK_TOLERANCE = 1e-6
 
 
@@ -92,7 +95,7 @@ class Aligned(FittedTransformer):
         weighted = old * axes.weights[:, None]
         duals = weighted @ np.linalg.pinv(old.T @ weighted, _RANK_TOLERANCE, True) @ axes.gram
         gone = np.ones(len(old))
-        gone[known] = np.where(new.resolved, _decline(axes.mean[known], new.mean), 1)
+        gone[known] = ~new.resolved | _have_left(axes.mean[known], axes.loadings[known], new)
         left = old.T @ (duals * gone[:, None])
         if axes.variance @ left.diagonal() > (1 - LEAST_SHARE_IN_USE) * axes.variance.sum():
             raise Conflict(
@@ -100,10 +103,10 @@ class Aligned(FittedTransformer):
                 f"version {origin.version}. Train again, and where items last only weeks, renew "
                 "the saved axes each week with `aligned.axes().save(path)`"
             )
-        overlap = new.components.T @ duals[known]
-        u, _, vt = np.linalg.svd(overlap, full_matrices=False)
-        u, gains, vt = np.linalg.svd(overlap + u @ vt @ left, full_matrices=False)
-        self.rotation_: Doubles = u * gains.clip(max=1) @ vt
+        directions, scales = _directions(axes, left, gone)
+        overlap = new.components.T @ duals[known] @ directions
+        u, gains, vt = np.linalg.svd(overlap * scales, full_matrices=False)
+        self.rotation_: Doubles = u * gains.clip(max=1) @ vt @ directions.T @ axes.gram
         """(the model's k, k): the scores are `model.transform(rows) @ rotation_ + offset_`."""
         moved = (new.mean - axes.mean[known]) * (1 - gone[known])
         self.offset_: Doubles = axes.offset + moved @ duals[known]
@@ -165,8 +168,27 @@ def _squares(rows: Floats) -> Doubles:
     return squares
 
 
-def _decline(old_mean: Floats, new_mean: Floats) -> Doubles:
-    """How far each item has left, from 0 to 1. Squared, so that ups and downs count for little."""
-    ratio = np.divide(new_mean, old_mean, np.ones(len(old_mean)), where=old_mean != 0)
-    decline: Doubles = np.square(1 - np.abs(ratio).clip(max=1))
-    return decline
+def _have_left(mean: Floats, loadings: Floats, new: Parameters) -> Mask:
+    """A mean alone also falls with the weather, and loadings alone with the loss of a component."""
+    faded = _squares(new.components) <= _GONE_BELOW**2 * _squares(loadings)
+    return faded & (np.abs(new.mean) <= _GONE_BELOW * np.abs(mean))
+
+
+def _directions(axes: Axes, left: Doubles, gone: Doubles) -> tuple[Doubles, Doubles]:
+    """An orthonormal basis of the old span, in terms of its axes, and how far to scale each up.
+
+    Centring sets every group of items against all others. Those others stay when the group leaves,
+    and stand against any new group just so. So only the side that has lost items is evidence.
+    """
+    lengths, basis = np.linalg.eigh(axes.gram)
+    real = lengths > _RANK_TOLERANCE * lengths.max(initial=0)
+    basis = basis[:, real] / np.sqrt(lengths[real])
+    shares, turn = np.linalg.eigh(basis.T @ (left + left.T) @ basis / 2)
+    along = axes.loadings @ (directions := basis @ turn)
+    counts = np.array([axes.weights, axes.weights * gone])
+    had, lost = np.stack([counts @ np.square((s * along).clip(min=0)) for s in (1, -1)], axis=1)
+    tiny = np.finfo(float).tiny
+    stayed = 1 - (lost * lost / had.clip(min=tiny)).sum(axis=0) / lost.sum(axis=0).clip(min=tiny)
+    least = _LEAST_EVIDENCE * max(1 - shares.sum() / max(len(shares), 1), LEAST_SHARE_IN_USE)
+    trust = (stayed / least - 1).clip(0, 1)
+    return directions, 1 + trust * (1 / (1 - shares).clip(least, 1) - 1)

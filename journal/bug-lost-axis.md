@@ -1,0 +1,20 @@
+# A lost axis went to an unrelated trend, and a falling mean shifted scores
+
+**Found by** an independent, model-run test of readers.
+
+**How it showed.** A fraud ring was removed and an unrelated group arrived. On the saved axes the newcomers got the ring's scores, a classifier flagged all of them, and `kept_` was 1.
+With temperatures whose mean fell from 10 to 3, scores were off by 1.1 standard deviations.
+
+**Cause.** As far as an axis rested on items that had left, it got the nearest rotation. Without overlap that pairs it with whatever is new, and `kept_` was computed from the result.
+And "left" meant only that an item's mean had fallen.
+
+**Fix.** An item has left if both its mean and its loadings are down to a quarter. The map is the projection, and a direction is scaled up for its missing share only if enough items
+*on the side that lost them* have stayed. Counting both sides would not do: centring sets a group against all others, and those stay, and stand against the newcomers just so.
+They are a seventh of the lost direction with seven groups, and a third with three.
+
+On Gowalla at k = 32, without the users of one component's 60 top places, the least kept axis of three trials has a true share of 0.00 to 0.02. Its `kept_` was 0.88 to 0.95, and is now 0.01 to 0.05.
+
+**Test.** `tests/client/test_lost_axes.py`.
+
+**Cost.** An axis whose few heavy items were all merely renamed now fades too, since no item shows where it went, and `kept_` says so. With 30% of Gowalla's places renamed, the median `kept_` is 0.96 and the least 0.38,
+where both were 1. With 55% of a generated shop's items replaced, a classifier's AUC is 0.824 for 0.830. With 120% more items it is 0.865 for 0.859, but `kept_` is about 0.4 for 0.85.
