@@ -3,14 +3,15 @@
 import re
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import product
 
 import pyarrow as pa
 
 from farspan.errors import BadInput
-from farspan.inputs.entries import Source
+from farspan.inputs.entries import Heading, Source
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.partitions import Partition, check_id
-from farspan.inputs.roles import ROLES, Layout, choose_columns, is_period
+from farspan.inputs.roles import ROLES, Layout, asked_columns, choose_columns, is_period, role_of
 
 
 @dataclass(frozen=True)
@@ -20,6 +21,7 @@ class Choice:
     names: tuple[str, ...]
     positions: list[int]
     constants: Mapping[int, str | None]  # by position, the value of each partition column
+    heading: Heading
 
     @property
     def stored(self) -> list[int]:
@@ -64,7 +66,19 @@ def choose(
         idle=[*idle, *(at for at in constants if is_period(every[at]))],
     )
     positions = choose_columns(name, every, options, layout)
-    choice = Choice(tuple(every[at] for at in positions), positions, constants)
+    chosen, order = (
+        tuple(every[at] for at in positions),
+        [*dict.fromkeys([*index, *range(len(names))])],
+    )
+    asked = asked_columns(options)
+    heading = Heading(
+        tuple(names),
+        tuple(None if at in constants else order.index(at) for at in positions),
+        by_order=all(
+            asked[r] is None and role_of(n) != r for r, n in zip(ROLES[:2], chosen, strict=False)
+        ),
+    )
+    choice = Choice(chosen, positions, constants, heading)
     if not choice.stored:
         raise BadInput(f"{name}: the user or the item must be a column in the file")
     for role, at in zip(ROLES[:2], positions, strict=False):
@@ -83,6 +97,41 @@ def check_same_roles(sources: Sequence[Source]) -> None:
                 raise BadInput(
                     f"the column {name!r} would be the {earlier} in {other}, but the {role} in "
                     f"{source.name}; name the columns with --user-column and --item-column"
+                )
+    _check_same_order(sources)
+
+
+def _check_same_order(sources: Sequence[Source]) -> None:
+    """A file without a header may be a later part of one with a header, as `split` leaves it."""
+    headings = {source.heading: source.name for source in reversed(sources) if source.heading}
+    bare = [heading for heading in headings if heading.header == "none"]
+    for part, other in product(bare, headings):
+        if other.header == "none":
+            continue
+        places = [at for at in other.places if at is not None]
+        if len(part.names) == len(other.names):
+            agree = all(a == b for a, b in zip(part.places, other.places, strict=False))
+        else:
+            agree = not part.by_order or places == sorted(places)
+        if not agree:
+            raise BadInput(
+                f"{headings[part]} has no header, and would be read in another order than "
+                f"{headings[other]}, which has the columns {list(other.names)!r:.300}; if they are "
+                "parts of one table, give positions with --user-column, --item-column and "
+                "--value-column, and otherwise give each a header"
+            )
+
+
+def check_same_headers(sources: Sequence[Source]) -> None:
+    """Raise BadInput if what is taken for one part's header may be its first line of data."""
+    headings = {source.heading: source.name for source in reversed(sources) if source.heading}
+    for part in (heading for heading in headings if heading.header == "unproven"):
+        for other in headings:
+            if len(other.names) == len(part.names) and other.names != part.names:
+                raise BadInput(
+                    f"{headings[part]} starts with {list(part.names)!r:.120}, which may be a "
+                    f"header or data, since {headings[other]} does not; give all parts the same "
+                    "header, or join them, or load them separately"
                 )
 
 

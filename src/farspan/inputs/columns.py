@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from farspan.errors import BadInput
@@ -51,7 +52,7 @@ class Columns:
         Raises BadInput for an item that has no column.
         """
         if source.kind == "table" and self.items is not None:
-            return self._look_up(entries)
+            return self._look_up(source, entries)
         if source.kind == "svmlight" and self.index_base is None:
             raise BadInput(
                 f"{source.name} does not say whether its indices start at 0 or at 1; "
@@ -78,13 +79,17 @@ class Columns:
             return f"{self.count:,} items, matched by name"
         return f"{self.count:,} columns, numbered from {self.index_base or 0}"
 
-    def _look_up(self, entries: Entries) -> tuple[NDArray[np.int32], NDArray[np.uint64]]:
+    def _look_up(
+        self, source: Source, entries: Entries
+    ) -> tuple[NDArray[np.int32], NDArray[np.uint64]]:
         items, positions = distinct_in_any_order(entries.items)
         texts = as_texts(items := items.cast(pa.large_string()))
         check_ids(texts, positions, "item", entries.where)
         names = Names.of(items)
         columns = self._known.find(names)
         if (unknown := columns < 0).any():
+            if self.count and source.heading and source.heading.by_order and unknown.mean() > 0.5:
+                self._check_not_swapped(entries)
             if self.unknown_items == "refuse":
                 cause = "the item {!r} is not in the dataset's catalogue" + HINT
                 reject(
@@ -95,6 +100,19 @@ class Columns:
         hashes = np.empty_like(names.hashes)
         hashes[names.order] = scramble(names.hashes)
         return columns.take(positions), hashes.take(positions)
+
+    def _check_not_swapped(self, entries: Entries) -> None:
+        """Users' ids must not become items. Numbers are no sign of that, as they meet by chance."""
+        users, rows = distinct_in_any_order(entries.keys)
+        users = users.cast(pa.large_string())
+        are_items = self._known.find(Names.of(users)) >= 0
+        are_items &= ~pc.ascii_is_decimal(users).to_numpy(zero_copy_only=False)
+        if are_items.mean() > 0.5:
+            cause = (
+                "the user {!r} is an item of the dataset, as most users here are and most items "
+                "are not; say which column is which with --user-column and --item-column"
+            )
+            reject(are_items[rows], entries.where, lambda i: cause.format(users[rows[i]].as_py()))
 
     def _number(self, names: Names) -> NDArray[np.int32]:
         """Their positions in `new`."""

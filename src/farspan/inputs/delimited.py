@@ -14,7 +14,7 @@ import pyarrow.csv
 from farspan.errors import BadInput
 from farspan.inputs.choice import Choice, choose
 from farspan.inputs.decimals import Numbers
-from farspan.inputs.dialect import Dialect, sniff
+from farspan.inputs.dialect import Dialect, known_names, sniff
 from farspan.inputs.entries import Entries, Source, Where, reject
 from farspan.inputs.files import File
 from farspan.inputs.ids import as_texts
@@ -54,7 +54,12 @@ def open_delimited(file: File, options: ReadOptions) -> Source:
             yield table_entries(columns, where, done)
 
     reading = f"{choice.describe()}; {dialect.describe()}"
-    return Source(file.name, "table", read, reading=reading, roles=choice.names)
+    heading = choice.heading
+    if not dialect.has_header:
+        heading = heading._replace(header="none")
+    elif known_names(dialect.names, options) < 2:
+        heading = heading._replace(header="unproven")
+    return Source(file.name, "table", read, reading=reading, roles=choice.names, heading=heading)
 
 
 def _choose(file: File, dialect: Dialect, options: ReadOptions) -> Choice:

@@ -121,7 +121,7 @@ def _no_delimiter(head: LineBlock, cause: str, example: str = ";") -> BadInput:
     )
 
 
-def _known_names(fields: Sequence[str], options: ReadOptions) -> int:
+def known_names(fields: Sequence[str], options: ReadOptions) -> int:
     """How many roles the fields name."""
     asked = {n: role for role, n in asked_columns(options).items() if n and not n.isdecimal()}
     return len({asked.get(field) or role_of(field) for field in fields} - {None})
@@ -130,7 +130,7 @@ def _known_names(fields: Sequence[str], options: ReadOptions) -> int:
 def _named_header(sample: Sample, options: ReadOptions) -> int | None:
     """The first record that names two roles. Below the first line, one with numbers is data."""
     for at, (_, fields) in enumerate(sample if options.header is not False else []):
-        if not (at and any(map(_is_number, fields))) and _known_names(fields, options) >= 2:
+        if not (at and any(map(_is_number, fields))) and known_names(fields, options) >= 2:
             return at
     return None
 
@@ -166,7 +166,9 @@ def _is_header(place: str, first: list[str], rest: list[list[str]], options: Rea
     if any(map(_is_number, first)):
         # pandas calls unnamed columns 0, 1, 2, and a pivot's items may be numbers.
         over_words = not any(_is_number(fields[0]) for fields in rest)
-        from_pandas = first == ["0", "1", "2"] or (first == ["0", "1"] and rest and over_words)
+        from_pandas = first == [*map(str, range(len(first)))] and (
+            len(first) > 2 or (rest and over_words)
+        )
         if first[0] and not from_pandas and role_of(first[0]) != "user":
             return False
     elif any(_stem(name) in map(_stem, below) for name, below in columns):

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, Literal, TypeAlias
+from typing import Any, Literal, NamedTuple, TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -30,6 +30,15 @@ class Entries:
     indptr: NDArray[Any] | None = None  # where each row's entries start, and the last one's end
 
 
+class Heading(NamedTuple):
+    """What a table's reading rests on, to compare with the other files of its load."""
+
+    names: tuple[str, ...]  # of the columns in the file
+    places: tuple[int | None, ...]  # of the user, the item and any value; None if a folder gives it
+    by_order: bool  # neither an option nor a known name says which are the user and the item
+    header: Literal["none", "unproven", "sure"] = "sure"  # a line of data could be an unproven one
+
+
 @dataclass(frozen=True)
 class Source:
     """A file or a matrix, which can be read any number of times.
@@ -44,6 +53,7 @@ class Source:
     columns: int | None = None  # the width, if the source states one
     reading: str = ""  # how it is read, in words for the user
     roles: tuple[str, ...] = ()  # a table's columns for the user, the item and perhaps the value
+    heading: Heading | None = None
     partitions: Sequence[Mapping[str, str | None]] = ()  # the values of each that it spans
     lineage: str = ""  # the same for versions of a table that may share lines
     identity: object = None  # of its file or table, and of the ids or value that folders add

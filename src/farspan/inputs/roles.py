@@ -86,11 +86,13 @@ def choose_columns(
     layout: Layout = Layout(),
 ) -> list[int]:
     """The positions of the user, the item and, if there is one, the value."""
-    chosen = {
-        role: _find(file, names, role, asked)
+    given = {
+        role: asked
         for role, asked in asked_columns(options).items()
         if asked is not None and (role, asked) != ("value", NO_COLUMN)
     }
+    by_name = "0" in given.values()  # which is no position
+    chosen = {role: _find(file, names, role, asked, by_name) for role, asked in given.items()}
     if len(set(chosen.values())) < len(chosen):
         raise BadInput(f"{file}: the user, the item and the value must be different columns")
     roles = ROLES[:2] if options.value_column == NO_COLUMN else ROLES
@@ -203,11 +205,20 @@ def _speaks_against(name: str, role: str) -> bool:
     return bool(others) or _is(f"{LINE_NUMBER}|", name) or is_period(name)
 
 
-def _find(file: str, names: Sequence[str], role: str, asked: str) -> int:
-    if names.count(asked) > 1:
-        raise BadInput(f"{file} has several columns named {asked!r}")
-    if asked in names:
-        return names.index(asked)
-    if asked.isdecimal() and 1 <= int(asked) <= len(names):
-        return int(asked) - 1
+def _find(file: str, names: Sequence[str], role: str, asked: str, by_name: bool) -> int:
+    """`name:1` and `position:1` say which is meant, where columns are named by numbers."""
+    spelt = None if asked in names else re.fullmatch(r"(name|position):(\d+)", asked)
+    way, text = spelt.groups() if spelt else (None, asked)
+    named = [at for at, name in enumerate(names) if name == text and way != "position"]
+    is_position = way != "name" and text.isdecimal() and 1 <= int(text) <= len(names)
+    if len(named) > 1:
+        raise BadInput(f"{file} has several columns named {text!r}")
+    if named and is_position and named[0] != int(text) - 1 and not by_name:
+        raise BadInput(
+            f"{file}: the {role} column {text} could be the one named {text!r}, or the one at that "
+            f"position, which is named {names[int(text) - 1]!r}; write --{role}-column name:{text} "
+            f"or position:{text}"
+        )
+    if named or is_position:
+        return named[0] if named else int(text) - 1
     raise BadInput(f"{file} has no {role} column {asked!r}; its columns are {list(names)!r:.300}")

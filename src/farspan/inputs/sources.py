@@ -16,7 +16,7 @@ import pyarrow as pa
 
 from farspan.errors import BadInput, Unavailable
 from farspan.inputs.arrays import open_matrix, open_npy, open_npz
-from farspan.inputs.choice import check_all_or_no_values, check_same_roles
+from farspan.inputs.choice import check_all_or_no_values, check_same_headers, check_same_roles
 from farspan.inputs.delimited import open_delimited
 from farspan.inputs.delta import open_delta
 from farspan.inputs.entries import Entries, Source
@@ -64,6 +64,7 @@ def open_sources(data: Any, options: ReadOptions) -> list[Source]:
     sources = [source for part in parts for source in _open(part, options, walker)]
     _check_each_once(sources)
     check_same_roles(sources)
+    check_same_headers(sources)
     check_all_or_no_values(sources)
     return sources
 

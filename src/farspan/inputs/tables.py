@@ -147,7 +147,9 @@ def open_batches(
             if len(ranges[label]) != rows:
                 raise BadInput(f"{name} has {rows} rows, but pandas' index {label!r} does not")
 
-    return Source(name, "table", read, reading=choice.describe(), roles=choice.names)
+    return Source(
+        name, "table", read, reading=choice.describe(), roles=choice.names, heading=choice.heading
+    )
 
 
 def _pandas_index(schema: pa.Schema) -> tuple[list[str], dict[str, range]]:
