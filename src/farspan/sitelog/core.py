@@ -35,6 +35,11 @@ FORCE_EXPIRY_S = 20.0
 # and nodes that have lost their disks cannot repeat a term.
 TERM_TAG_BITS = 32
 FORCED_TERM_JUMP = 1024  # outranks whatever the absent nodes got up to
+LAST_DATED_COUNT = 2**32 - 2**24  # leaves room for later terms, however far ahead the clocks are
+
+
+def _dated_term(election: Election) -> int:
+    return min(election.now_s(), LAST_DATED_COUNT) << TERM_TAG_BITS
 
 
 class Core:
@@ -254,7 +259,11 @@ class Core:
             verdict = "have_more"
             if poll.forced:
                 self.force()
-        return PollReply(*self._header, poll.nonce, verdict, self.journal.wiped)
+        keepers = self.journal.roster.keepers
+        kept = keepers if keepers.get(self.node) == self.incarnation else None
+        return PollReply(
+            *self._header, poll.nonce, verdict, self.journal.wiped, self._now_us(), kept
+        )
 
     def _new_election(self) -> Election:
         self.election = Election(self.journal, self._random.getrandbits(48), self._now_s)
@@ -303,12 +312,13 @@ class Core:
             everyone = self.journal.roster.addresses.keys() <= election.replies.keys()
             if everyone or self._now_s - self._restartable_s >= self.members_grace_s:
                 election.plan_restart()
-                self._call_vote(election, term)
+                self._call_vote(election, max(term, _dated_term(election)))
         elif (
             self._forced and self._now_s - election.began_s >= FORCE_WAIT_S and election.can_force()
         ):
             election.plan_force()
-            self._call_vote(election, term + (FORCED_TERM_JUMP << TERM_TAG_BITS))
+            term += FORCED_TERM_JUMP << TERM_TAG_BITS
+            self._call_vote(election, max(term, _dated_term(election)))
 
     def _call_vote(self, election: Election, above_term: int) -> None:
         count = (above_term >> TERM_TAG_BITS) + 1

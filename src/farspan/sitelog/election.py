@@ -6,7 +6,13 @@ There are three ways to win, tried in this order:
 2. Every keeper's node, in any incarnation. This restarts a site whose keepers have restarted.
    Each committed entry is on two or more of their disks, so one may be old or empty.
 3. Whoever answers, after an operator's recovery command.
+
+A site that is restored or rebuilt counts its terms again, so a disk from before that may hold a
+higher one. Two rules keep that disk from winning. Way 2 is closed while way 1 is open to any node.
+And ways 2 and 3 take their term from the time, so the history that began later has the higher one.
 """
+
+from statistics import median_low
 
 from msgspec.structs import replace
 
@@ -48,11 +54,22 @@ class Election:
         empty = sorted(n for n in roster.keepers if n in self.replies and self.replies[n].empty)
         return empty if self._journal.commit and len(empty) >= roster.quorum else []
 
+    def keepers_survive(self) -> bool:
+        """Whether most keepers of some roster still run, all with that roster in force."""
+        rosters = [reply.keepers for reply in self.replies.values() if reply.keepers]
+        return any(rosters.count(keepers) > len(keepers) // 2 for keepers in rosters)
+
     def can_restart(self) -> bool:
-        return self.unopposed() and self.needed() <= self.replies.keys() and not self.lost_disks()
+        whole = self.needed() <= self.replies.keys() and not self.lost_disks()
+        return whole and self.unopposed() and not self.keepers_survive()
+
+    def now_s(self) -> int:
+        """The time by most of the nodes that answered, counted from 1970."""
+        return median_low(reply.now_us for reply in self.replies.values()) // 1_000_000
 
     def can_force(self) -> bool:
-        return self.unopposed() and len(self._members()) >= MIN_KEEPERS
+        enough = len(self._members()) >= MIN_KEEPERS
+        return enough and self.unopposed() and not self.keepers_survive()
 
     def plan_restart(self) -> None:
         # Only the incarnations that answered the poll may vote. So their predecessors were dead

@@ -60,6 +60,8 @@ class PollReply(LogMessage, frozen=True):
     nonce: int
     verdict: Literal["yes", "have_leader", "have_more"]
     empty: bool
+    now_us: int = 0  # by its wall clock
+    keepers: dict[str, int] | None = None  # of its roster, if this run of its process is one
 
 
 class AskVote(LogMessage, frozen=True):
