@@ -1,6 +1,7 @@
 """The order in which `farspan site restart` restarts a site's nodes."""
 
 import pytest
+from msgspec.structs import replace
 
 from farspan.client.operator import OperatorClient
 from farspan.errors import Unavailable
@@ -64,6 +65,23 @@ def test_nodes_restart_together_only_for_new_arithmetic(running, installed, grou
     site = Site(running, installed)
     assert list(site.restart_all(timeout_s=0)) == ["n0", "n2", "n1"]
     assert site.groups == groups
+
+
+class Leaderless(Site):
+    addresses = ("n0", "n1", "n2")
+
+    def members(self):
+        raise Unavailable("no leader")
+
+    def health(self, address):
+        return replace(super().health(address), node=address)
+
+
+def test_an_upgrade_that_has_stopped_the_log_is_finished():
+    site = Leaderless("baa", "bbb")
+    assert list(site.restart_all(timeout_s=0)) == ["n0", "n1", "n2"]
+    with pytest.raises(Unavailable, match="no leader"):
+        list(site.restart_all(timeout_s=0))
 
 
 def test_a_machine_that_lacks_the_release_is_named():

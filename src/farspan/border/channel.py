@@ -9,6 +9,7 @@ from typing import Any, Generic
 from farspan.border.frames import BULK, MORE, NARROW, Assembler, Frame, Head, Packet, split
 from farspan.border.rate import Rate
 from farspan.border.streams import Streams
+from farspan.errors import Forbidden
 
 QUEUED_BYTES = 2**20  # past this, `room` waits
 JOIN_IN_THREAD_FRAMES = 16
@@ -17,18 +18,23 @@ Refund = Callable[[int], None]
 
 
 class Channel(Generic[Head]):
-    """Sends what it is given. Its users pay the meter and write the ledger first."""
+    """Sends what it is given. Its users pay the meter and write the ledger first.
+
+    `check_peer` raises `Forbidden` once the other end's certificate is no longer trusted.
+    """
 
     def __init__(
         self,
         reader: asyncio.StreamReader,
         writer: asyncio.StreamWriter,
         heads: Any,
+        check_peer: Callable[[], object],
         rate: Rate | None = None,
     ) -> None:
         self.heard_at = monotonic()
         self.on_frame: Callable[[], None] = lambda: None
         self._assembler = Assembler[Head](heads)
+        self._check_peer = check_peer
         self._rate = rate or Rate()
         self._burst_at: float | None = None  # since when frames have come back to back
         self._urgent: deque[tuple[Frame, Refund | None]] = deque()
@@ -62,6 +68,15 @@ class Channel(Generic[Head]):
     @property
     def closed(self) -> bool:
         return self.ended.is_set()
+
+    def trusted(self) -> bool:
+        """Whether the other end may still be sent anything. If not, the connection closes."""
+        try:
+            self._check_peer()
+        except Forbidden:
+            self.close()
+            return False
+        return True
 
     @property
     def urgent_frames(self) -> int:
@@ -109,7 +124,7 @@ class Channel(Generic[Head]):
             refund(size_bytes)
 
     def _take(self, number: int) -> bytes | None:
-        if not (lane := self._urgent or self._bulk):
+        if not (lane := self._urgent or self._bulk) or not self.trusted():
             return None
         frame, _ = lane.popleft()
         self._queued_bytes -= len(frame.payload)

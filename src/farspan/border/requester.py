@@ -6,6 +6,7 @@ import itertools
 import logging
 from collections import defaultdict, deque
 from collections.abc import Callable
+from functools import partial
 from time import monotonic
 from typing import NamedTuple, Protocol
 
@@ -78,7 +79,8 @@ class Requester:
         self.node = found.node
         self.number = found.number
         self.sender = found.sender
-        self.channel = Channel[Reply](found.reader, found.writer, Reply, rate)
+        check = partial(host.rpc.identity.caller, found.certificate)
+        self.channel = Channel[Reply](found.reader, found.writer, Reply, check, rate)
         self.samples: deque[Sample] = deque(maxlen=CLOCK_SAMPLES)
         self.pinged_at: float | None = None
         self.streams_tried = 1

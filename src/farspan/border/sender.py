@@ -11,6 +11,7 @@ from farspan.border.messages import MessageName
 from farspan.border.meter import Meter
 from farspan.border.store import Message
 from farspan.border.tap import Tap
+from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.sitelog.host import Host
 
@@ -50,6 +51,8 @@ class Sender:
             meter.adjust(self.hops, -size_bytes)
             self.note_upkeep(meter, "unsent", -size_bytes)
 
+        if not channel.trusted():
+            raise Unavailable(f"closed the connection to site {self.peer}: its key is not trusted")
         size_bytes = sum(transfer.wire_bytes for transfer in transfers)
         await meter.spend(self.hops, size_bytes, purpose)
         try:

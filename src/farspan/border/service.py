@@ -6,6 +6,7 @@ import os
 import re
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection
+from functools import partial
 from typing import cast
 
 import msgspec
@@ -258,11 +259,10 @@ class Border:
             if JOIN_HEADER in request.headers:
                 await gateway.join(who.site, origin, reader, writer)
             else:
-                channel = Channel[RequestPacket](reader, writer, RequestPacket)
+                check = partial(identity.caller, certificate)
+                channel = Channel[RequestPacket](reader, writer, RequestPacket, check)
                 with contextlib.closing(channel):
-                    await gateway.admit(
-                        lambda: identity.caller(certificate), origin, channel, self._handlers
-                    )
+                    await gateway.admit(check, origin, channel, self._handlers)
         finally:
             transport.abort()
             request.protocol.connection_lost(None)

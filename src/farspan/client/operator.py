@@ -73,7 +73,7 @@ class OperatorClient:
         Nodes whose arithmetic differs cannot work side by side, as when the first has come back
         with a new release. All that remain are then restarted together.
         """
-        members = sorted(self.members(), key=lambda member: member.leader)
+        members = sorted(self._members_to_restart(), key=lambda member: member.leader)
         old: dict[str, int] = {}
         together = False
 
@@ -134,6 +134,20 @@ class OperatorClient:
 
     def revocations(self) -> list[Revocation]:
         return self._connection.call("GET", url("revocations"), list[Revocation])
+
+    def _members_to_restart(self) -> list[MemberStatus]:
+        """Nodes of two releases may have no log in common. The profile then has to name them."""
+        try:
+            return self.members()
+        except Unavailable:
+            duties = dict.fromkeys(("live", "leader", "keeper", "draining"), False)
+            named = [
+                MemberStatus(node=self.health(each).node, address=each, needed_for=0, **duties)
+                for each in self._connection.addresses
+            ]
+            if not self._arithmetic_differs(named):
+                raise
+            return named
 
     def _ask_restart(self, address: str) -> int:
         """Returns when the process that is to end was started."""

@@ -1,19 +1,23 @@
 """Keeps a running node's view of certificates current: revocations, and rotated key files."""
 
 import asyncio
+import contextlib
 import logging
 
 from aiohttp import web
 
-from farspan.errors import BadInput, TooLarge, Unavailable
+from farspan.errors import BadInput, Forbidden, TooLarge, Unavailable
 from farspan.node.api import Revocation, Revoke
 from farspan.sitelog.host import Host
 from farspan.sitelog.table import Entry
-from farspan.transport.api import ANY_CLIENT, Caller
+from farspan.transport.api import ANY_CLIENT, Caller, Method
 from farspan.transport.http import Route, caller, json_response, read_json
 
 RELOAD_S = 5.0
 MAX_REVOCATIONS = 100_000
+ASK_TIMEOUT_S = 0.5
+
+IS_REVOKED: Method[str, bool] = Method("node.is_revoked", str, bool)
 
 # What an operator needs when a site cannot catch up. None of it gives rows or versions.
 RESCUE_PATHS = {
@@ -31,14 +35,16 @@ RESCUE_PATHS = {
 logger = logging.getLogger(__name__)
 
 
+def _key(holder: Caller | Revoke) -> str:
+    return f"{holder.site}/{holder.serial}"
+
+
 def _apply(revoked: dict[str, Revocation], revocation: Revocation, entry: Entry) -> Revocation:
     if len(revoked) >= MAX_REVOCATIONS:
         raise TooLarge(f"{MAX_REVOCATIONS} certificates are revoked; rotate the authority instead")
     certificate = revocation.certificate
-    return revoked.setdefault(
-        f"{certificate.site}/{certificate.serial}",
-        Revocation(certificate, revocation.by, entry.time_us),
-    )
+    dated = Revocation(certificate, revocation.by, entry.time_us)
+    return revoked.setdefault(_key(certificate), dated)
 
 
 class Credentials:
@@ -50,22 +56,46 @@ class Credentials:
         self._table = host.log.table("revoked", dict[str, Revocation], Revocation, {}, _apply)
         self._identity.is_revoked = self._is_revoked
         host.api.admit = self._admit
+        host.rpc.serve(IS_REVOKED, self._tell)
         host.api.route("GET", "/v1/whoami", ANY_CLIENT, self._whoami)
         host.api.route("GET", "/v1/revocations", "admin", self._list)
         host.api.route("POST", "/v1/revocations", "admin", self._revoke)
         host.keep_running("node.reload_keys", self._follow_files)
 
     def _is_revoked(self, who: Caller) -> bool:
-        return f"{who.site}/{who.serial}" in self._table.state
+        return self._knows_revoked(_key(who))
 
-    def _admit(self, route: Route) -> None:
+    def _knows_revoked(self, key: str) -> bool:
+        """A node that has no leader cannot tell which of its last entries were committed."""
+        log = self._host.log
+        pending = [] if self._is_current() else log.unapplied(self._table)
+        return key in self._table.state or any(key == _key(each.certificate) for each in pending)
+
+    def _is_current(self) -> bool:
+        return self._host.log.caught_up and self._host.log.leader is not None
+
+    async def _tell(self, key: str) -> bool:
+        return self._knows_revoked(key)
+
+    async def _admit(self, route: Route, who: Caller) -> None:
         """A node that has just started may have an old disk, and so not know of a revocation.
 
-        One whose disk hangs would keep its clients waiting, who can go to another.
+        One whose disk hangs would keep its clients waiting, and one of another release might
+        misread the log. Their clients can go to another node.
         """
         log = self._host.log
-        if (not log.caught_up or log.left_for_its_disk) and route.path not in RESCUE_PATHS:
-            raise Unavailable(log.trouble() or f"node {self._host.config.node} is catching up")
+        if route.path not in RESCUE_PATHS:
+            if not log.caught_up or log.left_for_its_disk or log.differs:
+                raise Unavailable(log.trouble() or f"node {self._host.config.node} is catching up")
+            return
+        others = [] if self._is_current() else log.members()
+        if any(await asyncio.gather(*(self._ask(node, who) for node in others))):
+            raise Forbidden(f"the certificate of {who.name} ({who.serial}) is revoked")
+
+    async def _ask(self, node: str, who: Caller) -> bool:
+        with contextlib.suppress(Unavailable):
+            return await self._host.rpc.call(node, IS_REVOKED, _key(who), ASK_TIMEOUT_S)
+        return False
 
     async def _whoami(self, request: web.Request) -> web.Response:
         return json_response(caller(request))

@@ -19,7 +19,7 @@ from farspan.sitelog.messages import AddNode, DrainNode, RemoveNode
 from farspan.sitelog.quorum import QuorumReads
 from farspan.sitelog.replica import Replica
 from farspan.sitelog.requests import Requests
-from farspan.sitelog.table import PROPOSE_TIMEOUT_S, Command, Entry, State, Table
+from farspan.sitelog.table import PROPOSE_TIMEOUT_S, Command, Entry, Outcome, State, Table
 from farspan.supervisor import Loop, Supervisor
 from farspan.transport.rpc import Rpc
 
@@ -67,9 +67,20 @@ class SiteLog:
         `apply` must be deterministic. It changes the state in place and returns something that
         msgspec can encode, or raises a FarspanError before it has changed anything.
         """
-        table = Table(name, state_type, command_type, initial, apply, self._requests.propose)
+        table = Table(name, state_type, command_type, initial, apply, self._propose)
         self._replica.machine.add(table)
         return table
+
+    def unapplied(self, table: Table[State, Command]) -> list[Command]:
+        """The commands on this node's disk that it has yet to apply. Some may never commit."""
+        payloads = self._replica.machine.unapplied(self._replica.core.journal, table.name)
+        return [table.command(payload) for payload in payloads]
+
+    async def _propose(self, table: str, command: bytes, timeout_s: float) -> Outcome:
+        """The other nodes might not understand what a node of another release would log."""
+        if self.differs and table != self._nodes.name:
+            raise Unavailable(self.trouble())
+        return await self._requests.propose(table, command, timeout_s)
 
     def while_leader(self, name: str, duty: Loop) -> None:
         """Run `duty` whenever this node leads, with all earlier entries applied.
@@ -197,11 +208,16 @@ class SiteLog:
         counts = Counter(i.arithmetic for node, i in self._nodes.state.items() if node in members)
         return counts.most_common(1)[0][0] if counts else self.info.arithmetic
 
+    @property
+    def differs(self) -> bool:
+        """Whether this node has another arithmetic than its site, as during an upgrade."""
+        return self.info.arithmetic != self.arithmetic()
+
     def trouble(self) -> str | None:
         """Why this node cannot serve the log now, and what to do about it."""
         if self._replica.unreadable:
             return self._replica.unreadable
-        if self.info.arithmetic != self.arithmetic():
+        if self.differs:
             return (
                 f"node {self._node} has arithmetic {self.info.arithmetic} and the site has "
                 f"{self.arithmetic()}, so it gets no work; install the same release on it"
@@ -243,8 +259,7 @@ class SiteLog:
     async def _join(self) -> None:
         """Catch up, then keep this process registered, also after a recovery drops the entry."""
         while not self._replica.unreadable:
-            differs = self.info.arithmetic != self.arithmetic()
-            self._replica.core.unfit = differs or self.left_for_its_disk
+            self._replica.core.unfit = self.differs or self.left_for_its_disk
             if self._nodes.state.get(self._node) == self.info:
                 if not self.caught_up:
                     self._replica.caught_up = True

@@ -46,6 +46,12 @@ class Machine:
             self._compact_if_due(journal)
             yield self.applied, outcome
 
+    def unapplied(self, journal: Journal, name: str) -> list[bytes]:
+        """A table's commands that this node's log holds and it has yet to apply."""
+        first = (self.applied if self.installs == journal.installs else journal.base) + 1
+        records = (journal[index] for index in range(first, journal.last + 1))
+        return [record.command for record in records if record.table == name]
+
     def _table(self, name: str) -> Table[Any, Any]:
         if name not in self._tables:
             raise Unreadable(f"table {name}")

@@ -104,6 +104,10 @@ class Table(Generic[State, Command]):
             logger.exception("entry %d failed in table %s", entry.index, self.name)
             return Outcome(error=("FarspanError", f"table {self.name} failed: {error!r}"))
 
+    def command(self, payload: bytes) -> Command:
+        command: Command = self._decode(self._commands, payload, "an entry")
+        return command
+
     def dump(self) -> bytes:
         return msgspec.msgpack.encode(self.state)
 

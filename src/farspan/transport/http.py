@@ -68,7 +68,7 @@ class Api:
 
     def __init__(self, config: NodeConfig, identity: Identity) -> None:
         self.routes: list[Route] = []
-        self.admit: Callable[[Route], None] = lambda route: None
+        self.admit: Callable[[Route, Caller], Awaitable[None]] | None = None
         self.observe: Callable[[Route, int, float], None] = lambda route, status, seconds: None
         self._identity = identity
         self._limits = config.limits
@@ -90,7 +90,8 @@ class Api:
             status = 500
             try:
                 self._authorise(request, route)
-                self.admit(route)
+                if self.admit:
+                    await self.admit(route, request[_CALLER])
                 response = await self._within_limits(request, handler, pool)
                 status = response.status
                 return response

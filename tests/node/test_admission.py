@@ -1,0 +1,81 @@
+"""Whom a node serves while it is not a working part of its site."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from farspan.client.connection import url
+from farspan.client.operator import OperatorClient
+from farspan.errors import Forbidden, Unavailable
+from farspan.node.api import Revoke
+from farspan.node.credentials import Credentials
+from farspan.transport.http import json_response
+from tests.support.site import Cluster, eventually
+
+
+def build(host):
+    async def answer(request):
+        return json_response("served")
+
+    host.api.route("POST", "/v1/recover", "admin", answer)
+    Credentials(host)
+    return host.log.table("notes", list[str], str, [], lambda notes, note, _: notes.append(note))
+
+
+async def ask(site, node, path, verb="GET"):
+    with site.connect(retry_s=0) as connection:
+        address = site.layout.address(site.name, node)
+        return await asyncio.to_thread(connection.call, verb, url(path), address=address)
+
+
+async def revoke_the_admin(site):
+    serial = (await ask(site, "n0", "whoami"))["serial"]
+    with site.connect() as connection:
+        await asyncio.to_thread(OperatorClient(connection).revoke, Revoke(site="a", serial=serial))
+    for host in site.hosts.values():
+        await host.log.sync()
+    journals = [host.log._replica.core.journal for host in site.hosts.values()]
+    await eventually(lambda: all(journal.saved == journal.last for journal in journals))
+    await asyncio.gather(*map(site.stop, site.nodes))
+
+
+def test_a_revocation_holds_from_the_first_request_after_a_restart(tmp_path):
+    async def main():
+        async with Cluster(tmp_path, build) as cluster:
+            await revoke_the_admin(site := cluster.site)
+            await site.start("n0")
+            with pytest.raises(Forbidden, match="revoked"):
+                await ask(site, "n0", "recover", "POST")
+
+    asyncio.run(main())
+
+
+def test_a_node_with_an_empty_disk_asks_the_others_who_is_revoked(tmp_path, monkeypatch):
+    monkeypatch.setattr("farspan.node.credentials.ASK_TIMEOUT_S", 30, raising=False)
+
+    async def main():
+        async with Cluster(tmp_path, build) as cluster:
+            await revoke_the_admin(site := cluster.site)
+            shutil.rmtree(site.data_dir("n0"))
+            await site.start("n0")
+            await site.start("n1")
+            with pytest.raises(Forbidden, match="revoked"):
+                await ask(site, "n0", "recover", "POST")
+
+    asyncio.run(main())
+
+
+def test_a_node_of_another_release_serves_no_client_and_logs_nothing(tmp_path):
+    async def main():
+        async with Cluster(tmp_path, build) as cluster:
+            await (site := cluster.site).stop("n2")
+            newer = await site.start("n2", arithmetic="newer")
+            await eventually(lambda: newer.log.caught_up and newer.log.leader)
+            with pytest.raises(Unavailable, match="has arithmetic newer"):
+                await ask(site, "n2", "whoami")
+            with pytest.raises(Unavailable, match="has arithmetic newer"):
+                await site.services["n2"].propose("unknown to the others")
+            assert await ask(site, "n2", "recover", "POST") == "served"
+
+    asyncio.run(main())
