@@ -43,6 +43,7 @@ class Merge(Struct):
     fences: list[int] = []
     horizon_us: int = -1
     periods: list[retention.Period] = field(default_factory=lambda: [(0, FOREVER_US)])  # to keep
+    erased_us: int = -1
 
 
 Output = tuple[File, Segment]
@@ -105,9 +106,8 @@ class Compactor:
             files = {file: s for file, s in inputs.items() if s.day in (day, None)}
             starts = [load.full_since_us or 0 for load in ledger.full_loads if load.day == day]
             fences = [*state.fences(dataset.name), *(start_us - 1 for start_us in starts)]
-            whole = Merge(
-                files, 0, SLOTS, day, fences, goal[0], retention.periods_in_use(state, ledger, day)
-            )
+            periods = retention.periods_in_use(state, ledger, day)
+            whole = Merge(files, 0, SLOTS, day, fences, goal[0], periods, goal[1])
             size_bytes = stored_bytes(state, files, 0, SLOTS)
             plans.append((whole, split(0, SLOTS, size_bytes, self._shards.part_bytes)))
         for whole, ranges in plans:
@@ -181,7 +181,7 @@ class Compactor:
             start,
             stop,
             lambda runs: segment.merge(
-                runs, start, stop, merge.fences, merge.horizon_us, merge.periods
+                runs, start, stop, merge.fences, merge.horizon_us, merge.periods, merge.erased_us
             ),
         )
         if not built.rows:

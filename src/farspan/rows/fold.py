@@ -50,6 +50,7 @@ class Rules(NamedTuple):
     horizon_us: int  # the caller must have every version up to it
     fences: Offsets = np.empty(0, np.int64)  # cutoffs that are still in use
     rounded: bool = False
+    erased_us: int = -1  # no fence protects a version that was replaced or erased by then
 
 
 def fold(
@@ -70,7 +71,7 @@ def fold(
     rooms = [np.empty(entries, dtype) for dtype in (np.uint32, np.float64, np.int64, np.float64)]
     scratch = (*rooms, np.empty(2**_DIGIT_BITS, np.int64))
     for part in parts:
-        count = _fold(words, end, part, rules.fences, rules.horizon_us, rules.rounded, scratch)
+        count = _fold(words, end, part, *rules, scratch)
         if count < 0:
             raise Unavailable("a stored row is malformed")
         yield words, part[:count]
@@ -146,9 +147,10 @@ def _fold(
     words: Words,
     end: int,
     records: Offsets,
-    fences: Offsets,
     horizon_us: int,
+    fences: Offsets,
     rounded: bool,
+    erased_us: int,
     scratch: Scratch,
 ) -> int:
     count = first = 0
@@ -163,6 +165,9 @@ def _fold(
                     base = stop
             stop += 1
         last = records[stop - 1]
+        if _ends_earlier(words, records[first:stop], erased_us):
+            while count and _compare_keys(words, records[count - 1], last) == 0:
+                count -= 1
         first, flags = stop, words[last + FLAGS]
         if flags & ERASE:
             hides = count > 0 and _compare_keys(words, records[count - 1], last) == 0
@@ -177,6 +182,14 @@ def _fold(
             records[count] = merged
         count += 1
     return count
+
+
+@kernel
+def _ends_earlier(words: Words, versions: Offsets, until_us: int) -> bool:
+    ends = False
+    for version in versions:
+        ends |= words[version + FLAGS] & ADD == 0 and stamp_of(words, version) <= until_us
+    return ends
 
 
 @kernel

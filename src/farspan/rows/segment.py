@@ -111,12 +111,13 @@ def merge(
     fences: Sequence[int],
     horizon_us: int,
     periods: Sequence[tuple[int, int]] = ((0, FOREVER_US),),
+    erased_us: int = -1,
 ) -> Built:
     """One segment of the versions stamped in these periods, folded as `Rules` describes."""
     words, found = scan(runs, FOREVER_US)
     stamps = longs(words, found + records.STAMP)
     found = found[np.any([(first <= stamps) & (stamps <= last) for first, last in periods], axis=0)]
-    rules = Rules(horizon_us, np.array(sorted(fences), np.int64))
+    rules = Rules(horizon_us, np.array(sorted(fences), np.int64), erased_us=erased_us)
     return _build(_gather(fold(words, found, rules)), start, stop, pages.VERSION)
 
 

@@ -82,6 +82,10 @@ class _Stubs(NamedTuple):
     words: Words
     slots: Words
     bounds: Offsets
+    made_for: range  # the slots that compaction had left of the file
+
+    def cover(self, wanted: Range) -> bool:
+        return self.made_for.start <= wanted.start and wanted.stop <= self.made_for.stop
 
     def within(self, start: int, stop: int) -> Words:
         first, last = self.slots.searchsorted(start), self.slots.searchsorted(stop - 1, "right")
@@ -131,7 +135,8 @@ class Stubs:
     def _read(self, ranges: list[Range]) -> Pages:
         pieces, spans, end = [np.empty(0, np.uint32)], list[Span | None](), 0
         for each in ranges:
-            if stubs := self._of_copy.get(each.name) or self._make(each):
+            kept = self._of_copy.get(each.name)
+            if stubs := kept if kept and kept.cover(each) else self._make(each):
                 pieces.append(stubs.within(each.start, each.stop))
                 spans.append((end, end := end + len(pieces[-1])))
             else:
@@ -142,19 +147,19 @@ class Stubs:
         """None if the copy cannot be read."""
         slots = wanted.start, wanted.stop
         words, (span,) = pages.read([(f"{self._store.folder}/{wanted.name}", *slots)])
-        return span and stubs_of(Runs([words], [Run(*span, *slots, 0)]))
+        return span and stubs_of(words, Run(*span, *slots, 0))
 
 
-def stubs_of(runs: Runs) -> _Stubs:
-    """Of their records."""
-    words, found = segment.scan(runs, FOREVER_US)
+def stubs_of(stored: Words, run: Run) -> _Stubs:
+    """Of the run's records."""
+    words, found = segment.scan(Runs([stored], [run]), FOREVER_US)
     key_words = int(((words[found + FLAGS] & KEY_BYTES) + 3).sum()) // 4
     stubs = np.empty((HEAD + 3 * _FIELDS) * len(found) + key_words, np.uint32)
     bounds, longest = np.zeros(len(found) + 1, np.int64), words[found + ENTRIES].max(initial=0)
     scratch = (np.empty(longest + _FIELDS, dtype) for dtype in (np.uint32, np.float64))
     if not _write_stubs(words, found, *scratch, stubs, bounds):
         raise Unavailable("a stored row is malformed")
-    return _Stubs(stubs, words[found + SLOT], bounds)
+    return _Stubs(stubs, words[found + SLOT], bounds, range(run.start, run.stop))
 
 
 @kernel

@@ -17,4 +17,4 @@ def compile_all() -> None:
         empty = segment.Run(0, 0, 0, SLOTS, 2, day=2)
         parts = segment.rows_at(segment.Runs([words], [run, empty]), 1)
         segment.unpack(parts, segment.shard_for(parts), 0, 1)
-    stubs.stubs_of(segment.Runs([words], [run]))
+    stubs.stubs_of(words, run)

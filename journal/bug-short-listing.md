@@ -1,0 +1,9 @@
+# A job lacked rows when digests were cached during a compaction
+
+- **Found by** an independent, model-run test of storage.
+- **It showed** as a committed version with 23,248 of 23,999 rows. A reader had chosen its ranges before a step of a compaction,
+  waited for a stalled disk, and then asked the other copy, whose node had cached that file's stubs after the step.
+- **Cause.** Cached stubs had only the slots that compaction had left of the file, but answered for any range. The job took the short listing for its rows.
+- **Fix.** Stubs know their slots, and a range beyond those is read from the file.
+- **Test.** `test_stubs_of_a_half_compacted_file_do_not_stand_for_all_of_it` in tests/rows/test_compaction_races.py.
+- **Cost.** None.

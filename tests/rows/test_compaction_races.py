@@ -1,0 +1,54 @@
+"""What readers and erasures meet while a compaction or a full load is half done."""
+
+import asyncio
+from datetime import timedelta
+
+import pytest
+
+from farspan.rows import stubs
+from farspan.rows.batch import Batch
+from farspan.rows.records import SLOTS
+from farspan.rows.store import Range
+from tests.rows.support import disks_with, hash_of, quick_service, snapshot
+from tests.rows.test_retention import noon, one, set_day, today  # noqa: F401
+from tests.support.site import Cluster, eventually
+
+
+def test_stubs_of_a_half_compacted_file_do_not_stand_for_all_of_it(tmp_path, monkeypatch):
+    monkeypatch.setattr(stubs.Stubs, "_keep_current", lambda self: asyncio.Event().wait())
+
+    async def main():
+        async with Cluster(tmp_path, quick_service()) as cluster:
+            rows = cluster.site.services["n0"]
+            await rows.catalogues.set_width("d", 1)
+            await rows.put("d", "b", Batch([*map(str, range(99))], range(100), [0] * 99, [1] * 99))
+            (name,) = rows.store.state.ledger("d").segments
+            node, own = min(rows.store.state.files[name].copies.items())
+            holder = cluster.site.services[node].store.caches[0].__self__
+            whole = holder._read([Range(own, 0, SLOTS)])
+            holder._of_copy[own] = holder._make(Range(own, SLOTS // 2, SLOTS))
+            assert holder._read([Range(own, 0, SLOTS)]).spans == whole.spans
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("window_days", [None, 3])
+def test_an_erasure_during_a_full_load_takes_the_older_row_off_the_disks(tmp_path, window_days):
+    async def main():
+        async with Cluster(tmp_path, quick_service()) as cluster:
+            rows, day = cluster.site.services["n0"], window_days and today() - timedelta(1)
+            await rows.catalogues.set_width("d", 3, window_days)
+            await rows.put(
+                "d", "old", Batch(["forget-me", "u"], [0, 1, 2], [0, 0], [1, 1]), day=day
+            )
+            await rows.put("d", "first", one("v"), day=day)
+            await rows.put("d", "more", one("u", 1, "add"), day=day)
+            await rows.put("d", "erasure", Batch.erasing(["forget-me"]), 3600)
+            await rows.put("d", "last", one("w"), day=day, full_from="first")
+            set_day(0.1)
+            await eventually(lambda: rows.holdings("d").erasures[0].done)
+            assert not disks_with(cluster.site, b"forget-me")
+            left = {hash_of("u"): {1: 1}, hash_of("v"): {0: 1}, hash_of("w"): {0: 1}}
+            assert await snapshot(rows, await rows.cut("d", None, "job")) == left
+
+    asyncio.run(main())
