@@ -87,7 +87,7 @@ class Gateway:
     def meter(self, job: str | None) -> Meter:
         if self._closed:
             raise Unavailable(f"node {self._host.config.node} is no longer the gateway")
-        name = account_name(job, self._host.now_us())
+        name = account_name(job, self._host.clock.now_us())
         if name not in self.meters:
             self.meters[name] = (Meter if job else BackgroundMeter)(self._host, self._table, name)
         self._used_at[name] = monotonic()
@@ -175,5 +175,7 @@ class Gateway:
                 self._host.spawn(self.meters.pop(job).settle())
             rates = {p: rate for p, link in self.links.items() if (rate := link.rate.bytes_per_s)}
             if idle or rates.items() - self._table.state.bytes_per_s.items():
+                today, jobs = account_name(None, self._host.clock.now_us()), self.unended_jobs
+                kept = None if jobs is None else [*jobs, today]
                 with contextlib.suppress(Unavailable):
-                    await self._table.propose(Tidy(self.unended_jobs, rates))
+                    await self._table.propose(Tidy(kept, rates))

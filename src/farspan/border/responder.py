@@ -195,6 +195,8 @@ class Responder:
     async def _answer(self, call: Call, payload: bytes) -> None:
         method = call.method if call.method in self._handlers else "unlisted"
         request = Transfer(call, await hashed(self._host, payload), f"call:{method}")
+        if call.job is None:  # it is paid from the account of the site's day
+            await self._host.clock.refresh()
         self._sender.note_arrival(self._meter_of(call.job), request)
         try:
             try:

@@ -118,6 +118,8 @@ class Border:
                     raise BadInput(f"{site!r} is not one of {', '.join(self._host.config.sites)}")
                 payload = msgspec.msgpack.encode(request)
                 check_size(f"the request of {method.name}", len(payload))
+                if job is None:  # it is paid from the account of the site's day
+                    await self._host.clock.refresh()
                 gateway.warm(job)
                 message = await hashed(self._host, payload)
                 on_sent = backoff.note_try if backoff else lambda: None
@@ -165,7 +167,7 @@ class Border:
 
     def sent_bytes(self, job: str | None) -> dict[str, int]:
         """A job's bytes by hop, or today's outside jobs. Off the gateway, a lease counts whole."""
-        name = account_name(job, self._host.now_us())
+        name = account_name(job, self._host.clock.now_us())
         if self._gateway is not None and name in self._gateway.meters:
             return self._gateway.meters[name].sent_bytes()
         account = self._table.state.accounts.get(name) or Account()

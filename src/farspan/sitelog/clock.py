@@ -15,6 +15,8 @@ from farspan.transport.rpc import Rpc
 UNKNOWN = Span(0, 2**62)
 AGREE_US = 1_000_000  # a site's clocks that are this close need no further witness
 CONFIRMED_US = 10_000_000  # how long a node then goes by its own, unless that is set
+EXACT_US = 20_000  # for dating a change, which a cutoff may follow closely
+DATING_US = 1_000_000  # how long one such reading serves
 LEAST_VOTERS = 3  # so that a node that nobody answers knows nothing
 TIMEOUT_S = 1.0
 
@@ -69,8 +71,20 @@ class OtherSites(NamedTuple):
     needed_from_us: int  # no site's clock or unfinished job is earlier; 0 if a site is silent
 
 
+def _within(span: Span, time_us: int) -> int:
+    return max(span.least_us, min(time_us, span.most_us))
+
+
 async def _alone() -> OtherSites:
     return OtherSites(UNKNOWN.most_us, UNKNOWN.most_us)
+
+
+class _Agreed(NamedTuple):
+    """The site's time when its clocks last agreed, and what this node's own read then."""
+
+    site_us: int
+    wall_us: int
+    steady_us: int
 
 
 class SiteClock:
@@ -88,6 +102,7 @@ class SiteClock:
         self._now_us = now_us
         self._steady = steady
         self._confirmed = -math.inf, 0  # this node's steady and wall clock, when the site agreed
+        self._agreed: _Agreed | None = None
         self.ask_other_sites: Callable[[], Awaitable[OtherSites]] = _alone
         """Works on the leader. The service that talks to them sets it."""
         rpc.serve(READ, self._tell)
@@ -98,21 +113,70 @@ class SiteClock:
         since_us = steady_us - self._confirmed[0]
         if since_us < CONFIRMED_US and abs(wall_us - self._confirmed[1] - since_us) < AGREE_US:
             return Span(wall_us, wall_us)
+        found, wall_us = await self._poll(AGREE_US), self._now_us()
+        if found.most_us - AGREE_US < wall_us < found.least_us + AGREE_US:
+            self._confirmed = self._steady().us, wall_us
+            return Span(wall_us, wall_us)
+        return found
+
+    async def exact(self, lasts_us: int = 0) -> Span:
+        """The median itself, for dating a change. A reading up to `lasts_us` old may serve.
+
+        If a node is down and the others differ, the time that they last agreed on decides. Only a
+        node that knows of none gives a span of some width.
+        """
+        if not self._is_current(lasts_us):
+            found, wall_us = await self._poll(EXACT_US), self._now_us()
+            if found.width_us >= AGREE_US:
+                self._confirmed = -math.inf, 0
+                return Span(*[_within(found, self.now_us())] * 2) if self._agreed else found
+            self._agreed = _Agreed(_within(found, wall_us), wall_us, self._steady().us)
+            if abs(self._agreed.site_us - wall_us) >= AGREE_US:
+                self._confirmed = -math.inf, 0
+        return Span(*[self.now_us()] * 2)
+
+    def now_us(self) -> int:
+        """The last agreed time, carried forward. Until there is one, this node's wall clock."""
+        if self._agreed is None:
+            return self._now_us()
+        elapsed_us, by_wall_us = self._since(self._agreed)
+        stepped = abs(by_wall_us - elapsed_us) >= EXACT_US
+        return self._agreed.site_us + (elapsed_us if stepped else by_wall_us)
+
+    async def refresh(self) -> None:
+        """Bring `now_us` up to date, if other nodes answer."""
+        with contextlib.suppress(Unavailable):
+            await self.exact(CONFIRMED_US)
+
+    async def keep_current(self) -> None:
+        """So that `now_us` follows the site, and `exact` has a time to fall back on."""
+        while True:
+            await self.refresh()
+            await asyncio.sleep(TIMEOUT_S if self._agreed else TIMEOUT_S / 10)
+
+    def _since(self, agreed: _Agreed) -> tuple[int, int]:
+        """The time since then, by this node's steady clock and by its wall clock."""
+        return self._steady().us - agreed.steady_us, self._now_us() - agreed.wall_us
+
+    def _is_current(self, lasts_us: int) -> bool:
+        """Whether this node's wall clock was lately right, and has not been set since."""
+        if self._agreed is None or abs(self._agreed.site_us - self._agreed.wall_us) >= AGREE_US:
+            return False
+        elapsed_us, by_wall_us = self._since(self._agreed)
+        return elapsed_us < lasts_us and abs(by_wall_us - elapsed_us) < EXACT_US
+
+    async def _poll(self, enough_us: int) -> Span:
         poll, nodes = Poll(self._steady), self._live()
 
         def time(voters: int) -> Span:
             return median(poll.readings(), max(LEAST_VOTERS, voters))
 
         clocks = [partial(self._read_at, node) for node in nodes]
-        await poll.ask(clocks, lambda: time(len(nodes)).width_us < AGREE_US)
+        await poll.ask(clocks, lambda: time(len(nodes)).width_us < enough_us)
         if (found := time(len(nodes))).width_us >= AGREE_US:
             found = time(len(poll.readings()))
         if found == UNKNOWN:
             raise Unavailable("no other node of this site has told the time")
-        wall_us = self._now_us()
-        if found.most_us - AGREE_US < wall_us < found.least_us + AGREE_US:
-            self._confirmed = self._steady().us, wall_us
-            return Span(wall_us, wall_us)
         return found
 
     async def _read_at(self, node: str) -> Span:

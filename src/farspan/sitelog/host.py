@@ -77,6 +77,7 @@ class Host:
     async def start(self) -> None:
         """Load the site log from disk and start taking part. Does not wait for a leader."""
         await self.log.start()
+        self.keep_running("clock", self.clock.keep_current)
 
     async def stop(self) -> None:
         """End background tasks and the log. For a planned stop, call `log.hand_over` first."""

@@ -1,0 +1,30 @@
+"""The day of the limit on traffic outside jobs is the site's, not the gateway's."""
+
+import pytest
+import uvloop
+
+from farspan import failpoints
+from farspan.border.accounts import DAY_US
+from farspan.border.api import Purpose
+from farspan.config import Limits
+from farspan.errors import Unavailable
+from tests.border.world import ECHO, world
+
+
+def test_the_gateways_clock_does_not_start_a_new_day(tmp_path):
+    async def scenario():
+        async with world(tmp_path, limits=Limits(max_background_bytes_per_day=10**6)) as w:
+            a, site = await w.border("a"), w.cluster["a"]
+            for _ in range(6):
+                await a.call("b", ECHO, bytes(100_000))
+            site.hosts[await site.leader()].now_us = lambda: failpoints.now_us() + DAY_US
+            with pytest.raises(Unavailable, match="outside jobs today"):
+                for _ in range(6):
+                    await a.call("b", ECHO, bytes(100_000), purpose=Purpose.MESSAGES)
+
+    noon_s = 43_200 - failpoints.now_us() / 1e6 % 86_400
+    failpoints.arm(failpoints.Faults(levels={"clock.offset_s": noon_s}))
+    try:
+        uvloop.run(scenario())
+    finally:
+        failpoints.reset()
