@@ -1,5 +1,6 @@
 """What users ask for and what they get back: the types that every layer shares."""
 
+import secrets
 from collections.abc import Iterable
 from datetime import date
 from typing import Annotated, Literal
@@ -17,6 +18,11 @@ _NAME_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z"
 
 Name = Annotated[str, Meta(pattern=_NAME_PATTERN)]
 """The name of a site, node, dataset, model or job. It is safe as a file name."""
+
+
+def new_id(now_us: int) -> str:
+    """Tells a dataset or model from all others of its name. An older one sorts first."""
+    return f"{now_us:014x}{secrets.token_hex(5)}"
 
 
 def plain_words(error: Exception) -> str:

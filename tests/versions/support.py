@@ -37,7 +37,7 @@ def random_block(number, columns=1000, k=5):
     return Parameters(rng.random((columns, k), np.float32), rng.random(columns, np.float32))
 
 
-def manifest_for(number, whole, digests, width, weighting=None, **solution_fields):
+def manifest_for(number, whole, digests, width, weighting=None, dataset=None, **solution_fields):
     columns, k = whole.components.shape
     quality = Quality(
         missed_estimate=4e-4,
@@ -64,6 +64,8 @@ def manifest_for(number, whole, digests, width, weighting=None, **solution_field
         settings=SolverSettings(),
         solution=solution,
         digests=digests,
+        dataset_id=dataset.id if dataset else "",
+        catalogue_digest=dataset and dataset.catalogue_digest,
         cutoff_us=time.time_ns() // 1000,
     )
 

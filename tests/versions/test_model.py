@@ -58,12 +58,14 @@ async def publish_pca(services, number, pca, idf=None, **fields):
     return await publish(services, number, block, width=64, rows=len(X), **fields)
 
 
-async def fill(site):
+async def fill(site, dataset):
     services = [versions for _, versions in site.services.values()]
     weighting = Weighting(idf=True, row_norm="unit")
-    await publish_pca(services, 1, WEIGHTED, TFIDF.idf_.astype("f4"), weighting=weighting)
+    await publish_pca(
+        services, 1, WEIGHTED, TFIDF.idf_.astype("f4"), weighting=weighting, dataset=dataset
+    )
     axes = {"rotation": ROTATION.tobytes(), "drift_radians": [0.01 * i for i in range(K)]}
-    manifest = await publish_pca(services, 2, PLAIN, **axes)
+    manifest = await publish_pca(services, 2, PLAIN, dataset=dataset, **axes)
     account = {
         "parent": 1,
         "seconds": 4.5,
@@ -80,8 +82,8 @@ async def fill(site):
 def client(tmp_path_factory):
     folder = tmp_path_factory.mktemp("site")
     with running_site(folder, lambda h: (RowService(h), VersionService(h))) as (site, run):
-        Client(site.connect()).rows.create_dataset("d", items=[*NAMES, "newer item"])
-        run(fill(site))
+        dataset = Client(site.connect()).rows.create_dataset("d", items=[*NAMES, "newer item"])
+        run(fill(site, dataset))
         with Client(site.connect("reader")) as client:
             yield client
 
@@ -154,7 +156,7 @@ def test_scoring_a_short_row_downloads_no_block(client, monkeypatch):
     monkeypatch.setattr(client.connection, "request", record)
     for _ in range(2):
         model.reconstruction_error([{0: 1.0, 299: 2.0}])
-    once = ["/v1/datasets/d", "/v1/datasets/d/lookup"]  # whether the items are named by numbers
+    once = ["/v1/datasets/d/lookup"]  # whether the items are named by numbers
     assert paths == once + 2 * ["/v1/models/m/versions/2/items"]
 
 

@@ -24,10 +24,14 @@ PLAIN.mean[1] = 100  # which would put it first in every list
 def client(tmp_path_factory):
     folder = tmp_path_factory.mktemp("site")
     with running_site(folder, lambda h: (RowService(h), VersionService(h))) as (site, run):
-        Client(site.connect()).rows.create_dataset("d", columns=COLUMNS)
+        dataset = Client(site.connect()).rows.create_dataset("d", columns=COLUMNS)
         services = [versions for _, versions in site.services.values()]
-        run(publish(services, 1, PLAIN))
-        run(publish(services, 2, PLAIN._replace(reliability=RELIABILITY, spares=SPARES)))
+        run(publish(services, 1, PLAIN, dataset=dataset))
+        run(
+            publish(
+                services, 2, PLAIN._replace(reliability=RELIABILITY, spares=SPARES), dataset=dataset
+            )
+        )
         part = run(services[0].items("m", 2, 101, 400)).unpacked()
         np.testing.assert_array_equal(part.spares, SPARES[101:])
         with Client(site.connect("reader")) as client:

@@ -68,6 +68,7 @@ def ingest_files(
     from farspan.client.rows import RowsClient
 
     with connect(profile) as connection, Steps(quiet=as_json) as steps:
+        rows = RowsClient(connection, RowsClient(connection).dataset(dataset).meant)
         loaded = ingest(
             connection,
             dataset,
@@ -86,7 +87,7 @@ def ingest_files(
             on_progress=lambda stage, share: steps.show(stage, share, f"{int(share * 10)}0%"),
         )
         if seal is not None:
-            RowsClient(connection).seal(dataset, seal)
+            rows.seal(dataset, seal)
     done = {"replace": "saved", "add": "added to", "erase": "erased"}[op]
     lines = [f"{dataset}: {done} {loaded.rows:,} rows with {loaded.entries:,} entries"]
     if loaded.corrected:

@@ -10,6 +10,8 @@ from numpy.typing import ArrayLike, NDArray
 from farspan.client.connection import Connection
 from farspan.client.rows import RowsClient
 from farspan.errors import BadInput, NotFound
+from farspan.rows.api import Meant
+from farspan.versions.api import Manifest
 
 _SAMPLED_NAMES = 64
 _MAX_KNOWN_NAMES = 1_000_000
@@ -30,15 +32,18 @@ class Catalogue(Protocol):
 
 
 class SiteCatalogue:
-    """Asks the site for the names that it needs."""
+    """Asks the site for the names that it needs, which are those of a version or else an error."""
 
-    def __init__(self, connection: Connection, dataset: str) -> None:
-        self._rows = RowsClient(connection)
-        self._dataset = dataset
+    def __init__(self, connection: Connection, manifest: Manifest) -> None:
+        self._meant = Meant(manifest.dataset_id, manifest.catalogue_digest)
+        self._rows = RowsClient(connection, self._meant)
+        self._dataset = manifest.model.dataset
         self._known: dict[str, int] = {}
 
     @cached_property
     def exists(self) -> bool:
+        if self._meant.id or self._meant.catalogue_digest:
+            return self._meant.catalogue_digest is not None
         return self._rows.dataset(self._dataset).catalogue_digest is not None
 
     def all(self) -> list[str]:

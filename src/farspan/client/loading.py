@@ -93,8 +93,8 @@ def ingest(
         raise BadInput("a correction needs the id of the load that it corrects")
     if full and op != "replace":
         raise BadInput(f"a full load replaces the rows, so its op cannot be {op}")
-    day, as_of, client = _day(day), _day(as_of), RowsClient(connection)
-    declared = client.dataset(dataset)
+    day, as_of, declared = _day(day), _day(as_of), RowsClient(connection).dataset(dataset)
+    client = RowsClient(connection, declared.meant)
     declared.check_day(day, op)
     sources = open_sources(data, options)
     if day and not any_day:
@@ -105,6 +105,8 @@ def ingest(
         on_reading(reading)
     by_name = declared.catalogue_digest and any(source.kind == "table" for source in sources)
     items = client.catalogue(dataset) if by_name and op != "erase" else None
+    if items and len(items) != declared.columns:  # it grew meanwhile
+        client = RowsClient(connection, client.dataset(dataset).meant)
     if declared.catalogue_digest and items is None:  # a new column would have no name
         unknown_items = "refuse"
     count = len(items) if items else declared.columns

@@ -4,6 +4,7 @@ import itertools
 import secrets
 from collections.abc import Iterator, Sequence
 from datetime import date
+from typing import Any, TypeVar, overload
 
 import numpy as np
 
@@ -13,6 +14,7 @@ from farspan.rows.api import (
     ERASE_WITHIN_S,
     MAX_ITEM_BYTES,
     MAX_ITEMS,
+    MEANT_HEADER,
     BlockingRow,
     Dataset,
     Extension,
@@ -22,6 +24,7 @@ from farspan.rows.api import (
     Load,
     LoadRequest,
     Lookup,
+    Meant,
     Names,
     Quarantine,
     QuarantineRequest,
@@ -35,12 +38,18 @@ from farspan.rows.texts import Texts, TextsLike
 OWNER_S = 30.0  # a node stays silent while it asks another site
 SLOW_BYTES_PER_S = 1e6  # a node may stay silent for longer while it stores a large batch
 
+T = TypeVar("T")
+
 
 class RowsClient:
-    """Every method is safe to call again after an error, and from several threads."""
+    """Every method is safe to call again after an error, and from several threads.
 
-    def __init__(self, connection: Connection) -> None:
+    With `meant`, each raises `Conflict` once the name stands for another dataset.
+    """
+
+    def __init__(self, connection: Connection, meant: Meant | None = None) -> None:
         self._connection = connection
+        self._headers = {MEANT_HEADER: meant.header()} if meant else {}
         self._turns = itertools.count()
 
     def create_dataset(
@@ -95,17 +104,17 @@ class RowsClient:
 
     def delete_dataset(self, name: str) -> Dataset:
         """Delete a dataset that no model uses, with every site's rows. For its owner's admin."""
-        return self._connection.call("DELETE", url("datasets", name), Dataset)
+        return self._call("DELETE", url("datasets", name), Dataset)
 
     def dataset(self, name: str) -> Dataset:
-        return self._connection.call("GET", url("datasets", name), Dataset, hedge=True)
+        return self._call("GET", url("datasets", name), Dataset, hedge=True)
 
     def datasets(self) -> list[Dataset]:
-        return self._connection.call("GET", url("datasets"), list[Dataset])
+        return self._call("GET", url("datasets"), list[Dataset])
 
     def holdings(self, name: str) -> Holdings:
         """What this site stores of a dataset, with its seals and erasures."""
-        return self._connection.call("GET", url("datasets", name, "holdings"), Holdings)
+        return self._call("GET", url("datasets", name, "holdings"), Holdings)
 
     def catalogue(self, name: str) -> list[str]:
         """Every item's name, by column."""
@@ -119,19 +128,19 @@ class RowsClient:
         """Each name's number among those that entries wait for, or None if it needs none."""
         path, pages = url("datasets", name, "awaited"), _pages(0, Texts.of(items))
         calls = (
-            self._connection.call("POST", path, list[int | None], json=Names(names=page.names))
+            self._call("POST", path, list[int | None], json=Names(names=page.names))
             for page in pages
         )
         return [number for numbers in calls for number in numbers]
 
     def begin_load(self, dataset: str, request: LoadRequest) -> Load:
         """Find the load that some content is, or record a new one."""
-        return self._connection.call("POST", url("datasets", dataset, "loads"), Load, json=request)
+        return self._call("POST", url("datasets", dataset, "loads"), Load, json=request)
 
     def undo_corrected(self, dataset: str, load_id: str) -> None:
         """Take back the rows that a correction without a day lacks."""
         path, start = url("datasets", dataset, "loads", load_id, "undo"), 0
-        while start := self._connection.call("POST", path, int | None, query={"start": start}):
+        while start := self._call("POST", path, int | None, query={"start": start}):
             pass
 
     def columns_of(self, name: str, items: Sequence[str]) -> list[int | None]:
@@ -164,7 +173,7 @@ class RowsClient:
         `waiting` allows entries of items that the dataset lacks, as `ingest` sends them.
         """
         body = batch.encode()
-        return self._connection.call(
+        return self._call(
             "PUT",
             url("datasets", dataset, "batches", batch_id),
             Receipt,
@@ -182,7 +191,7 @@ class RowsClient:
     def receipt(self, dataset: str, batch_id: str) -> Receipt | None:
         """The batch's receipt, if it is saved."""
         path = url("datasets", dataset, "batches", batch_id)
-        receipt: Receipt | None = self._connection.call("GET", path, Receipt | None)
+        receipt: Receipt | None = self._call("GET", path, Receipt | None)
         return receipt
 
     def erase(
@@ -198,11 +207,11 @@ class RowsClient:
 
     def seal(self, dataset: str, label: str) -> Seal:
         """Tell jobs that wait for the load called `label` that this site's part is complete."""
-        return self._connection.call("PUT", url("datasets", dataset, "seals", label), Seal)
+        return self._call("PUT", url("datasets", dataset, "seals", label), Seal)
 
     def blocking_rows(self, dataset: str) -> list[BlockingRow]:
         """The rows that lately made this site refuse a job."""
-        return self._connection.call("GET", url("datasets", dataset, "blocking"), list[BlockingRow])
+        return self._call("GET", url("datasets", dataset, "blocking"), list[BlockingRow])
 
     def quarantine(
         self, dataset: str, key: str | int, reason: str = "", lift: bool = False
@@ -210,25 +219,32 @@ class RowsClient:
         """Leave a row out of later cuts, on the record. With `lift`, let it back in."""
         request = QuarantineRequest(key=str(key), reason=reason, lift=lift)
         path = url("datasets", dataset, "quarantines")
-        return self._connection.call("POST", path, Quarantine, json=request)
+        return self._call("POST", path, Quarantine, json=request)
 
     def quarantines(self, dataset: str) -> list[Quarantine]:
         path = url("datasets", dataset, "quarantines")
-        return self._connection.call("GET", path, list[Quarantine])
+        return self._call("GET", path, list[Quarantine])
+
+    @overload
+    def _call(self, verb: str, path: str, answer: type[T], **options: Any) -> T: ...
+    @overload
+    def _call(self, verb: str, path: str, answer: Any, **options: Any) -> Any: ...
+    def _call(self, verb: str, path: str, answer: Any, **options: Any) -> Any:
+        return self._connection.call(verb, path, answer, headers=self._headers, **options)
 
     def _all_names(self, path: str) -> list[str]:
         names: list[str] = []
-        while page := self._connection.call("GET", path, Items, query={"first": len(names)}).names:
+        while page := self._call("GET", path, Items, query={"first": len(names)}).names:
             names += page
         return names
 
     def _put_width(self, name: str, columns: int, window_days: int | None = None) -> Dataset:
         width, query = Width(columns=int(columns)), {"window_days": window_days}
-        return self._connection.call("PUT", url("datasets", name), Dataset, json=width, query=query)
+        return self._call("PUT", url("datasets", name), Dataset, json=width, query=query)
 
     def _ask_owner(self, name: str, extension: Extension) -> Dataset:
         path, timeout_s = url("datasets", name, "extensions"), self._connection.timeout_s + OWNER_S
-        return self._connection.call("POST", path, Dataset, json=extension, timeout_s=timeout_s)
+        return self._call("POST", path, Dataset, json=extension, timeout_s=timeout_s)
 
     def _put_items(
         self, name: str, first: int, texts: Texts, window_days: int | None = None
@@ -238,7 +254,7 @@ class RowsClient:
         texts.check("item name")
         path, query = url("datasets", name, "items"), {"window_days": window_days}
         for page in _pages(first, texts):
-            now = self._connection.call("PUT", path, Dataset, json=page, query=query)
+            now = self._call("PUT", path, Dataset, json=page, query=query)
         return now
 
     def _look_up(self, name: str, lookup: Lookup) -> Found:
@@ -246,7 +262,7 @@ class RowsClient:
             url("datasets", name, "lookup"),
             len(lookup.names) + len(lookup.columns) <= HEDGED_ITEMS,
         )
-        return self._connection.call("POST", path, Found, json=lookup, hedge=small)
+        return self._call("POST", path, Found, json=lookup, hedge=small)
 
 
 def _pages(first: int, texts: Texts) -> Iterator[Items]:

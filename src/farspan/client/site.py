@@ -48,7 +48,7 @@ class Client:
         and whose snapshot is at most `max_age_s` old.
         """
         opened = self.versions.open(name, version, after=after, max_age_s=max_age_s, wait_s=wait_s)
-        catalogue = SiteCatalogue(self.connection, opened.manifest.model.dataset)
+        catalogue = SiteCatalogue(self.connection, opened.manifest)
         return Model(PinnedVersion(self.connection, opened, cache_bytes), catalogue, ignore_unknown)
 
     def close(self) -> None:

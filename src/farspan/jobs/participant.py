@@ -285,6 +285,9 @@ class Participant:
             self.doing = f"copying version {definition.parent}"
             await repair.obtain(site, definition, definition.parent)
             order = self._order(plan, cut)  # which depends on the parent's manifest
+        self.doing = f"waiting for the new items of dataset {cut.dataset}"
+        await site.until(lambda: site.rows.dataset(cut.dataset).columns >= plan.columns)
+        ledger = site.rows.store.state.ledger(cut.dataset)
         self.doing = "computing"
         failpoint("jobs.before_run")
         solution, blocks = await site.engine.run(order, exchange, self._note)
@@ -295,6 +298,8 @@ class Participant:
             settings=order.settings,
             solution=solution,
             digests=[block.digest for block in blocks],
+            dataset_id=ledger.dataset.id,
+            catalogue_digest=ledger.digest_at(plan.columns),
             parent=order.parent,
             warm=order.warm,
             coordinator=plan.coordinator,

@@ -17,6 +17,7 @@ BUCKETS = 2**18  # of key hashes, in which a load's batches begin and end
 MAX_PARTS = 2**16  # of a load, whose hashes it is compared by
 MAX_ITEMS = 2**17  # names in one request
 MAX_ITEM_BYTES = 4 * 2**20
+MEANT_HEADER = "Farspan-Dataset"
 
 BatchId = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.:@=+-]{0,199}\Z")]
 LOAD_NAME = r"[A-Za-z0-9][A-Za-z0-9_.@=+-]{0,149}"
@@ -25,6 +26,21 @@ PartHash = Annotated[int, Meta(ge=0, le=2**63 - 1)]  # of one file or table of a
 WindowDays = Annotated[int, Meta(ge=1, le=3660)]
 RowId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{16}\Z")]
 """A row key's hash, which stands for the key wherever a record outlives the row."""
+
+
+class Meant(Struct, frozen=True):
+    """Which dataset of a name is meant, and with which items, as a load or a version saw it."""
+
+    id: str
+    catalogue_digest: str | None = None  # the dataset may have gained items since
+
+    def header(self) -> str:
+        return f"{self.id}:{self.catalogue_digest or ''}"
+
+    @classmethod
+    def from_header(cls, header: str) -> "Meant":
+        dataset_id, _, digest = header.partition(":")
+        return cls(dataset_id, digest or None)
 
 
 class Dataset(Struct, frozen=True):
@@ -36,6 +52,11 @@ class Dataset(Struct, frozen=True):
     catalogue_digest: str | None = None  # None: the columns are integer ids, without names
     window_days: WindowDays | None = None  # a job sees its own day, and this many before it
     generation: Annotated[int, Meta(ge=0)] = 0  # how often the name was deleted before
+    id: str = ""  # never used again, and sorts by age; empty if an earlier release declared it
+
+    @property
+    def meant(self) -> Meant:
+        return Meant(self.id, self.catalogue_digest)
 
     def check_day(self, day: date | None, op: Op) -> None:
         """Raise BadInput unless a load has a day just if it needs one."""

@@ -2,7 +2,7 @@
 
 import asyncio
 import bisect
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
 import numpy as np
@@ -13,19 +13,19 @@ from numpy.typing import NDArray
 from farspan.codec import exact
 from farspan.errors import BadInput, Conflict, Forbidden, NotFound, TooLarge
 from farspan.rows.api import MAX_ITEM_BYTES, MAX_ITEMS, Dataset, Items
-from farspan.rows.commands.datasets import Declare, Yield, check_generation, check_window
+from farspan.rows.commands.datasets import Declare, Merge, SetApart, check_window
 from farspan.rows.commands.loads import Await
 from farspan.rows.pages import Bytes
 from farspan.rows.resending import restore
 from farspan.rows.segment import digest_of, hash_keys
-from farspan.rows.state import Ledger, Piece
+from farspan.rows.state import Deletion, Ledger, Piece
 from farspan.rows.store import Store
 from farspan.rows.texts import Texts, offsets_of
-from farspan.specs import MAX_COLUMNS
+from farspan.specs import MAX_COLUMNS, new_id
 
 CACHED_S = 300.0  # how long names stay in memory after their last use
 
-_VERSION = 2
+_VERSION = 3
 
 
 class Declaration(Struct, array_like=True):
@@ -35,6 +35,8 @@ class Declaration(Struct, array_like=True):
     dataset: Dataset  # after this step
     first: int
     names: bytes
+    whole: Dataset  # as the sender has it
+    deleted: Deletion  # the earlier datasets of the name
 
 
 class Names:
@@ -73,10 +75,15 @@ class Catalogues:
         self._loading = asyncio.Lock()
         self._awaiting = asyncio.Lock()
         self._awaited_columns: dict[str, tuple[str, NDArray[np.int32]]] = {}  # by piece's file
+        self.before_declaring: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+        """Returns once this site knows what it can of the other sites' declarations."""
 
     async def set_width(self, name: str, columns: int, window_days: int | None = None) -> Dataset:
         """Declare a dataset of integer columns, or widen it. It never narrows."""
-        old = (await self._ledger_or_new(name, window_days)).dataset
+        ledger = await self._ledger_or_new(name, window_days)
+        old = ledger.dataset
+        if (old.columns, old.catalogue_digest) == (columns, None):
+            old = await self._declared_again(ledger)
         new = replace(old, owner=self._host.config.site, columns=columns, catalogue_digest=None)
         return await self._store.table.propose(Declare(new), Dataset)
 
@@ -96,7 +103,7 @@ class Catalogues:
         if await self._slice(pieces, items.first, items.first + known) != texts.slice(0, known):
             raise Conflict(f"dataset {name} already has other names for items from {items.first}")
         if known == len(texts):
-            return old
+            return old if items.first else await self._declared_again(ledger)
         if old.owner != site:
             raise Forbidden(f"only its owner, site {old.owner}, can add items to dataset {name}")
         new = texts.slice(known, len(texts))
@@ -112,15 +119,20 @@ class Catalogues:
     async def export(self, name: str, known_columns: int) -> bytes:
         """The next step of the declaration, for a site that has this many columns of it."""
         ledger = self._store.state.ledger(name)
-        if not ledger.pieces:
-            return msgspec.msgpack.encode(Declaration(_VERSION, ledger.dataset, 0, b""))
-        piece = ledger.pieces[_piece_at(ledger.pieces, known_columns)]
-        dataset = replace(ledger.dataset, columns=piece.stop, catalogue_digest=piece.digest)
-        packed = await self._store.read_whole(piece.file)
-        return msgspec.msgpack.encode(Declaration(_VERSION, dataset, piece.first, packed.tobytes()))
+        whole = ledger.dataset
+        step = Declaration(_VERSION, whole, 0, b"", whole, self._store.state.deletion(name))
+        if ledger.pieces:
+            piece = ledger.pieces[_piece_at(ledger.pieces, known_columns)]
+            step.dataset = replace(whole, columns=piece.stop, catalogue_digest=piece.digest)
+            step.first = piece.first
+            step.names = (await self._store.read_whole(piece.file)).tobytes()
+        return msgspec.msgpack.encode(step)
 
     async def adopt(self, site: str, payload: bytes) -> Dataset:
-        """Take in a step that `site` exported. The answer's columns say where to go on."""
+        """Take in a step that `site` exported. The answer's columns say where to go on.
+
+        If this site has another dataset of the name, that is the answer.
+        """
         try:
             step = msgspec.msgpack.decode(payload, type=Declaration)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -130,15 +142,15 @@ class Catalogues:
             raise BadInput(f"the declaration has format {step.version}, not {_VERSION}")
         if new.owner != site:
             raise Forbidden(f"site {site} cannot declare a dataset for site {new.owner}")
-        await self._host.log.sync()
-        check_generation(self._store.state, new)
-        ledger = self._store.state.ledgers.get(new.name)
-        old = ledger.dataset if ledger else Dataset(new.name, site, 0, "")
+        if replace(step.whole, columns=new.columns, catalogue_digest=new.catalogue_digest) != new:
+            raise BadInput(f"site {site} sent a step of another declaration than it names")
+        old = await self.meet(step.whole, step.deleted) or replace(
+            new, columns=0, catalogue_digest=""
+        )
+        if old.id != new.id:
+            return old
         if new.catalogue_digest is None or new.columns <= old.columns:
-            now = await self._store.table.propose(Declare(new), Dataset)
-            if now.owner > site:
-                now = await self._store.table.propose(Yield(new), Dataset)
-            return now
+            return await self._store.table.propose(Declare(new), Dataset)
         if step.first > old.columns:
             return old
         texts = await self._host.compute(_unpack, step.names)
@@ -146,6 +158,13 @@ class Catalogues:
         if (new.columns, new.catalogue_digest) != (old.columns + len(texts), digest):
             raise Conflict(f"site {old.owner} declared dataset {new.name} with other items")
         return await self._append(new, old, step.names)
+
+    async def meet(self, other: Dataset, deleted: Deletion = Deletion()) -> Dataset | None:  # noqa: B008
+        """This site's dataset of the same name, once it has given way to an older equal."""
+        held: Dataset | None = await self._store.table.propose(
+            Merge(other, deleted), Dataset | None
+        )
+        return held
 
     async def page(self, name: str, first: int) -> Items:
         """Some names from column `first` on; none past the end."""
@@ -228,12 +247,24 @@ class Catalogues:
     async def _ledger_or_new(self, name: str, window_days: int | None) -> Ledger:
         """A window that is given must be the dataset's."""
         await self._host.log.sync()
+        await self.before_declaring()
         state, site = self._store.state, self._host.config.site
-        new = Dataset(name, site, 0, "", window_days, state.first_generation(name))
+        deletion = state.deletion(name)
+        generation = max(deletion.first_generation, deletion.next_generation)
+        new = Dataset(name, site, 0, "", window_days, generation, new_id(self._host.now_us()))
         ledger = state.ledgers.get(name) or Ledger(new)
         if window_days:
             check_window(ledger.dataset, window_days)
         return ledger
+
+    async def _declared_again(self, ledger: Ledger) -> Dataset:
+        """That lets a dataset from before the site joined into the federation."""
+        if not ledger.apart:
+            return ledger.dataset
+        site, now_us = self._host.config.site, self._host.now_us()
+        admitted = replace(ledger.dataset, owner=site, id=new_id(now_us))
+        await self._store.table.propose(SetApart(admitted=admitted))
+        return self._store.state.ledger(admitted.name).dataset
 
     async def _restore(self, pieces: Sequence[Piece], first: int, texts: Texts) -> None:
         """Store again the lost pieces that lie wholly in these names."""

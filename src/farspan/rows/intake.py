@@ -39,6 +39,7 @@ class Intake:
         full_from: str | None = None,
         waiting: bool = False,
         bars: bool = True,
+        generation: int | None = None,
     ) -> Receipt:
         """With `waiting`, it may have such entries. With `bars`, an erasure bars older loads."""
         host, store, erasing = self._host, self._store, batch.op == "erase"
@@ -51,6 +52,7 @@ class Intake:
         record: Record | None = None
         while True:  # once more for each erasure that comes between
             ledger = store.state.ledger(dataset)
+            ledger.check_generation(generation)
             later = [] if erasing else erasures.later_than(ledger, batch_id, day, first_us)
             seen_us = FOREVER_US if erasing else later[-1].time_us if later else 0
             kept, erased_rows = (

@@ -15,11 +15,13 @@ from farspan.rows.api import (
     ERASE_WITHIN_S,
     MAX_ERASE_WITHIN_S,
     MAX_ITEM_BYTES,
+    MEANT_HEADER,
     BatchId,
     Found,
     Items,
     LoadRequest,
     Lookup,
+    Meant,
     Names,
     QuarantineRequest,
     Width,
@@ -73,6 +75,11 @@ class _PageQuery(Spec, frozen=True, kw_only=True):
 def add_routes(rows: "RowService") -> None:
     host, catalogues = rows.host, rows.catalogues
 
+    async def generation(request: web.Request, dataset: str) -> int | None:
+        """Of the dataset that the request means, if it says. Any other is a `Conflict`."""
+        meant = _meant(request)
+        return await rows.confirm(dataset, meant) if meant else None
+
     def route(
         verb: str, path: str, role: Role | tuple[Role, ...]
     ) -> Callable[[Endpoint], Endpoint]:
@@ -85,7 +92,10 @@ def add_routes(rows: "RowService") -> None:
                     await host.log.sync_table(rows.store.table.name)
                 elif verb == "GET":
                     await host.log.sync()
-                return json_response(await endpoint(request, dataset))
+                await generation(request, dataset)
+                answer = await endpoint(request, dataset)
+                await generation(request, dataset)
+                return json_response(answer)
 
             host.api.route(verb, "/v1/datasets/{dataset}" + path, role, handle)
             return endpoint
@@ -126,9 +136,9 @@ def add_routes(rows: "RowService") -> None:
             columns = await catalogues.columns_of(dataset, lookup.names)
             return Found(columns, await catalogues.names_of(dataset, lookup.columns))
 
-        # A catalogue only grows, so a hit is right even on a node that lags or has no leader.
+        # The catalogue that is meant only grows, so a hit is right even on a node that lags.
         with suppress(NotFound):
-            if None not in (found := await find()).columns:
+            if _meant(request) and None not in (found := await find()).columns:
                 return found
         await host.log.sync_table(rows.store.table.name)
         return await find()
@@ -145,7 +155,8 @@ def add_routes(rows: "RowService") -> None:
 
     @route("POST", "/loads", "loader")
     async def begin_load(request: web.Request, dataset: str) -> object:
-        return await rows.begin(dataset, await read_json(request, LoadRequest, 20 * BUCKETS))
+        load = await read_json(request, LoadRequest, 20 * BUCKETS)
+        return await rows.begin(dataset, load, await generation(request, dataset))
 
     @route("POST", "/loads/{load}/undo", "loader")
     async def undo(request: web.Request, dataset: str) -> object:
@@ -172,6 +183,7 @@ def add_routes(rows: "RowService") -> None:
             options.day,
             options.full_from,
             options.waiting,
+            generation=await generation(request, dataset),
         )
 
     @route("GET", "/batches/{batch}", "loader")
@@ -180,7 +192,8 @@ def add_routes(rows: "RowService") -> None:
 
     @route("PUT", "/seals/{label}", "loader")
     async def seal(request: web.Request, dataset: str) -> object:
-        return await rows.seal(dataset, path_name(request, "label"))
+        label = path_name(request, "label")
+        return await rows.seal(dataset, label, await generation(request, dataset))
 
     @route("GET", "/holdings", ("loader", "submitter"))
     async def holdings(request: web.Request, dataset: str) -> object:
@@ -198,6 +211,11 @@ def add_routes(rows: "RowService") -> None:
     async def quarantine(request: web.Request, dataset: str) -> object:
         wanted = await read_json(request, QuarantineRequest)
         return await rows.quarantine(dataset, wanted, caller(request).name)
+
+
+def _meant(request: web.Request) -> Meant | None:
+    header = request.headers.get(MEANT_HEADER)
+    return None if header is None else Meant.from_header(header)
 
 
 def _batch_id(request: web.Request) -> str:

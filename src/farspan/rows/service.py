@@ -1,11 +1,12 @@
 """A site's rows, as the other services see them."""
 
+from contextlib import suppress
 from datetime import date
 
 from msgspec.structs import replace
 
 from farspan.config import COPIES
-from farspan.errors import NotFound, Unavailable
+from farspan.errors import Conflict, NotFound, Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows import losses, retention, segment, undoing, waiting
 from farspan.rows.api import (
@@ -16,6 +17,7 @@ from farspan.rows.api import (
     Holdings,
     Load,
     LoadRequest,
+    Meant,
     Quarantine,
     QuarantineRequest,
     Receipt,
@@ -26,7 +28,7 @@ from farspan.rows.batch import COLUMN_LIMIT, Batch
 from farspan.rows.catalogue import Catalogues
 from farspan.rows.commands.batches import SetSeal
 from farspan.rows.commands.cuts import Keep, NoteBlocking, Pin, Release, SetQuarantine
-from farspan.rows.commands.datasets import Delete, Transfer
+from farspan.rows.commands.datasets import Delete, SetApart, Transfer, Unlearn
 from farspan.rows.commands.loads import Begin
 from farspan.rows.compaction import Compactor
 from farspan.rows.expiry import day_of
@@ -78,14 +80,42 @@ class RowService:
         """Take in what `site` exported. It should go on from the answer's `columns`."""
         return await self.catalogues.adopt(site, payload)
 
-    async def delete(self, name: str, first_generation: int, everywhere: bool = True) -> None:
-        """Drop this site's rows and declaration of a dataset, if it is of an earlier generation."""
+    async def confirm(self, name: str, meant: Meant) -> int:
+        """The dataset's generation, if it is the one meant. A node that lags may not say no."""
+        with suppress(NotFound, Conflict):
+            return self.generation_of(name, meant)
+        await self.host.log.sync_table(self.store.table.name)
+        return self.generation_of(name, meant)
+
+    def generation_of(self, name: str, meant: Meant) -> int:
+        ledger = self.store.state.ledger(name)
+        ledger.check_is(meant)
+        return ledger.dataset.generation
+
+    def apart(self) -> list[str]:
+        """The datasets from before this site joined, which are no part of the federation."""
+        return [name for name, ledger in self.store.state.ledgers.items() if ledger.apart]
+
+    async def set_apart(self, owners: tuple[str, ...]) -> None:
+        await self.store.table.propose(SetApart(owners))
+
+    async def delete(
+        self, name: str, first_generation: int, everywhere: bool = True, id: str | None = None
+    ) -> None:
+        """Drop this site's rows and declaration of a dataset; see `Delete`."""
         await self.store.reserves.release_where_full()
-        await self.store.table.propose(Delete(name, first_generation, everywhere))
+        await self.store.table.propose(Delete(name, first_generation, everywhere, id))
+
+    async def unlearn_deletions(self) -> None:
+        await self.store.table.propose(Unlearn())
+
+    def deleted_ids(self) -> dict[str, tuple[str, ...]]:
+        return {name: each.ids for name, each in self.store.state.deletions.items() if each.ids}
 
     def first_generations(self) -> dict[str, int]:
-        """Of the names whose datasets were deleted. They only grow."""
-        return {name: each.first_generation for name, each in self.store.state.deletions.items()}
+        """Of the names whose datasets were deleted, and had no ids."""
+        deletions = self.store.state.deletions.items()
+        return {name: each.first_generation for name, each in deletions if each.first_generation}
 
     async def transfer(self, owner: str, heir: str) -> None:
         """Give all of one site's datasets to another."""
@@ -100,17 +130,20 @@ class RowService:
         day: date | None = None,
         full_from: str | None = None,
         waiting: bool = False,
+        generation: int | None = None,
     ) -> Receipt:
         """Fsync a batch on two nodes, then enter it in the site log."""
         return await self._intake.put(
-            dataset, batch_id, batch, erase_within_s, day, full_from, waiting
+            dataset, batch_id, batch, erase_within_s, day, full_from, waiting, generation=generation
         )
 
-    async def begin(self, dataset: str, request: LoadRequest) -> Load:
+    async def begin(
+        self, dataset: str, request: LoadRequest, generation: int | None = None
+    ) -> Load:
         """The load that this content is, which may be new."""
         if request.op == "erase":
             await self.store.reserves.release_where_full()
-        return await self.store.table.propose(Begin(dataset, request), Load)
+        return await self.store.table.propose(Begin(dataset, request, generation), Load)
 
     async def undo(self, dataset: str, load_id: str, start: int) -> int | None:
         """One step of taking back the rows that a correction lacks. It returns the next one."""
@@ -119,9 +152,9 @@ class RowService:
     def receipt(self, dataset: str, batch_id: str) -> Receipt | None:
         return self._ledger(dataset).receipts.get(batch_id)
 
-    async def seal(self, dataset: str, label: str) -> Seal:
+    async def seal(self, dataset: str, label: str, generation: int | None = None) -> Seal:
         """Say that a load is complete. Sealing a label again changes nothing."""
-        time_us = await self.store.table.propose(SetSeal(dataset, label), int)
+        time_us = await self.store.table.propose(SetSeal(dataset, label, generation), int)
         return Seal(dataset, label, time_us)
 
     def sealed(self, dataset: str, label: str) -> Seal | None:

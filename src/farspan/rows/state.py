@@ -6,7 +6,7 @@ from datetime import date, timedelta
 from msgspec import Struct, field
 
 from farspan.errors import Conflict, NotFound, Refused
-from farspan.rows.api import BlockingRow, Dataset, Load, Quarantine, Receipt
+from farspan.rows.api import BlockingRow, Dataset, Load, Meant, Quarantine, Receipt
 from farspan.specs import Cut
 from farspan.steady import Instant, Moment
 
@@ -115,6 +115,27 @@ class Ledger(Struct):
     erased: list[Erased] = []  # oldest first
     awaited: list[Piece] = []  # the names of items that entries have waited for
     waiting_width: int = 0  # one more than the highest number that an entry has waited for
+    former_ids: list[str] = []  # of equal declarations that gave way to this one
+    apart: bool = False  # it is from before this site joined, and no part of the federation
+
+    def digest_at(self, columns: int) -> str | None:
+        """Of the catalogue, if it ever had this many items."""
+        return next((piece.digest for piece in self.pieces if piece.stop == columns), None)
+
+    def check_is(self, meant: Meant) -> None:
+        name, digests = self.dataset.name, (piece.digest for piece in self.pieces)
+        if meant.id not in (self.dataset.id, *self.former_ids):
+            raise _declared_anew(name)
+        if meant.catalogue_digest and meant.catalogue_digest not in digests:
+            raise Conflict(
+                f"at this site, dataset {name} lacks some of the items that were meant, or has "
+                "them in other columns, as after a restore; see `farspan status`"
+            )
+
+    def check_generation(self, generation: int | None) -> None:
+        """For a change that was checked against the dataset before its entry."""
+        if generation not in (None, self.dataset.generation):
+            raise _declared_anew(self.dataset.name)
 
     @property
     def has_waiting(self) -> bool:
@@ -181,8 +202,13 @@ class Ledger(Struct):
 class Deletion(Struct, frozen=True):
     """What is left of a deleted dataset."""
 
-    first_generation: int  # that the name may have from now on
-    clock_us: int  # no cut of it had a later cutoff
+    first_generation: int = 0  # that a dataset of the name may have from now on, if it has no id
+    clock_us: int = 0  # no cut of it had a later cutoff
+    ids: tuple[str, ...] = ()  # of those that are deleted at every site
+    next_generation: int = 0  # above all that the name has had at this site
+
+    def covers(self, dataset: Dataset) -> bool:
+        return dataset.id in self.ids if dataset.id else dataset.generation < self.first_generation
 
 
 class State(Struct):
@@ -199,8 +225,8 @@ class State(Struct):
     swept: dict[str, int] = {}  # node -> index of its last clean sweep
     deletions: dict[str, Deletion] = {}  # by dataset
 
-    def first_generation(self, dataset: str) -> int:
-        return self.deletions[dataset].first_generation if dataset in self.deletions else 0
+    def deletion(self, dataset: str) -> Deletion:
+        return self.deletions.get(dataset, Deletion())
 
     def drop(self, ledger: Ledger, segments: Collection[str]) -> None:
         """Take segments out of a dataset, which leaves their files to the sweepers."""
@@ -250,6 +276,13 @@ class State(Struct):
                 f"the cutoff {cutoff_us} us is older than the history of dataset {dataset}, "
                 f"which starts at {ledger.horizon_us} us; submit a job with a later cutoff"
             )
+
+
+def _declared_anew(dataset: str) -> Conflict:
+    return Conflict(
+        f"dataset {dataset} was deleted and declared anew, so its columns may be other items; "
+        "run the load again, or open a version of the new dataset"
+    )
 
 
 def epoch_of(copy: str) -> int:

@@ -49,8 +49,8 @@ class Loss(Struct, frozen=True, kw_only=True):
 class Manifest(Struct, frozen=True, kw_only=True):
     """Everything about a version but its blocks.
 
-    The fields up to `digests` identify it and never change. The rest is the job's account, which
-    is complete only once every site can read the version.
+    The fields up to `catalogue_digest` identify it and never change. The rest is the job's
+    account, which is complete only once every site can read the version.
     """
 
     format: Literal[1] = 1
@@ -60,6 +60,9 @@ class Manifest(Struct, frozen=True, kw_only=True):
     settings: SolverSettings
     solution: Solution
     digests: list[str]  # SHA-256 of each block; block i starts at item i * solution.strip_width
+    model_id: str = ""  # these two tell them from others of their names; see `specs.new_id`
+    dataset_id: str = ""
+    catalogue_digest: str | None = None  # of its items' names, if they have any
     cutoff_us: int = 0  # the snapshot's cutoff, from which a version's age counts
     parent: int | None = None
     warm: bool = False
@@ -142,6 +145,7 @@ class Choice(Struct, frozen=True, kw_only=True):
     through: VersionNumber  # the highest version that the admin's site knew of
     serial: VersionNumber  # higher than that of the choice that the admin's site had
     by: str  # "admin@site"
+    model_id: str = ""
 
     @property
     def weight(self) -> tuple[int, int, int, str]:

@@ -30,6 +30,7 @@ from farspan.versions.state import (
     Command,
     Discard,
     DropBefore,
+    DropModel,
     HearChoices,
     Held,
     Hold,
@@ -117,6 +118,15 @@ class VersionService:
         """Drop a deleted model's versions, also those that readers have pinned."""
         await self._table.propose(DropBefore(model, number))
 
+    def model_ids(self) -> dict[str, str]:
+        """By name, the model whose versions and choices this site has."""
+        histories = self._table.state.models.items()
+        return {name: each.model_id for name, each in histories if each.model_id is not None}
+
+    async def drop_model(self, model: str, model_id: str) -> None:
+        """Drop all its versions and choices, also those that readers have pinned."""
+        await self._table.propose(DropModel(model, model_id))
+
     def latest(self, model: str) -> int | None:
         """The version that readers get by default, or will once this site has copied it."""
         if choice := self.awaited().get(model):
@@ -149,7 +159,7 @@ class VersionService:
     def highest(self, model: str) -> int:
         """The highest version ever published here, or 0."""
         history = self._table.state.models.get(model)
-        return max(0, history.highest) if history else 0
+        return max(0, history.highest) if history and history.model_id is not None else 0
 
     def manifest(self, model: str, number: int) -> Manifest | None:
         """The manifest of a version that is held, published or not."""

@@ -1,8 +1,9 @@
 """The site log's table of versions: which exist, where their blocks are, and which is latest."""
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
-from farspan.errors import Conflict, NotFound, NotReady
+from farspan.errors import Conflict, NotFound, NotReady, Unavailable
 from farspan.versions import gate
 from farspan.versions.api import Choice, Manifest
 from farspan.versions.block import Layout
@@ -45,6 +46,7 @@ class History(Struct):
     choice: Choice | None = None
     aware: list[str] = field(default_factory=list)  # the other sites that have the choice
     awaited: bool = False  # the choice is of a version that has yet to be published here
+    model_id: str | None = ""  # whose versions these are; None once that model is gone
 
     @property
     def through(self) -> int:
@@ -133,6 +135,13 @@ class Versions(Struct):
             raise _not_ready(model, number)
         return held
 
+    def history_of(self, model: str, model_id: str) -> History | None:
+        """Begun if need be. None while the name has the versions of another model."""
+        history = self.models.get(model)
+        if history is None or history.model_id is None:
+            history = self.models[model] = History(model_id=model_id)
+        return history if history.model_id == model_id else None
+
     def every(self) -> list[Held]:
         """All versions of all models."""
         return [held for history in self.models.values() for held in history.versions.values()]
@@ -176,6 +185,13 @@ class DropBefore(Struct, tag=True):
     number: int
 
 
+class DropModel(Struct, tag=True):
+    """Forget all about a model that was deleted or given up, if the name is still that one's."""
+
+    model: str
+    model_id: str
+
+
 class _OnVersion(Struct, tag=True):
     model: str
     number: int
@@ -216,7 +232,17 @@ class Retire(_OnVersion):
 
 
 Command = (
-    Hold | Amend | Discard | DropBefore | Publish | RollBack | HearChoices | Place | Renew | Retire
+    Hold
+    | Amend
+    | Discard
+    | DropBefore
+    | DropModel
+    | Publish
+    | RollBack
+    | HearChoices
+    | Place
+    | Renew
+    | Retire
 )
 
 
@@ -225,11 +251,12 @@ def apply(state: Versions, command: Command, _entry: object = None) -> None:
     match command:
         case Hold(new):
             manifest = new.manifest
+            if (history := state.history_of(manifest.model.name, manifest.model_id)) is None:
+                raise Unavailable(f"this site still has an earlier model {manifest.model.name}")
             if held := state.find(manifest.model.name, manifest.version):
                 _check_same(held.manifest, manifest)
                 held.holders = new.holders
             else:
-                history = state.models.setdefault(manifest.model.name, History())
                 history.versions[manifest.version] = new
         case Amend(manifest):
             held = state.held(manifest.model.name, manifest.version)
@@ -239,6 +266,9 @@ def apply(state: Versions, command: Command, _entry: object = None) -> None:
             for held in state.every():
                 if held.manifest.job == job and not held.published:
                     del state.models[held.manifest.model.name].versions[held.manifest.version]
+        case DropModel(model, model_id):
+            if (history := state.models.get(model)) and history.model_id == model_id:
+                state.models[model] = History(highest=history.highest, model_id=None)
         case DropBefore(model, number) if model in state.models:
             history = state.models[model]
             history.versions = {n: held for n, held in history.versions.items() if n >= number}
@@ -252,7 +282,8 @@ def apply(state: Versions, command: Command, _entry: object = None) -> None:
             _roll_back(state, command)
         case HearChoices(peer, choices):
             for model, choice in choices.items():
-                history = state.models.setdefault(model, History())
+                if (history := state.history_of(model, choice.model_id)) is None:
+                    continue
                 history.hear(choice)
                 if history.choice == choice:
                     history.aware = sorted({*history.aware, peer})
@@ -280,7 +311,8 @@ def _roll_back(state: Versions, command: RollBack) -> None:
             )
     elif not old or (old.to, old.through) != (number, through):
         serial = old.serial + 1 if old else 0
-        history.hear(Choice(to=number, job=job, through=through, serial=serial, by=command.by))
+        choice = Choice(to=number, job=job, through=through, serial=serial, by=command.by)
+        history.hear(replace(choice, model_id=history.model_id or ""))
     history.latest = number
 
 

@@ -4,7 +4,15 @@ from typing import Any
 
 from farspan.rows.commands.batches import Record, Resent, SetSeal
 from farspan.rows.commands.cuts import Keep, NoteBlocking, Pin, Release, SetQuarantine, Summarise
-from farspan.rows.commands.datasets import Declare, Delete, Transfer, Yield
+from farspan.rows.commands.datasets import (
+    Declare,
+    Delete,
+    Merge,
+    SetApart,
+    Transfer,
+    Unlearn,
+    Yield,
+)
 from farspan.rows.commands.loads import Await, Begin
 from farspan.rows.commands.upkeep import Drop, EndEpoch, Forget, Mark, Recopied, Revive, Swap, Swept
 from farspan.rows.state import State
@@ -13,7 +21,10 @@ from farspan.sitelog.table import Entry
 Command = (
     Declare
     | Yield
+    | Merge
     | Delete
+    | Unlearn
+    | SetApart
     | Transfer
     | Begin
     | Await

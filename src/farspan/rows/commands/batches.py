@@ -146,9 +146,11 @@ class Resent(Change):
 class SetSeal(Change):
     dataset: str
     label: str
+    generation: int | None = None
 
     def apply(self, state: State, entry: Entry) -> int:
         ledger = state.ledger(self.dataset)
+        ledger.check_generation(self.generation)
         if self.label not in ledger.seals:
             ledger.seals[self.label] = ledger.stamp(entry.time_us)
             _keep_newest(ledger.seals, KEPT_SEALS)

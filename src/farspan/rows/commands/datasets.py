@@ -21,12 +21,13 @@ class Declare(Change):
     def apply(self, state: State, entry: Entry) -> Dataset:
         new = self.dataset
         ledger = state.ledgers.get(new.name)
-        check_generation(state, new)
+        check_current(state, new)
         if ledger is None and len(state.ledgers) >= MAX_DATASETS:
             raise TooLarge(f"this site has {MAX_DATASETS} datasets, which is the limit")
         if ledger is not None and not self._is_news(ledger):
             return ledger.dataset
         ledger = ledger or self._new_ledger(state)
+        new = replace(new, generation=ledger.dataset.generation)
         if new.catalogue_digest is not None:
             if self.file is None or self.first != ledger.dataset.columns:
                 raise Conflict(
@@ -44,7 +45,10 @@ class Declare(Change):
         """No cut of a deleted dataset of the same name is readable in it."""
         deletion = state.deletions.get(self.dataset.name)
         start_us = deletion.clock_us + 1 if deletion else 0
-        ledger = Ledger(replace(self.dataset, columns=0), compacted=(start_us, start_us))
+        new = replace(self.dataset, columns=0)
+        if deletion and new.id:
+            new = replace(new, generation=max(new.generation, deletion.next_generation))
+        ledger = Ledger(new, compacted=(start_us, start_us))
         ledger.clock_us = ledger.horizon_us = ledger.erased_us = start_us
         return ledger
 
@@ -64,7 +68,7 @@ class Declare(Change):
 
 
 class Yield(Change):
-    """Two sites declared the same dataset, unknown to each other. The first by name owns it."""
+    """Only in the logs of releases whose datasets had no ids. `Merge` has taken its place."""
 
     dataset: Dataset
 
@@ -75,29 +79,87 @@ class Yield(Change):
         return ledger.dataset
 
 
+class Merge(Change):
+    """Meet another declaration of a name. If they are of the same dataset, the older one stays."""
+
+    dataset: Dataset
+    deleted: Deletion = Deletion()  # as the site that has it knows
+
+    def apply(self, state: State, entry: Entry) -> Dataset | None:
+        new, ledger = self.dataset, state.ledgers.get(self.dataset.name)
+        _check_not_deleted(state, new)
+        if ledger is None:
+            return None
+        old = ledger.dataset
+        if ledger.apart and not (old.id and old.id == new.id):
+            if ledger.receipts:
+                raise Conflict(apart_words(old.name))
+            _drop(state, ledger)
+            return None
+        if self.deleted.covers(old):
+            raise _unheard(old.name)
+        if (new.id, new.owner) < (old.id, old.owner) and _alike(old, new):
+            if old.id != new.id:
+                ledger.former_ids.append(old.id)
+                generation = old.generation if new.id else new.generation
+                ledger.dataset = replace(old, id=new.id, owner=new.owner, generation=generation)
+            elif not new.id and old.generation == new.generation:
+                ledger.dataset = replace(old, owner=new.owner)
+        ledger.apart = False
+        return ledger.dataset
+
+
 class Delete(Change):
-    """Drop all that this site has of a dataset's earlier generations."""
+    """Drop all that this site has of a dataset. Without an id, of its earlier generations."""
 
     dataset: str
     first_generation: int
-    everywhere: bool = True  # if not, this site may take that generation from another
+    everywhere: bool = True  # if not, this site may take that dataset from another
+    id: str | None = None  # empty: only a dataset that has none
 
     def apply(self, state: State, entry: Entry) -> None:
         name, ledger = self.dataset, state.ledgers.get(self.dataset)
-        deletion = state.deletions.get(name, Deletion(0, 0))
-        if ledger and ledger.dataset.generation < self.first_generation:
-            for file in [
-                *ledger.segments,
-                *ledger.resent.values(),
-                *(p.file for p in [*ledger.pieces, *ledger.awaited]),
-            ]:
-                del state.files[file]
-            del state.ledgers[name]
-            state.pins = {job: cut for job, cut in state.pins.items() if cut.dataset != name}
-            state.blocking = [row for row in state.blocking if row.dataset != name]
-            deletion = replace(deletion, clock_us=ledger.clock_us)
-        first_generation = max(deletion.first_generation, self.first_generation * self.everywhere)
-        state.deletions[name] = replace(deletion, first_generation=first_generation)
+        ids = [self.id]
+        if ledger and self._covers(ledger.dataset):
+            ids.append(ledger.dataset.id)
+            _drop(state, ledger)
+        if self.everywhere:
+            old = state.deletion(name)
+            state.deletions[name] = replace(
+                old,
+                first_generation=max(old.first_generation, 0 if self.id else self.first_generation),
+                ids=tuple(sorted({*old.ids, *filter(None, ids)})),
+            )
+
+    def _covers(self, held: Dataset) -> bool:
+        if self.id:
+            return held.id == self.id
+        return self.id in (None, held.id) and held.generation < self.first_generation
+
+
+class Unlearn(Change):
+    """At a site's first meeting with another: what it deleted on its own is nobody else's."""
+
+    def apply(self, state: State, entry: Entry) -> None:
+        for name, old in state.deletions.items():
+            state.deletions[name] = replace(old, first_generation=0, ids=())
+
+
+class SetApart(Change):
+    """Keep the datasets of sites that join out of the federation, or let one of them in."""
+
+    owners: tuple[str, ...] = ()
+    admitted: Dataset | None = None  # with a new id, so that it is the youngest of its name
+
+    def apply(self, state: State, entry: Entry) -> None:
+        for ledger in state.ledgers.values():
+            ledger.apart |= ledger.dataset.owner in self.owners
+        if (new := self.admitted) and (ledger := state.ledger(new.name)).apart:
+            ledger.former_ids.append(ledger.dataset.id)
+            ledger.dataset, ledger.apart = (
+                replace(ledger.dataset, id=new.id, owner=new.owner),
+                False,
+            )
 
 
 class Transfer(Change):
@@ -112,14 +174,59 @@ class Transfer(Change):
                 ledger.dataset = replace(ledger.dataset, owner=self.heir)
 
 
-def check_generation(state: State, new: Dataset) -> None:
-    """Raise an error unless a declaration is of the generation that this site is at."""
-    ledger = state.ledgers.get(new.name)
-    held = ledger.dataset.generation if ledger else new.generation
-    if new.generation < max(held, state.first_generation(new.name)):
-        raise Conflict(f"that declaration of dataset {new.name} has been deleted")
-    if new.generation > held:
-        raise Unavailable(f"this site has yet to hear that dataset {new.name} was deleted")
+def apart_words(dataset: str) -> str:
+    return (
+        f"dataset {dataset} there has rows from before the site joined. At that site, run "
+        "`farspan dataset delete`, which drops only those, or to let them count, run its "
+        "`farspan dataset create` again"
+    )
+
+
+def _alike(old: Dataset, new: Dataset) -> bool:
+    """An owner that lost its past may have fewer columns, or more."""
+    if (old.window_days, bool(old.catalogue_digest)) != (
+        new.window_days,
+        bool(new.catalogue_digest),
+    ):
+        return False
+    same = (old.columns, old.catalogue_digest) == (new.columns, new.catalogue_digest)
+    return same or old.owner == new.owner
+
+
+def _drop(state: State, ledger: Ledger) -> None:
+    name = ledger.dataset.name
+    pieces = (piece.file for piece in [*ledger.pieces, *ledger.awaited])
+    for file in [*ledger.segments, *ledger.resent.values(), *pieces]:
+        del state.files[file]
+    del state.ledgers[name]
+    state.pins = {job: cut for job, cut in state.pins.items() if cut.dataset != name}
+    state.blocking = [row for row in state.blocking if row.dataset != name]
+    old = state.deletion(name)
+    next_generation = max(old.next_generation, ledger.dataset.generation + 1)
+    state.deletions[name] = replace(old, clock_us=ledger.clock_us, next_generation=next_generation)
+
+
+def check_current(state: State, new: Dataset) -> None:
+    """Raise an error unless a declaration is of the dataset that this site has, if it has one."""
+    _check_not_deleted(state, new)
+    held = ledger.dataset if (ledger := state.ledgers.get(new.name)) else new
+    if new.id != held.id:
+        raise Unavailable(f"dataset {new.name} was declared meanwhile; try again")
+    if not new.id and new.generation != held.generation:
+        raise _deleted(new.name) if new.generation < held.generation else _unheard(new.name)
+
+
+def _check_not_deleted(state: State, new: Dataset) -> None:
+    if state.deletion(new.name).covers(new):
+        raise _deleted(new.name)
+
+
+def _deleted(name: str) -> Conflict:
+    return Conflict(f"that declaration of dataset {name} has been deleted")
+
+
+def _unheard(name: str) -> Unavailable:
+    return Unavailable(f"this site has yet to hear that dataset {name} was deleted")
 
 
 def check_window(old: Dataset, window_days: int | None) -> None:

@@ -22,9 +22,11 @@ class Begin(Change):
 
     dataset: str
     request: LoadRequest
+    generation: int | None = None
 
     def apply(self, state: State, entry: Entry) -> Load:
         ledger, request = state.ledger(self.dataset), self.request
+        ledger.check_generation(self.generation)
         ledger.dataset.check_day(request.day, request.op)
         if request.as_of and ledger.dataset.window_days:
             raise BadInput(f"dataset {self.dataset} has a window, so pass --day and not --as-of")
