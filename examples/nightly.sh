@@ -18,13 +18,12 @@ persist() {
     "$@"
 }
 
-# Whether the night has no folder, or only a success marker in it. All else is for `ingest` to
-# judge: an empty file, a half-written export, a URL, or a FOLDER that cannot be entered.
+# Whether the night has no folder, or an empty one. All else is for `ingest` to judge: a success
+# marker alone, an empty file, a half-written export, a URL, or a FOLDER that cannot be entered.
 quiet() {
     [ -d "$folder" ] && [ -x "$folder" ] || return 1
     [ -e "$files" ] || [ -L "$files" ] || return 0
-    names=$(ls -A -- "$files") || return 1
-    ! printf %s "$names" | grep -qvxF -e _SUCCESS -e ._SUCCESS.crc
+    names=$(ls -A -- "$files") && [ -z "$names" ]
 }
 
 load() {

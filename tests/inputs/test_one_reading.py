@@ -1,12 +1,18 @@
 """Where two readings fit a load, it is refused with the option that settles it."""
 
+import gzip
+from datetime import date
+
+import numpy as np
 import pandas as pd
 import pytest
 
 from farspan.errors import BadInput
+from farspan.inputs import sources
 from farspan.inputs.agreement import stage_sites
 from farspan.inputs.columns import Columns
 from farspan.inputs.options import ReadOptions
+from farspan.inputs.partitions import check_day
 from farspan.inputs.sources import open_sources
 from farspan.inputs.staging import Staged
 from tests.inputs.support import read, write
@@ -76,3 +82,112 @@ def test_a_number_that_is_a_name_and_a_position_is_refused(tmp_path, saved):
         ("position:1", "position:2", "name:2"),
     ):
         assert read(data, **options, **positions(*spelt)) == BOTH
+
+
+@pytest.mark.parametrize(
+    ("text", "fix", "options"),
+    [
+        ("user_id,song_id,track,plays\nu1,7,1,2\nu2,8,1,3\n", "--item-col", {"item_column": "2"}),
+        ("user,asin,product_name,rating\nu1,7,x,2\nu2,8,x,3\n", "--item-col", {"item_column": "2"}),
+        ("reviewer_id,user_name,item,n\nu1,x,7,2\nu2,x,8,3\n", "--user-col", {"user_column": "1"}),
+        ("user,item,views,rating\nu1,7,2,1\nu2,8,3,1\n", "--value-col", {"value_column": "3"}),
+    ],
+)
+def test_a_usual_name_does_not_outrank_a_rarer_one(tmp_path, text, fix, options):
+    with pytest.raises(BadInput, match=f"could each be .*{fix}"):
+        read(path := write(tmp_path, "a.csv", text))
+    assert read(path, **options) == BOTH
+
+
+@pytest.mark.parametrize("odd", ["978300760", "978300760000", "0"])
+def test_one_odd_time_does_not_make_times_values(tmp_path, odd):
+    with pytest.raises(BadInput, match="may be times"):
+        read(write(tmp_path, "a.csv", f"u1,7,{odd}\nu2,7,1700000000\nu3,7,1700000001\n"))
+
+
+def test_a_line_that_equals_a_header_of_numbers_is_not_dropped(tmp_path):
+    path = write(tmp_path, "a.csv", "0,1,2\n0,0,3\n0,1,2\n")
+    with pytest.raises(BadInput, match=r"line 3: this line equals the header.*--skip-lines 1"):
+        read(path, header=True, **positions(0, 1, 2))
+    assert read(path, header=False, skip_lines=1) == {"0": {"0": 3, "1": 2}}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "user,item\nann,jazz\nitem_id,user_id\njazz,bo\n",
+        "user,item\nann,jazz\nSong ID,Listener\njazz,bo\n",
+        "user,item,date\nann,jazz,x\ndate,user,item\nx,bo,jazz\n",
+    ],
+)
+def test_another_header_is_not_loaded_as_a_line(tmp_path, text):
+    with pytest.raises(BadInput, match="line 3: the header changes here"):
+        read(path := write(tmp_path, "a.csv", text))
+    assert len(read(path, verbatim_ids=True)) == 3
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        'user,item,n\nu1,"Heroes,1\nu2,Low,1\nu3,vinyl 12",1\n',
+        'user,item,n,note\nu1,a,1,"\nu2,b,1,x\nu3,b,1,"\n',
+        'user,item\nann,"Heroes\nbo,Low\ncy,vinyl 12"\n',
+        'user,item,n\nu1,"Heroes,1\n' + "u2,Low,1\n" * 20_000 + 'u3,vinyl 12",1\n',
+    ],
+    ids=["item", "note", "pairs", "far"],
+)
+def test_a_stray_quote_does_not_merge_lines(tmp_path, text):
+    with pytest.raises(BadInput, match=r"line 2: .*quote"):
+        read(path := write(tmp_path, "a.csv", text))
+    assert len(read(path, quoting="none")) == 3
+    assert len(text) > 100 or len(read(path, quoting="double")) == 1
+
+
+@pytest.mark.parametrize("ids", [["7.0", "8.0"], ["ann", "NULL"], ["7", "nan"]])
+@pytest.mark.parametrize("role", ["user", "item"])
+def test_damaged_ids_are_refused_in_typed_tables_too(tmp_path, role, ids):
+    frame = pd.DataFrame({"user": ["u", "v"], "item": ["a", "b"], role: ids})
+    frame.to_parquet(tmp_path / "a.parquet")
+    for data in frame, tmp_path / "a.parquet":
+        with pytest.raises(BadInput, match=rf"row \d: the {role} .*--verbatim-ids"):
+            read(data)
+        assert len(read(data, verbatim_ids=True)) == 2
+
+
+def test_a_compressed_copy_is_not_loaded_beside_its_file(tmp_path):
+    write(tmp_path, "a.csv.gz", gzip.compress(write(tmp_path, "a.csv", "u1,7,2\n").read_bytes()))
+    with pytest.raises(BadInput, match="compressed copy"):
+        read(tmp_path)
+
+
+def test_numbered_rows_need_parts_in_order_of_number(tmp_path):
+    for part in 1, 2, 10:
+        np.save(tmp_path / f"part-{part}.npy", np.eye(1))
+    for data in tmp_path, sorted(tmp_path.iterdir()):
+        with pytest.raises(BadInput, match=r"part-10\.npy comes before .*part-2\.npy"):
+            sources.check_row_order(open_sources(data, ReadOptions()))
+    in_order = [tmp_path / f"part-{part}.npy" for part in (1, 2, 10)]
+    sources.check_row_order(open_sources(in_order, ReadOptions()))
+
+
+@pytest.mark.parametrize(
+    "folder", ["2027-01-05", "20270105", "2027/01/05", "2027/1/5", "2027_01_05"]
+)
+@pytest.mark.parametrize("named", ["", "{}", "{}/03/a.csv"])
+def test_a_dated_folder_must_be_of_the_day_however_it_is_named(tmp_path, folder, named):
+    def check(day):
+        for source in open_sources(tmp_path / named.format(folder), ReadOptions()):
+            for values in source.partitions:
+                check_day(source.name, values, date(2027, 1, day))
+
+    (tmp_path / folder / "03").mkdir(parents=True)
+    write(tmp_path / folder, "03/a.csv", "u1,7,2\n")
+    check(5)
+    with pytest.raises(BadInput, match="--any-day"):
+        check(6)
+
+
+def test_a_partition_s_day_outranks_the_date_of_its_export(tmp_path):
+    (folder := tmp_path / "2027-01-06/day=2027-01-05").mkdir(parents=True)
+    write(folder, "a.csv", "u1,7,2\n")
+    assert open_sources(folder, ReadOptions())[0].partitions == [{"day": "2027-01-05"}]

@@ -121,12 +121,12 @@ def _reading(
         str | None, Option(help=r"Between a CSV file's fields, such as space, '::' or '\001'.")
     ] = None,
     quoting: Annotated[
-        Quoting, Option(help="How a CSV file writes a quote inside quotes.")
-    ] = "double",
+        Quoting | None, Option(help="How a CSV file writes a quote inside quotes; usually double.")
+    ] = None,
     decimal: Annotated[Literal[".", ","] | None, Option(help="A CSV file's decimal mark.")] = None,
     encoding: Annotated[str, Option(help="Of text files.")] = "utf-8-sig",
     verbatim_ids: Annotated[
-        bool, Option("--verbatim-ids", help=r"Accept CSV ids that look damaged, like 7.0 or \N.")
+        bool, Option("--verbatim-ids", help=r"Accept ids that look damaged, like 7.0 or \N.")
     ] = False,
 ) -> ReadOptions:
     return checked(ReadOptions, **locals())

@@ -79,6 +79,8 @@ def open_npy(file: File, options: ReadOptions) -> Source:
 
 def open_npz(file: File, options: ReadOptions) -> Source:
     with file.open() as raw, zipfile.ZipFile(raw) as archive:
+        if min((each.header_offset for each in archive.infolist()), default=0):
+            raise BadInput(f"{file} was appended to another file; write each to a file of its own")
         members = {name.removesuffix(".npy") for name in archive.namelist()}
         if not {"format", "shape", "data"} <= members:
             raise BadInput(

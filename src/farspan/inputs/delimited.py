@@ -14,14 +14,19 @@ import pyarrow.csv
 from farspan.errors import BadInput
 from farspan.inputs.choice import Choice, choose
 from farspan.inputs.decimals import Numbers
-from farspan.inputs.dialect import Dialect, known_names, sniff
-from farspan.inputs.entries import Entries, Source, Where, reject
+from farspan.inputs.dialect import Dialect, is_number, known_names, sniff
+from farspan.inputs.entries import Entries, Source, Where
 from farspan.inputs.files import File
 from farspan.inputs.ids import as_texts
 from farspan.inputs.lines import LineBlock, read_blocks
+from farspan.inputs.odd_lines import (
+    check_no_other_header,
+    check_no_stray_quote,
+    check_not_the_header,
+)
 from farspan.inputs.options import NO_COLUMN, ReadOptions
 from farspan.inputs.roles import ROLES, asked_columns
-from farspan.inputs.spelling import Spelling
+from farspan.inputs.spelling import Spelling, spellings_for
 from farspan.inputs.tables import table_entries
 from farspan.inputs.threads import map_ahead
 
@@ -29,7 +34,7 @@ HEAD_CHARACTERS = 2**17
 TITLE_LINES = 10
 PADDING = " \t\xa0\ufeff"
 DATE = r"\d{4}-\d\d-\d\d([ T].*)?"
-NUMERIC_TIME = r"1\d{9}(\.\d+|(\d{3})*)|(19|20)\d\d[01]\d[0-3]\d"  # since 1970, or as 20270105
+NUMERIC_TIME = r"(1\d|[6-9])\d{8}(\.\d+|(\d{3})*)|(19|20)\d\d[01]\d[0-3]\d"  # Unix's, or 20270105
 
 
 def open_delimited(file: File, options: ReadOptions) -> Source:
@@ -39,12 +44,14 @@ def open_delimited(file: File, options: ReadOptions) -> Source:
         return Source(file.name, "table", lambda: iter(()))
     dialect = sniff(head, options)
     choice = _choose(file, dialect, options)
-    spellings = [] if options.verbatim_ids else [Spelling(role) for role in ROLES[:2]]
+    spellings = spellings_for(options)
 
     def read() -> Iterator[Entries]:
         numbers = Numbers(dialect.syntax.delimiter, options.decimal)
         blocks = read_blocks(file, options.encoding, skip_lines=dialect.skipped_lines)
-        bodies = (block for block in blocks if not block.text.isspace())
+        bodies = (
+            block for block in dialect.syntax.whole_records(blocks) if not block.text.isspace()
+        )
         parse = partial(_parse, dialect, choice, spellings)
         for columns, where, done in map_ahead(
             parse, bodies, alone=len(head.text) < HEAD_CHARACTERS
@@ -80,8 +87,9 @@ def _choose(file: File, dialect: Dialect, options: ReadOptions) -> Choice:
 
 def _check_could_be(role: str, column: str, texts: list[str]) -> None:
     """Order gives no role to a column that holds times or line numbers."""
-    if all(re.fullmatch(NUMERIC_TIME if role == "value" else DATE, text) for text in texts):
-        held = f"times, such as {texts[0]}"
+    times = [*filter(re.compile(NUMERIC_TIME if role == "value" else DATE).fullmatch, texts)]
+    if 2 * len(times) > len(texts):
+        held = f"times, such as {times[0]}"
     elif role == "user" and len(texts) > 3 and texts == [*map(str, range(len(texts)))]:
         held = "pandas' line numbers"
     else:
@@ -107,8 +115,12 @@ def _parse(
     if noise.true_count:  # a line with anything else in it lacks its user
         whole = _split(block, dialect, range(len(dialect.names)))
         noise = _all_equal(whole, [""] * len(whole))
-    if dialect.has_header:  # files that were joined end to end repeat it
-        noise = pc.or_(noise, _all_equal(columns, [dialect.names[i] for i in positions]))
+    if syntax.quoting is None and '"' in block.text:
+        check_no_stray_quote(block, dialect, choice, len(noise))
+    header = [dialect.names[at] for at in positions]
+    is_like_data = all(map(is_number, header))
+    if dialect.has_header and not is_like_data:  # files that were joined end to end repeat it
+        noise = pc.or_(noise, _all_equal(columns, header))
     kept = np.flatnonzero(~noise.to_numpy(zero_copy_only=False))
     if noise.true_count:
         columns = [column.take(kept) for column in columns]
@@ -117,9 +129,11 @@ def _parse(
         found = islice(syntax.records(block), int(kept[entry]), None)
         return block.place(next(found)[0])
 
-    if dialect.has_header and len(columns) == 2:  # else a header's value would not be a number
-        swapped = _all_equal(columns, [dialect.names[i] for i in reversed(positions)])
-        reject(swapped.to_numpy(zero_copy_only=False), where, lambda _: "the header changes here")
+    if dialect.has_header and is_like_data:
+        whole = _split(block, dialect, range(len(dialect.names)))
+        check_not_the_header(_all_equal(whole, dialect.names).take(kept), dialect, where)
+    elif len(columns) == 2 and spellings:  # else a header's value would not be a number
+        check_no_other_header(columns, dialect, where)
     columns = choice.columns(columns, len(kept))
     for spelling, ids in zip(spellings, columns, strict=False):
         spelling.check(ids, where)

@@ -19,10 +19,20 @@ from farspan.inputs.tables import open_batches
 HISTORY = 100  # commits, among which the last overwrite is sought
 
 
+@contextmanager
+def _naming_faults() -> Iterator[None]:
+    from deltalake.exceptions import DeltaError
+
+    try:
+        yield
+    except DeltaError as error:
+        raise ValueError(str(error)) from None
+
+
+@_naming_faults()
 def open_delta(folder: File, options: ReadOptions, chosen: Mapping[str, str | None]) -> Source:
     """The chosen partitions of the latest version, which stays the same for the source."""
     from deltalake import DeltaTable
-    from deltalake.exceptions import DeltaError
 
     if folder.url_has_settings:  # deltalake would ignore them, and go to another server
         raise BadInput(
@@ -30,25 +40,17 @@ def open_delta(folder: File, options: ReadOptions, chosen: Mapping[str, str | No
             "set them in the environment, such as AWS_ENDPOINT_URL and AWS_REGION"
         )
 
-    @contextmanager
-    def naming_faults() -> Iterator[None]:
-        try:
-            yield
-        except DeltaError as error:
-            raise ValueError(str(error)) from None
-
     def batches(columns: list[str]) -> Iterator[tuple[pa.RecordBatch, float]]:
         # One partition gives one order, on which `Staged.digest` depends.
         settings = {"datafusion.execution.target_partitions": 1}
-        with naming_faults():
+        with _naming_faults():
             scan = table.scan(columns, " AND ".join(map(_equals, chosen.items())) or None, settings)
             rows, seen = max(1, table.count()), 0
         for batch in pa.RecordBatchReader.from_stream(scan):
             seen += len(batch)
             yield batch, min(1.0, seen / rows)
 
-    with naming_faults():
-        table = DeltaTable(folder.url)
+    table = DeltaTable(folder.url)
     metadata = table.metadata()
     # Another format's log beside it may be the newer one, unless the table itself writes that.
     mirrors = metadata.configuration.get("delta.universalFormat.enabledFormats", "")

@@ -89,7 +89,7 @@ def _find_delimiter(head: LineBlock, options: ReadOptions) -> str:
         return _named_header(sample, options) is not None
 
     def has_values(sample: Sample) -> bool:
-        return most(sample, lambda fields: any(map(_is_number, fields[2:])))
+        return most(sample, lambda fields: any(map(is_number, fields[2:])))
 
     def has_pairs(sample: Sample) -> bool:
         return most(sample, lambda fields: len(fields) > 1)
@@ -130,7 +130,7 @@ def known_names(fields: Sequence[str], options: ReadOptions) -> int:
 def _named_header(sample: Sample, options: ReadOptions) -> int | None:
     """The first record that names two roles. Below the first line, one with numbers is data."""
     for at, (_, fields) in enumerate(sample if options.header is not False else []):
-        if not (at and any(map(_is_number, fields))) and known_names(fields, options) >= 2:
+        if not (at and any(map(is_number, fields))) and known_names(fields, options) >= 2:
             return at
     return None
 
@@ -155,7 +155,7 @@ def _check_title(head: LineBlock, title: Sample, width: int, has_header: bool, l
             )
 
 
-def _is_number(text: str) -> bool:
+def is_number(text: str) -> bool:
     return re.fullmatch(NUMBER, text) is not None
 
 
@@ -163,18 +163,18 @@ def _is_header(place: str, first: list[str], rest: list[list[str]], options: Rea
     """Whether a first record that names fewer than two roles is a header all the same."""
     columns = [(name, {fields[at] for fields in rest}) for at, name in enumerate(first) if name]
     digits = max(sum(map(str.isdigit, name)) for name in first)
-    if any(map(_is_number, first)):
+    if any(map(is_number, first)):
         # pandas calls unnamed columns 0, 1, 2, and a pivot's items may be numbers.
-        over_words = not any(_is_number(fields[0]) for fields in rest)
+        over_words = not any(is_number(fields[0]) for fields in rest)
         from_pandas = first == [*map(str, range(len(first)))] and (
             len(first) > 2 or (rest and over_words)
         )
         if first[0] and not from_pandas and role_of(first[0]) != "user":
             return False
-    elif any(_stem(name) in map(_stem, below) for name, below in columns):
+    elif any(stem(name) in map(stem, below) for name, below in columns):
         return False
     elif any(name in asked_columns(options).values() for name in first) or any(
-        below and all(_is_number(text) if digits else _stem(text) != text for text in below)
+        below and all(is_number(text) if digits else stem(text) != text for text in below)
         for _, below in columns
     ):
         return True
@@ -183,6 +183,6 @@ def _is_header(place: str, first: list[str], rest: list[list[str]], options: Rea
     raise BadInput(f"{place}: is {first!r:.80} a header? Say so with --header or --no-header")
 
 
-def _stem(text: str) -> str:
+def stem(text: str) -> str:
     """`u17` and `u203` have the same one."""
     return re.sub(r"\d+", "#", text)

@@ -8,7 +8,7 @@ text first, since they take linear time and release the GIL.
 import csv
 import io
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 
 import pyarrow as pa
@@ -21,6 +21,7 @@ from farspan.inputs.options import Quoting
 WORDS = {"tab": "\t", "space": " ", "comma": ",", "semicolon": ";", "pipe": "|"}
 ESCAPE = r"\\(t|[0-7]{1,3}|x[\da-fA-F]{2}|u[\da-fA-F]{4})"
 QUOTED = '"(?:[^"]|"")*"'
+LONGEST_FIELD = 2**20  # characters that are searched for the end of a quoted one
 STAND_IN = "\x1f"  # for a delimiter that is not one byte, which Arrow needs
 QUOTING_HINT = (
     'inside quotes, a quote is written twice, as in """Heroes"" live". If this file writes \\", '
@@ -51,13 +52,38 @@ class Syntax:
     """A space as the delimiter stands for any number of spaces."""
 
     delimiter: str
-    quoting: Quoting
+    quoting: Quoting | None  # None is "double", unless a quote may be stray
 
     @property
     def separator(self) -> str:
         """What stands between the fields of a standard block."""
         plain = len(self.delimiter.encode()) == 1 and self.delimiter not in " \0"
         return self.delimiter if plain else STAND_IN
+
+    def whole_records(self, blocks: Iterable[LineBlock]) -> Iterator[LineBlock]:
+        """The same lines, in blocks that do not end inside a quoted field."""
+        ends = re.escape(self.delimiter[-1]) + "\n"
+        inside = r'(?:[^"\\]|\\.|"")*' if self.quoting == "backslash" else '(?:[^"]|"")*'
+        closed = f'{inside}"(?:[^"{ends}][^{ends}]*)?'
+        field = f' *(?:"{closed}|[^" {ends}][^{ends}]*)?'
+        left_open = f'(?s)^(?:{field}[{ends}])* *"{inside}$'
+        rest = re.compile(f"(?s){closed}(?:{ends[:-1]}{field})*(?:\n|$)")
+        held = None
+        for block in blocks:
+            stop = block.text.find("\n", LONGEST_FIELD) + 1 or len(block.text)
+            if held and (found := rest.match(block.text, 0, stop)):
+                held = replace(held, text=held.text + found[0])
+                first_line = block.first_line + found[0].count("\n")
+                block = replace(block, text=block.text[found.end() :], first_line=first_line)
+            if held:
+                yield held
+            quoted = self.quoting != "none" and '"' in block.text
+            is_open = quoted and pc.match_substring_regex(_scalar(block.text), left_open).as_py()
+            held = block if is_open else None
+            if block.text and not is_open:
+                yield block
+        if held:
+            yield held
 
     def standard(self, block: LineBlock) -> LineBlock:
         """The same lines with `separator` between fields, and with quotes doubled inside quotes."""

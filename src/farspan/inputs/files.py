@@ -2,9 +2,10 @@
 
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path, PurePosixPath
+from typing import NamedTuple
 from urllib.parse import quote
 
 import pyarrow as pa
@@ -14,7 +15,15 @@ from farspan.errors import BadInput
 from farspan.inputs.partitions import Partition
 
 COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
+VERSION_KEYS = ("ETag", "Last-Modified", "generation")  # as S3, Azure and Google call them
 URL = re.compile(r"(?P<scheme>[a-z][a-z0-9+]*://)(?P<keys>[^/@:]*:[^@]*@)?(?P<rest>[^?]*)(\?.*)?")
+
+
+class State(NamedTuple):
+    """It changes when a file is written or replaced."""
+
+    size_bytes: int
+    version: object
 
 
 @dataclass(frozen=True)
@@ -77,14 +86,24 @@ class File:
         """The bytes as they are stored."""
         return self.system.open_input_file(str(self.path))
 
-    def size_bytes(self) -> int:
-        """As it is stored, but 0 if it has no bytes once decompressed."""
+    def names(self) -> Collection[str]:
+        """What a folder holds, without a look at each."""
+        return set(os.listdir(self.path)) if self.is_local else self.list()
+
+    def state(self) -> State:
+        if self.is_local:
+            status = os.stat(self.path)
+            return State(status.st_size, (status.st_ino, status.st_mtime_ns))
         with self.open() as raw:
-            size = int(raw.size())
-            is_hollow = (
-                size and self.compression and not pa.input_stream(raw, self.compression).read(1)
-            )
-            return 0 if is_hollow else size
+            said = raw.metadata()
+            return State(raw.size(), [said.get(key) for key in VERSION_KEYS])
+
+    def is_hollow(self) -> bool:
+        """Whether it is compressed, and then has no bytes."""
+        if not self.compression:
+            return False
+        with self.open() as raw:
+            return not pa.input_stream(raw, self.compression).read(1)
 
 
 def shown(place: str | os.PathLike[str]) -> str:

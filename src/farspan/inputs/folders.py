@@ -7,21 +7,21 @@ some. Neither may be read as a plain folder.
 import os
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import replace
-from pathlib import PurePosixPath
 from typing import NamedTuple
 
-import msgspec
 from pyarrow.fs import FileType
 
 from farspan.errors import BadInput
-from farspan.inputs import partitions
+from farspan.inputs import partitions, unfinished
 from farspan.inputs.files import File, locate
 from farspan.inputs.partitions import Partition, is_date, is_partition
 from farspan.inputs.roles import is_time, role_of
 
 DELTA_LOG = "_delta_log"
+SUCCESS = "_SUCCESS"
 # For each table format, the name of something in its folder.
 TABLE_FORMATS = {
     "an Iceberg table": r"metadata/([^/]*\.metadata\.json(\.gz)?|snap-.*\.avro)",
@@ -34,17 +34,7 @@ TABLE_FORMATS = {
 }
 MARKERS = (DELTA_LOG, ".hoodie", "_spark_metadata", "metadata", "snapshot")  # to look for by name
 DENIED = r"ACCESS_DENIED|PERMISSION_DENIED|Error: 403|AuthorizationPermissionMismatch"
-UNFINISHED = (
-    r"_temporary|_?_tmp([._].*)?|__magic.*|\.(spark|hive)-staging.*"
-    r"|.*\.(_COPYING_|inprogress(\..*)?|tmp|part|partial|filepart|crdownload)"
-)
 HIDDEN = r"\..*|_[^=]*|.*_\$folder\$"
-
-
-class _Commit(msgspec.Struct):
-    """Databricks' record of one write."""
-
-    removed: list[str] = []
 
 
 class Found(NamedTuple):
@@ -63,13 +53,37 @@ class Walker:
         self._several_days = sum(map(is_date, folders)) > 1
         self._varied = {name for name, count in values.items() if count > 1}  # so, of the table
         self._markers: dict[str, dict[str, FileType]] = {}
+        self._arriving: dict[str, dict[str, str]] = {}
 
     def walk(self, root: File) -> list[Found]:
-        """The files and Delta tables at or below `root`, in order of name."""
-        found = list(self._walk(self._below_partitions(root), root.type(), named=True))
-        if not found:
+        """The files and Delta tables at or below `root`, in order of name.
+
+        There are none only if the writer has marked the folder as finished.
+        """
+        found = list(self._walk(self._below_partitions(root), kind := root.type(), named=True))
+        if not found and (root / SUCCESS).type() != FileType.File:
             raise BadInput(f"the folder {root} has no files")
+        if all(each.delta is None for each in found):
+            self._check_surroundings(root, kind)
         return found
+
+    def _check_surroundings(self, place: File, kind: FileType) -> None:
+        """A file or a partition that is named is no more finished than the folder it is part of."""
+        unfinished.check_no_job(place.parent, [place.path.name] * (kind != FileType.File))
+        if kind == FileType.File:
+            unfinished.check_no_part_arriving(place, self._arriving_in(place.parent))
+            place = place.parent
+        while is_partition(place.path.name):
+            self._arriving_in(place := place.parent)
+
+    def _arriving_in(self, folder: File) -> dict[str, str]:
+        """Raises BadInput if a job is writing the folder."""
+        if folder.url not in self._arriving:
+            names: Collection[str] = ()
+            with _unless_denied():
+                unfinished.check_no_job(folder, names := folder.names())
+            self._arriving[folder.url] = unfinished.arriving(names)
+        return self._arriving[folder.url]
 
     def _walk(self, place: File, kind: FileType, named: bool = False) -> Iterator[Found]:
         listing = place.list() if kind == FileType.Directory else {}
@@ -84,9 +98,9 @@ class Walker:
             yield Found(place)
         elif kind == FileType.Directory:
             check_plain(place, listing)
-            _check_finished(place, listing)
+            unfinished.check_finished(place, listing)
             folder = self._with_partition(place, place.path.name, named)
-            finished = place.finished or "_SUCCESS" in listing
+            finished = place.finished or SUCCESS in listing
             for name, kind in listing.items():
                 if not re.fullmatch(HIDDEN, name):
                     yield from self._walk(replace(folder / name, finished=finished), kind)
@@ -132,14 +146,11 @@ class Walker:
         """Raises BadInput for a table that cannot be read."""
         if folder.url not in self._markers:
             found = {}
-            try:
+            with _unless_denied():
                 kinds = {marker: (folder / marker).type() for marker in MARKERS}
                 found = {name: kind for name, kind in kinds.items() if kind != FileType.NotFound}
                 if DELTA_LOG not in found:
                     check_plain(folder, found)
-            except OSError as error:  # the user need not have the right to look there
-                if not isinstance(error, PermissionError) and not re.search(DENIED, str(error)):
-                    raise
             self._markers[folder.url] = found
         return self._markers[folder.url]
 
@@ -184,19 +195,11 @@ def not_plain(finding: str) -> BadInput:
     )
 
 
-def _check_finished(folder: File, listing: Mapping[str, FileType]) -> None:
-    for name, kind in listing.items():
-        if kind == FileType.Directory and is_partition(name):
-            continue
-        started = name.startswith("_started_")
-        committed = name.replace("_started_", "_committed_") in listing
-        if re.fullmatch(UNFINISHED, name) or (started and not committed):
-            raise BadInput(
-                f"{folder} holds {name}, so a write to it is unfinished; wait for the writer, or "
-                "if it failed, write the folder again"
-            )
-        if name.startswith("_committed_"):
-            with (folder / name).open() as file:
-                removed = msgspec.json.decode(file.read(), type=_Commit).removed
-            if stale := [old for old in removed if PurePosixPath(old).name in listing]:
-                raise BadInput(f"{folder} still holds {stale[0]}, which {name} removes; delete it")
+@contextmanager
+def _unless_denied() -> Iterator[None]:
+    """The user need not have the right to look into the folders above those that are named."""
+    try:
+        yield
+    except OSError as error:
+        if not isinstance(error, PermissionError) and not re.search(DENIED, str(error)):
+            raise

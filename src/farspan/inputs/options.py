@@ -23,7 +23,7 @@ class ReadOptions(Spec, frozen=True, kw_only=True):
     header: bool | None = None
     skip_lines: Annotated[int, Meta(ge=0)] = 0  # at the top of a CSV file
     delimiter: str | None = None
-    quoting: Quoting = "double"  # how a quote is written inside quotes
+    quoting: Quoting | None = None  # how a quote is written inside quotes; usually "double"
     decimal: Literal[".", ","] | None = None
     encoding: str = "utf-8-sig"
-    verbatim_ids: bool = False  # accept CSV ids that look damaged, such as 7.0 and \N
+    verbatim_ids: bool = False  # accept ids that look damaged, such as 7.0 and \N

@@ -3,6 +3,7 @@
 import re
 from collections.abc import Mapping
 from datetime import date
+from pathlib import PurePosixPath
 from typing import NamedTuple
 from urllib.parse import unquote
 
@@ -13,6 +14,7 @@ from farspan.inputs.roles import is_time
 GAP = r"(?i)|null|none|nan|nat|na|n/a|<na>|\\n"
 FLOAT = r"(?i)[+-]?(\d+\.0*|\d+(\.\d+)?e[+-]\d+|\d\.\d+e\d+|inf(inity)?)"
 DATE = r"(\d{4})([-/_.]?)(\d\d)\2(\d\d)([-T _]?\d\d.*)?|(\d{4})-(\d\d?)(-(\d\d?))?"
+DATED_FOLDERS = r"/(20\d\d)(?:(0[1-9]|1[0-2])([0-3]\d)|[-/_.](0?[1-9]|1[0-2])[-/_.]([0-3]?\d))(?=/)"
 
 
 class Partition(NamedTuple):
@@ -36,6 +38,17 @@ def is_date(folder: str) -> bool:
     return re.fullmatch(r"20\d\d(-?)[01]\d\1[0-3]\d", folder) is not None
 
 
+def date_in(folder: PurePosixPath) -> str | None:
+    """The last date that whole folders of a path spell, such as `2027-01-05` or `2027/01/05`."""
+    found = re.findall(DATED_FOLDERS, f"{folder}/")
+    return "{}-{:0>2}-{:0>2}".format(*filter(None, found[-1])) if found else None
+
+
+def states_day(values: Mapping[str, str | None]) -> bool:
+    """Whether partitions say which day their lines are of."""
+    return any("day" in _stated(name, value) for name, value in values.items())
+
+
 def check_id(file: str, role: str, name: str, value: str | None) -> None:
     """Raise BadInput if a folder's value stands for a gap, or may not be the id as it was."""
     if value is None or re.fullmatch(GAP, value):
@@ -52,18 +65,23 @@ def check_id(file: str, role: str, name: str, value: str | None) -> None:
 
 def check_day(source: str, values: Mapping[str, str | None], day: date) -> None:
     """Raise BadInput if a partition's values put its lines on another day."""
-    parts = {"year": day.year, "month": day.month, "day": day.day}
     for name, value in values.items():
-        stated: dict[str, str | None] = {}
-        if is_time(name) and (found := re.fullmatch(DATE, value or "")):
-            numbers = found.group(1, 3, 4) if found[1] else found.group(6, 7, 9)
-            stated = dict(zip(parts, numbers, strict=True))
-        elif name.lower() == "month" and re.fullmatch(r"\d{6}", value or ""):
-            stated = {"year": str(value)[:4], "month": str(value)[4:]}
-        elif name.lower() in parts and re.fullmatch(r"\d{1,4}", value or ""):
-            stated = {name.lower(): value}
-        if any(number and int(number) != parts[part] for part, number in stated.items()):
+        if any(number != getattr(day, part) for part, number in _stated(name, value).items()):
             raise BadInput(
                 f"{source} is filed under the {name} {value}, but the load's day is {day}; name "
                 "that day's folder, or if these lines do belong to it, pass --any-day"
             )
+
+
+def _stated(name: str, value: str | None) -> dict[str, int]:
+    """The year, the month and the day, as far as a partition gives them."""
+    parts = "year", "month", "day"
+    stated: dict[str, str | None] = {}
+    if is_time(name) and (found := re.fullmatch(DATE, value or "")):
+        numbers = found.group(1, 3, 4) if found[1] else found.group(6, 7, 9)
+        stated = dict(zip(parts, numbers, strict=True))
+    elif name.lower() == "month" and re.fullmatch(r"\d{6}", value or ""):
+        stated = {"year": str(value)[:4], "month": str(value)[4:]}
+    elif name.lower() in parts and re.fullmatch(r"\d{1,4}", value or ""):
+        stated = {name.lower(): value}
+    return {part: int(number) for part, number in stated.items() if number}

@@ -17,7 +17,7 @@ _USERS = "user|customer|account|member|visitor"
 _ITEMS = "item|product|article|movie|track|feature|col|column"
 _ID = "(id|key|name|no|nr|num|number|code|idx|index|uuid)?s?"
 _ACTS = "(play|listen|click|view|visit|purchase|checkin)"
-# These match a name's letters and digits. A role's second pattern serves if its first finds none.
+# These match a name's letters and digits. A role's second pattern has the rarer names.
 KNOWN_NAMES = {
     "user": (
         rf"({_USERS})(id|key|name)?|uid",
@@ -124,14 +124,14 @@ def choose_columns(
 
 
 def _by_name(role: str, names: Sequence[str], taken: Collection[int]) -> dict[str, int]:
-    for pattern in KNOWN_NAMES[role]:
-        free = (at for at in range(len(names)) if at not in taken)
-        named = [at for at in free if re.fullmatch(pattern, _letters(names[at]))]
-        if len(named) > 1:
-            raise _Doubt(f"{[names[at] for at in named]} could each be the {role}")
-        if named:
-            return {role: named[0]}
-    return {}
+    """Only a column that is called by the role itself outranks others with a known name."""
+    free = {at: _letters(name) for at, name in enumerate(names) if at not in taken}
+    usual, rarer = ([at for at in free if re.fullmatch(p, free[at])] for p in KNOWN_NAMES[role])
+    is_plain = any(free[at] in (role, f"{role}id") for at in usual)
+    named = usual if is_plain else sorted({*usual, *rarer})
+    if len(named) > 1:
+        raise _Doubt(f"{[names[at] for at in named]} could each be the {role}")
+    return {role: named[0]} if named else {}
 
 
 def _by_folder(

@@ -4,10 +4,12 @@ import os
 import re
 import zipfile
 import zlib
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
+from itertools import pairwise
 from pathlib import PurePosixPath
 from typing import Any
 
@@ -20,13 +22,15 @@ from farspan.inputs.choice import check_all_or_no_values, check_same_headers, ch
 from farspan.inputs.delimited import open_delimited
 from farspan.inputs.delta import open_delta
 from farspan.inputs.entries import Entries, Source
-from farspan.inputs.files import URL, File, locate, shown
+from farspan.inputs.files import COMPRESSIONS, URL, File, State, locate, shown
 from farspan.inputs.folders import Found, Walker
 from farspan.inputs.matrix_market import open_matrix_market
 from farspan.inputs.options import Format, ReadOptions
+from farspan.inputs.partitions import date_in, states_day
 from farspan.inputs.svmlight import open_svmlight
 from farspan.inputs.tables import open_arrow, open_frame, open_parquet
 from farspan.inputs.threads import map_ahead
+from farspan.inputs.unfinished import series
 
 FORMATS: dict[Format, tuple[Callable[[File, ReadOptions], Source], tuple[str, ...]]] = {
     "parquet": (open_parquet, (".parquet", ".pq")),
@@ -37,6 +41,7 @@ FORMATS: dict[Format, tuple[Callable[[File, ReadOptions], Source], tuple[str, ..
     "npz": (open_npz, (".npz",)),
     "npy": (open_npy, (".npy",)),
 }
+TEXTS = ("csv", "svmlight", "mtx", None)
 TINY_BYTES, SMALL_BYTES = 2**18, 2**23  # files between these are best read side by side
 DAMAGE = (
     OSError,
@@ -63,6 +68,7 @@ def open_sources(data: Any, options: ReadOptions) -> list[Source]:
     walker = Walker(shown(part) for part in parts if isinstance(part, str | os.PathLike))
     sources = [source for part in parts for source in _open(part, options, walker)]
     _check_each_once(sources)
+    _check_no_packed_copies(sources)
     check_same_roles(sources)
     check_same_headers(sources)
     check_all_or_no_values(sources)
@@ -93,6 +99,33 @@ def _check_each_once(sources: Sequence[Source]) -> None:
                 )
 
 
+def _check_no_packed_copies(sources: Sequence[Source]) -> None:
+    seen: dict[str, Source] = {}
+    for source in filter(lambda each: each.identity and each.reading, sources):
+        stem, suffix = os.path.splitext(name := os.path.normpath(source.name))
+        other = seen.setdefault(stem if suffix.lower() in COMPRESSIONS else name, source)
+        if other is not source:
+            raise BadInput(
+                f"{other.name} and {source.name} seem to be one file and its compressed copy, "
+                "whose lines would count twice; remove one, or if they differ, rename it"
+            )
+
+
+def check_row_order(sources: Sequence[Source]) -> None:
+    """Raise BadInput if parts whose rows go by number come as 1, 10, 2, as sorted names do."""
+    parts: defaultdict[str, list[str]] = defaultdict(list)
+    for source in filter(lambda each: each.kind != "table", sources):
+        parts[series(source.name)].append(source.name)
+    for names in filter(lambda names: names == sorted(names), parts.values()):
+        for first, second in pairwise(names):
+            if [*map(int, re.findall(r"\d+", first))] > [*map(int, re.findall(r"\d+", second))]:
+                raise BadInput(
+                    f"{first} comes before {second} by name, but after it by number, and their "
+                    "order gives the rows their keys; name the files in order of number, or "
+                    "rename them so that both orders agree, as in part-02"
+                )
+
+
 def _flattened(data: Any) -> Iterator[Any]:
     if isinstance(data, list | tuple):
         for part in data:
@@ -109,7 +142,10 @@ def _open(data: Any, options: ReadOptions, walker: Walker) -> Iterator[Source]:
     else:
         with _naming_damage(shown(data), "a file or folder"):
             found = walker.walk(locate(data))
-        yield from map_ahead(partial(_open_found, options), found, found[0].place.is_local)
+        if not found:
+            yield _no_rows(shown(data))
+        alone = all(each.place.is_local for each in found)
+        yield from map_ahead(partial(_open_found, options), found, alone)
 
 
 def _open_found(options: ReadOptions, found: Found) -> Source:
@@ -120,20 +156,59 @@ def _open_found(options: ReadOptions, found: Found) -> Source:
         source = _opened(file.name, "a Delta table", partial(open_delta, file, options, delta))
     above = {name: partition.value for name, partition in file.partitions.items()}
     identity = file.identity(), *(above.get(column) for column in source.roles)
-    above = ({"date": file.dated} if file.dated else {}) | above
+    folder = file.path.parent if delta is None else file.path
+    if file.dated:
+        above = {"date": file.dated} | above
+    elif not any(map(states_day, [above, *source.partitions])) and (day := date_in(folder)):
+        above = {"folder's date": day} | above
     return replace(source, partitions=[above, *source.partitions], identity=identity)
 
 
 def _open_file(file: File, options: ReadOptions) -> Source:
+    kind = options.format or _format_of(file)
     with _naming_damage(file.name, file.compression or "a file"):
-        size_bytes = file.size_bytes()
+        state = file.state()
+        # Parquet's own compression may be in its name too, as in `plays.parquet.gz`.
+        size_bytes = (
+            0 if state.size_bytes and kind in TEXTS and file.is_hollow() else state.size_bytes
+        )
     if not size_bytes and file.finished:  # Spark writes one for a task that had no rows
-        return Source(file.name, "table", lambda: iter(()))
+        return _no_rows(file.name)
     if not size_bytes:
         raise BadInput(f"{file} is empty, as a failed export leaves; with no rows, keep its header")
-    kind = options.format or _format_of(file)
-    source = _opened(file.name, kind, partial(FORMATS[kind][0], file, options))
-    return replace(source, small=(TINY_BYTES if file.is_local else 0) < size_bytes <= SMALL_BYTES)
+    if not kind:
+        raise BadInput(
+            f"the name {file} does not show its format; give --format as one of "
+            + ", ".join(FORMATS)
+        )
+    try:
+        source = _opened(file.name, kind, partial(FORMATS[kind][0], file, options))
+    except BadInput:
+        _check_unchanged(file, state)
+        raise
+
+    def read() -> Iterator[Entries]:
+        try:
+            yield from source.read()
+        except BadInput:
+            _check_unchanged(file, state)
+            raise
+        _check_unchanged(file, state)
+
+    small = (TINY_BYTES if file.is_local else 0) < size_bytes <= SMALL_BYTES
+    return replace(source, read=read, small=small)
+
+
+def _check_unchanged(file: File, state: State) -> None:
+    """All files are opened before any is read, so a load has them as they were at one moment."""
+    with _naming_damage(file.name, "a file"), suppress(FileNotFoundError):
+        if file.state() == state:
+            return
+    raise Unavailable(f"{file} changed while it was read; load it again once it is written")
+
+
+def _no_rows(name: str) -> Source:
+    return Source(name, "table", lambda: iter(()))
 
 
 def _opened(name: str, kind: str, open_source: Callable[[], Source]) -> Source:
@@ -147,14 +222,9 @@ def _opened(name: str, kind: str, open_source: Callable[[], Source]) -> Source:
     return replace(source, read=read)
 
 
-def _format_of(file: File) -> Format:
+def _format_of(file: File) -> Format | None:
     plain = PurePosixPath(file.path.stem) if file.compression else file.path
-    for kind, (_, suffixes) in FORMATS.items():
-        if plain.suffix.lower() in suffixes:
-            return kind
-    raise BadInput(
-        f"the name {file} does not show its format; give --format as one of {', '.join(FORMATS)}"
-    )
+    return next((kind for kind, (_, ends) in FORMATS.items() if plain.suffix.lower() in ends), None)
 
 
 @contextmanager

@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 from farspan.errors import BadInput
 from farspan.inputs.entries import Where
 from farspan.inputs.ids import as_texts
+from farspan.inputs.options import ReadOptions
 
 MISSING = "is missing"
 REWRITTEN = "is a number as a spreadsheet or float prints it, and would not match the plain one"
@@ -70,6 +71,11 @@ class Spelling:
                 *twins,
                 self._role,
             )
+
+
+def spellings_for(options: ReadOptions) -> list[Spelling]:
+    """For one file's users and items."""
+    return [] if options.verbatim_ids else [Spelling("user"), Spelling("item")]
 
 
 def _may_be_suspect(ids: pa.Array) -> bool:

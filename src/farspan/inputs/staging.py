@@ -25,6 +25,7 @@ from farspan.inputs.columns import Columns
 from farspan.inputs.entries import CHUNK_ENTRIES, Entries, Source, joined, reject, split
 from farspan.inputs.fingerprint import Fingerprint, fingerprint, heads
 from farspan.inputs.ids import as_texts, check_ids, distinct, hash_texts, scramble
+from farspan.inputs.long_rows import LONG_ROW, with_sums
 from farspan.inputs.threads import map_ahead
 from farspan.rows.api import BUCKETS
 from farspan.rows.batch import MAX_BATCH_BYTES, MAX_BATCH_ROWS, MAX_VALUE, Batch, Op
@@ -134,8 +135,10 @@ class Staged:
         self._large = np.add.reduceat(self._sizes, edges[:-1]) > min(
             MAX_BATCH_BYTES, MAX_BATCH_ROWS * ROW_BYTES
         )
-        for number in np.flatnonzero(self._large):
-            self._check_fits(int(number))
+        self._large |= np.maximum.reduceat(self._sizes, edges[:-1]) > LONG_ROW * ENTRY_BYTES
+        longest = {int(n): self._longest_row(int(n)) for n in np.flatnonzero(self._large)}
+        self.hardest = sorted(longest, key=longest.__getitem__)[-1:]
+        """The batch with the longest row, if a node may lack the memory for that."""
 
     def renumber(self, columns: Columns, numbers: NDArray[np.int32]) -> None:
         """Move to other columns, given the new number of each present one."""
@@ -162,7 +165,7 @@ class Staged:
         columns = np.concatenate(indices)
         columns = columns if self._numbers is None else self._numbers.take(columns)
         batch = Batch(Texts.join(keys), indptr, columns, joined, self.op)
-        return _with_whole_rows(batch) if self._large[number] else batch
+        return with_sums(_with_whole_rows(batch)) if self._large[number] else batch
 
     def count_unknown(self) -> int:
         """The entries of unknown items, after summing duplicates and dropping zeros."""
@@ -174,14 +177,16 @@ class Staged:
             count += int(np.count_nonzero(np.bincount(pairs, batch.values[at])))
         return count
 
-    def _check_fits(self, number: int) -> None:
+    def _longest_row(self, number: int) -> int:
+        """Raises TooLarge if the batch cannot be sent."""
         batch = self.batch(number)
+        lengths = np.diff(batch.indptr)
         try:
             batch.encode()
         except TooLarge as error:
-            lengths = np.diff(batch.indptr)
             key = batch.keys[int(lengths.argmax())]
             raise TooLarge(f"the row {key!r} has {lengths.max():,} entries, so {error}") from None
+        return int(lengths.max())
 
     def _sort(self, chunk: tuple[Source, Entries]) -> _Sorted:
         source, entries = chunk

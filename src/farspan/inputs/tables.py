@@ -16,9 +16,13 @@ from farspan.inputs.folders import not_plain
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.partitions import Partition
 from farspan.inputs.roles import ROLES
+from farspan.inputs.spelling import spellings_for
 from farspan.inputs.threads import map_ahead
 
 READ_BYTES = 2**20
+ARROW, PARQUET = b"ARROW1", b"PAR1"  # each file starts and ends so
+END_MARKERS = (b"\xff" * 4 + bytes(4), bytes(4))  # of an Arrow stream, now and before 2019
+APPENDED = "more has been appended after its end; write each part to a file of its own"
 # Keys in the footer of a table's own files, which may lie far from its log.
 FOOTER_KEYS = {b"iceberg.schema": "an Iceberg table", b"hoodie_min_record_key": "a Hudi table"}
 
@@ -35,6 +39,8 @@ def open_parquet(file: File, options: ReadOptions) -> Source:
             parquet = pq.ParquetFile(
                 raw, page_checksum_verification=True, pre_buffer=False, buffer_size=READ_BYTES
             )
+            footer_start = raw.size() - 8 - parquet.metadata.serialized_size
+            _check_not_appended(raw, PARQUET, _end_of_pages(parquet.metadata), footer_start)
             seen = 0
             for batch in parquet.iter_batches(
                 CHUNK_ENTRIES, columns=columns, use_threads=not small
@@ -58,22 +64,52 @@ def open_arrow(file: File, options: ReadOptions) -> Source:
     def reader(
         raw: pa.NativeFile,
     ) -> tuple[pa.Schema, Iterable[pa.RecordBatch], Callable[[int], float]]:
-        if raw.read_at(6, 0) == b"ARROW1":
+        if raw.read_at(len(ARROW), 0) == ARROW:
             indexed = pa.ipc.open_file(raw)
             count = indexed.num_record_batches
             return indexed.schema, map(indexed.get_batch, range(count)), lambda seen: seen / count
         raw.seek(0)
         stream = pa.ipc.open_stream(raw)
-        return stream.schema, stream, lambda _: raw.tell() / raw.size()
+        return stream.schema, _to_the_end(stream, raw), lambda _: raw.tell() / raw.size()
 
     def batches(columns: list[str]) -> Iterator[tuple[pa.RecordBatch, float]]:
         with file.open() as raw:
+            if raw.read_at(len(ARROW), 0) == ARROW:
+                _check_not_appended(raw, ARROW, 0, raw.size())
             _, parts, done = reader(raw)
             for seen, batch in enumerate(parts, 1):
                 yield batch, done(seen)
 
     with file.open() as raw:
         return open_batches(file.name, reader(raw)[0], batches, options, file.partitions)
+
+
+def _to_the_end(
+    stream: pa.ipc.RecordBatchStreamReader, raw: pa.NativeFile
+) -> Iterator[pa.RecordBatch]:
+    """Arrow stops without a word at a file's end, and also at an end marker with more behind it."""
+    last = raw.tell()
+    for batch in stream:
+        last = raw.tell()
+        yield batch
+    if raw.tell() < raw.size():
+        raise ValueError(APPENDED)
+    if raw.read_at(min(raw.size() - last, 9), last) not in END_MARKERS:
+        raise ValueError("it has no end marker, so it is unfinished; its writer must close it")
+
+
+def _end_of_pages(metadata: Any) -> int:
+    if not (metadata.num_row_groups and metadata.num_columns):
+        return 0
+    last = metadata.row_group(metadata.num_row_groups - 1).column(metadata.num_columns - 1)
+    return int((last.dictionary_page_offset or last.data_page_offset) + last.total_compressed_size)
+
+
+def _check_not_appended(raw: pa.NativeFile, magic: bytes, start: int, stop: int) -> None:
+    """The footer of a file that was appended to another points into the first, which may fit it."""
+    for at in range(start, stop, 8 * READ_BYTES):
+        if 2 * magic in raw.read_at(min(8 * READ_BYTES + 2 * len(magic), stop - at), at):
+            raise ValueError(APPENDED)
 
 
 def open_frame(frame: Any, options: ReadOptions, name: str = "the table") -> Source:
@@ -122,6 +158,7 @@ def open_batches(
     stored = [column for column in chosen if column not in ranges]
     for column in stored:
         _check_type(name, schema.field(column))
+    spellings = spellings_for(options)
 
     def chunk(numbered: tuple[int, tuple[pa.Table, float]]) -> Entries:
         start, (table, done) = numbered[0] * CHUNK_ENTRIES, numbered[1]
@@ -135,7 +172,11 @@ def open_batches(
             return parts[0] if len(parts) == 1 else pa.concat_arrays(parts)
 
         arrays = choice.columns(list(map(column, chosen)), len(table))
-        return table_entries(arrays, lambda i: f"{name}, row {start + 1 + i}", done)
+        entries = table_entries(arrays, lambda i: f"{name}, row {start + 1 + i}", done)
+        for spelling, ids in zip(spellings, (entries.keys, entries.items), strict=False):
+            if pa.types.is_large_string(ids.type):
+                spelling.check(ids, entries.where)
+        return entries
 
     def read() -> Iterator[Entries]:
         rows = 0

@@ -1,0 +1,19 @@
+# Files that were misread with exit 0
+
+**Found by** independent, model-run tests of loading and of storage; the stray quote is from the project's own records.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| `track` outranked `song_id`, and `product_name` outranked `asin`. | The search ended at the first list of names with a hit. | Two known names are a doubt, unless one is the role itself, as in `item_id`. |
+| One time from before 2001 made a column of times the values. | Every sampled value had to have ten digits. | Most must, and nine count. |
+| Under pandas' header `0,1,2`, the line (0, 1, 2) was dropped. | It was taken for a repeated header. | It is refused, with the options that load it. |
+| A second header `item_id,user_id` loaded as a line, and the lines below it were swapped. | Only the first header's exact reverse was looked for. | Any line of columns' names is refused. |
+| A stray quote that a later line closed merged the lines between. | That is valid CSV. | It is refused if those lines also look like records, unless `--quoting` says which is meant. |
+| Ids like `7.0` doubled the users from Parquet. | Only CSV ids were checked. | All text ids are. |
+| `a.csv` beside `a.csv.gz` counted twice. | Only links were compared. | Such a pair is refused. |
+| Parts 0 to 11 of a matrix were numbered 0, 1, 10, so an erasure hit the wrong row. | Files go by name. | `ingest` refuses that order. Sorting by number would have given loaded rows other keys. |
+| A dated folder that was named itself, or `2027/01/05/`, was not held against `--day`. | The first was excused as perhaps the night of the export, and the second was not known. | The last date in a path counts, unless a partition gives the day. |
+
+**Test.** `tests/inputs/test_one_reading.py`.
+
+**Cost.** Such loads need an option. Text ids in typed tables take a little longer to check.

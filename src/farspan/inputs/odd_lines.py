@@ -1,0 +1,81 @@
+"""Lines in the middle of a CSV file that parse well, and yet may not be what they parse as."""
+
+import re
+from collections.abc import Sequence
+from functools import reduce
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from farspan.errors import BadInput
+from farspan.inputs.choice import Choice
+from farspan.inputs.dialect import Dialect, is_number, stem
+from farspan.inputs.entries import Where, reject
+from farspan.inputs.lines import LineBlock
+from farspan.inputs.roles import KNOWN_NAMES, is_time, role_of
+
+_ID_NAMES = "^({})$".format("|".join([*KNOWN_NAMES["user"], *KNOWN_NAMES["item"]]))
+
+
+def check_not_the_header(equal: pa.Array, dialect: Dialect, where: Where) -> None:
+    """Under pandas' header `0,1,2`, the same line may be data, or start a second export."""
+    cause = (
+        "this line equals the header, and may be data or a second header; remove it, or if it is "
+        f"data, pass --no-header, --skip-lines {dialect.skipped_lines} and the columns' positions"
+    )
+    reject(equal.to_numpy(zero_copy_only=False), where, lambda _: cause)
+
+
+def check_no_other_header(columns: Sequence[pa.Array], dialect: Dialect, where: Where) -> None:
+    """Raise BadInput for a line of columns' names, below which the order may be another."""
+    names = pa.array(dialect.names if dialect.has_header else [], pa.large_string())
+    if not all(pc.ascii_is_decimal(column).false_count for column in columns):
+        return
+
+    def names_an_id(column: pa.Array) -> pa.Array:
+        known = pc.match_substring_regex(column, _ID_NAMES, ignore_case=True)
+        return pc.or_(known, pc.is_in(column, names))
+
+    plain = [reduce(lambda c, gap: pc.replace_substring(c, gap, ""), "_ -", c) for c in columns]
+    suspects = reduce(pc.or_, map(names_an_id, [*columns, *plain]))
+    for line in np.flatnonzero(suspects.to_numpy(zero_copy_only=False)):
+        fields = [column[line].as_py() for column in columns]
+        if all(role_of(text) or is_time(text) or text in names.to_pylist() for text in fields):
+            raise BadInput(
+                f"{where(int(line))}: the header changes here; load the parts as files of their "
+                f"own, or if {fields[0]!r} and {fields[1]!r} are ids, pass --verbatim-ids"
+            )
+
+
+def check_no_stray_quote(block: LineBlock, dialect: Dialect, choice: Choice, records: int) -> None:
+    """Raise BadInput if a quoted field spans lines that would each be a record without quotes."""
+    if block.text.rstrip("\n").count("\n") < records:
+        return
+    text, separator = block.text, dialect.syntax.separator
+    user, *others = choice.positions
+    users = {stem(fields[user]) for fields in dialect.sample} if user in choice.stored else set()
+    value = next((at for at in others[1:] if at in choice.stored), None)
+    for quoted in re.finditer(f'"(?<![^{re.escape(separator)}\n]")(?:[^"]++|"")*+"', text):
+        if "\n" not in quoted[0]:
+            continue
+        start, stop = text.rfind("\n", 0, quoted.start()) + 1, text.find("\n", quoted.end())
+        first, *rest = (
+            [field.strip(' "') for field in line.split(separator)]
+            for line in filter(None, text[start : stop if stop >= 0 else None].split("\n"))
+        )
+        if not rest or any(len(fields) != len(dialect.names) for fields in [first, *rest]):
+            continue
+        if not all(fields[at] for fields in rest for at in choice.stored):
+            continue
+        if value is None:
+            fit = len(rest) > 1 or not users or stem(rest[0][user]) in users
+        else:
+            fit = all(is_number(fields[value]) for fields in rest)
+        if fit:
+            place = block.place(text.count("\n", 0, start))
+            raise BadInput(
+                f"{place}: a quote here is closed only {len(rest)} lines on, but "
+                "those look like records. If the file's quotes are just text, pass --quoting none, "
+                "and if one field does span those lines, --quoting double"
+            )

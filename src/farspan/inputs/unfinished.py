@@ -1,0 +1,86 @@
+"""What writers and copiers leave in a folder until they are done."""
+
+import re
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping
+from pathlib import PurePosixPath
+
+import msgspec
+from pyarrow.fs import FileType
+
+from farspan.errors import BadInput
+from farspan.inputs.files import File
+from farspan.inputs.partitions import is_partition
+
+STAGING = r"_temporary|__magic.*|\.(spark|hive)-staging.*"  # of a job that writes the whole folder
+SCRATCH = r"_?_tmp([._].*)?|\.~tmp~|\.rsync-partial|\.distcp\.tmp.*|\.azDownload-.*"
+# Each has the name that the file will get. The second is rsync's.
+COPIES = (
+    r"\.?(.*?)(\._COPYING_|\.inprogress(\..*)?|_?\.(gstmp|tmp|part|partial|filepart|crdownload))",
+    r"\.(.+\.\w+|part-.+)\.(?!backup|sha\d+|sample|snappy)[A-Za-z0-9]{6}",
+)
+SHARD = r"(.*)-(\d+)-of-(\d+)(.*)"
+
+
+class _Commit(msgspec.Struct):
+    """Databricks' record of one write."""
+
+    removed: list[str] = []
+
+
+def check_finished(folder: File, listing: Mapping[str, FileType]) -> None:
+    """Raise BadInput if a folder that is read as a whole may lack files."""
+    check_no_job(folder, listing)
+    for name, kind in listing.items():
+        is_data = kind == FileType.Directory and is_partition(name)
+        if not is_data and (re.fullmatch(SCRATCH, name) or _final_name(name) is not None):
+            raise _unfinished(folder, name)
+    shards = (re.fullmatch(SHARD, name) for name in listing if not name.startswith("."))
+    for (start, total, end), count in Counter(m.group(1, 3, 4) for m in shards if m).items():
+        if count < int(total):
+            raise BadInput(
+                f"{folder} has only {count} of the files {start}-*-of-{total}{end}, so it is "
+                "unfinished; wait for the others, or to load just these, name them"
+            )
+
+
+def check_no_job(folder: File, listing: Collection[str]) -> None:
+    """Raise BadInput if a job is writing the folder, or has left it half done."""
+    for name in listing:
+        started = name.startswith("_started_")
+        committed = name.replace("_started_", "_committed_") in listing
+        if re.fullmatch(STAGING, name) or (started and not committed):
+            raise _unfinished(folder, name)
+        if name.startswith("_committed_"):
+            with (folder / name).open() as file:
+                removed = msgspec.json.decode(file.read(), type=_Commit).removed
+            if stale := [old for old in removed if PurePosixPath(old).name in listing]:
+                raise BadInput(f"{folder} still holds {stale[0]}, which {name} removes; delete it")
+
+
+def arriving(names: Iterable[str]) -> dict[str, str]:
+    """The files that are still being copied, by their series."""
+    return {series(final): name for name in names if (final := _final_name(name))}
+
+
+def check_no_part_arriving(file: File, copies: Mapping[str, str]) -> None:
+    """A file that is named may lie among unrelated ones, but `*.csv` misses a part on its way."""
+    if copy := copies.get(series(file.path.name)):
+        raise _unfinished(file.parent, copy)
+
+
+def series(name: str) -> str:
+    """What the parts of one export have in common. Other days' exports differ in it."""
+    pieces = re.split(r"((?<!\d)20\d\d[-_.]?[01]\d[-_.]?[0-3]\d(?!\d))", name)
+    return "".join(each if at % 2 else re.sub(r"\d+", "#", each) for at, each in enumerate(pieces))
+
+
+def _final_name(name: str) -> str | None:
+    return next((found[1] for each in COPIES if (found := re.fullmatch(each, name))), None)
+
+
+def _unfinished(folder: File, name: str) -> BadInput:
+    return BadInput(
+        f"{folder} holds {name}, so a write to it is unfinished; wait for the writer, or "
+        "if it failed, write the folder again"
+    )
