@@ -70,6 +70,10 @@ class Supervisor:
                 pause_s = self._note_failure(name, errors, essential)
             await asyncio.sleep(pause_s)
 
+    def give_up(self, cause: str) -> None:
+        self.gave_up = f"it stops, because {cause}"
+        self.on_give_up()
+
     def trouble(self) -> str | None:
         """The loops that have failed, and have not run for long enough since."""
         failing = [
@@ -88,8 +92,7 @@ class Supervisor:
         failures = self._failures[name] = _Failures(earlier + 1, now, type(error).__name__)
         logger.error("loop %s failed and starts again", name, exc_info=error)
         if essential and failures.in_a_row >= MAX_ESSENTIAL_FAILURES:
-            self.gave_up = f"it stops, because its loop {name} keeps failing with {failures.error}"
-            self.on_give_up()
+            self.give_up(f"its loop {name} keeps failing with {failures.error}")
         return failures.pause_s
 
     async def _inject_failure(self, name: str, essential: bool) -> None:

@@ -2,15 +2,20 @@
 
 import asyncio
 import shutil
+from types import SimpleNamespace
 
 import pytest
 
+from farspan import cli
 from farspan.client.connection import url
 from farspan.client.operator import OperatorClient
 from farspan.errors import Forbidden, Unavailable
 from farspan.node.api import Revoke
 from farspan.node.credentials import Credentials
+from farspan.node.device import open_device
+from farspan.node.process import Process
 from farspan.transport.http import json_response
+from tests.support.keys import Layout
 from tests.support.site import Cluster, eventually
 
 
@@ -79,3 +84,55 @@ def test_a_node_of_another_release_serves_no_client_and_logs_nothing(tmp_path):
             assert await ask(site, "n2", "recover", "POST") == "served"
 
     asyncio.run(main())
+
+
+def test_a_node_that_ran_out_of_memory_in_an_entry_does_not_go_on_from_half_of_it(tmp_path):
+    def exhaust(notes, note, _entry):
+        notes.append("half")
+        raise MemoryError
+
+    async def main():
+        async with Cluster(tmp_path, build) as cluster:
+            site = cluster.site
+            leader = await site.leader()
+            node = next(node for node in site.nodes if node != leader)
+            site.services[node]._apply = exhaust
+            await site.services[leader].propose("whole")
+            await eventually(lambda: site.services[node].state)
+            assert "MemoryError" in (site.hosts[node].supervisor.gave_up or "")
+            with pytest.raises(Unavailable, match="stopped serving"):
+                await ask(site, node, "whoami")
+            await site.restart(node)
+            assert site.services[node].state == ["whole"]
+
+    asyncio.run(main())
+
+
+def test_key_files_that_cannot_be_loaded_show_in_health(tmp_path, monkeypatch):
+    monkeypatch.setattr("farspan.node.credentials.RELOAD_S", 0.01)
+
+    def build_with_health(host):
+        Credentials(host)
+        return Process(host, open_device("cpu"))
+
+    async def main():
+        async with Cluster(tmp_path, build_with_health) as cluster:
+            host, process = cluster.site.hosts["n0"], cluster.site.services["n0"]
+            text = (path := host.config.ca_files["a"]).read_text()
+            path.write_text(text[: len(text) // 2])
+            await eventually(lambda: host.rpc.identity.trouble)
+            assert "old keys" in (await process.health()).trouble
+            path.write_text(text)
+            await eventually(lambda: not host.rpc.identity.trouble)
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("words", [("job", "wait", "night"), ("version", "wait", "m")])
+def test_a_wait_for_a_site_that_is_down_ends_at_its_timeout(tmp_path, monkeypatch, words):
+    pauses_s, layout = [], Layout(tmp_path)
+    clock = SimpleNamespace(sleep=pauses_s.append, monotonic=lambda: sum(pauses_s))
+    monkeypatch.setattr("farspan.client.connection.time", clock)
+    with pytest.raises(SystemExit, match="75"):
+        cli.main([*words, "--timeout", "0s", "--profile", str(layout.profile("a"))])
+    assert sum(pauses_s) < 1

@@ -6,8 +6,17 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from farspan.cli.common import JsonOption, ProfileOption, connect, print_json, show, table
+from farspan.cli.common import (
+    JsonOption,
+    ProfileOption,
+    connect,
+    connect_within,
+    print_json,
+    show,
+    table,
+)
 from farspan.cli.units import parse_seconds
+from farspan.client.versions import VersionsClient
 from farspan.disk import writing_to
 
 if TYPE_CHECKING:
@@ -68,11 +77,8 @@ def wait(
 ) -> None:
     """Wait until a version is readable here, and print its number."""
     max_age_s, wait_s = parse_seconds(max_age) if max_age else None, parse_seconds(timeout)
-    manifest = (
-        _client(profile)
-        .versions.open(model, version, after=after, max_age_s=max_age_s, wait_s=wait_s)
-        .manifest
-    )
+    client = VersionsClient(connect_within(profile, wait_s))
+    manifest = client.open(model, version, after=after, max_age_s=max_age_s, wait_s=wait_s).manifest
     show({"version": manifest.version, "job": manifest.job}, as_json, str(manifest.version))
 
 
@@ -198,7 +204,11 @@ def _client(profile: Path | None) -> "Client":
 
 def _chose(client: "Client", model: str, number: int, as_json: bool) -> None:
     unaware = [site for summary in client.versions.history(model) for site in summary.unaware]
-    where = f"here; site {', '.join(unaware)} follows once it hears" if unaware else "at every site"
+    where = (
+        f"here; site {', '.join(unaware)} follows once it hears, and has the version"
+        if unaware
+        else "at every site"
+    )
     text = f"version {number} of {model} is the latest {where}"
     show({"latest": number, "unaware": unaware}, as_json, text)
 

@@ -92,7 +92,7 @@ class JobsClient:
 
         If some site is still away `linger_s` after the version became readable here, this returns
         a status without `seconds` and `wan_bytes`. After `timeout_s` it raises `NotReady`, and
-        the job goes on.
+        the job goes on. If the version did not become the latest, `held_back` says why.
         """
         deadline_s = time.monotonic() + (float("inf") if timeout_s is None else timeout_s)
         poll_s = LIVE_POLL_S if on_status else POLL_S

@@ -13,9 +13,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from farspan.client.connection import HEDGED_ITEMS, Connection, url
-from farspan.errors import BadInput, FarspanError, NotFound, NotReady, Unavailable
+from farspan.errors import BadInput, FarspanError, NotFound, NotReady, Refused, Unavailable
 from farspan.parameters import Parameters
-from farspan.versions.api import BINARY, MAX_LOOKUP_ITEMS, Lookup, Opened, Rollback, VersionSummary
+from farspan.versions.api import (
+    BINARY,
+    MAX_LOOKUP_ITEMS,
+    RENEWAL_HEADER,
+    Lookup,
+    Opened,
+    Rollback,
+    VersionSummary,
+)
 from farspan.versions.block import Records, Stored, digest_of, encode, intact, parse, split
 
 CACHE_BYTES = 2**30
@@ -65,6 +73,7 @@ class VersionsClient:
         if to is None:
             earlier = (s.version for s in history if s.version < current and not s.held_back)
             to = max(earlier, default=None)
+            _check_no_gap(model, [s for s in history if (to or current) <= s.version < current])
         if to is None:
             raise NotFound(f"this site keeps no earlier version of model {model} to roll back to")
         rollback = Rollback(to, current, everywhere)
@@ -76,6 +85,8 @@ class VersionsClient:
         history, current = self._history_and_latest(model)
         if not history:
             raise NotFound(f"this site has no version of model {model} to promote")
+        if version is None:
+            _check_no_gap(model, history[-1:])
         choice = Rollback(history[-1].version if version is None else version, current)
         self._connection.request("POST", url("models", model, "promote"), json=choice)
         return choice.to
@@ -83,6 +94,15 @@ class VersionsClient:
     def _history_and_latest(self, model: str) -> tuple[list[VersionSummary], int]:
         history = self.history(model)
         return history, next((summary.version for summary in history if summary.latest), 0)
+
+
+def _check_no_gap(model: str, passed: list[VersionSummary]) -> None:
+    """A default choice must not pass over a version just because this site lacks it."""
+    if lacking := max((summary.lacks_next or 0 for summary in passed), default=0):
+        raise Refused(
+            f"this site does not keep version {lacking} of model {model}, which would be the "
+            "default; run this at a site that keeps it, or name another version"
+        )
 
 
 class PinnedVersion:
@@ -180,4 +200,4 @@ class PinnedVersion:
 def _renew(connection: Connection, path: str, every_s: float, released: threading.Event) -> None:
     while not released.wait(every_s):
         with contextlib.suppress(FarspanError):  # a lease does not run out while a site is down
-            connection.request("GET", path)
+            connection.request("GET", path, headers={RENEWAL_HEADER: "1"})

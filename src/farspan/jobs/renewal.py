@@ -9,16 +9,19 @@ from collections.abc import Iterator
 import msgspec
 
 from farspan.concurrency import together
-from farspan.errors import BadInput, Unavailable
+from farspan.errors import BadInput, Conflict, NotFound, Unavailable
 from farspan.jobs.api import JobRequest
 from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
 from farspan.jobs.state import Job, Jobs
 from farspan.specs import Name
 from farspan.transport.api import Method
+from farspan.versions.gate import past_limits
 
 RENEW: Method[tuple[str, JobRequest], str] = Method("jobs.renew", tuple[Name, JobRequest], str)
 CHANGED: Method[str, bool] = Method("jobs.changed", Name, bool)
 """Whether a site's rows have changed since its cut for a job."""
+
+JOIN_WAIT_S = 2.0  # for a job that is on its way to a site
 
 
 def _series(first: str) -> Iterator[str]:
@@ -42,18 +45,33 @@ def past_deleted(state: Jobs, first: str) -> str:
 
 
 class Renewal:
-    """Runs on the leader."""
+    """Runs on the leader. Only a model's home is sure to know of all its jobs."""
 
     def __init__(self, site: SiteServices) -> None:
         self._site = site
         site.host.rpc.serve(RENEW, self._renew)
+        site.serve(RENEW, self._renew_for)
         site.serve(CHANGED, self._changed_here)
 
     async def _renew(self, asked: tuple[str, JobRequest]) -> str:
         """The id of the series' last job if that still stands, or else the next."""
+        site = self._site
+        await site.host.log.sync()
+        site.state.check_caught_up()
+        home = site.state.model(asked[1].model).home
+        if home == site.name:
+            return await self._renew_for(home, asked)
+        try:
+            return await site.border.call(home, RENEW, asked, timeout_s=2 * CALL_TIMEOUT_S)
+        except Unavailable as error:
+            raise Unavailable(f"the model's home, site {home}, cannot say: {error}") from error
+
+    async def _renew_for(self, peer: str, asked: tuple[str, JobRequest]) -> str:
         first, request = asked
         await self._site.host.log.sync()
         self._site.state.check_caught_up()
+        if self._site.state.model(request.model).home != self._site.name:
+            raise Conflict(f"site {peer} has another model named {request.model}")
         last, names = None, _series(first)
         while job := self._site.state.find(name := next(names)):
             last = job
@@ -65,18 +83,34 @@ class Renewal:
             return False
         if job.outcome and not (job.committed and sorted(job.outcome.cuts) == site.sites):
             return False
+        if job.committed and self._was_in_vain(job):
+            return False
         if request.cutoff_us is not None:
             return True
         fresh = (each for each in site.sites if each not in request.keep_previous_cut)
         return not any(await together(self._changed_at(each, job) for each in fresh))
 
+    def _was_in_vain(self, job: Job) -> bool:
+        """Whether readers do not get its version, and might get that of the same job run again."""
+        site, definition = self._site, job.definition
+        model, number = definition.model_name, definition.version
+        manifest = site.versions.manifest(model, number)
+        if manifest and past_limits(manifest):
+            alike = definition.model == site.state.model(model)
+            if alike and definition.parent == site.versions.latest(model):
+                return False
+        publishing = definition.job in site.state.open and not site.versions.published(
+            model, number
+        )
+        return not publishing and bool(site.versions.unserved(model, number))
+
     async def _changed_at(self, where: str, job: Job) -> bool:
         name = job.definition.job
         try:
             return await self._site.border.call(where, CHANGED, name, timeout_s=CALL_TIMEOUT_S)
-        except Unavailable as error:
-            if job.outcome is None:
-                return False  # the job is waiting for that site anyway
+        except (NotFound, Unavailable) as error:
+            if isinstance(error, NotFound) and job.outcome:
+                return True  # it has forgotten the job
             raise Unavailable(
                 f"site {where} cannot say whether its rows have changed since job {name}: {error}"
             ) from error
@@ -84,11 +118,24 @@ class Renewal:
     async def _changed_here(self, _peer: str, name: str) -> bool:
         site = self._site
         await site.host.log.sync()
-        job = site.state.find(name)
-        if job and job.outcome:
+        await site.until(lambda: site.state.find(name), JOIN_WAIT_S)
+        job = site.state.job(name)
+        if job.outcome:
             known = {loss.found_us for loss in job.outcome.losses}
             lost = any(loss.found_us not in known for loss in site.state.history.losses)
             cut = job.outcome.cuts.get(site.name)
             return lost or cut is None or await site.rows.differs_from(cut)
-        cut = site.rows.store.state.pins.get(name)
-        return cut is not None and await site.rows.differs_from(cut)
+        if cut := site.rows.store.state.pins.get(name):
+            return await site.rows.differs_from(cut)
+        return self._changed_before_cut(job)
+
+    def _changed_before_cut(self, job: Job) -> bool:
+        """A cut that is made late still has the cutoff of the submission, or of the seal."""
+        rows, dataset, cutoff_us = self._site.rows, job.definition.dataset, job.cutoff_us
+        if not rows.has_dataset(dataset):
+            return False
+        if label := job.definition.request.wait_for_seal:
+            if (seal := rows.sealed(dataset, label)) is None:
+                return False
+            cutoff_us = max(cutoff_us, seal.time_us)
+        return rows.last_change_us(dataset) > cutoff_us

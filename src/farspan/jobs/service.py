@@ -37,6 +37,7 @@ from farspan.versions.service import VersionService
 
 LEADER_TIMEOUT_S = 12.0
 GLANCE_TIMEOUT_S = 1.0
+SYNC_TIMEOUT_S = 4.0  # outlasts an election, yet lets the client of a cut-off node move on
 SWEEP_S = 60.0
 
 STATUS: Method[str, JobStatus] = Method("jobs.status", str, JobStatus)
@@ -139,7 +140,7 @@ class JobService:
     async def _catch_up(self, known: object) -> None:
         """Before denying that something exists, make sure that this node is not just behind."""
         if not known:
-            await self._host.log.sync()
+            await self._host.log.sync(SYNC_TIMEOUT_S)
 
     async def _wait(self, request: web.Request, condition: Callable[[], object]) -> None:
         await wait_at_most(self._host.log.until(condition), query(request, _Wait).wait_s)
@@ -182,8 +183,7 @@ class JobService:
 
     async def _list_jobs(self, request: web.Request) -> web.Response:
         listing = query(request, _Listing)
-        with contextlib.suppress(Unavailable):
-            await self._host.log.sync(GLANCE_TIMEOUT_S)
+        await self._host.log.sync(SYNC_TIMEOUT_S)
         return json_response(await self.statuses(listing.model, listing.limit))
 
     async def _submit(self, request: web.Request) -> web.Response:
@@ -202,7 +202,8 @@ class JobService:
     async def _get_job(self, request: web.Request) -> web.Response:
         name = path_name(request, "job")
         await self._catch_up(self._site.state.find(name))
-        await self._wait(request, lambda: self._logged(name).final)
+        await self._wait(request, lambda: self._logged(name).final or not self._host.log.leader)
+        await self._host.log.sync(SYNC_TIMEOUT_S)
         return json_response(await self._status(name))
 
     async def _cancel(self, request: web.Request) -> web.Response:

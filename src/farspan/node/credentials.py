@@ -119,5 +119,7 @@ class Credentials:
             try:
                 if await self._host.io(self._identity.reload):
                     logger.info("loaded new keys", extra={"serial": self._identity.me.serial})
+                self._identity.trouble = None
             except BadInput as error:
+                self._identity.trouble = f"it keeps its old keys, and would not start: {error}"
                 logger.error("keeping the old keys: %s", error)

@@ -39,7 +39,8 @@ class Process:
     async def health(self) -> Health:
         host, log = self._host, self._host.log
         disk = await host.io(shutil.disk_usage, host.config.data_dir)
-        trouble = "; ".join(filter(None, [log.trouble(), host.supervisor.trouble()])) or None
+        troubles = log.trouble(), host.supervisor.trouble(), host.rpc.identity.trouble
+        trouble = "; ".join(filter(None, troubles)) or None
         return Health(
             site=host.config.site,
             node=host.config.node,

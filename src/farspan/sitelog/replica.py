@@ -123,14 +123,21 @@ class Replica:
                     self.step_soon()
                     break
         except Unreadable as error:  # it falls silent, so that its site goes on as if it were down
-            self.unreadable = (
-                f"node {self.core.node} has stopped serving, because its release cannot read "
-                f"{error} in the site log; install the site's newest release on it"
+            self._leave(
+                f"its release cannot read {error} in the site log; "
+                "install the site's newest release on it"
             )
-            logger.error("%s", self.unreadable)
-            self.core.leader = self.core.leadership = None
-            self._note_changes()
-            self.changed.fire()
+        except (MemoryError, RecursionError) as error:  # a restart applies the log afresh
+            cause = f"a {type(error).__name__} may have left an entry of the site log half applied"
+            self._leave(cause)
+            self._supervisor.give_up(cause)
+
+    def _leave(self, cause: str) -> None:
+        self.unreadable = f"node {self.core.node} has stopped serving, because {cause}"
+        logger.error("%s", self.unreadable)
+        self.core.leader = self.core.leadership = None
+        self._note_changes()
+        self.changed.fire()
 
     def _note_changes(self) -> None:
         core, roster = self.core, self.core.journal.roster

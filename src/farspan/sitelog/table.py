@@ -99,6 +99,8 @@ class Table(Generic[State, Command]):
             return Outcome(msgspec.msgpack.encode(result))
         except FarspanError as error:
             return Outcome(error=(type(error).__name__, str(error)))
+        except (MemoryError, RecursionError):
+            raise  # other nodes may not fail alike
         except Exception as error:
             # Every node fails alike here. Stopping would stop the site again at each restart.
             logger.exception("entry %d failed in table %s", entry.index, self.name)

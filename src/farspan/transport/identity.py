@@ -32,6 +32,7 @@ class Identity:
         self._config = config
         self._files: list[bytes] = []
         self.is_revoked: Callable[[Caller], bool] = lambda caller: False
+        self.trouble: str | None = None  # why the files, as they are now, are not in use
         self.reload()
 
     def reload(self) -> bool:

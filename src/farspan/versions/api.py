@@ -10,6 +10,7 @@ from farspan.versions.block import Layout
 MAX_LOOKUP_ITEMS = 4096
 MAX_WAIT_S = 60.0
 BINARY = "application/octet-stream"
+RENEWAL_HEADER = "Farspan-Renewal"  # on opening a version: succeed only if the lease is logged
 
 VersionNumber = Annotated[int, Meta(ge=0, lt=2**62)]
 
@@ -65,6 +66,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     catalogue_digest: str | None = None  # of its items' names, if they have any
     cutoff_us: int = 0  # the snapshot's cutoff, from which a version's age counts
     parent: int | None = None
+    ancestors: list[tuple[int, int]] = field(default_factory=list)  # runs: first and last number
     warm: bool = False
     drift: float | None = None  # from the parent; see `gate.drift`
     row_changes: dict[str, float] = field(
@@ -109,8 +111,9 @@ class VersionSummary(Struct, frozen=True, kw_only=True):
     copies: int  # of its least copied block, on nodes that are up
     drift: float | None = None
     held_back: list[str] = []  # why it is not the latest, and no job may start from it
-    unaware: list[str] = []  # the sites that have yet to hear that an admin chose it
+    unaware: list[str] = []  # the sites that have yet to follow an admin's choice of it
     rolled_back: bool = False  # an admin has chosen an earlier one
+    lacks_next: int | None = None  # the newest good version before the next that the site keeps
 
 
 class Wish(Struct, frozen=True, forbid_unknown_fields=True):
@@ -146,6 +149,14 @@ class Choice(Struct, frozen=True, kw_only=True):
     serial: VersionNumber  # higher than that of the choice that the admin's site had
     by: str  # "admin@site"
     model_id: str = ""
+    # What earlier choices said of the versions below `to`. Earlier releases did not tell.
+    accepted: tuple[VersionNumber, ...] = ()
+    rejected: tuple[VersionNumber, ...] | None = None
+
+    def words(self) -> dict[int, bool]:
+        """Whether each version that it speaks of is accepted."""
+        rejected = *(self.rejected or ()), *range(self.to + 1, self.through + 1)
+        return dict.fromkeys(rejected, False) | dict.fromkeys((*self.accepted, self.to), True)
 
     @property
     def weight(self) -> tuple[int, int, int, str]:

@@ -18,7 +18,7 @@ from farspan.sitelog.host import Host
 from farspan.transport.api import Answer, Method, Request
 from farspan.versions.api import Manifest
 from farspan.versions.block import digest_of
-from farspan.versions.state import Held
+from farspan.versions.history import Held
 from farspan.versions.store import BlockStore, Found, Wanted, file_name
 
 MISSES_BEFORE_COPY = 32  # about where lookups through a neighbour have cost as much as a copy

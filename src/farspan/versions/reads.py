@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from bisect import bisect
 from collections.abc import Callable
 
 import msgspec
@@ -10,7 +11,7 @@ import numpy as np
 from aiohttp import web
 
 from farspan.concurrency import wait_at_most
-from farspan.errors import BadInput, FarspanError, NotReady
+from farspan.errors import BadInput, FarspanError, NotReady, Unavailable
 from farspan.parameters import Parameters
 from farspan.sitelog.host import Host
 from farspan.sitelog.table import Table
@@ -24,10 +25,19 @@ from farspan.transport.http import (
     reserve,
     send,
 )
-from farspan.versions.api import BINARY, Lookup, Opened, Rollback, VersionSummary, Wish
+from farspan.versions.api import (
+    BINARY,
+    RENEWAL_HEADER,
+    Lookup,
+    Opened,
+    Rollback,
+    VersionSummary,
+    Wish,
+)
 from farspan.versions.block import split
 from farspan.versions.copies import Copies
-from farspan.versions.state import Command, Held, RollBack, Versions
+from farspan.versions.history import Held
+from farspan.versions.state import Command, RollBack, Versions
 from farspan.versions.upkeep import Upkeep
 from farspan.versions.warnings import warnings
 
@@ -51,6 +61,8 @@ class Reads:
         self._block_slots = asyncio.Semaphore(BLOCKS_IN_MEMORY)
         self.peers: Callable[[], list[str]] = list
         """The federation's other sites."""
+        self.committed: Callable[[str], set[int]] = lambda model: set()
+        """A model's versions, as far as this site remembers their jobs."""
         versions = "/v1/models/{model}/versions"
         host.api.route("GET", versions, ("reader", "submitter"), self._list)
         host.api.route("GET", versions + "/{version}", ("reader", "submitter"), self._open)
@@ -64,6 +76,10 @@ class Reads:
         history, live = self._table.state.models.get(model), set(self._host.log.live())
         if history is None:
             return []
+        verdicts, words = history.verdicts(), history.words()
+        kept = sorted(number for number, held in history.versions.items() if held.published)
+        lacking = self.committed(model) - {*kept, *history.never_latest}
+        gaps = {bisect(kept, n) - 1: n for n in sorted(lacking) if words.get(n, True)}
         return [
             VersionSummary(
                 version=number,
@@ -75,12 +91,12 @@ class Reads:
                 missed_estimate=held.manifest.solution.quality.missed_in_all,
                 copies=min(len(live.intersection(nodes)) for nodes in held.holders),
                 drift=held.manifest.drift,
-                held_back=history.held_back(number),
+                held_back=verdicts[number],
                 rolled_back=bool(held.rolled_back_by),
                 unaware=history.unaware(self.peers()) if number == history.latest else [],
+                lacks_next=gaps.get(place),
             )
-            for number, held in sorted(history.versions.items())
-            if held.published
+            for place, (number, held) in enumerate((n, history.versions[n]) for n in kept)
         ]
 
     def warnings(self, model: str) -> list[tuple[str, str]]:
@@ -98,38 +114,47 @@ class Reads:
         is_latest = request.match_info["version"] == "latest"
         number = None if is_latest else path_value(request, "version", int)
         deadline_s = time.monotonic() + wish.wait_s
-        await self._catch_up(model, number)
+        renewing = RENEWAL_HEADER in request.headers
+        await self._catch_up(model, None if renewing else number)
         while True:
             try:
-                held = self._choose(model, number, wish)
+                held = self._choose(model, number, wish.after)
+                await self._check_age(held, wish.max_age_s)
                 break
             except NotReady:
                 if (left_s := deadline_s - time.monotonic()) <= 0:
                     raise
                 await self._host.log.changed(left_s)
-        if self._upkeep.needs_renewal(held):
-            await self._upkeep.renew(held)
+        if self._upkeep.needs_renewal(held) and (renewing or self._host.log.leader):
+            # Nothing is retired while most keepers are away, and pinned reads must go on.
+            with contextlib.suppress(*() if renewing else (Unavailable,)):
+                await self._upkeep.renew(held)
         lease_s = self._host.config.version_lease_s
         return json_response(
             Opened(held.manifest, lease_s, held.mean_products, held.has_reliability)
         )
 
-    def _choose(self, model: str, number: int | None, wish: Wish) -> Held:
+    def _choose(self, model: str, number: int | None, after: int | None) -> Held:
         state = self._table.state
         if number is None:
             number = state.models[model].latest if model in state.models else None
         if number is None:
             raise NotReady(f"site {self._host.config.site} has no version of model {model} yet")
         held = state.published(model, number)
-        if wish.after is not None and number <= wish.after:
-            raise NotReady(f"model {model} is at version {number}, which is not after {wish.after}")
-        age_s = (self._host.now_us() - held.manifest.cutoff_us) / 1e6
-        if wish.max_age_s is not None and age_s > wish.max_age_s:
-            raise NotReady(
-                f"version {number} of model {model} has rows up to {age_s:.0f} s ago; "
-                f"the maximum age is {wish.max_age_s:g} s"
-            )
+        if after is not None and number <= after:
+            raise NotReady(f"model {model} is at version {number}, which is not after {after}")
         return held
+
+    async def _check_age(self, held: Held, max_age_s: float | None) -> None:
+        if max_age_s is None:
+            return
+        manifest = held.manifest
+        age_s = ((await self._host.clock.read()).most_us - manifest.cutoff_us) / 1e6
+        if age_s > max_age_s:
+            raise NotReady(
+                f"version {manifest.version} of model {manifest.model.name} has rows up to "
+                f"{age_s:.0f} s ago; the maximum age is {max_age_s:g} s"
+            )
 
     async def _catch_up(self, model: str, number: int | None) -> None:
         """A published version never changes, so one that this node knows needs no other node.
@@ -185,7 +210,7 @@ class Reads:
         model, rollback = path_name(request, "model"), await read_json(request, Rollback)
         who = caller(request)
         by = f"{who.name}@{who.site}" if rollback.everywhere else None
-        await self._table.propose(RollBack(model, rollback.to, rollback.current, by))
+        await self._table.propose(RollBack(model, rollback.to, rollback.current, by, True))
         if by:
             heard = self._host.log.until(
                 lambda: not self._table.state.models[model].unaware(self.peers())

@@ -14,7 +14,7 @@ from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.failpoints import failpoint
 from farspan.parameters import Parameters
 from farspan.sitelog.host import Host
-from farspan.versions import gate
+from farspan.versions import gate, lineage
 from farspan.versions.api import Choice, Manifest, StagedBlock
 from farspan.versions.block import (
     Payload,
@@ -24,15 +24,16 @@ from farspan.versions.block import (
     parse,
 )
 from farspan.versions.copies import Copies
+from farspan.versions.history import Held
 from farspan.versions.reads import Reads
 from farspan.versions.state import (
+    Abandon,
     Amend,
     Command,
     Discard,
     DropBefore,
     DropModel,
     HearChoices,
-    Held,
     Hold,
     Publish,
     Retire,
@@ -88,6 +89,7 @@ class VersionService:
         if solution.overlap is not None and manifest.parent is not None:
             parent = await self._held(manifest.model.name, manifest.parent)
             manifest = await self._host.compute(gate.measured, manifest, parent.manifest)
+            manifest = lineage.descended(manifest, parent.manifest)
         shares = zip(*(block.mean_products for block in blocks), strict=True)
         products = [math.fsum(column) for column in shares]
         held = Held(manifest, holders, products, has_reliability=blocks[0].has_reliability)
@@ -128,11 +130,16 @@ class VersionService:
         await self._table.propose(DropModel(model, model_id))
 
     def latest(self, model: str) -> int | None:
-        """The version that readers get by default, or will once this site has copied it."""
+        """The good version that readers get by default, or will once this site has copied it."""
         if choice := self.awaited().get(model):
             return choice.to
         history = self._table.state.models.get(model)
-        return history.latest if history else None
+        return history.latest if history and not history.held_back(history.latest or 0) else None
+
+    def unserved(self, model: str, number: int) -> list[str]:
+        """Why this site's readers did not get a committed version, or now get older rows."""
+        history = self._table.state.models.get(model)
+        return history.unserved(number) if history else []
 
     def check_parent(self, model: str, number: int) -> None:
         """Raise unless a job may start from a published version."""
@@ -150,10 +157,14 @@ class VersionService:
         """Those of `choices` whose version this site has yet to publish."""
         return self._table.state.awaited()
 
-    async def hear_choices(self, peer: str, choices: dict[str, Choice]) -> None:
+    async def abandon(self, model: str, choice: Choice) -> None:
+        """Go on without a chosen version that no site has. No job starts from a rejected one."""
+        await self._table.propose(Abandon(model, choice))
+
+    async def hear_choices(self, peer: str, choices: dict[str, Choice], awaited: list[str]) -> None:
         """Follow those of another site's choices that outweigh this site's."""
         failpoint("versions.before_hear_choices")
-        await self._table.propose(HearChoices(peer, choices))
+        await self._table.propose(HearChoices(peer, choices, awaited))
         failpoint("versions.after_hear_choices")
 
     def highest(self, model: str) -> int:

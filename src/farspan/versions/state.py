@@ -4,109 +4,8 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from farspan.errors import Conflict, NotFound, NotReady, Unavailable
-from farspan.versions import gate
 from farspan.versions.api import Choice, Manifest
-from farspan.versions.block import Layout
-from farspan.versions.store import file_name
-
-
-class Held(Struct):
-    """A version at this site. Readers see it only once it is published."""
-
-    manifest: Manifest
-    holders: list[list[str]]  # the nodes that have each block
-    mean_products: list[float]
-    published: bool = False
-    renewals: int = 0
-    has_reliability: bool = False
-    chosen: bool = False  # by an admin, which lifts the model's limits
-    rolled_back_by: str | None = None
-
-    @property
-    def layout(self) -> Layout:
-        """The fields of its records."""
-        return self.manifest.layout(self.has_reliability)
-
-    def files(self) -> list[str]:
-        """The file name of each block."""
-        return [file_name(self.manifest.job, digest) for digest in self.manifest.digests]
-
-    def check_block(self, index: int) -> None:
-        """Raise unless the version has this block."""
-        if not 0 <= index < len(self.holders):
-            raise NotFound(f"block {index} is not among the version's {len(self.holders)} blocks")
-
-
-class History(Struct):
-    """One model's versions."""
-
-    versions: dict[int, Held] = field(default_factory=dict)
-    latest: int | None = None
-    highest: int = -1  # the highest version ever published; above `latest` after a rollback
-    choice: Choice | None = None
-    aware: list[str] = field(default_factory=list)  # the other sites that have the choice
-    awaited: bool = False  # the choice is of a version that has yet to be published here
-    model_id: str | None = ""  # whose versions these are; None once that model is gone
-
-    @property
-    def through(self) -> int:
-        """The highest version that an admin has had a say on."""
-        return self.choice.through if self.choice else -1
-
-    def unaware(self, peers: list[str]) -> list[str]:
-        """The sites whose latest version may differ, for want of the choice."""
-        matters = self.choice and self.choice.to == self.latest
-        return [peer for peer in peers if matters and peer not in self.aware]
-
-    def held_back(self, number: int) -> list[str]:
-        """Why a version may not be the latest, unless an admin chooses it."""
-        held = self.versions.get(number)
-        if held is None or held.chosen:
-            return []
-        reasons = gate.past_limits(held.manifest)
-        if held.rolled_back_by:
-            return reasons or [f"{held.rolled_back_by} rolled it back"]
-        parent = held.manifest.parent
-        if parent is not None and number > self.through and self._rejects(parent):
-            reasons.append(f"it was built on version {parent}, which is rolled or held back")
-        return reasons
-
-    def publish(self, number: int) -> None:
-        held = self.versions[number]
-        if not held.published:
-            held.published, self.highest = True, max(self.highest, number)
-            self._mark(number)
-            if self._due() == number:
-                self.latest, self.awaited = number, False
-
-    def hear(self, choice: Choice) -> None:
-        """Follow a choice, unless a weightier one is known. So their order does not matter."""
-        if self.choice and choice.weight <= self.choice.weight:
-            return
-        self.choice, self.aware = choice, []
-        for number in self.versions:
-            self._mark(number)
-        held = self.versions.get(self._due() or 0)
-        self.awaited = not (held and held.published)
-        if held and held.published:
-            self.latest = held.manifest.version
-
-    def _due(self) -> int | None:
-        """The version that should be the latest."""
-        later = [n for n, held in self.versions.items() if held.published and n > self.through]
-        fit = (number for number in later if not self.held_back(number))
-        return max(fit, default=self.choice.to if self.choice else None)
-
-    def _rejects(self, number: int) -> bool:
-        if self.choice and number <= self.through:
-            return number > self.choice.to
-        return bool(self.held_back(number))
-
-    def _mark(self, number: int) -> None:
-        held, choice = self.versions[number], self.choice
-        if choice and choice.to <= number <= choice.through:
-            held.chosen = number == choice.to
-            held.rolled_back_by = None if held.chosen else choice.by
+from farspan.versions.history import Held, History
 
 
 class Versions(Struct):
@@ -206,6 +105,7 @@ class RollBack(_OnVersion):
 
     current: int
     by: str | None = None  # whose choice it is for every site; None: for this site only
+    restates: bool = False  # the choice is new in any case, and repeats all earlier ones
 
 
 class HearChoices(Struct, tag=True):
@@ -213,6 +113,14 @@ class HearChoices(Struct, tag=True):
 
     peer: str
     choices: dict[str, Choice]
+    awaited: list[str] = []  # the models whose chosen version it has yet to copy
+
+
+class Abandon(Struct, tag=True):
+    """Stop waiting for a chosen version that no site has."""
+
+    model: str
+    choice: Choice
 
 
 class Place(_OnVersion):
@@ -240,6 +148,7 @@ Command = (
     | Publish
     | RollBack
     | HearChoices
+    | Abandon
     | Place
     | Renew
     | Retire
@@ -280,13 +189,17 @@ def apply(state: Versions, command: Command, _entry: object = None) -> None:
             state.models[model].publish(number)
         case RollBack():
             _roll_back(state, command)
-        case HearChoices(peer, choices):
+        case HearChoices(peer, choices, awaited):
             for model, choice in choices.items():
                 if (history := state.history_of(model, choice.model_id)) is None:
                     continue
                 history.hear(choice)
                 if history.choice == choice:
-                    history.aware = sorted({*history.aware, peer})
+                    others = {*history.aware} - {peer}
+                    history.aware = sorted(others if model in awaited else {*others, peer})
+        case Abandon(model, choice):
+            if (history := state.models.get(model)) and history.choice == choice:
+                history.awaited = False
         case Place(model, number, changes):
             if held := state.find(model, number):
                 held.holders = [changes.get(i, nodes) for i, nodes in enumerate(held.holders)]
@@ -309,11 +222,16 @@ def _roll_back(state: Versions, command: RollBack) -> None:
             raise Conflict(
                 f"version {number} of {model} can only be promoted at every site: {reasons[0]}"
             )
-    elif not old or (old.to, old.through) != (number, through):
+    elif command.restates or not old or (old.to, old.through) != (number, through):
         serial = old.serial + 1 if old else 0
         choice = Choice(to=number, job=job, through=through, serial=serial, by=command.by)
+        if command.restates:
+            earlier = sorted((n, word) for n, word in history.words().items() if n < number)
+            accepted = tuple(n for n, word in earlier if word)
+            rejected = tuple(n for n, word in earlier if not word)
+            choice = replace(choice, accepted=accepted, rejected=rejected)
         history.hear(replace(choice, model_id=history.model_id or ""))
-    history.latest = number
+    history.serve(number)
 
 
 def _check_same(old: Manifest, new: Manifest) -> None:

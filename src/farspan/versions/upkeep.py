@@ -16,7 +16,8 @@ from farspan.failpoints import failpoint
 from farspan.sitelog.host import Host
 from farspan.sitelog.table import Table
 from farspan.versions.copies import Copies
-from farspan.versions.state import Command, Held, Place, Renew, Retire, Versions
+from farspan.versions.history import Held
+from farspan.versions.state import Command, Place, Renew, Retire, Versions
 from farspan.versions.store import BlockStore, job_of
 
 UnfinishedJobs = Callable[[], Mapping[str, tuple[str, int] | None]]
@@ -24,6 +25,7 @@ UnfinishedJobs = Callable[[], Mapping[str, tuple[str, int] | None]]
 TICK_S = 1.0
 SURVEY_EVERY_S = 60.0
 RETRY_REPAIR_S = 5.0
+RENEWAL_TIMEOUT_S = 4.0
 SCRUB_EVERY_S = 6 * 3600.0
 SCRUB_BYTES_PER_S = 20e6
 _RENEWAL_SLACK = 0.25  # a node logs its reads of a version at most once in this share of a lease
@@ -50,8 +52,9 @@ class Upkeep:
         host.keep_running("versions.scrub", self._scrub)
 
     def needs_renewal(self, held: Held) -> bool:
-        """Whether a read must be logged. Reads of the versions that are kept anyway never are."""
-        if not any(held is surplus for surplus in self._surplus()):
+        """Whether a read must be logged. Of the others, only the leader knows which it keeps."""
+        history = self._table.state.models.get(held.manifest.model.name)
+        if history is None or history.latest == held.manifest.version:
             return False
         since_s = time.monotonic() - self._renewed_s.get(held.manifest.job, float("-inf"))
         return since_s > _RENEWAL_SLACK * self._host.config.version_lease_s
@@ -61,7 +64,8 @@ class Upkeep:
         manifest = held.manifest
         self._renewed_s[manifest.job] = time.monotonic()
         try:
-            await self._table.propose(Renew(manifest.model.name, manifest.version))
+            renewal = Renew(manifest.model.name, manifest.version)
+            await self._table.propose(renewal, timeout_s=RENEWAL_TIMEOUT_S)
         except BaseException:
             self._renewed_s.pop(manifest.job, None)
             raise

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from farspan.versions import gate
-from farspan.versions.state import History
+from farspan.versions.history import History
 
 
 def warnings(model: str, history: History, peers: list[str]) -> Iterator[tuple[str, str]]:
@@ -13,8 +13,12 @@ def warnings(model: str, history: History, peers: list[str]) -> Iterator[tuple[s
         chosen = f"{choice.by} made version {choice.to} of model {model} the latest"
         if history.awaited:
             yield f"{chosen}, and this site has yet to copy it", "Check the links to other sites."
+        elif latest is not None and history.held_back(latest):
+            advice = "Submit a job, which starts afresh, or choose another version."
+            yield f"{chosen}, but no site has it, so readers still get version {latest}", advice
         elif unaware := ", ".join(history.unaware(peers)):
-            yield f"{chosen}, and site {unaware} has yet to hear", "It follows once it is back."
+            advice = "It follows once it is back, and has that version."
+            yield f"{chosen}, and site {unaware} has yet to hear, or to copy it", advice
     inspect = f"Look at `farspan version report {model} --version {{}} --out FILE`"
     if newest > history.through and (reasons := history.held_back(newest)):
         yield (

@@ -1,0 +1,64 @@
+"""What a node tells readers while it is parted from its site, or differs from it."""
+
+from asyncio import to_thread
+
+import pytest
+
+from farspan.client.versions import VersionsClient
+from farspan.errors import NotReady, Unavailable
+from farspan.versions import reads
+from farspan.versions.api import RENEWAL_HEADER
+from tests.support.site import eventually
+from tests.versions.support import publish
+from tests.versions.test_service import run  # noqa: F401
+
+
+def only(site, node):
+    connection = site.connect("reader", retry_s=0)
+    connection.addresses = [site.hosts[node].config.address]
+    return connection
+
+
+def test_an_old_version_opens_without_keepers_but_its_lease_is_not_called_renewed(
+    run,  # noqa: F811
+    monkeypatch,
+):
+    monkeypatch.setattr(reads, "_SYNC_TIMEOUT_S", 0.2)
+
+    async def scenario(cluster, site, client):
+        for number in (1, 2):
+            await publish(list(site.services.values()), number)
+        await site.hosts["n0"].log.sync()
+        for node in ("n1", "n2"):
+            await site.stop(node)
+        await eventually(lambda: site.hosts["n0"].log.leader is None)
+        with only(site, "n0") as connection:
+            assert (await to_thread(VersionsClient(connection).open, "m", 1)).manifest.version == 1
+            with pytest.raises(Unavailable):
+                path, headers = "/v1/models/m/versions/2", {RENEWAL_HEADER: "1"}
+                await to_thread(connection.request, "GET", path, headers=headers)
+
+    run(scenario, keep_versions=1)
+
+
+def test_a_node_logs_reads_of_a_version_that_only_its_own_setting_would_keep(run):  # noqa: F811
+    async def scenario(cluster, site, client):
+        for number in (1, 2):
+            await publish(list(site.services.values()), number)
+        await to_thread(client.open, "m", 1)
+        await site.hosts["n0"].log.sync()
+        assert site.services["n0"]._table.state.held("m", 1).renewals
+
+    run(scenario, keep_versions=5)
+
+
+def test_a_version_s_age_goes_by_most_clocks(run):  # noqa: F811
+    async def scenario(cluster, site, client):
+        await publish(list(site.services.values()), 1)
+        host = site.hosts["n0"]
+        right = host.now_us
+        host.now_us = lambda: right() - 3_600_000_000
+        with only(site, "n0") as connection, pytest.raises(NotReady, match="maximum age"):
+            await to_thread(VersionsClient(connection).open, "m", max_age_s=0)
+
+    run(scenario)
