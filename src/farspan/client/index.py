@@ -7,7 +7,6 @@ values are then computed exactly. So the index can miss an item, but never shows
 
 import math
 from collections.abc import Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import pairwise
 from typing import TYPE_CHECKING, Any
@@ -21,6 +20,7 @@ from farspan.client.matrices import Rows
 from farspan.client.scoring import Best, Scored
 from farspan.config import usable_cores
 from farspan.errors import BadInput
+from farspan.inputs.pool import Pool
 from farspan.parameters import Floats, Parameters
 from farspan.weighting import weigh
 
@@ -99,7 +99,7 @@ class Index:
             yield self.model.best_items(matrix, self.n, barred=barred)
             return
         cores = usable_cores()
-        with ThreadPoolExecutor(cores) as pool:
+        with Pool(cores) as pool:
             for run in _runs(np.diff(matrix.indptr) + len(self._head)):
                 cuts = np.unique(np.linspace(run.start, run.stop, 4 * cores + 1, dtype=int))
                 parts = [matrix[start:stop] for start, stop in pairwise(cuts)]

@@ -13,7 +13,6 @@ from farspan.errors import BadInput, NotFound
 from farspan.rows.api import Meant
 from farspan.versions.api import Manifest
 
-_SAMPLED_NAMES = 64
 _MAX_KNOWN_NAMES = 1_000_000
 
 Item = str | int
@@ -92,6 +91,7 @@ class ItemNames:
     def __init__(self, catalogue: Catalogue, width: int) -> None:
         self.width = width
         self._catalogue = catalogue
+        self._only_columns: set[int] = set()  # integers that are no other item's name
 
     @property
     def has_catalogue(self) -> bool:
@@ -117,7 +117,7 @@ class ItemNames:
         if columns.dtype.kind not in "iu" or columns.ndim != 1:
             raise BadInput("each item must be a name or a whole number")
         indices = {int(item) for item in given if not isinstance(item, str)}
-        if indices and self._named_by_numbers:
+        if indices and self.has_catalogue:
             self._check_not_names(indices)
         unknown = np.flatnonzero((columns < 0) | (columns >= self.width))
         if len(unknown) and not allow_unknown:
@@ -140,24 +140,21 @@ class ItemNames:
         mask[known] = True
         return mask
 
-    @cached_property
-    def _named_by_numbers(self) -> bool:
-        """Whether most names are numeric ids. A sample spares other lookups a request each."""
-        if not self.has_catalogue:
-            return False
-        step = max(1, self.width // _SAMPLED_NAMES)
-        names = self._catalogue.names_of(range(0, self.width, step))
-        return 2 * sum(name.isdecimal() for name in names) > len(names)
-
     def _check_not_names(self, indices: set[int]) -> None:
         """A load reads the integer 7 as the name "7", so here it could mean either."""
-        for name, column in self._find([str(index) for index in sorted(indices)]).items():
-            if column not in (-1, int(name)):
-                raise BadInput(
-                    f"the integer {name} could be column {name}, or the item {name!r}, which is "
-                    f"column {column}; pass ids as text, and columns in a matrix or to "
-                    "`lookup_columns`"
-                )
+        found = self._find([str(index) for index in sorted(indices - self._only_columns)])
+        others = {name: column for name, column in found.items() if column not in (-1, int(name))}
+        if not others:
+            if len(self._only_columns) < _MAX_KNOWN_NAMES:
+                self._only_columns.update(map(int, found))
+        # A count from 0, as `enumerate` gives it, is no list of ids if most are no item's.
+        elif indices != set(range(len(indices))) or 2 * len(others) >= len(indices):
+            name, column = next(iter(others.items()))
+            raise BadInput(
+                f"the integer {name} could be column {name}, or the item {name!r}, which is "
+                f"column {column}; pass ids as text, and columns in a matrix or to "
+                "`lookup_columns`"
+            )
 
     def _find(self, names: list[str]) -> dict[str, int]:
         if not names:

@@ -22,13 +22,15 @@ class LongTable:
         self,
         table: Any,
         *,
-        user_column: str | None = None,
-        item_column: str | None = None,
-        value_column: str | None = None,
+        user_column: str | int | None = None,
+        item_column: str | int | None = None,
+        value_column: str | int | None = None,
     ) -> None:
-        options = ReadOptions(
-            user_column=user_column, item_column=item_column, value_column=value_column
+        user, item, value = (
+            None if column is None else str(column)
+            for column in (user_column, item_column, value_column)
         )
+        options = ReadOptions(user_column=user, item_column=item, value_column=value)
         table = _with_named_index(table)
         if (labels := column_labels(table)) is None:
             raise BadInput(f"a long table must be a data frame or Arrow table, not {type(table)}")

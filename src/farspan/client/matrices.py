@@ -15,6 +15,7 @@ Rows = Any
 """Raw values: a sparse matrix or 2-D array (rows, D), one `{item: value}` for each row, a table
 with a column for each item, or a long table of users, items and values."""
 
+_LONG_WIDTH = 4  # columns: the user, the item, the value and a time
 _COLUMN_NUMBER = re.compile(r"[0-9]{1,18}")
 
 
@@ -67,11 +68,11 @@ def _read(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
         shape = (count, max(names.width, int(columns.max(initial=0)) + 1))
         return scipy.sparse.coo_array((_numbers(values), (row, columns)), shape)
 
-    if isinstance(rows, Mapping):
-        raise BadInput("rows must be a list of {item: value}; put a single row in a list")
     if scipy.sparse.issparse(rows):
         _check_numbers(rows.dtype)
         return _two_dimensional(rows).astype(np.float64)
+    if isinstance(rows, Mapping):
+        raise BadInput("rows must be a list of {item: value}; put a single row in a list")
     rows = _as_table(rows, names)
     if isinstance(rows, LongTable):
         items = _numbered(rows.items) if not names.has_catalogue else [*map(str, rows.items)]
@@ -79,7 +80,13 @@ def _read(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
         return entries(len(rows.users), rows.rows, columns, rows.values)
     if (labels := column_labels(rows)) is not None:
         columns = _label_columns(labels, names, allow_unknown)
-        given = scipy.sparse.coo_array(_table_values(rows))
+        users = [label for label, role in usual_roles(rows).items() if role == "user"]
+        # A pivot may have its users beside its items, and they are no unknown item.
+        are_items = (columns < names.width) | np.array([x not in users for x in labels], bool)
+        given, columns = (
+            scipy.sparse.coo_array(_table_values(rows)[:, are_items]),
+            columns[are_items],
+        )
         return entries(given.shape[0], given.row, columns[given.col], given.data)
     if isinstance(rows, Sequence) and (labelled := _labelled_rows(rows)) is not None:
         labels = [label for row in labelled for label, _ in row]
@@ -95,24 +102,38 @@ def _read(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
 
 
 def _is_long(rows: Rows, names: ItemNames) -> bool:
-    """Whether a table has a label that usually means the user or the item, and is not an item."""
+    """Whether a table has a line for each entry, and not a column for each item.
+
+    An item may have a name that usually means the user or the item, such as "books".
+    """
     roles, labels = usual_roles(rows), column_labels(rows) or []
 
-    def any_item(labels: Iterable[Any]) -> bool:
+    def are_items(labels: Iterable[Any]) -> NDArray[np.bool_]:
         texts = [str(label) for label in labels]
         if not names.has_catalogue:
-            return any(map(_COLUMN_NUMBER.fullmatch, texts))
-        return bool((names.columns(texts, allow_unknown=True) < names.width).any())
+            return np.array([bool(_COLUMN_NUMBER.fullmatch(text)) for text in texts], bool)
+        return names.columns(texts, allow_unknown=True) < names.width
 
     in_columns = [label for label in labels if label in roles]
     if len(set(roles.values())) < 2:  # a pivot has its users in the index, or beside its items
-        return bool(in_columns) and not any_item(labels)
-    # In a bag of words, "user" and "item" are items, and their columns hold numbers.
-    return not (
-        len({roles[label] for label in in_columns}) == 2
-        and all(any_item([label]) for label in in_columns)
-        and all(column_values(rows[label]).dtype.kind in "biuf" for label in in_columns)
-    )
+        return bool(in_columns) and not are_items(labels).any()
+    of_items = [label for label, role in roles.items() if role == "item"]
+    if not set(of_items) <= set(in_columns):
+        return True
+    values = [column_values(rows[label]) for label in of_items]
+    if not all(each.dtype.kind in "biuf" for each in values):
+        return True
+    mostly_items = are_items(labels).mean() > 0.5
+    if not (mostly_items or are_items(of_items).any()):
+        return True
+    if len(of_items) == 1 and (len(labels) <= _LONG_WIDTH or not mostly_items):
+        numbers = np.unique(values[0])
+        if are_items(f"{n:.0f}" if isinstance(n, float) else n for n in numbers.tolist()).any():
+            raise BadInput(
+                f"the column {of_items[0]!r} may hold items, or the values of one item; pass "
+                "`farspan.LongTable(table)`, or else a list with one {item: value} for each row"
+            )
+    return False
 
 
 def _labelled_rows(rows: Sequence[Any]) -> list[list[tuple[Any, Any]]] | None:

@@ -1,5 +1,6 @@
 """One pinned version of a model, with scikit-learn's names and formulas."""
 
+import math
 from collections.abc import Iterable, Iterator
 from functools import cached_property
 from pathlib import Path
@@ -29,6 +30,7 @@ _ZERO_VARIANCE = 1e-10  # as a share of the first component's
 _SCORES_AT_ONCE = 2**22
 _NO_LOADINGS = 1e-10  # below this length, an item's loadings are rounding errors
 _ROUNDING = 1e-5  # relative, of float32 sums
+_CANCELLED = 1e-7  # of the mean's square; a distance below it is lost in that sum's rounding
 _USUALLY_UNRESOLVED = 0.1  # of all entries, from which such an item is no sign of fraud
 _NO_PAIRS = 0.5  # the mean correlation that is assumed for a row of fewer than two items
 _PICKLE_FORMAT = 2  # 1 had no reliabilities
@@ -224,8 +226,7 @@ class Model(FittedTransformer):
     def reconstruction_error(self, rows: Rows) -> Doubles:
         """Each row's squared distance from the model's subspace, also called Q or SPE."""
         x, block = self._weighted(rows)
-        distance = x.power(2).sum(axis=1) - 2 * (x @ block.mean) + self._mean_square
-        error: Doubles = distance - np.square(self._scores(x, block)).sum(axis=1)
+        error: Doubles = self._distances(x, block) - np.square(self._scores(x, block)).sum(axis=1)
         return error.clip(min=0)
 
     def t_squared(self, rows: Rows) -> Doubles:
@@ -355,6 +356,25 @@ class Model(FittedTransformer):
         values = weigh(x.indptr, x.indices, x.data, self.manifest.model.weighting, block.idf)
         x.data = values.astype(np.float64, copy=False)
         return x, block
+
+    def _distances(self, x: Any, block: Parameters) -> Doubles:
+        """Squared, from the mean: over each row's own items, and then over those that it lacks."""
+        mean = block.mean.astype(np.float64)[x.indices]
+        own, covered = (
+            type(x)((np.square(each), x.indices, x.indptr), x.shape).sum(axis=1)
+            for each in (x.data - mean, mean)
+        )
+        distances: Doubles = own + (self._mean_square - covered)
+        for row in np.flatnonzero(distances < _CANCELLED * self._mean_square):
+            squares = np.square(mean[x.indptr[row] : x.indptr[row + 1]])
+            distances[row] = own[row] + math.fsum([*self._exact_mean_square, *(-squares).tolist()])
+        return distances
+
+    @cached_property
+    def _exact_mean_square(self) -> tuple[float, float]:
+        """As the sum of two floats."""
+        squares = np.square(self.mean_, dtype=np.float64)
+        return (first := math.fsum(squares)), math.fsum(np.append(squares, -first))
 
     def _scores(self, x: Any, block: Parameters) -> Doubles:
         scores = threaded_product(x, block.components)

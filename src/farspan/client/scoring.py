@@ -1,7 +1,6 @@
 """The array work behind a model's methods."""
 
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from itertools import islice, repeat
 from typing import Any, NamedTuple
 
@@ -11,6 +10,7 @@ from numpy.typing import NDArray
 from farspan.client.items import Item, ItemNames
 from farspan.config import usable_cores
 from farspan.errors import BadInput
+from farspan.inputs.pool import Pool
 
 _PANEL = 32  # components multiplied at once, which bounds their float64 copy
 _FLOPS_PER_THREAD = 2e7
@@ -43,7 +43,7 @@ def threaded_product(x: Any, w: NDArray[np.float32]) -> NDArray[np.float64]:
     starts = range(0, w.shape[1], _PANEL)
     threads = min(usable_cores(), int(x.nnz * w.shape[1] / _FLOPS_PER_THREAD))
     if threads > 1:
-        with ThreadPoolExecutor(threads) as pool:
+        with Pool(threads) as pool:
             list(pool.map(multiply, starts))
     else:
         for start in starts:

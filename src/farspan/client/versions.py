@@ -6,7 +6,7 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import Any
 
 import numpy as np
@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from farspan.client.connection import HEDGED_ITEMS, Connection, url
 from farspan.errors import BadInput, FarspanError, NotFound, NotReady, Refused, Unavailable
+from farspan.inputs.pool import Pool
 from farspan.parameters import Parameters
 from farspan.versions.api import (
     BINARY,
@@ -174,7 +175,7 @@ class PinnedVersion:
         indices = list(indices)
         missing = deque(index for index in indices if index not in self._cache)
         fetching: dict[int, Future[Stored]] = {}
-        with ThreadPoolExecutor(_BLOCKS_IN_FLIGHT) as pool:
+        with Pool(_BLOCKS_IN_FLIGHT) as pool:
             for index in indices:
                 while missing and len(fetching) < _BLOCKS_IN_FLIGHT:
                     upcoming = missing.popleft()

@@ -1,7 +1,6 @@
 """Reads several sites' files at once, onto columns that all of them agree on."""
 
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
@@ -14,6 +13,7 @@ from farspan.errors import BadInput
 from farspan.inputs.choice import check_same_roles
 from farspan.inputs.columns import Columns, item_numbers
 from farspan.inputs.entries import Source
+from farspan.inputs.pool import Pool
 from farspan.inputs.staging import Staged
 from farspan.specs import MAX_COLUMNS
 
@@ -31,7 +31,7 @@ def stage_sites(
     check_same_roles(sources)
     by_name = count is None and base is None and all(each.kind == "table" for each in sources)
     columns = Columns(0, [], unknown_items="add") if by_name else _numbered(sources, count, base)
-    with ThreadPoolExecutor(usable_cores()) as pool:
+    with Pool(usable_cores()) as pool:
         staged = list(pool.map(lambda site: Staged(site, columns), sites))
     if by_name:
         order = _catalogue_order(names := columns.new.texts)
@@ -55,7 +55,7 @@ def _numbered(sources: Sequence[Source], count: int | None, base: int | None) ->
     unstated = [source for source in sources if source.kind != "matrix"]
     svmlight = any(source.kind == "svmlight" for source in sources)
     if count is None or (base is None and svmlight):
-        with ThreadPoolExecutor(usable_cores()) as pool:
+        with Pool(usable_cores()) as pool:
             spans = [span for some in pool.map(_spans, unstated) for span in some]
         if base is None:
             base = int(svmlight and all(lowest > 0 for lowest, _ in spans))

@@ -2,10 +2,11 @@
 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import TypeVar
 
 from farspan.config import usable_cores
+from farspan.inputs.pool import Pool
 
 THREADS = min(8, usable_cores())  # for one stream, whose reader could not feed more
 
@@ -23,7 +24,7 @@ def map_ahead(function: Callable[[A], B], chunks: Iterable[A], alone: bool = Fal
     if alone:
         yield from map(function, unread)
         return
-    with ThreadPoolExecutor(THREADS) as pool:
+    with Pool(THREADS) as pool:
         while True:
             try:
                 pending.append(pool.submit(function, next(unread)))
@@ -41,7 +42,7 @@ def map_ahead(function: Callable[[A], B], chunks: Iterable[A], alone: bool = Fal
 
 def read_ahead(chunks: Iterator[A]) -> Iterator[A]:
     """Read each chunk on another thread, while the one before it is in use."""
-    with ThreadPoolExecutor(1) as pool:
+    with Pool(1) as pool:
         coming = pool.submit(next, chunks, None)
         while (chunk := coming.result()) is not None:
             coming = pool.submit(next, chunks, None)

@@ -1,0 +1,17 @@
+# Readers' rows were scored wrongly, or not at all
+
+**Found by** an independent, model-run test of readers.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A pivot with an item called `books` scored every user as an empty row. | That name and the index `user` made it a long table. | It is wide if that column holds numbers and the labels are items. If the numbers are items too, it is refused. |
+| `fraud_score` counted a pivot's `user` column as an unknown item. | It was one. | It is left out. |
+| `{199: 5}` scored column 199, though an item `"199"` existed. | Integers were checked only if most of a sample of names were numbers. | They always are, but for a count from 0 that is mostly no item's name. |
+| `fraud_score` was not the documented formula. | The page said "correlation" for a partial one. | The page. Plain correlation [cannot tell fraud](fraud-score.md) where some users are busy. |
+| A model raised `RuntimeError` in a thread that outlived the main one. | Python's pools then take no work. | The caller does it. |
+| `LongTable(user_column=1)` and `dok_matrix` failed. | The first took only text, and the second is a mapping. | Both are read. |
+| `python -m build reader` failed. | The source distribution lacked `../src`. | It gets a copy. |
+
+**Test.** `tests/client/test_readings.py`. The build has none, as it needs a newer setuptools than the tests have; its wheel was compared with one built directly.
+
+**Cost.** In a dataset with names, each integer that is new to a model is looked up once.
