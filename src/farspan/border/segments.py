@@ -3,11 +3,14 @@
 import asyncio
 import os
 import threading
+from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
 
 from msgspec import Struct
 
+from farspan.concurrency import wait_at_most
+from farspan.config import COPIES
 from farspan.disk import make_folder, sync_path, writing_to
 from farspan.errors import NotFound, Unavailable
 from farspan.failpoints import failpoint
@@ -42,13 +45,34 @@ class Segments:
         self._lock = threading.Lock()
         self._lengths: dict[str, int] = {}
         self._listed: set[str] = set()  # segments whose folder has been synced
+        self._repaired = False  # since the process started
         host.rpc.serve(APPEND, self._append)
         host.rpc.serve(READ, lambda piece: host.io(self._read, piece))
         host.rpc.serve(LENGTHS, lambda _: host.io(self._list))
         host.keep_running("border.repair_ledger", self._repair_for_ever)
 
+    @property
+    def is_copying(self) -> bool:
+        """Whether this node is a keeper, and may still lack some of the ledger."""
+        return self._keeps() and not self._repaired
+
     async def longest(self) -> dict[str, tuple[int, str]]:
         """Each segment's length, and a node with all of it. Fails if lines might be missing."""
+        return _longest(await self._survey())
+
+    async def needing(self, node: str) -> int:
+        """How many segments would be short of copies without `node`. A drain waits for 0."""
+        heard = await self._survey()
+        if (wanted := heard.get(node)) is None:  # it may have any of them
+            wanted = {segment: length for segment, (length, _) in _longest(heard).items()}
+        members = self._host.log.members().items()
+        lasting = [heard.get(n, {}) for n, member in members if n != node and not member.draining]
+        return sum(
+            sum(held.get(segment, 0) >= length for held in lasting) < COPIES
+            for segment, length in wanted.items()
+        )
+
+    async def _survey(self) -> dict[str, dict[str, int]]:
         members = self._host.log.members()
         nodes = self._host.log.live()
         calls = [self._host.rpc.call(node, LENGTHS, None) for node in nodes]
@@ -57,11 +81,7 @@ class Segments:
         silent = [node for node, member in members.items() if member.keeper and node not in heard]
         if len(silent) > 1 or not heard:
             raise Unavailable(f"the ledger may be incomplete without keepers {', '.join(silent)}")
-        best: dict[str, tuple[int, str]] = {}
-        for node, lengths in heard.items():
-            for segment, length in lengths.items():
-                best[segment] = max(best.get(segment, (0, node)), (length, node))
-        return dict(sorted(best.items()))
+        return heard
 
     async def repair(self) -> None:
         """Bring this node's copies up to date."""
@@ -76,14 +96,26 @@ class Segments:
         return await self._host.io(self._save, piece)
 
     def _save(self, piece: Piece) -> int:
-        """It also syncs lines that were there already, which a killed process may have left."""
-        if length := self._write(piece):
-            with writing_to(path := self._path(piece.segment)):
-                sync_path(path)
-                if piece.segment not in self._listed:
-                    sync_path(self._folder)
-                    self._listed.add(piece.segment)
-        return length
+        """It also syncs lines that were there already, which a killed process may have left.
+
+        After a failed sync the kernel may drop the lines, and report the next sync as a success.
+        So they are taken back, to be written again.
+        """
+        segment, path = piece.segment, self._path(piece.segment)
+        with self._lock, writing_to(path):
+            before = self._length(segment)
+            try:
+                if length := self._write(piece, before):
+                    sync_path(path)
+                    if segment not in self._listed:
+                        sync_path(self._folder)
+                        self._listed.add(segment)
+            except OSError:
+                with suppress(OSError):  # the next write does it too
+                    os.truncate(path, before)
+                raise
+            self._lengths[segment] = length
+            return length
 
     def _path(self, segment: str) -> Path:
         return self._folder / (segment + SUFFIX)
@@ -93,19 +125,18 @@ class Segments:
             self._lengths[segment] = _trim(self._path(segment))
         return self._lengths[segment]
 
-    def _write(self, piece: Piece) -> int:
-        path = self._path(piece.segment)
-        with self._lock, writing_to(path):
-            length = self._length(piece.segment)
-            if piece.offset <= length < piece.offset + len(piece.lines):
-                failpoint("border.before_ledger")
-                make_folder(self._folder)
-                del self._lengths[piece.segment]  # unknown if the write fails half way
-                with path.open("ab") as file:
-                    file.write(piece.lines[length - piece.offset :])
-                self._lengths[piece.segment] = length = piece.offset + len(piece.lines)
-                failpoint("border.after_ledger")
+    def _write(self, piece: Piece, length: int) -> int:
+        if not piece.offset <= length < piece.offset + len(piece.lines):
             return length
+        failpoint("border.before_ledger")
+        make_folder(self._folder)
+        with self._path(piece.segment).open("ab") as file:
+            if file.tell() < length:  # an operator removed a damaged copy
+                return 0
+            file.truncate(length)
+            file.write(piece.lines[length - piece.offset :])
+        failpoint("border.after_ledger")
+        return piece.offset + len(piece.lines)
 
     def _read(self, piece: Piece) -> bytes:
         with self._lock:
@@ -125,19 +156,30 @@ class Segments:
                     lengths[segment] = length
         return lengths
 
+    def _keeps(self) -> bool:
+        log = self._host.log
+        member = log.members().get(self._host.config.node)
+        return log.caught_up and member is not None and member.keeper
+
     async def _repair_for_ever(self) -> None:
-        log, node = self._host.log, self._host.config.node
-
-        def keeps() -> bool:
-            return log.caught_up and node in log.members() and log.members()[node].keeper
-
+        log = self._host.log
         while True:
-            await log.until(keeps)
+            await log.until(self._keeps)
+            seen, pause_s = (log.members(), log.live()), REPAIR_S
             try:
                 await self.repair()
-                await asyncio.sleep(REPAIR_S)
+                self._repaired = True
             except (Unavailable, NotFound):
-                await asyncio.sleep(REPAIR_S / 30)
+                pause_s /= 30
+            await wait_at_most(log.until(lambda: (log.members(), log.live()) != seen), pause_s)  # noqa: B023
+
+
+def _longest(heard: dict[str, dict[str, int]]) -> dict[str, tuple[int, str]]:
+    best: dict[str, tuple[int, str]] = {}
+    for node, lengths in heard.items():
+        for segment, length in lengths.items():
+            best[segment] = max(best.get(segment, (0, node)), (length, node))
+    return dict(sorted(best.items()))
 
 
 def _trim(path: Path) -> int:

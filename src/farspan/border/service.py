@@ -69,7 +69,8 @@ class Border:
         self._changed = Wakeup()
         self.serve(PROBE, _probe)
         self.serve(RELAY, self._offer_relay)
-        add_audit_routes(host, Segments(host), self._ledger, self._tap)
+        self.segments = Segments(host)
+        add_audit_routes(host, self.segments, self._ledger, self._tap)
         host.api.route("GET", PATH, "peer", self._admit)
         host.log.while_leader("border.gateway", self._lead)
 

@@ -1,12 +1,13 @@
 """A client's connection to one site. Any of the site's nodes can answer any request."""
 
+import itertools
 import os
 import queue
 import secrets
 import ssl
 import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any, Self, TypeVar, overload
 from urllib.parse import quote, urlencode
@@ -16,6 +17,7 @@ import msgspec
 from farspan.client.links import Exchange, Links, Reply, Request
 from farspan.config import Profile, read_file
 from farspan.errors import BadInput, FarspanError, Forbidden, Unavailable
+from farspan.transport.api import ATTEMPT_HEADER
 
 __all__ = ["HEDGED_ITEMS", "PROFILE_VARIABLE", "Connection", "Reply", "url"]
 
@@ -96,14 +98,14 @@ class Connection:
         deadline = time.monotonic() + (self.retry_s if retry_s is None else retry_s)
         pause_s = FIRST_PAUSE_S
         request = Request(verb, path, buffers, headers, timeout_s or self.timeout_s)
-        watched = not address
+        attempts, watched = _attempts(request), not address
         while True:
             errors: dict[str, Unavailable] = {}
             targets = [address] if address else self._in_order(spread)
             if hedge:
                 reply = self._ask_hedged(targets, request, errors)
             else:
-                reply = self._ask_in_turn(targets, request, errors, watched)
+                reply = self._ask_in_turn(targets, attempts, errors, watched)
             if reply is not None:
                 return reply
             causes = "; ".join(f"{target}: {error}" for target, error in errors.items())
@@ -149,11 +151,15 @@ class Connection:
         )
 
     def _ask_in_turn(
-        self, targets: list[str], request: Request, errors: dict[str, Unavailable], watched: bool
+        self,
+        targets: list[str],
+        attempts: Iterator[Request],
+        errors: dict[str, Unavailable],
+        watched: bool,
     ) -> Reply | None:
         for target in targets:
             try:
-                return Exchange(self._links, target, request).finish(watched)
+                return Exchange(self._links, target, next(attempts)).finish(watched)
             except Unavailable as error:
                 errors[target] = self._avoid(target, error)
         return None
@@ -215,6 +221,14 @@ class Connection:
             AVOID_SILENT_S if silent else AVOID_BUSY_S
         )
         return error
+
+
+def _attempts(request: Request) -> Iterator[Request]:
+    """Numbered, so that one which arrives after its repeat changes nothing."""
+    name = secrets.token_hex(8)
+    for number in itertools.count():
+        header = {} if request.verb == "GET" else {ATTEMPT_HEADER: f"{name} {number}"}
+        yield request._replace(headers={**request.headers, **header})
 
 
 def _buffers(body: Any) -> list[memoryview]:

@@ -1,7 +1,7 @@
 """The operator's requests that change which nodes a site has."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
@@ -17,7 +17,7 @@ logger = logging.getLogger(__name__)
 class Members:
     """``needed_for(node)`` counts what would have under two copies without that node."""
 
-    def __init__(self, host: Host, needed_for: Callable[[str], int]) -> None:
+    def __init__(self, host: Host, needed_for: Callable[[str], Awaitable[int]]) -> None:
         self._log = host.log
         self._needed_for = needed_for
         host.api.route("GET", "/v1/nodes", ANY_CLIENT, self._list)
@@ -26,7 +26,7 @@ class Members:
         host.api.route("DELETE", "/v1/nodes/{node}", "admin", self._remove)
         host.api.route("POST", "/v1/recover", "admin", self._recover)
 
-    def _statuses(self) -> list[MemberStatus]:
+    async def _statuses(self) -> list[MemberStatus]:
         live = self._log.live()
         return [
             MemberStatus(
@@ -36,19 +36,19 @@ class Members:
                 leader=node == self._log.leader,
                 keeper=member.keeper,
                 draining=member.draining,
-                needed_for=self._needed_for(node),
+                needed_for=await self._needed_for(node),
             )
             for node, member in self._log.members().items()
         ]
 
     async def _list(self, request: web.Request) -> web.Response:
         await self._log.sync()
-        return json_response(self._statuses())
+        return json_response(await self._statuses())
 
     async def _add(self, request: web.Request) -> web.Response:
         node = path_name(request, "node")
         await self._log.add_node(node, (await read_json(request, AddNode)).address)
-        return self._done(request, f"added node {node}")
+        return await self._done(request, f"added node {node}")
 
     async def _drain(self, request: web.Request) -> web.Response:
         node = path_name(request, "node")
@@ -57,26 +57,28 @@ class Members:
         if node not in self._log.members():
             raise NotFound(f"this site has no node {node}")
         await self._log.drain_node(node, draining)
-        return self._done(request, f"{'began' if draining else 'stopped'} draining node {node}")
+        return await self._done(
+            request, f"{'began' if draining else 'stopped'} draining node {node}"
+        )
 
     async def _remove(self, request: web.Request) -> web.Response:
         node = path_name(request, "node")
         force = query(request, Removal).force
         await self._log.sync()
         if member := self._log.members().get(node):
-            needed_for = self._needed_for(node)
+            needed_for = 0 if force else await self._needed_for(node)
             if not force and (needed_for or not member.draining):
                 raise Refused(
-                    f"node {node} is not drained: {needed_for} batches and blocks need it. "
+                    f"node {node} is not drained: {needed_for} files need it. "
                     f"Run `farspan node drain {node}` first, or pass --force if its disk is gone"
                 )
             await self._log.remove_node(node)
-        return self._done(request, f"removed node {node}")
+        return await self._done(request, f"removed node {node}")
 
     async def _recover(self, request: web.Request) -> web.Response:
         await self._log.recover()
-        return self._done(request, "recovered the site log")
+        return await self._done(request, "recovered the site log")
 
-    def _done(self, request: web.Request, what: str) -> web.Response:
+    async def _done(self, request: web.Request, what: str) -> web.Response:
         logger.info(what, extra={"by": caller(request).name})
-        return json_response(self._statuses())
+        return json_response(await self._statuses())

@@ -46,6 +46,7 @@ class Node:
         Metrics(host, self.process, status, self.engine)
         Credentials(host)
         Members(host, self._needed_for)
+        self.process.chores.append(self._copying_ledger)
 
     async def start(self, listener: socket.socket | None = None) -> None:
         await self.host.start()
@@ -55,5 +56,11 @@ class Node:
         await self.server.close()
         await self.host.stop()
 
-    def _needed_for(self, node: str) -> int:
-        return self.rows.batches_needing(node) + self.versions.blocks_needing(node)
+    async def _needed_for(self, node: str) -> int:
+        """Counting the ledger's segments takes a call to every node, so it waits for a drain."""
+        member = self.host.log.members().get(node)
+        segments = await self.border.segments.needing(node) if member and member.draining else 0
+        return segments + self.rows.batches_needing(node) + self.versions.blocks_needing(node)
+
+    def _copying_ledger(self) -> str | None:
+        return "it is copying the audit ledger" if self.border.segments.is_copying else None

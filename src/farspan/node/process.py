@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import shutil
+from collections.abc import Callable
 from importlib import metadata
 
 from aiohttp import web
@@ -29,6 +30,8 @@ class Process:
         self._started_us = host.now_us()
         self.stopping = asyncio.Event()
         self.restart = False
+        self.chores: list[Callable[[], str | None]] = []
+        """Each says what the node must still make good before it is ready."""
         host.supervisor.on_give_up = self.stopping.set
         host.api.route("GET", "/v1/health", ANY_CLIENT, self._health)
         host.api.route("POST", "/v1/restart", "admin", self._restart)
@@ -40,7 +43,8 @@ class Process:
         host, log = self._host, self._host.log
         disk = await host.io(shutil.disk_usage, host.config.data_dir)
         troubles = log.trouble(), host.supervisor.trouble(), host.rpc.identity.trouble
-        trouble = "; ".join(filter(None, troubles)) or None
+        chores = [chore() for chore in self.chores]
+        trouble = "; ".join(filter(None, [*troubles, *chores])) or None
         return Health(
             site=host.config.site,
             node=host.config.node,

@@ -51,14 +51,19 @@ class Leadership:
         return self._journal.commit >= self.first
 
     def append(
-        self, now_us: int, table: str = "", command: bytes = b"", roster: Roster | None = None
+        self,
+        now_us: int,
+        table: str = "",
+        command: bytes = b"",
+        roster: Roster | None = None,
+        attempt: bytes = b"",
     ) -> int:
         journal = self._journal
         last_us = journal[journal.last].time_us
         # After a leap the log is ahead. Even then, a restored one must not repeat the lost times.
         step_us = 1 + now_us % 1000 if last_us - now_us > 1_000_000 else 1
         time_us = max(now_us, last_us + step_us)
-        journal.append(Record(journal.term, time_us, table, command, roster))
+        journal.append(Record(journal.term, time_us, table, command, roster, attempt))
         return journal.last
 
     def acknowledge(self, ack: Ack, now_s: float) -> None:

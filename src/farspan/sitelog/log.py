@@ -15,12 +15,14 @@ from farspan.sitelog.api import Member, NodeInfo
 from farspan.sitelog.core import FORCE_EXPIRY_S
 from farspan.sitelog.diagnosis import diagnose
 from farspan.sitelog.disk_watch import watch_disk
+from farspan.sitelog.machine import ATTEMPTS
 from farspan.sitelog.messages import AddNode, DrainNode, RemoveNode
 from farspan.sitelog.quorum import QuorumReads
 from farspan.sitelog.replica import Replica
 from farspan.sitelog.requests import Requests
 from farspan.sitelog.table import PROPOSE_TIMEOUT_S, Command, Entry, Outcome, State, Table
 from farspan.supervisor import Loop, Supervisor
+from farspan.transport import attempts
 from farspan.transport.rpc import Rpc
 
 HAND_OVER_TIMEOUT_S = 2.0
@@ -51,6 +53,7 @@ class SiteLog:
         self._requests = Requests(self._replica, rpc, now_us)
         self._quorum = QuorumReads(self._replica, rpc)
         self._nodes = self.table("nodes", dict[str, NodeInfo], tuple[str, NodeInfo], {}, _register)
+        self.table(ATTEMPTS, dict[str, int], attempts.Attempt, {}, attempts.admit)
         self._duties: list[tuple[str, Loop]] = []
         self._tasks: list[asyncio.Task[None]] = []
 

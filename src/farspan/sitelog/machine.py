@@ -8,6 +8,7 @@ from farspan.sitelog.table import Entry, Outcome, Table, Unreadable
 
 COMPACT_RECORDS = 4096
 COMPACT_BYTES = 32 * 2**20
+ATTEMPTS = "attempts"  # the table that must admit an entry's attempt before its command runs
 
 
 class Machine:
@@ -39,7 +40,10 @@ class Machine:
             record, outcome = journal[self.applied + 1], Outcome()
             if record.table:
                 entry = Entry(self.applied + 1, record.time_us)
-                outcome = self._table(record.table).run(record.command, entry)
+                if record.attempt:
+                    outcome = self._table(ATTEMPTS).run(record.attempt, entry)
+                if not outcome.error:
+                    outcome = self._table(record.table).run(record.command, entry)
             self.applied += 1
             self.applied_time_us = record.time_us
             self._applied_bytes += len(record.command)

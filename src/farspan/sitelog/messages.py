@@ -32,6 +32,7 @@ class Record(Struct, frozen=True, array_like=True):
     table: str = ""
     command: bytes = b""
     roster: Roster | None = None
+    attempt: bytes = b""  # at the client's request that the command serves, encoded
 
 
 class Checkpoint(Struct, frozen=True, array_like=True):

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from msgspec import Struct
+from msgspec.msgpack import encode
 
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
@@ -14,6 +15,7 @@ from farspan.sitelog.leadership import Leadership
 from farspan.sitelog.messages import FORMAT, Change, DrainNode, RemoveNode
 from farspan.sitelog.replica import Replica
 from farspan.sitelog.table import Outcome
+from farspan.transport import attempts
 from farspan.transport.rpc import Method, Rpc
 
 MAX_UNCOMMITTED = 8192
@@ -33,6 +35,10 @@ class Done(Struct, frozen=True, array_like=True):
 PROPOSE: Method[tuple[int, tuple[str, bytes]], Done] = Method(
     f"sitelog.{FORMAT}.propose", tuple[int, tuple[str, bytes]], Done
 )
+PROPOSE_FOR: Method[tuple[int, tuple[str, bytes, bytes]], Done] = Method(
+    f"sitelog.{FORMAT}.propose_for", tuple[int, tuple[str, bytes, bytes]], Done
+)
+"""With the attempt at a client's request. A node joins a site of any release by `PROPOSE`."""
 READ: Method[tuple[int, None], Done] = Method(f"sitelog.{FORMAT}.read", tuple[int, None], Done)
 CHANGE: Method[tuple[int, Change], Done] = Method(
     f"sitelog.{FORMAT}.change", tuple[int, Change], Done
@@ -49,10 +55,13 @@ class Requests:
         replica.on_outcome = self._settle
         replica.on_new_leader = self._abandon
         rpc.serve(PROPOSE, self._serve_propose)
+        rpc.serve(PROPOSE_FOR, self._serve_propose)
         rpc.serve(READ, self._serve_read)
         rpc.serve(CHANGE, self._serve_change)
 
     async def propose(self, table: str, command: bytes, timeout_s: float) -> Outcome:
+        if attempt := attempts.current():
+            return await self._ask(PROPOSE_FOR, (table, command, encode(attempt)), timeout_s)
         return await self._ask(PROPOSE, (table, command), timeout_s)
 
     async def sync(self, timeout_s: float) -> None:
@@ -118,13 +127,15 @@ class Requests:
             raise self._deposed()
         return core.leadership
 
-    async def _serve_propose(self, request: tuple[int, tuple[str, bytes]]) -> Done:
-        term, (table, command) = request
+    async def _serve_propose(
+        self, request: tuple[int, tuple[str, bytes, *tuple[bytes, ...]]]
+    ) -> Done:
+        term, (table, command, *attempt) = request
         core = self._replica.core
         if core.journal.last - core.journal.commit >= MAX_UNCOMMITTED:
             raise Unavailable(f"{MAX_UNCOMMITTED} entries are waiting for the keepers' disks")
         await self._replica.stepped.until(lambda: not core.handing_over)
-        index = self._leadership(term).append(self._now_us(), table, command)
+        index = self._leadership(term).append(self._now_us(), table, command, None, *attempt)
         waiter = self._outcomes[term, index] = asyncio.get_running_loop().create_future()
         self._replica.step_soon()
         try:

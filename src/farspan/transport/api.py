@@ -13,6 +13,7 @@ Role = ClientRole | Literal["peer", "node"]
 
 ANY_CLIENT: tuple[ClientRole, ...] = get_args(ClientRole)
 CERTIFICATE_DAYS = 365
+ATTEMPT_HEADER = "Farspan-Attempt"  # a request's random id, and how many attempts came before
 
 Request = TypeVar("Request")
 Answer = TypeVar("Answer")

@@ -13,7 +13,8 @@ from aiohttp import web
 from farspan.config import Limits, NodeConfig
 from farspan.errors import BadInput, FarspanError, Forbidden, NotFound, TooLarge, Unavailable
 from farspan.specs import Name, plain_words
-from farspan.transport.api import ANY_CLIENT, Caller, Failure, Role
+from farspan.transport import attempts
+from farspan.transport.api import ANY_CLIENT, ATTEMPT_HEADER, Caller, Failure, Role
 from farspan.transport.identity import Identity
 from farspan.transport.memory import Pool, Reservation
 
@@ -92,7 +93,8 @@ class Api:
                 self._authorise(request, route)
                 if self.admit:
                     await self.admit(route, request[_CALLER])
-                response = await self._within_limits(request, handler, pool)
+                with attempts.serving(request.headers.get(ATTEMPT_HEADER)):
+                    response = await self._within_limits(request, handler, pool)
                 status = response.status
                 return response
             except (FarspanError, web.HTTPException) as error:

@@ -1,0 +1,16 @@
+# A request that its client had given up deleted a newer dataset
+
+**Found by** an independent, model-run test of the core.
+
+**How it showed.** The path to one node was slow. The client gave up, and repeated `delete_dataset` at another node. Its program declared the dataset again and loaded it.
+Then the first copy arrived, and deleted the new rows at every site. The same brought back a rejected version, and a lifted quarantine.
+
+**Cause.** Requests were safe to repeat only if nothing came between. The one defence was that a handler is cancelled when its connection closes, which is a race.
+
+**Fix.** The client numbers its attempts at a request, and each log entry that a handler proposes carries that number. The log remembers the requests that were
+repeated, and skips an entry of an earlier attempt. That covers every route in one place. Naming the object in each request would have needed a guard for each route,
+and has nothing to name for a quarantine. A separate entry to fence the earlier attempts would have needed the log for requests that write nothing.
+
+**Cost and limits.** About 20 bytes in each such entry, and a table of at most 4,096 ids. Programs that speak HTTP themselves must send the header. A repeat that finds nothing to log fences nothing.
+
+**Tests.** `tests/node/test_late_requests.py`.
