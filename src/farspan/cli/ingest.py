@@ -65,10 +65,8 @@ def ingest_files(
     Everything is checked before anything is saved. After a crash, run the same command again.
     """
     from farspan.client.loading import ingest
-    from farspan.client.rows import RowsClient
 
     with connect(profile) as connection, Steps(quiet=as_json) as steps:
-        rows = RowsClient(connection, RowsClient(connection).dataset(dataset).meant)
         loaded = ingest(
             connection,
             dataset,
@@ -80,14 +78,13 @@ def ingest_files(
             full=full,
             load_id=load_id,
             correct=correct,
+            seal=seal,
             key_prefix=key_prefix,
             options=reading,
             unknown_items=unknown_items,
             on_reading=note,
             on_progress=lambda stage, share: steps.show(stage, share, f"{int(share * 10)}0%"),
         )
-        if seal is not None:
-            rows.seal(dataset, seal)
     done = {"replace": "saved", "add": "added to", "erase": "erased"}[op]
     lines = [f"{dataset}: {done} {loaded.rows:,} rows with {loaded.entries:,} entries"]
     if loaded.corrected:
@@ -95,7 +92,8 @@ def ingest_files(
     if loaded.erased_rows:
         lines.append(f"left out {loaded.erased_rows:,} rows that have been erased since")
     if full:
-        lines.append(f"all other rows{f' of {day}' if day else ''} are gone from later snapshots")
+        rows = f"all rows{f' of {day}' if day else ''} from before this load"
+        lines.append(f"{rows} are gone from later snapshots")
     if loaded.columns_added:
         lines.append(f"added {loaded.columns_added:,} items to the dataset")
     if left_out := loaded.left_out:

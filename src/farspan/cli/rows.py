@@ -151,20 +151,26 @@ def erase(
     batch_id: Annotated[
         str | None, typer.Option("--id", help="Names the erasure, or one to send again.")
     ] = None,
+    as_of: Annotated[
+        datetime | None,
+        typer.Option(formats=["%Y-%m-%d"], help="The day that it was first made. Default: today."),
+    ] = None,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Remove rows from every later snapshot now, and from every disk by a deadline."""
+    from farspan.rows.api import Erasure
+
     erased = [*(keys or []), *(_keys(keys_file) if keys_file else [])]
     if not erased:
         raise BadInput("name at least one key, or pass --keys-file")
     client = _client(profile)
-    receipt = client.erase(dataset, erased, within_hours * 3600, batch_id)
+    receipt = client.erase(dataset, erased, within_hours * 3600, batch_id, as_of and as_of.date())
+    long_done = Erasure(receipt.batch_id, receipt.rows, receipt.erased_by_us or 0, True, [])
     give_up_s = time.monotonic() + wait_s
     while True:
-        erasure = next(
-            e for e in client.holdings(dataset).erasures if e.batch_id == receipt.batch_id
-        )
+        listed = (e for e in client.holdings(dataset).erasures if e.batch_id == receipt.batch_id)
+        erasure = next(listed, long_done)
         if erasure.done or time.monotonic() >= give_up_s:
             break
         time.sleep(POLL_S)
@@ -281,8 +287,8 @@ def _progress(erasure: "Erasure") -> str:
 
 def _erasure_table(found: list["Erasure"]) -> str:
     return table(
-        ["erasure", "rows", "deadline", "state"],
-        [[e.batch_id, e.rows, _when(e.deadline_us), _progress(e)] for e in found],
+        ["erasure", "rows", "as of", "deadline", "state"],
+        [[e.batch_id, e.rows, e.day or "", _when(e.deadline_us), _progress(e)] for e in found],
     )
 
 

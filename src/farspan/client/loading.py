@@ -20,7 +20,16 @@ from farspan.inputs.options import ReadOptions, UnknownItems
 from farspan.inputs.partitions import check_day
 from farspan.inputs.sources import open_sources, readings
 from farspan.inputs.staging import Staged
-from farspan.rows.api import LOAD_NAME, MAX_PARTS, Load, LoadRequest, Receipt
+from farspan.rows.api import (
+    FULL,
+    LOAD_NAME,
+    MAX_PARTS,
+    Intent,
+    Load,
+    LoadRequest,
+    Progress,
+    Receipt,
+)
 from farspan.rows.batch import WAITING, Batch, Op
 
 SENDERS = 6
@@ -46,6 +55,17 @@ class Loaded(Struct, frozen=True):
     corrected: bool = False  # it took the place of other content of its id
 
 
+class Run(Struct, frozen=True):
+    """How some content is to be loaded."""
+
+    name: str | None = None
+    day: date | None = None
+    as_of: date | None = None
+    any_day: bool = False
+    correct: bool = False
+    intent: Intent = Intent()
+
+
 def _silent(stage: str, share: float) -> None:
     pass
 
@@ -62,6 +82,7 @@ def ingest(
     full: bool = False,
     load_id: str | None = None,
     correct: bool = False,
+    seal: str | None = None,
     key_prefix: str = "",
     options: ReadOptions = ReadOptions(),  # noqa: B008
     unknown_items: UnknownItems = "refuse",
@@ -72,7 +93,8 @@ def ingest(
 
     All of it is checked before any is sent. Calling again with the same content, and the same
     `load_id` if there is one, sends only the batches that the site lacks. Other content under that
-    id is an error, unless `correct` puts it in the place of the first.
+    id is an error, unless `correct` puts it in the place of the first. Jobs that wait for the label
+    `seal` see all of the load or none.
 
     A dataset with a window needs the `day` that the load is of. Folders such as `day=2027-01-05`
     must agree with it, unless `any_day`. After a `full` load, the rows that it lacks are gone: from
@@ -112,14 +134,11 @@ def ingest(
     count = len(items) if items else declared.columns
     columns = Columns(count, items, options.index_base, unknown_items)
     staged = Staged(sources, columns, op, key_prefix, partial(on_progress, "reading"))
+    run = Run(load_id, day, as_of, any_day, correct, Intent(full=full, seal=seal))
+    if staged.width > columns.count and unknown_items != "refuse":  # its items would stay for good
+        _begin(client, dataset, staged, replace(run, intent=replace(run.intent, trial=True)))
     added = _add_unknown(client, dataset, staged) if unknown_items == "add" else 0
-    send = partial(save, client, dataset, staged, load_id, on_progress, day, full, as_of, any_day)
-    try:
-        loaded = send()
-    except Conflict:  # a site without a record of the load can only tell by its batches
-        if not correct:
-            raise
-        loaded = send(correct=True)
+    loaded = save(client, dataset, staged, run, on_progress)
     names = dict(enumerate(columns.new.texts.to_pylist(), columns.count))
     skipped = staged.unknown.most_common()
     entries = max(0, loaded.entries - staged.count_unknown()) if skipped else loaded.entries
@@ -150,72 +169,107 @@ def save(
     client: RowsClient,
     dataset: str,
     staged: Staged,
-    name: str | None = None,
+    run: Run = Run(),  # noqa: B008
     on_progress: OnProgress = _silent,
-    day: date | None = None,
-    full: bool = False,
-    as_of: date | None = None,
-    any_day: bool = False,
-    correct: bool = False,
 ) -> Loaded:
-    """Send the batches that have no receipt yet. The last one goes last, and so marks the end."""
+    """Send the batches that the site lacks, and end the load."""
+    full = run.intent.full
     if full and not len(staged):
         raise BadInput("a full load without a single row would remove every row")
     # Before the load begins, so that every run finds the same numbers.
     if new := staged.columns.new.texts.to_pylist():
         client.await_items(dataset, new)
+    load = _begin(client, dataset, staged, run)
+    try:
+        receipts = _send(client, dataset, staged, load, on_progress)
+    except Conflict:  # a site without a record of the load can only tell by its batches
+        if not (load.unchecked and run.correct):
+            raise
+        load = _begin(client, dataset, staged, run, differs=True)
+        receipts = _send(client, dataset, staged, load, on_progress)
+    before = load.progress
+    if before.dropped and run.correct and not (full or run.day):
+        raise Conflict(
+            f"load {run.name} of dataset {dataset} has these lines, and as a full load it has "
+            "dropped all earlier rows; correct it with --full and every row that should be there"
+        )
+    if not before.dropped and (full or (load.corrects and run.day)):
+        end = f"{load.id}:{FULL}"
+        sent = [each.batch_id for each in sorted(receipts.values(), key=lambda each: each.index)]
+        first = sent[0] if sent else f"{load.id}:0" if len(staged) else end
+        client.put(dataset, end, Batch([], [0], [], []), day=run.day, full_from=first)
+    elif load.corrects and not load.finished:
+        client.undo_corrected(dataset, load.id)
+    if run.intent.seal is not None:
+        client.seal(dataset, run.intent.seal, load.id)
+    counts: list[Progress | Receipt] = [
+        before,
+        *(each for number, each in receipts.items() if not before.has(number)),
+    ]
+    return Loaded(
+        dataset,
+        load.id,
+        staged.op,
+        rows=sum(each.rows for each in counts),
+        entries=sum(each.entries for each in counts),
+        batches=len(staged),
+        batches_found=sum(map(before.has, range(len(staged)))),
+        erased_rows=sum(each.erased_rows for each in counts),
+        corrected=load.corrects,
+    )
+
+
+def _begin(
+    client: RowsClient, dataset: str, staged: Staged, run: Run, differs: bool = False
+) -> Load:
+    """It asks for a correction only once the id is known to have other content."""
     request = LoadRequest(
         op=staged.op,
         content=staged.content,
         bounds=staged.bounds,
         columns=client.dataset(dataset).columns,
-        day=day,
-        as_of=as_of,
-        any_day=any_day,
-        name=name,
-        correct=correct,
+        day=run.day,
+        as_of=run.as_of,
+        any_day=run.any_day,
+        name=run.name,
+        correct=differs,
         parts=staged.parts[:MAX_PARTS],
         heads=staged.heads[:MAX_PARTS],
-        former_id=staged.digest and f"{staged.digest[:32]}{f'.{day}' if day else ''}.0",
+        former_id=staged.digest and f"{staged.digest[:32]}{f'.{run.day}' if run.day else ''}.0",
     )
-    load = client.begin_load(dataset, request)
+    try:
+        return client.begin_load(dataset, request, run.intent)
+    except Conflict:
+        if differs or not run.correct:
+            raise
+    return client.begin_load(dataset, replace(request, correct=True), run.intent)
+
+
+def _send(
+    client: RowsClient, dataset: str, staged: Staged, load: Load, on_progress: OnProgress
+) -> dict[int, Receipt]:
+    """The receipts of the batches that it sends, by number. The last one goes last."""
     if load.bounds != staged.bounds:
         staged.split_at(load.bounds)
-    ids = [f"{load.id}:{number}" for number in range(len(staged))]
 
     def send(number: int) -> Receipt:
         batch = _as_stored(client, dataset, load, staged.columns, staged.batch(number))
-        return client.put(dataset, ids[number], batch, day=day, waiting=batch.width > WAITING)
+        batch_id, waiting = f"{load.id}:{number}", batch.width > WAITING
+        return client.put(dataset, batch_id, batch, day=load.day, waiting=waiting)
 
+    found = [number for number in range(len(staged)) if load.progress.has(number)]
+    missing = [number for number in range(len(staged)) if not load.progress.has(number)]
+    receipts: dict[int, Receipt] = {}
     with ThreadPoolExecutor(SENDERS) as pool:
-        earlier = list(pool.map(partial(client.receipt, dataset), ids))
-        found = [number for number, receipt in enumerate(earlier) if receipt]
         # The site checks an id against the content, and takes back what it has lost.
         if found and (load.unchecked or client.holdings(dataset).unreadable):
-            list(pool.map(send, found))
-        receipts = [receipt for receipt in earlier if receipt]
-        missing = [number for number, receipt in enumerate(earlier) if not receipt]
+            receipts.update(zip(found, pool.map(send, found), strict=True))
+        done = len(found)
         for numbers in (missing[:-1], missing[-1:]):
-            for receipt in pool.map(send, numbers):
-                receipts.append(receipt)
-                on_progress("saving", len(receipts) / len(ids))
-    if full or (load.corrects and day):
-        end = f"{load.id}:full"
-        first = min(receipts, key=lambda receipt: receipt.index).batch_id if receipts else end
-        client.put(dataset, end, Batch([], [0], [], []), day=day, full_from=first)
-    elif load.corrects:
-        client.undo_corrected(dataset, load.id)
-    return Loaded(
-        dataset,
-        load.id,
-        staged.op,
-        rows=sum(each.rows for each in receipts),
-        entries=sum(each.entries for each in receipts),
-        batches=len(staged),
-        batches_found=len(found),
-        erased_rows=sum(each.erased_rows for each in receipts),
-        corrected=load.corrects,
-    )
+            for number, receipt in zip(numbers, pool.map(send, numbers), strict=True):
+                receipts[number], done = receipt, done + 1
+                on_progress("saving", done / len(staged))
+    return receipts
 
 
 def _as_stored(

@@ -7,6 +7,7 @@ from datetime import date
 from typing import Any, TypeVar, overload
 
 import numpy as np
+from msgspec.structs import asdict
 
 from farspan.client.connection import HEDGED_ITEMS, Connection, url
 from farspan.errors import BadInput, Conflict, Forbidden
@@ -20,6 +21,7 @@ from farspan.rows.api import (
     Extension,
     Found,
     Holdings,
+    Intent,
     Items,
     Load,
     LoadRequest,
@@ -133,9 +135,10 @@ class RowsClient:
         )
         return [number for numbers in calls for number in numbers]
 
-    def begin_load(self, dataset: str, request: LoadRequest) -> Load:
+    def begin_load(self, dataset: str, request: LoadRequest, intent: Intent | None = None) -> Load:
         """Find the load that some content is, or record a new one."""
-        return self._call("POST", url("datasets", dataset, "loads"), Load, json=request)
+        path, query = url("datasets", dataset, "loads"), asdict(intent) if intent else None
+        return self._call("POST", path, Load, json=request, query=query)
 
     def undo_corrected(self, dataset: str, load_id: str) -> None:
         """Take back the rows that a correction without a day lacks."""
@@ -164,6 +167,7 @@ class RowsClient:
         day: date | str | None = None,
         full_from: str | None = None,
         waiting: bool = False,
+        as_of: date | str | None = None,
     ) -> Receipt:
         """Save a batch on two nodes. The same id and rows get the same receipt, and load once.
 
@@ -171,6 +175,7 @@ class RowsClient:
         `full_from` makes this batch the end of a full load, and is the id of that load's first
         batch, which may be this one. What was loaded (for that day) before that batch is gone.
         `waiting` allows entries of items that the dataset lacks, as `ingest` sends them.
+        `as_of` is the day of an erasure.
         """
         body = batch.encode()
         return self._call(
@@ -183,6 +188,7 @@ class RowsClient:
                 "day": day,
                 "full_from": full_from,
                 "waiting": waiting or None,
+                "as_of": as_of,
             },
             timeout_s=self._connection.timeout_s + len(body) / SLOW_BYTES_PER_S,
             spread=next(self._turns) if batch.entries > 2**16 else 0,
@@ -200,14 +206,22 @@ class RowsClient:
         keys: TextsLike,
         within_s: float = ERASE_WITHIN_S,
         batch_id: str | None = None,
+        as_of: date | str | None = None,
     ) -> Receipt:
-        """Remove rows from every later cut now, and from every disk within the given time."""
-        batch_id = batch_id or f"erase-{secrets.token_hex(8)}"
-        return self.put(dataset, batch_id, Batch.erasing(keys), within_s)
+        """Remove rows from every later cut now, and from every disk within the given time.
 
-    def seal(self, dataset: str, label: str) -> Seal:
-        """Tell jobs that wait for the load called `label` that this site's part is complete."""
-        return self._call("PUT", url("datasets", dataset, "seals", label), Seal)
+        Lines up to the day `as_of`, by default today, do not bring them back.
+        """
+        batch_id = batch_id or f"erase-{secrets.token_hex(8)}"
+        return self.put(dataset, batch_id, Batch.erasing(keys), within_s, as_of=as_of)
+
+    def seal(self, dataset: str, label: str, load_id: str | None = None) -> Seal:
+        """Tell jobs that wait for the load called `label` that this site's part is complete.
+
+        With `load_id`, they go on waiting if a later load for that label is half done.
+        """
+        path = url("datasets", dataset, "seals", label)
+        return self._call("PUT", path, Seal, query={"load": load_id})
 
     def blocking_rows(self, dataset: str) -> list[BlockingRow]:
         """The rows that lately made this site refuse a job."""

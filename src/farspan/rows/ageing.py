@@ -4,10 +4,11 @@ Deleting cannot be undone. So it goes by most of the site's clocks, and then ask
 """
 
 from datetime import date
+from functools import partial
 from typing import NamedTuple
 
 from farspan.concurrency import Backoff
-from farspan.rows import retention
+from farspan.rows import dating, retention
 from farspan.rows.commands.upkeep import Forget
 from farspan.rows.expiry import last_expired
 from farspan.rows.records import SLOTS
@@ -18,8 +19,8 @@ from farspan.rows.timing import Timing
 from farspan.sitelog.clock import OtherSites
 
 LEAST_NEW_BYTES = 2**20  # worth a full compaction
-# Shares of an erasure's time. One that is due takes the ripe ones along, so that a stream of
-# erasures causes a few rewrites a day, and not one each.
+# Shares of an erasure's time. A ripe one ends earlier cuts. One that is due takes the ripe ones
+# along, so that a stream of erasures causes a few rewrites a day, and not one each.
 ERASURE_RIPE = 0.5
 ERASURE_DUE = 0.75
 LONGEST_PAUSE_TICKS = 300  # between two questions to sites that withhold their word
@@ -36,43 +37,46 @@ class Ageing:
     def __init__(self, store: Store, timing: Timing) -> None:
         self._store = store
         self._timing = timing
-        self._withheld: dict[str, tuple[int, Backoff]] = {}  # by dataset, with the erasures' stamp
+        self._withheld: dict[str, tuple[object, Backoff]] = {}  # by dataset, with erasures' stamps
 
     async def due(self, dataset: str) -> Due:
         clock, tick_s = self._store.host.clock, self._timing.tick_s
         now_us = (await clock.read()).least_us
-        at_any_time = self._due_at(dataset, OtherSites(0, 0))
-        wanted = self._due_at(dataset, OtherSites(now_us, now_us))
-        erased_us = (wanted.forget or self._store.state.ledger(dataset)).erased_us
-        asked_us, backoff = self._withheld.pop(dataset, (None, Backoff(0)))
+        due_at = partial(self._due_at, dataset, now_us)
+        at_any_time, wanted = due_at(OtherSites(0, 0)), due_at(OtherSites(now_us, now_us))
+        goal = wanted.forget or self._store.state.ledger(dataset)
+        erased = goal.erased_us, goal.barred_us
+        asked, backoff = self._withheld.pop(dataset, (None, Backoff(0)))
         if wanted == at_any_time:
             return wanted
-        if asked_us != erased_us:
+        if asked != erased:
             backoff = Backoff(tick_s, LONGEST_PAUSE_TICKS * tick_s)
         granted = at_any_time
         if backoff.due:
             backoff.note_try()
             word = await clock.ask_other_sites()
-            granted = self._due_at(dataset, OtherSites(*(min(now_us, us) for us in word)))
+            granted = due_at(OtherSites(*(min(now_us, us) for us in word)))
         if granted != wanted:
-            self._withheld[dataset] = erased_us, backoff
+            self._withheld[dataset] = erased, backoff
         return granted
 
-    def _due_at(self, dataset: str, times: OtherSites) -> Due:
+    def _due_at(self, dataset: str, own_us: int, times: OtherSites) -> Due:
         state = self._store.state
         ledger = state.ledger(dataset)
         expired = last_expired(state, ledger, times.needed_from_us)
-        return Due(self._history_to_forget(ledger, times), expired)
+        return Due(self._history_to_forget(ledger, own_us, times), expired)
 
-    def _history_to_forget(self, ledger: Ledger, times: OtherSites) -> Forget | None:
+    def _history_to_forget(self, ledger: Ledger, own_us: int, times: OtherSites) -> Forget | None:
         """Fold when an erasure is due, a full load is old, or old loads have grown by half."""
         state, now_us = self._store.state, times.now_us
         erased_us = ledger.erased_us
         pending = [purge for purge in ledger.purges.values() if purge.time_us > erased_us]
+        ripe_us = max((p.time_us for p in pending if p.has_used(ERASURE_RIPE, now_us)), default=0)
+        barred_us = max(ripe_us, ledger.barred_us)
         if any(purge.has_used(ERASURE_DUE, now_us) for purge in pending):
-            erased_us = max(p.time_us for p in pending if p.has_used(ERASURE_RIPE, now_us))
+            erased_us = ripe_us
         wait_s = self._timing.history_s * (2 if state.pins else 1)  # jobs go first, for a while
-        until_us = times.needed_from_us - int(wait_s * 1e6)
+        until_us = dating.aged_until(ledger, times.needed_from_us - int(wait_s * 1e6), own_us)
         old = {file: s for file, s in ledger.segments.items() if s.last_us <= until_us}
         new = {file: s for file, s in old.items() if s.last_us > ledger.horizon_us}
         new_bytes, old_bytes = (stored_bytes(state, files, 0, SLOTS) for files in (new, old))
@@ -80,6 +84,7 @@ class Ageing:
         ends_us = [load.time_us for load in retention.unfinished(ledger)]
         ends_us = [end_us for end_us in ends_us if ledger.horizon_us < end_us <= until_us]
         if erased_us == ledger.erased_us and not grown and not ends_us:
-            return None
+            bars = barred_us > ledger.barred_us
+            return Forget(ledger.dataset.name, 0, erased_us, barred_us) if bars else None
         horizon_us = max([0, *ends_us, *(s.last_us for s in old.values())])
-        return Forget(ledger.dataset.name, horizon_us, erased_us)
+        return Forget(ledger.dataset.name, horizon_us, erased_us, barred_us)

@@ -17,6 +17,7 @@ BUCKETS = 2**18  # of key hashes, in which a load's batches begin and end
 MAX_PARTS = 2**16  # of a load, whose hashes it is compared by
 MAX_ITEMS = 2**17  # names in one request
 MAX_ITEM_BYTES = 4 * 2**20
+FULL, UNDO = "full", "undo-"  # after a load's id, in those of the batches that end it
 MEANT_HEADER = "Farspan-Dataset"
 
 BatchId = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.:@=+-]{0,199}\Z")]
@@ -119,6 +120,42 @@ class LoadRequest(Spec, frozen=True, kw_only=True):
     heads: Annotated[list[PartHash], Meta(max_length=MAX_PARTS)] = field(default_factory=list)
 
 
+class Intent(Spec, frozen=True, kw_only=True):
+    """How a loader means to end its load."""
+
+    full: bool | None = None  # None: it does not say
+    seal: Name | None = None
+    trial: bool = False  # only find out whether the load would be refused
+
+
+class Progress(Struct):
+    """What the site has of a load, however many receipts it has forgotten."""
+
+    unsent: int = BUCKETS  # batches
+    saved: bytearray = bytearray()  # a bit for each batch, until all are saved
+    rows: int = 0
+    entries: int = 0
+    erased_rows: int = 0
+    first_us: int = 0  # the stamps of its first and its latest batch
+    last_us: int = 0
+    last_index: int = 0
+    dropped: bool = False  # it has ended as a full load
+    undone: bool = False  # it has taken back the rows that only the corrected load had
+    stopped: str | None = None  # why it takes no more batches
+    yielded_to: str | None = None  # the load that was to add its files instead
+
+    def has(self, number: int) -> bool:
+        byte = self.saved[number // 8 : number // 8 + 1]
+        return not self.unsent or bool(byte and byte[0] >> number % 8 & 1)
+
+    def mark(self, number: int) -> None:
+        self.saved += bytes(max(0, number // 8 + 1 - len(self.saved)))
+        self.saved[number // 8] |= 1 << number % 8
+        self.unsent -= 1
+        if not self.unsent:
+            self.saved.clear()
+
+
 class Load(Struct, frozen=True, kw_only=True):
     """How some content is sent, on every run. Its batches are called `id:0`, `id:1` and so on."""
 
@@ -130,11 +167,24 @@ class Load(Struct, frozen=True, kw_only=True):
     bounds: list[int]  # the bucket where each batch begins, and where the last one ends
     columns: int  # entries in later ones are sent as waiting
     index: int  # of its entry in the site log
-    first_us: int  # when its content, or the load that it corrects, was first seen or exported
+    first_us: int  # the stamp when its content, or the load that it corrects, was first seen
     parts: list[int] = field(default_factory=list)  # a sample of the request's
     corrects: bool = False
     unchecked: bool = False  # batches have its ids, and only sending them again compares them
     as_of: date | None = None
+    dated: bool = False  # `as_of` was plausible when it was given
+    any_day: bool = False
+    exported: date | None = None  # the earliest `as_of` of its content, or of what it corrects
+    alone_from_us: int = 0  # a correction would undo any other load's batch from this stamp on
+    full: bool | None = None
+    seal: str | None = None  # which does not count while this load is half done
+    progress: Progress = field(default_factory=Progress)
+
+    @property
+    def finished(self) -> bool:
+        progress = self.progress
+        ended = not self.full and (progress.undone or not self.corrects)
+        return not progress.unsent and (ended or progress.dropped)
 
 
 class Seal(Struct, frozen=True):
@@ -153,6 +203,7 @@ class Erasure(Struct, frozen=True):
     deadline_us: int
     rewritten: bool  # no live file holds the rows
     waiting_for: list[str]  # nodes that have not yet confirmed deleting their old files
+    day: date | None = None  # lines up to this day do not bring the rows back
 
     @property
     def done(self) -> bool:

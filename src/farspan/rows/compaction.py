@@ -13,9 +13,9 @@ from msgspec.structs import replace
 from farspan.concurrency import together
 from farspan.errors import NotFound, Refused, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import losses, retention, segment
+from farspan.rows import losses, retention, segment, takeover
 from farspan.rows.ageing import Ageing
-from farspan.rows.commands.upkeep import Drop, Swap
+from farspan.rows.commands.upkeep import Drop, Forget, Swap
 from farspan.rows.records import SLOTS
 from farspan.rows.shards import Shards, overlapping, split, stored_bytes
 from farspan.rows.state import FOREVER_US, File, Ledger, Segment
@@ -81,6 +81,9 @@ class Compactor:
 
     async def _tend(self, dataset: str) -> None:
         store = self._store
+        ledger = store.state.ledger(dataset)
+        if not ledger.tracked and takeover.may_hide_erased_rows(ledger):
+            await store.table.propose(Forget(dataset, 0, 0, takes_over=True))
         forget, expired = await self._ageing.due(dataset)
         if forget:
             await store.table.propose(forget)

@@ -5,19 +5,37 @@ from datetime import date
 import numpy as np
 from numpy.typing import NDArray
 
+from farspan.rows import forgotten
+from farspan.rows.api import Receipt
 from farspan.rows.batch import Batch
+from farspan.rows.expiry import day_of
 from farspan.rows.segment import hash_keys
 from farspan.rows.state import FOREVER_US, Erased, Ledger
-from farspan.rows.texts import Texts
 
 MARK_BYTES = 7  # so that the marks of the largest batch fit into one entry of the site log
 
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
-def marks_of(keys: Texts) -> bytes:
+def marks_of(hashes: NDArray[np.uint64]) -> bytes:
     """What the site log keeps of erased keys."""
-    return np.unique(_marks(keys)).view(np.uint8).reshape(-1, 8)[:, :MARK_BYTES].tobytes()
+    return np.unique(_marks(hashes)).view(np.uint8).reshape(-1, 8)[:, :MARK_BYTES].tobytes()
+
+
+def records_of(ledger: Ledger, receipt: Receipt) -> list[Erased]:
+    """Those of one erasure, by day."""
+    return [each for each in ledger.erased if (each.first_us or each.time_us) == receipt.time_us]
+
+
+def days_by_stamp(ledger: Ledger) -> dict[int, date | None]:
+    """Each erasure's own day."""
+    return {each.first_us or each.time_us: each.day for each in reversed(ledger.erased)}
+
+
+def day_at(ledger: Ledger, time_us: int) -> date:
+    """Of an earlier release's erasure with this stamp."""
+    asked = (purge.asked_us for purge in ledger.purges.values() if purge.time_us == time_us)
+    return day_of(next(asked, time_us))
 
 
 def oldest_load_us(ledger: Ledger) -> int:
@@ -41,21 +59,27 @@ def later_than(
 
     `first_us` is when the site first had the same batch, if that is known.
     """
-    load, receipt = ledger.loads.get(_load_id(batch_id)), ledger.receipts.get(batch_id)
+    if not ledger.erased:
+        return []
+    load = ledger.loads.get(_load_id(batch_id))
+    saved = ledger.receipts.get(batch_id) or forgotten.find(ledger, batch_id)
     first_us = min(first_us, load.first_us) if load else FOREVER_US
-    return [
-        each
-        for each in ledger.erased
-        if each.time_us < (receipt.time_us if receipt else FOREVER_US)
-        and (day <= each.day if day and each.day else first_us < each.time_us)
-    ]
+    dated = day or (load and load.exported)
+
+    def covers(each: Erased) -> bool:
+        if dated and each.day and (day or each.backdated or dated <= each.day):
+            return dated <= each.day
+        return first_us < (each.first_us or each.time_us)
+
+    until_us = saved.time_us if saved else FOREVER_US
+    return [each for each in ledger.erased if each.time_us < until_us and covers(each)]
 
 
 def without(batch: Batch, erasures: list[Erased]) -> tuple[Batch, int]:
     """The batch less the erased rows, and how many those are."""
     packed = np.frombuffer(b"".join(each.marks for each in erasures), np.uint8)
     erased = np.pad(packed.reshape(-1, MARK_BYTES), [(0, 0), (0, 8 - MARK_BYTES)]).view(np.uint64)
-    marks = _marks(batch.keys)
+    marks = _marks(hash_keys(batch.keys))
     gone = np.isin(marks, erased)
     return (batch.take(np.flatnonzero(~gone)) if gone.any() else batch), len(set(marks[gone]))
 
@@ -71,9 +95,9 @@ def _oldest_unrecorded_us(ledger: Ledger) -> int:
     return first.time_us if first and (not load or first.index < load.index) else FOREVER_US
 
 
-def _marks(keys: Texts) -> NDArray[np.uint64]:
+def _marks(hashes: NDArray[np.uint64]) -> NDArray[np.uint64]:
     """Adding a hash to its own mixture keeps a short key from being worked out backwards."""
-    hashes = hash_keys(keys)
-    hashes += (hashes ^ hashes >> np.uint64(32)) * _MULTIPLIER
-    hashes >>= np.uint64(8)
-    return hashes
+    marks = hashes.copy()
+    marks += (hashes ^ hashes >> np.uint64(32)) * _MULTIPLIER
+    marks >>= np.uint64(8)
+    return marks

@@ -1,21 +1,24 @@
 """Takes a batch in: checks it, stores it on two nodes, and gets its receipt."""
 
 import asyncio
+from contextlib import suppress
 from datetime import date, timedelta
 
 from msgspec.structs import replace
 
-from farspan.errors import BadInput
+from farspan.errors import BadInput, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import erasures, losses, pages, segment
+from farspan.rows import barring, erasures, losses, pages, progress, segment
 from farspan.rows.api import Dataset, Receipt
 from farspan.rows.batch import MAX_BATCH_BYTES, WAITING, Batch
-from farspan.rows.commands.batches import Record
+from farspan.rows.commands.batches import Record, Remember
 from farspan.rows.expiry import day_of
 from farspan.rows.resending import take_again
 from farspan.rows.segment import Built
-from farspan.rows.state import FOREVER_US
+from farspan.rows.shards import Shards
+from farspan.rows.state import FOREVER_US, Erased
 from farspan.rows.store import Store
+from farspan.sitelog.clock import DATING_US, UNKNOWN
 from farspan.specs import MAX_COLUMNS
 
 BATCHES_IN_MEMORY_BUDGET = 8  # a batch needs up to four times its size while it is stored
@@ -23,8 +26,9 @@ ROW_IN_MEMORY_BUDGET = 4  # for one very long row
 
 
 class Intake:
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, shards: Shards) -> None:
         self._store = store
+        self.barring = barring.Barring(store, shards)
         self._host = host = store.host
         batches = host.config.memory_bytes // (BATCHES_IN_MEMORY_BUDGET * MAX_BATCH_BYTES)
         self._room = asyncio.Semaphore(max(2, min(batches, 2 * host.config.threads + 2)))
@@ -40,14 +44,22 @@ class Intake:
         waiting: bool = False,
         bars: bool = True,
         generation: int | None = None,
+        as_of: date | None = None,
     ) -> Receipt:
         """With `waiting`, it may have such entries. With `bars`, an erasure bars older loads."""
         host, store, erasing = self._host, self._store, batch.op == "erase"
         if erasing:
             await store.reserves.release_where_full()
         declared = await self._check(dataset, batch_id, batch, day, full_from, waiting)
-        marks = await host.io(erasures.marks_of, batch.keys) if erasing and bars else b""
-        asked_us = (await host.clock.read()).most_us if erasing else 0
+        if as_of and not erasing:
+            raise BadInput("only an erasure takes as_of; for rows, give it to their load")
+        now = await host.clock.exact() if erasing else UNKNOWN
+        barred: list[Erased] = []
+        if erasing and bars:
+            load = progress.load_of(store.state.ledger(dataset), batch_id)
+            barring.check_day(as_of := as_of or (load.as_of if load else None), now)
+            hashes = await host.io(segment.hash_keys, batch.keys)
+            barred = await self.barring.bars(dataset, batch_id, hashes, now, as_of)
         first_us = FOREVER_US if erasing else await self._first_saved_us(dataset, batch_id, batch)
         record: Record | None = None
         while True:  # once more for each erasure that comes between
@@ -61,20 +73,22 @@ class Intake:
             if not record or record.erased_rows != erased_rows:
                 stored = await self._save(dataset, batch_id, kept, day, full_from)
                 if isinstance(stored, Receipt):
+                    if barred:
+                        await self._remember(declared, stored, barred, as_of)
                     return stored
                 record = stored
             segments = store.state.ledger(dataset).segments if full_from else {}
             record = replace(
                 record,
-                asked_us=asked_us,
+                asked_us=now.least_us,
+                site_us=await self.site_us(),
                 erase_within_us=int(erase_within_s * 1e6),
                 proposed=host.steady(),
                 generation=declared.generation,
                 after_loss=bool(losses.unreadable(store.state, segments, host.log.live())),
                 erased_rows=erased_rows,
                 erasures_seen_us=seen_us,
-                marks=marks,
-                asked_on=day_of(asked_us) if marks else None,
+                bars=tuple(barred),
             )
             failpoint("rows.before_receipt")
             receipt: Receipt | None = await store.table.propose(record, Receipt | None)
@@ -82,6 +96,23 @@ class Intake:
                 failpoint("rows.after_receipt")
                 return receipt
             await host.log.sync()
+
+    async def site_us(self) -> int:
+        """The date of a change that is about to be proposed; see `Stamp`."""
+        with suppress(Unavailable):
+            if not (now := await self._host.clock.exact(DATING_US)).width_us:
+                return now.least_us
+        return FOREVER_US
+
+    async def _remember(
+        self, dataset: Dataset, receipt: Receipt, barred: list[Erased], as_of: date | None
+    ) -> None:
+        """For an erasure that is sent again."""
+        own = erasures.records_of(self._store.state.ledger(dataset.name), receipt)
+        if not own or as_of not in (None, own[0].day):
+            marks = b"".join(each.marks for each in barred)
+            change = Remember(dataset.name, dataset.generation, receipt.batch_id, marks, as_of)
+            await self._store.table.propose(change)
 
     async def _first_saved_us(self, dataset: str, batch_id: str, batch: Batch) -> int:
         """When an earlier release saved the same batch. Only one with erased rows is looked for."""
@@ -140,6 +171,7 @@ class Intake:
             or ledger.dataset.columns < batch.width
             or bool(ledger.dataset.window_days) != bool(day)
             or batch_id in ledger.receipts  # the dataset may have been deleted since
+            or batch.op == "erase"  # its load may give its day
         ):
             await host.log.sync()
             ledger = store.state.ledger(dataset)
@@ -148,7 +180,9 @@ class Intake:
                 await host.io(batch.check_width, ledger.dataset.columns, awaited * waiting)
         ledger.dataset.check_day(day, batch.op)
         # It is tomorrow in some time zones.
-        if day and day > (today := day_of((await host.clock.read()).most_us)) + timedelta(1):
+        if day and day > (today := day_of((await host.clock.exact(DATING_US)).most_us)) + timedelta(
+            1
+        ):
             raise BadInput(f"the load's day is {day}, but today is {today} (UTC)")
         if full_from and batch.op == "erase":
             raise BadInput("an erasure cannot end a full load")

@@ -18,6 +18,7 @@ from farspan.rows.api import (
     MEANT_HEADER,
     BatchId,
     Found,
+    Intent,
     Items,
     LoadRequest,
     Lookup,
@@ -58,6 +59,11 @@ class _PutQuery(Spec, frozen=True, kw_only=True):
     day: date | None = None
     full_from: BatchId | None = None
     waiting: bool = False
+    as_of: date | None = None
+
+
+class _SealQuery(Spec, frozen=True, kw_only=True):
+    load: BatchId | None = None
 
 
 class _UndoQuery(Spec, frozen=True, kw_only=True):
@@ -156,7 +162,8 @@ def add_routes(rows: "RowService") -> None:
     @route("POST", "/loads", "loader")
     async def begin_load(request: web.Request, dataset: str) -> object:
         load = await read_json(request, LoadRequest, 20 * BUCKETS)
-        return await rows.begin(dataset, load, await generation(request, dataset))
+        intent = query(request, Intent)
+        return await rows.begin(dataset, load, await generation(request, dataset), intent)
 
     @route("POST", "/loads/{load}/undo", "loader")
     async def undo(request: web.Request, dataset: str) -> object:
@@ -184,6 +191,7 @@ def add_routes(rows: "RowService") -> None:
             options.full_from,
             options.waiting,
             generation=await generation(request, dataset),
+            as_of=options.as_of,
         )
 
     @route("GET", "/batches/{batch}", "loader")
@@ -192,8 +200,8 @@ def add_routes(rows: "RowService") -> None:
 
     @route("PUT", "/seals/{label}", "loader")
     async def seal(request: web.Request, dataset: str) -> object:
-        label = path_name(request, "label")
-        return await rows.seal(dataset, label, await generation(request, dataset))
+        label, load_id = path_name(request, "label"), query(request, _SealQuery).load
+        return await rows.seal(dataset, label, await generation(request, dataset), load_id)
 
     @route("GET", "/holdings", ("loader", "submitter"))
     async def holdings(request: web.Request, dataset: str) -> object:

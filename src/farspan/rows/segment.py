@@ -115,10 +115,17 @@ def merge(
 ) -> Built:
     """One segment of the versions stamped in these periods, folded as `Rules` describes."""
     words, found = scan(runs, FOREVER_US)
-    stamps = longs(words, found + records.STAMP)
-    found = found[np.any([(first <= stamps) & (stamps <= last) for first, last in periods], axis=0)]
+    found = found[stamped_in(words, found, periods)]
     rules = Rules(horizon_us, np.array(sorted(fences), np.int64), erased_us=erased_us)
     return _build(_gather(fold(words, found, rules)), start, stop, pages.VERSION)
+
+
+def stamped_in(
+    words: Words, found: Offsets, periods: Sequence[tuple[int, int]]
+) -> NDArray[np.bool_]:
+    stamps = longs(words, found + records.STAMP)
+    inside = [(first <= stamps) & (stamps <= last) for first, last in periods]
+    return np.asarray(np.any(inside, axis=0))
 
 
 def rows_at(

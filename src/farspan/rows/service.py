@@ -8,13 +8,14 @@ from msgspec.structs import replace
 from farspan.config import COPIES
 from farspan.errors import Conflict, NotFound, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import losses, retention, segment, undoing, waiting
+from farspan.rows import erasures, losses, retention, segment, undoing, waiting
 from farspan.rows.api import (
     ERASE_WITHIN_S,
     BlockingRow,
     Dataset,
     Erasure,
     Holdings,
+    Intent,
     Load,
     LoadRequest,
     Meant,
@@ -31,6 +32,7 @@ from farspan.rows.commands.cuts import Keep, NoteBlocking, Pin, Release, SetQuar
 from farspan.rows.commands.datasets import Delete, SetApart, Transfer, Unlearn
 from farspan.rows.commands.loads import Begin
 from farspan.rows.compaction import Compactor
+from farspan.rows.dating import Cutoff
 from farspan.rows.expiry import day_of
 from farspan.rows.intake import Intake
 from farspan.rows.repair import Repairer
@@ -56,7 +58,8 @@ class RowService:
         self.store = store = Store(host)
         self.catalogues = Catalogues(store)
         self._shards = Shards(store)
-        self._intake = Intake(store)
+        self._intake = Intake(store, self._shards)
+        self.barring = self._intake.barring
         Stubs(store, timing)
         host.log.while_leader("rows.compact", Compactor(store, self._shards, timing).run)
         host.log.while_leader("rows.repair", Repairer(store, timing).run)
@@ -131,19 +134,34 @@ class RowService:
         full_from: str | None = None,
         waiting: bool = False,
         generation: int | None = None,
+        as_of: date | None = None,
     ) -> Receipt:
         """Fsync a batch on two nodes, then enter it in the site log."""
         return await self._intake.put(
-            dataset, batch_id, batch, erase_within_s, day, full_from, waiting, generation=generation
+            dataset,
+            batch_id,
+            batch,
+            erase_within_s,
+            day,
+            full_from,
+            waiting,
+            generation=generation,
+            as_of=as_of,
         )
 
     async def begin(
-        self, dataset: str, request: LoadRequest, generation: int | None = None
+        self,
+        dataset: str,
+        request: LoadRequest,
+        generation: int | None = None,
+        intent: Intent | None = None,
     ) -> Load:
         """The load that this content is, which may be new."""
         if request.op == "erase":
             await self.store.reserves.release_where_full()
-        return await self.store.table.propose(Begin(dataset, request, generation), Load)
+        today = day_of((await self.host.clock.exact()).most_us)
+        begin = Begin(dataset, request, generation, intent or Intent(), today)
+        return await self.store.table.propose(begin, Load)
 
     async def undo(self, dataset: str, load_id: str, start: int) -> int | None:
         """One step of taking back the rows that a correction lacks. It returns the next one."""
@@ -152,28 +170,37 @@ class RowService:
     def receipt(self, dataset: str, batch_id: str) -> Receipt | None:
         return self._ledger(dataset).receipts.get(batch_id)
 
-    async def seal(self, dataset: str, label: str, generation: int | None = None) -> Seal:
-        """Say that a load is complete. Sealing a label again changes nothing."""
-        time_us = await self.store.table.propose(SetSeal(dataset, label, generation), int)
+    async def seal(
+        self, dataset: str, label: str, generation: int | None = None, load_id: str | None = None
+    ) -> Seal:
+        """Say that a load is complete. A label's seal moves only if its load has changed."""
+        time_us = await self.store.table.propose(SetSeal(dataset, label, generation, load_id), int)
         return Seal(dataset, label, time_us)
 
     def sealed(self, dataset: str, label: str) -> Seal | None:
         ledger = self.store.state.ledgers.get(dataset)
-        if ledger is None or label not in ledger.seals:
+        if ledger is None or label not in ledger.seals or label in ledger.unsealed:
             return None
         return Seal(dataset, label, ledger.seals[label])
 
     async def cut(
-        self, dataset: str, cutoff_us: int | None, job: str, as_of_us: int | None = None
+        self,
+        dataset: str,
+        cutoff_us: int | None,
+        job: str,
+        as_of_us: int | None = None,
+        at: Cutoff | None = None,
     ) -> Cut:
         """Make the job's cut, once, and keep it readable until `release`.
 
         A cutoff of None takes every receipt so far. Later receipts carry later times than the
         cutoff, whatever the clocks say. Raises Refused if the cutoff's rows are no longer kept.
+        With `at`, it is no earlier than that time of day.
         A window ends on the day of `as_of_us`, which should be the same at every site.
         """
-        today = day_of(self.host.now_us() if as_of_us is None else as_of_us)
-        return await self._pin(Pin(job, dataset, cutoff_us, False, today))
+        await self.host.clock.refresh()
+        today = day_of(self.host.clock.now_us() if as_of_us is None else as_of_us)
+        return await self._pin(Pin(job, dataset, cutoff_us, False, today, at))
 
     def cutoff_at(self, dataset: str, moment: Moment, wall_us: int) -> int:
         """A cutoff, near `wall_us`, for all that was acknowledged before a moment.
@@ -184,12 +211,12 @@ class RowService:
         return ledger.cutoff_at(moment, wall_us) if ledger else wall_us
 
     async def keep_previous_cut(self, dataset: str, job: str) -> Cut:
-        """Like `cut`, with the latest cut of a job that committed."""
+        """Like `cut`, with the cut of the last job that committed."""
         return await self._pin(Pin(job, dataset, None, keep_previous=True))
 
     async def keep_cut(self, job: str) -> None:
         """Make the cut of a job that has committed the previous one. Call it before `release`."""
-        await self.store.table.propose(Keep(job))
+        await self.store.table.propose(Keep(job, whatever_its_time=True))
 
     def last_change_us(self, dataset: str) -> int:
         """The earliest cutoff that takes in every receipt and quarantine so far."""
@@ -211,7 +238,7 @@ class RowService:
 
     def check_cut(self, cut: Cut) -> None:
         """Raise Refused if an erasure that has fallen due has made the cut unreadable."""
-        self.store.state.check_readable(cut)
+        self.store.state.check_usable(cut)
 
     async def release(self, job: str) -> None:
         await self.store.table.propose(Release(job))
@@ -223,7 +250,7 @@ class RowService:
         """
         ledger = self.store.state.ledger(cut if isinstance(cut, str) else cut.dataset)
         if isinstance(cut, str):
-            cut = Cut(cut, 0, FOREVER_US, 0, ledger.first_day(day_of(self.host.now_us())))
+            cut = Cut(cut, 0, FOREVER_US, 0, ledger.first_day(day_of(self.host.clock.now_us())))
         parts = retention.segments_of(ledger, cut).values()
         return sum(part.rows for part in parts), sum(part.entries for part in parts)
 
@@ -264,9 +291,8 @@ class RowService:
         await self.host.log.sync()
         if not request.lift and await self._shards.key_of(dataset, key_hash) is None:
             raise NotFound(f"dataset {dataset} has no row with that key at this site")
-        change = SetQuarantine(
-            dataset, f"{key_hash:016x}", by, request.reason, request.lift, self.host.steady()
-        )
+        when = self.host.steady(), await self._intake.site_us()
+        change = SetQuarantine(dataset, f"{key_hash:016x}", by, request.reason, request.lift, *when)
         return await self.store.table.propose(change, Quarantine)
 
     def quarantines(self, dataset: str) -> list[Quarantine]:
@@ -283,14 +309,15 @@ class RowService:
         files = [state.files[name] for name in [*ledger.segments, *pieces]]
         copies = [len(file.intact_on(live)) for file in files]
         lost = losses.unreadable(state, ledger.segments, live)
-        members = self.host.log.members()
-        erasures = [
+        members, days = self.host.log.members(), erasures.days_by_stamp(ledger)
+        purges = [
             Erasure(
                 batch_id,
                 purge.rows,
                 purge.deadline_us,
                 rewritten=purge.rewritten_index > 0,
                 waiting_for=[n for n in members if state.swept.get(n, 0) < purge.rewritten_index],
+                day=days.get(purge.time_us),
             )
             for batch_id, purge in ledger.purges.items()
         ]
@@ -303,8 +330,12 @@ class RowService:
             short_of_copies=sum(count < COPIES for count in copies),
             unreadable=copies.count(0),
             history_from_us=ledger.horizon_us,
-            seals=[Seal(dataset, *seal) for seal in ledger.seals.items()],
-            erasures=erasures,
+            seals=[
+                Seal(dataset, *seal)
+                for seal in ledger.seals.items()
+                if seal[0] not in ledger.unsealed
+            ],
+            erasures=purges,
             batches_to_send=losses.batches_to_send(state, ledger, lost) if lost else [],
             days=sorted(filter(None, ledger.days())),
             unreadable_days=sorted(filter(None, {ledger.segments[file].day for file in lost})),

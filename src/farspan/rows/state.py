@@ -11,7 +11,8 @@ from farspan.specs import Cut
 from farspan.steady import Instant, Moment
 
 FOREVER_US = 2**62
-KEPT_RECEIPTS = 100_000  # a dataset; a retry of an older batch would load it again
+KEPT_RECEIPTS = 100_000  # a dataset; `progress` and `forgotten` stand in for older ones
+CLOSE_US = 60_000_000  # longer than a change takes from its date to its entry
 KEPT_STAMPS = 2**16  # a dataset; beyond that, the older ones are thinned out
 
 
@@ -76,11 +77,29 @@ class Purge(Struct):
 
 
 class Erased(Struct, frozen=True, array_like=True):
-    """An erasure, for as long as older rows could be loaded again."""
+    """An erasure's keys, or those of them that had rows of a later day. It is kept for good."""
 
     time_us: int
-    day: date | None  # in a dataset with a window, the last one that it covers
+    day: date | None  # the last one that it covers
     marks: bytes  # of its keys
+    batch_id: str = ""
+    backdated: bool = False  # so exports after `day` are new, even if the site has seen them
+    first_us: int = 0  # its receipt's stamp, if the marks came later
+
+
+class Write(Struct, frozen=True, array_like=True):
+    batch_id: str
+    time_us: int
+
+
+class Written(Struct):
+    """Who has put rows into one day, or into a dataset without days."""
+
+    writes: list[Write] = []  # the last of each of the latest loads, oldest first
+    earlier: Write | None = None  # the last of all others
+    added_us: int = 0  # the last `add`
+    full_since_us: int = 0  # the start of the latest full load that has ended
+    full_from_us: int = 0  # and of the latest one at all
 
 
 class Stamp(Struct, frozen=True, array_like=True):
@@ -89,6 +108,12 @@ class Stamp(Struct, frozen=True, array_like=True):
     proposed: Instant
     before_us: int  # no earlier change has a later time
     time_us: int
+    site_us: int = 0  # the site's time; FOREVER_US if its clocks could not tell
+
+    @property
+    def date_us(self) -> int:
+        """Earlier releases kept only the leader's time."""
+        return self.site_us or self.time_us
 
 
 class Ledger(Struct):
@@ -117,6 +142,13 @@ class Ledger(Struct):
     waiting_width: int = 0  # one more than the highest number that an entry has waited for
     former_ids: list[str] = []  # of equal declarations that gave way to this one
     apart: bool = False  # it is from before this site joined, and no part of the federation
+    tracked: bool = False  # the loads' progress and the next two fields are kept up
+    written: dict[int, Written] = {}  # by the day's ordinal, or 0
+    newest_export: date | None = None  # the latest plausible `as_of` that has saved a row
+    forgotten: dict[int, bytearray] = {}
+    unsealed: list[str] = []  # labels whose load is half done
+    barred_us: int = 0  # no job may use a cut before this erasure, whose rows are still stored
+    asked_cutoff_us: int = 0  # the latest time of day that a job was cut at
 
     def digest_at(self, columns: int) -> str | None:
         """Of the catalogue, if it ever had this many items."""
@@ -156,11 +188,13 @@ class Ledger(Struct):
     def has_expired(self, day: date | None) -> bool:
         return bool(day and self.expired and day <= self.expired)
 
-    def stamp(self, time_us: int, proposed: Instant | None = None) -> int:
+    def stamp(self, time_us: int, proposed: Instant | None = None, site_us: int = 0) -> int:
         """The time of a new change: after every earlier change and cutoff."""
+        if site_us and 0 <= self.asked_cutoff_us - site_us < CLOSE_US:  # it has missed that cut
+            site_us = self.asked_cutoff_us + 1
         before_us, self.clock_us = self.clock_us, max(time_us, self.clock_us + 1)
         if proposed:
-            self.stamps.append(Stamp(proposed, before_us, self.clock_us))
+            self.stamps.append(Stamp(proposed, before_us, self.clock_us, site_us))
             if len(self.stamps) > KEPT_STAMPS:
                 del self.stamps[1 : KEPT_STAMPS // 2 : 2]
         return self.clock_us
@@ -224,6 +258,7 @@ class State(Struct):
     blocking: list[BlockingRow] = []
     swept: dict[str, int] = {}  # node -> index of its last clean sweep
     deletions: dict[str, Deletion] = {}  # by dataset
+    kept: list[str] = []  # the jobs among the pins whose cuts have been made the previous one
 
     def deletion(self, dataset: str) -> Deletion:
         return self.deletions.get(dataset, Deletion())
@@ -242,9 +277,11 @@ class State(Struct):
     def expired(self, copy: str) -> bool:
         return epoch_of(copy) < self.epoch - 1
 
-    def keep(self, cut: Cut) -> None:
+    def keep(self, cut: Cut, whatever_its_time: bool = False) -> None:
         """Make a cut the previous one, unless a later one is, or it has become unreadable."""
         if ledger := self.ledgers.get(cut.dataset):
+            if whatever_its_time:
+                ledger.previous = None
             previous_us = ledger.previous.cutoff_us if ledger.previous else 0
             whole = not ledger.has_expired(cut.first_day)
             if whole and cut.cutoff_us >= max(previous_us, ledger.erased_us):
@@ -257,14 +294,15 @@ class State(Struct):
         cutoffs = {cut.cutoff_us for cut in cuts if cut.dataset == dataset}
         return sorted(cutoff for cutoff in cutoffs if cutoff >= ledger.erased_us)
 
+    def check_usable(self, cut: Cut) -> None:
+        """Raise Refused unless a job may go on with this cut."""
+        _check_after(cut, self.ledger(cut.dataset).barred_us)
+        self.check_readable(cut)
+
     def check_readable(self, cut: Cut) -> None:
         """Raise Refused unless the rows of this cut can still be rebuilt exactly."""
         dataset, cutoff_us, ledger = cut.dataset, cut.cutoff_us, self.ledger(cut.dataset)
-        if cutoff_us < ledger.erased_us:
-            raise Refused(
-                f"the cut of dataset {dataset} at {cutoff_us} us is older than an erasure that "
-                f"is due, or a reload of lost rows, from {ledger.erased_us} us; submit a new job"
-            )
+        _check_after(cut, ledger.erased_us)
         if ledger.has_expired(cut.first_day):
             raise Refused(
                 f"the job's window of dataset {dataset} starts on {cut.first_day}, but the days up "
@@ -276,6 +314,14 @@ class State(Struct):
                 f"the cutoff {cutoff_us} us is older than the history of dataset {dataset}, "
                 f"which starts at {ledger.horizon_us} us; submit a job with a later cutoff"
             )
+
+
+def _check_after(cut: Cut, erased_us: int) -> None:
+    if cut.cutoff_us < erased_us:
+        raise Refused(
+            f"the cut of dataset {cut.dataset} at {cut.cutoff_us} us is older than an erasure that "
+            f"is due, or a reload of lost rows, from {erased_us} us; submit a new job"
+        )
 
 
 def _declared_anew(dataset: str) -> Conflict:

@@ -6,19 +6,21 @@ from functools import partial
 import numpy as np
 
 from farspan.errors import Conflict, NotFound
-from farspan.rows import records, retention, segment
-from farspan.rows.api import MAX_ERASE_WITHIN_S
+from farspan.rows import guards, progress, retention, segment
+from farspan.rows.api import MAX_ERASE_WITHIN_S, UNDO, Load
 from farspan.rows.batch import COLUMN_LIMIT, Batch
+from farspan.rows.commands.loads import EndUndo
+from farspan.rows.commands.upkeep import Forget
 from farspan.rows.intake import Intake
 from farspan.rows.records import SLOTS, longs
+from farspan.rows.retention import Period
 from farspan.rows.segment import Runs, Slice
 from farspan.rows.shards import Shards, overlapping, split, stored_bytes
-from farspan.rows.state import FOREVER_US
+from farspan.rows.state import FOREVER_US, Ledger
 from farspan.rows.store import Store
 from farspan.rows.texts import Texts
 from farspan.specs import Cut
 
-UNDO = ":undo-"  # in the ids of the batches that put rows back
 PART_BYTES = 4 * 2**20  # of stored rows, so that they fit into one batch
 
 
@@ -27,41 +29,57 @@ async def undo(
 ) -> int | None:
     """Work on some slots from `start` on, and return where to go on, unless those were the last.
 
-    A row that is still as an earlier export of the load left it becomes what it was before.
+    A row that is still as an earlier export of the load left it becomes what it was before. The
+    entry of each batch, and of the end, refuses it if another load has written since the reading.
     """
     await store.host.log.sync()
+    if not store.state.ledger(dataset).tracked:
+        await store.table.propose(Forget(dataset, 0, 0, takes_over=True))
     ledger = store.state.ledger(dataset)
     if not (load := ledger.loads.get(load_id)) or load.day or not load.corrects:
         raise NotFound(f"dataset {dataset} has no correction {load_id} without a day")
-    earlier = (each for each in ledger.receipts.values() if each.index < load.index)
-    stamps = [
-        each.time_us
-        for each in earlier
-        if each.load_name == load.name and UNDO not in each.batch_id
-    ]
-    if not stamps:
+    if load.progress.undone or load.progress.dropped:
         return None
-    files = retention.segments_of(ledger, Cut(dataset, 0, FOREVER_US, 0))
-    size_bytes = stored_bytes(store.state, overlapping(files, start, SLOTS), start, SLOTS)
-    stop = split(start, SLOTS, size_bytes, PART_BYTES)[0][1]
-    known, work = stamps[0] > ledger.horizon_us, partial(_batches, stamps)
-    files = overlapping(files, start, stop)
-    for batch in await shards.process(files, start, stop, work, list(ledger.full_loads)):
-        if not known:
-            raise Conflict(
-                f"the correction of load {load.name} is saved, but lacks rows of the first export, "
-                f"such as {batch.keys[0]!r}, whose older versions are gone; add them to the "
-                "export, or erase them"
-            )
-        batch_id = f"{load_id}{UNDO}{secrets.token_hex(8)}"
-        await intake.put(dataset, batch_id, batch, MAX_ERASE_WITHIN_S, waiting=True, bars=False)
-    return stop if stop < SLOTS else None
+    guards.check(ledger, load, sending=False)
+    guards.check_partial_correction(ledger, load)
+    generation, stop = ledger.dataset.generation, SLOTS
+    if exports := _exports(ledger, load):
+        files = retention.segments_of(ledger, Cut(dataset, 0, FOREVER_US, 0))
+        size_bytes = stored_bytes(store.state, overlapping(files, start, SLOTS), start, SLOTS)
+        stop = split(start, SLOTS, size_bytes, PART_BYTES)[0][1]
+        known, work = exports[0][0] > ledger.horizon_us, partial(_batches, exports)
+        files = overlapping(files, start, stop)
+        put = partial(intake.put, waiting=True, bars=False, generation=generation)
+        for batch in await shards.process(files, start, stop, work, list(ledger.full_loads)):
+            if not known:
+                raise Conflict(
+                    f"the correction of load {load.name} is saved, but lacks rows of the first "
+                    f"export, such as {batch.keys[0]!r}, whose older versions are gone; add them "
+                    "to the export, or erase them, and run it again"
+                )
+            await put(dataset, f"{load_id}:{UNDO}{secrets.token_hex(8)}", batch, MAX_ERASE_WITHIN_S)
+    if stop < SLOTS:
+        return stop
+    await store.table.propose(EndUndo(dataset, load_id, generation))
+    return None
 
 
-def _batches(stamps: list[int], runs: Runs) -> list[Batch]:
+def _exports(ledger: Ledger, correction: Load) -> list[Period]:
+    """When the loads that it corrects saved their batches. The oldest may have only receipts."""
+    earlier = [load for load in progress.named(ledger, correction.name) if load is not correction]
+    periods = [(e.progress.first_us, e.progress.last_us) for e in earlier if e.progress.first_us]
+    unrecorded = [
+        each.time_us
+        for each in ledger.receipts.values()
+        if each.load_id == correction.name and each.load_id not in ledger.loads
+    ]
+    return sorted([*periods, (unrecorded[0], unrecorded[-1])] if unrecorded else periods)
+
+
+def _batches(exports: list[Period], runs: Runs) -> list[Batch]:
     stale: dict[int, str] = {}
     for words, starts in segment.rows_at(runs, FOREVER_US):
-        starts = starts[np.isin(longs(words, starts + records.STAMP), np.array(stamps, np.uint64))]
+        starts = starts[segment.stamped_in(words, starts, exports)]
         stale.update(
             zip(longs(words, starts).tolist(), Slice(words, starts).row_keys(), strict=True)
         )
@@ -70,7 +88,7 @@ def _batches(stamps: list[int], runs: Runs) -> list[Batch]:
     hashes = np.array(list(stale), np.uint64)
     parts = [
         Slice(words, starts[np.isin(longs(words, starts), hashes)])
-        for words, starts in segment.rows_at(runs, stamps[0] - 1)
+        for words, starts in segment.rows_at(runs, exports[0][0] - 1)
     ]
     segment.unpack(parts, before := segment.shard_for(parts), 0, COLUMN_LIMIT)
     keys = Texts.of([stale.pop(each) for each in before.key_hashes.tolist()])

@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from farspan.rows.commands.batches import Record, Resent, SetSeal
+from farspan.rows.commands.batches import Record, Remember, Resent, SetSeal
 from farspan.rows.commands.cuts import Keep, NoteBlocking, Pin, Release, SetQuarantine, Summarise
 from farspan.rows.commands.datasets import (
     Declare,
@@ -13,7 +13,7 @@ from farspan.rows.commands.datasets import (
     Unlearn,
     Yield,
 )
-from farspan.rows.commands.loads import Await, Begin
+from farspan.rows.commands.loads import Await, Begin, EndUndo
 from farspan.rows.commands.upkeep import Drop, EndEpoch, Forget, Mark, Recopied, Revive, Swap, Swept
 from farspan.rows.state import State
 from farspan.sitelog.table import Entry
@@ -27,8 +27,10 @@ Command = (
     | SetApart
     | Transfer
     | Begin
+    | EndUndo
     | Await
     | Record
+    | Remember
     | Resent
     | SetSeal
     | Pin

@@ -4,9 +4,11 @@ from datetime import date
 from itertools import islice
 from typing import Any
 
+from msgspec.structs import replace
+
 from farspan.errors import Conflict, NotFound, Unavailable
-from farspan.rows import erasures, losses
-from farspan.rows.api import Receipt
+from farspan.rows import erasures, forgotten, guards, losses, progress, takeover
+from farspan.rows.api import Load, Receipt
 from farspan.rows.batch import Op
 from farspan.rows.commands.base import Change, add_file, check_fresh
 from farspan.rows.commands.upkeep import Drop, Forget
@@ -46,28 +48,38 @@ class Record(Change):
     waiting_width: int = 0
     erased_rows: int = 0
     erasures_seen_us: int = FOREVER_US  # the latest erasure whose rows it was searched for
-    marks: bytes = b""  # of the keys that it erases
-    asked_on: date | None = None  # the day of an erasure
+    marks: bytes = b""  # earlier releases' form of `bars`, with the next field
+    asked_on: date | None = None
+    bars: tuple[Erased, ...] = ()  # the keys that it erases, without their stamp
+    site_us: int = 0  # see `Stamp`. The entries of earlier releases have none, and are not guarded.
 
     def apply(self, state: State, entry: Entry) -> Receipt | None:
         """None if an erasure has come between."""
         ledger = state.ledger(self.dataset)
         if ledger.dataset.generation != self.generation:
             raise Unavailable(f"dataset {self.dataset} was declared anew meanwhile; try again")
+        if self.site_us:
+            takeover.take_over(ledger)
         if ledger.erased and ledger.erased[-1].time_us > self.erasures_seen_us:
             later = erasures.later_than(ledger, self.batch_id, self.day)
             if later and later[-1].time_us > self.erasures_seen_us:
                 return None
         if receipt := ledger.receipt_for(self.batch_id, self.file.digest, self.day, self.full_from):
             return receipt
+        load = progress.load_of(ledger, self.batch_id) if ledger.tracked else None
+        if receipt := self._forgotten_receipt(ledger, load):
+            return receipt
+        if load and self.site_us:
+            guards.check(ledger, load, progress.number_in(load, self.batch_id) is not None)
         check_fresh(state, self.file)
-        since_us = self._since_us(ledger)
-        now = ledger.stamp(entry.time_us, self.proposed)
+        since_us = self._since_us(ledger, load)
+        now = ledger.stamp(entry.time_us, self.proposed, self.site_us)
         purge = Purge(now, self.rows, self.asked_us, self.erase_within_us)
         if self.op == "erase":
             ledger.purges[self.batch_id] = purge
         if self.marks:
             self._remember(ledger, now)
+        ledger.erased += [replace(each, time_us=now) for each in self.bars]
         ledger.waiting_width = max(ledger.waiting_width, self.waiting_width)
         receipt = ledger.receipts[self.batch_id] = Receipt(
             self.dataset,
@@ -84,7 +96,13 @@ class Record(Change):
             erased_rows=self.erased_rows,
         )
         ledger.segments[add_file(state, self.file)] = _segment_of(receipt)
-        _keep_newest(ledger.receipts, KEPT_RECEIPTS)
+        if ledger.tracked:
+            progress.note(ledger, receipt)
+        if load:
+            progress.update_seal(ledger, load, entry)
+        for old in _keep_newest(ledger.receipts, KEPT_RECEIPTS):
+            if ledger.tracked and not progress.load_of(ledger, old.batch_id):
+                forgotten.keep(ledger, old)
         if self.full_from:
             ledger.full_loads.append(receipt)
         if self.after_loss:
@@ -92,8 +110,24 @@ class Record(Change):
             Drop(self.dataset).apply(state, entry)
         return receipt
 
+    def _forgotten_receipt(self, ledger: Ledger, load: Load | None) -> Receipt | None:
+        """For a batch that was saved long ago. One of a load gets the time of its latest."""
+        if load and progress.was_saved(load, self.batch_id):
+            index, time_us = load.progress.last_index, load.progress.last_us
+        elif trace := forgotten.find(ledger, self.batch_id):
+            if not trace.is_of(self.file.digest, self.day):
+                raise Conflict(
+                    f"batch id {self.batch_id} of dataset {self.dataset} is taken by other content"
+                )
+            index, time_us = trace.index, trace.time_us
+        else:
+            return None
+        sizes, digest = (self.rows, self.entries), self.file.digest
+        receipt = Receipt(self.dataset, self.batch_id, self.op, index, time_us, *sizes, digest)
+        return replace(receipt, day=self.day, erased_rows=self.erased_rows)
+
     def _remember(self, ledger: Ledger, now_us: int) -> None:
-        """An erasure covers its own day, and any later one that it finds rows of."""
+        """As earlier releases did, since their later entries depend on it."""
         if ledger.dataset.window_days:
             day = max(filter(None, [self.asked_on, *ledger.days()]))
             ledger.erased = [each for each in ledger.erased if not ledger.has_expired(each.day)]
@@ -102,23 +136,62 @@ class Record(Change):
             ledger.erased = [each for each in ledger.erased if each.time_us > first_us]
             ledger.erased.append(Erased(now_us, None, self.marks))
 
-    def _since_us(self, ledger: Ledger) -> int | None:
+    def _since_us(self, ledger: Ledger, load: Load | None) -> int | None:
         """When the full load began, if that was before this batch."""
         if self.full_from is None or self.full_from == self.batch_id:
             return None
-        first = ledger.receipts.get(self.full_from)
-        if first is None or first.day != self.day:
-            raise NotFound(
-                f"the full load cannot start at batch {self.full_from}: dataset {self.dataset} "
-                f"has no such batch{f' of {self.day}' if self.day else ''}"
-            )
-        adds = (r for r in ledger.receipts.values() if (r.op, r.day) == ("add", self.day))
-        if any(first.time_us <= add.time_us <= ledger.horizon_us for add in adds):
+        first_us = self._first_us(ledger, self.full_from, load)
+        if self._has_folded_adds(ledger, first_us):
             raise Conflict(
                 f"entries that were added since batch {self.full_from} are already summed with "
                 "older rows; send the full load again, under new ids"
             )
-        return first.time_us
+        return first_us
+
+    def _first_us(self, ledger: Ledger, full_from: str, load: Load | None) -> int:
+        if load and load.progress.first_us and progress.number_in(load, full_from) is not None:
+            return load.progress.first_us
+        if (first := ledger.receipts.get(full_from)) and first.day == self.day:
+            return first.time_us
+        if (trace := forgotten.find(ledger, full_from)) and trace.is_of_day(self.day):
+            return trace.time_us
+        raise NotFound(
+            f"the full load cannot start at batch {full_from}: dataset {self.dataset} "
+            f"has no such batch{f' of {self.day}' if self.day else ''}"
+        )
+
+    def _has_folded_adds(self, ledger: Ledger, first_us: int) -> bool:
+        receipts = ledger.receipts.values()
+        if not receipts or first_us < next(iter(receipts)).time_us:  # some are forgotten
+            return first_us <= min(ledger.horizon_us, progress.written(ledger, self.day).added_us)
+        adds = (r for r in receipts if (r.op, r.day) == ("add", self.day))
+        return any(first_us <= add.time_us <= ledger.horizon_us for add in adds)
+
+
+class Remember(Change):
+    """An erasure is sent again: keep the keys that an earlier release did not, or mend its day."""
+
+    dataset: str
+    generation: int
+    batch_id: str
+    marks: bytes
+    as_of: date | None
+
+    def apply(self, state: State, entry: Entry) -> None:
+        ledger = state.ledger(self.dataset)
+        ledger.check_generation(self.generation)
+        takeover.take_over(ledger)
+        if not (receipt := ledger.receipts.get(self.batch_id)):
+            return
+        if not (own := erasures.records_of(ledger, receipt)):
+            day = erasures.day_at(ledger, receipt.time_us)
+            stamp = ledger.stamp(entry.time_us)
+            own = [Erased(stamp, day, self.marks, self.batch_id, first_us=receipt.time_us)]
+            ledger.erased += own
+        if self.as_of and self.as_of != own[0].day:
+            for each in own:
+                dated = replace(each, day=self.as_of, batch_id=self.batch_id, backdated=True)
+                ledger.erased[ledger.erased.index(each)] = dated
 
 
 class Resent(Change):
@@ -147,14 +220,22 @@ class SetSeal(Change):
     dataset: str
     label: str
     generation: int | None = None
+    load_id: str | None = None  # that has just ended; else it is the operator's word
 
     def apply(self, state: State, entry: Entry) -> int:
         ledger = state.ledger(self.dataset)
         ledger.check_generation(self.generation)
+        if self.label in ledger.unsealed and self._is_last_word(ledger):
+            ledger.unsealed.remove(self.label)
+            ledger.seals.pop(self.label, None)
         if self.label not in ledger.seals:
             ledger.seals[self.label] = ledger.stamp(entry.time_us)
             _keep_newest(ledger.seals, KEPT_SEALS)
         return ledger.seals[self.label]
+
+    def _is_last_word(self, ledger: Ledger) -> bool:
+        loads = (load for load in reversed(ledger.loads.values()) if load.seal == self.label)
+        return self.load_id in (None, next((load.id for load in loads), None))
 
 
 def _segment_of(receipt: Receipt) -> Segment:
@@ -162,6 +243,6 @@ def _segment_of(receipt: Receipt) -> Segment:
     return Segment(0, SLOTS, SLOTS, time_us, time_us, receipt.rows, receipt.entries, receipt.day)
 
 
-def _keep_newest(records: dict[str, Any], count: int) -> None:
-    for name in list(islice(records, max(0, len(records) - count))):
-        del records[name]
+def _keep_newest(records: dict[str, Any], count: int) -> list[Any]:
+    """Returns the others."""
+    return [records.pop(name) for name in list(islice(records, max(0, len(records) - count)))]

@@ -5,6 +5,7 @@ from datetime import date
 from msgspec.structs import replace
 
 from farspan.errors import NotFound, Refused, TooLarge
+from farspan.rows import dating
 from farspan.rows.api import BlockingRow, Quarantine
 from farspan.rows.commands.base import Change
 from farspan.rows.state import Ledger, State
@@ -24,13 +25,16 @@ class Pin(Change):
     cutoff_us: int | None
     keep_previous: bool
     today: date | None = None  # the job's, where its window ends
+    at: dating.Cutoff | None = None  # `cutoff_us` is then only the least
 
     def apply(self, state: State, entry: Entry) -> Cut:
         if self.job not in state.pins:
             ledger = state.ledger(self.dataset)
             cut = self._previous(ledger) if self.keep_previous else self._new(ledger, entry)
-            state.check_readable(cut)
+            state.check_usable(cut)
             ledger.clock_us = max(ledger.clock_us, cut.cutoff_us)
+            if self.at and not self.at.time_us < ledger.asked_cutoff_us <= self.at.now_us:
+                ledger.asked_cutoff_us = self.at.time_us
             state.pins[self.job] = cut
         return state.pins[self.job]
 
@@ -45,19 +49,23 @@ class Pin(Change):
     def _new(self, ledger: Ledger, entry: Entry) -> Cut:
         now_us = max(entry.time_us, ledger.clock_us)
         cutoff_us = now_us if self.cutoff_us is None else self.cutoff_us
+        if self.at:
+            cutoff_us = max(cutoff_us, dating.place(ledger, self.at, now_us))
         included = (r.index for r in reversed(ledger.receipts.values()) if r.time_us <= cutoff_us)
         first_day = ledger.first_day(self.today) if self.today else None
         return Cut(self.dataset, next(included, 0), cutoff_us, ledger.dataset.columns, first_day)
 
 
 class Keep(Change):
-    """The job has committed, so its cut is the previous one, unless a later cut is."""
+    """The job has committed, so its cut is the previous one."""
 
     job: str
+    whatever_its_time: bool = False  # earlier releases kept the latest cut
 
     def apply(self, state: State, entry: Entry) -> None:
-        if cut := state.pins.get(self.job):
-            state.keep(cut)
+        if (cut := state.pins.get(self.job)) and self.job not in state.kept:
+            state.keep(cut, self.whatever_its_time)
+            state.kept += [self.job] * self.whatever_its_time
 
 
 class Release(Change):
@@ -65,6 +73,7 @@ class Release(Change):
 
     def apply(self, state: State, entry: Entry) -> None:
         state.pins.pop(self.job, None)
+        state.kept = [job for job in state.kept if job in state.pins]
 
 
 class Summarise(Change):
@@ -94,6 +103,7 @@ class SetQuarantine(Change):
     reason: str
     lift: bool
     proposed: Instant | None = None
+    site_us: int = 0
 
     def apply(self, state: State, entry: Entry) -> Quarantine:
         ledger = state.ledger(self.dataset)
@@ -104,12 +114,12 @@ class SetQuarantine(Change):
         if self.lift:
             if last is None:
                 raise NotFound(f"row {self.row_id} of dataset {self.dataset} is not quarantined")
-            until_us = ledger.stamp(entry.time_us, self.proposed)
+            until_us = ledger.stamp(entry.time_us, self.proposed, self.site_us)
             lifted = replace(last, until_us=until_us, lifted_by=self.by)
             history[history.index(last)] = lifted
             return lifted
         if len(history) >= MAX_QUARANTINES:
             raise TooLarge(f"dataset {self.dataset} has {MAX_QUARANTINES} quarantine records")
-        from_us = ledger.stamp(entry.time_us, self.proposed)
+        from_us = ledger.stamp(entry.time_us, self.proposed, self.site_us)
         history.append(Quarantine(self.row_id, self.by, self.reason, from_us))
         return history[-1]

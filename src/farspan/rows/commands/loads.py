@@ -1,20 +1,22 @@
 """Loads, which are known by their content, and the items that their entries wait for."""
 
-from datetime import date, timedelta
-from itertools import accumulate
+from datetime import date
+from itertools import accumulate, islice
 
 from msgspec.structs import replace
 
-from farspan.errors import BadInput, Conflict, TooLarge, Unavailable
-from farspan.rows import retention
-from farspan.rows.api import Load, LoadRequest
+from farspan.errors import BadInput, Conflict, NotFound, TooLarge, Unavailable
+from farspan.rows import guards, progress, takeover
+from farspan.rows.api import Intent, Load, LoadRequest, Progress
 from farspan.rows.commands.base import Change, add_file, check_fresh
-from farspan.rows.expiry import day_of, start_us
+from farspan.rows.expiry import start_us
 from farspan.rows.state import FOREVER_US, KEPT_RECEIPTS, File, Ledger, Piece, State
 from farspan.sitelog.table import Entry
 from farspan.specs import MAX_COLUMNS
 
 KEPT_PARTS = 16
+KEPT_LOADS = 100_000
+KEPT_BOUNDS = 2 * KEPT_RECEIPTS  # of loads that have nothing left to send
 
 
 class Begin(Change):
@@ -23,16 +25,31 @@ class Begin(Change):
     dataset: str
     request: LoadRequest
     generation: int | None = None
+    intent: Intent = Intent()
+    today: date | None = None  # by the site's clocks; None in the entries of earlier releases
 
     def apply(self, state: State, entry: Entry) -> Load:
         ledger, request = state.ledger(self.dataset), self.request
         ledger.check_generation(self.generation)
         ledger.dataset.check_day(request.day, request.op)
-        if request.as_of and ledger.dataset.window_days:
+        if request.as_of and ledger.dataset.window_days and request.op != "erase":
             raise BadInput(f"dataset {self.dataset} has a window, so pass --day and not --as-of")
-        exported_us = start_us(request.as_of) if request.as_of else FOREVER_US
-        loads = ledger.loads.values()
-        alike = [load for load in loads if load.content == request.content]
+        if self.today:
+            takeover.take_over(ledger)
+        elif not ledger.tracked:
+            takeover.from_receipts(ledger)
+        alike = [load for load in ledger.loads.values() if load.content == request.content]
+        new = self._new(ledger, entry, alike)
+        load = self._named(ledger, new) if request.name else self._unnamed(ledger, new, alike)
+        load = self._as_asked(load)
+        if not load.finished:
+            guards.check(ledger, load, sending=load.progress.unsent > 0)
+        if not (load.unchecked or self.intent.trial):
+            self._record(ledger, load)
+        return replace(load, bounds=load.bounds or request.bounds)
+
+    def _new(self, ledger: Ledger, entry: Entry, alike: list[Load]) -> Load:
+        request = self.request
         new = Load(
             id=request.name or f"{request.content}.{entry.index}",
             name=request.name,
@@ -43,106 +60,135 @@ class Begin(Change):
             columns=min(request.columns, ledger.dataset.columns),
             parts=request.parts[:KEPT_PARTS],
             index=entry.index,
-            first_us=min([ledger.clock_us, exported_us, *(load.first_us for load in alike)]),
+            first_us=ledger.clock_us,
             as_of=request.as_of,
+            progress=Progress(unsent=len(request.bounds) - 1),
         )
-        load = self._named(ledger, new) if request.name else self._unnamed(ledger, new, alike)
-        if request.as_of and request.op == "replace" and not request.any_day:
-            self._check_order(ledger, load, request.as_of)
-        if not load.unchecked:
-            ledger.loads[load.id] = load
-            _forget_oldest(ledger.loads)
-        return load
+        if request.as_of and not self.today:
+            new = replace(new, first_us=min(new.first_us, start_us(request.as_of)))
+        return self._as_old_as(new, alike)
+
+    def _as_old_as(self, load: Load, others: list[Load]) -> Load:
+        """So that it brings back no user whom an erasure keeps out of those."""
+        loads = [load, *others]
+        days = [each.exported or each.as_of for each in loads] if self.today else []
+        first_us = min(each.first_us for each in loads)
+        return replace(load, first_us=first_us, exported=min(filter(None, days), default=None))
+
+    def _as_asked(self, load: Load) -> Load:
+        """With what this run says of it. The same lines count as the latest export of them."""
+        request, intent = self.request, self.intent
+        if request.as_of and self.today:
+            dated = progress.is_plausible(request.as_of, self.today)
+            if not load.dated or (dated and load.as_of and load.as_of < request.as_of):
+                load = replace(load, as_of=request.as_of, dated=dated)
+        full = load.full if intent.full is None or load.progress.dropped else intent.full
+        return replace(load, any_day=request.any_day, full=full, seal=intent.seal or load.seal)
+
+    def _record(self, ledger: Ledger, load: Load) -> None:
+        if load.id not in ledger.loads:
+            for corrected in progress.named(ledger, load.name) if load.corrects else ():
+                progress.stop_for_correction(corrected)
+            for rival in [] if load.name else self._sharing(ledger, load):
+                if not (rival.name or rival.progress.first_us):
+                    rival.progress.stopped = f"load {load.id} adds some of the same files"
+                    rival.progress.yielded_to = load.id
+        ledger.loads[load.id] = load
+        progress.note_export(ledger, load)
+        _forget_oldest(ledger.loads, whole=not ledger.tracked)
 
     def _unnamed(self, ledger: Ledger, new: Load, alike: list[Load]) -> Load:
         """An addition counts once. But to replace or erase rows again, once other batches may have
         changed them, is a new load: skipping it would leave the wrong rows.
         """
-        runs = [load for load in alike if (load.name, load.op, load.day) == (None, new.op, new.day)]
         newest = next(reversed(ledger.receipts.values()), None)
-        for last in runs[-1:]:
-            if not newest or newest.index < last.index or newest.load_id == last.id:
-                return last
-            if new.op == "add":
+        last = _last_run(new, alike)
+        if last and not last.progress.yielded_to:
+            latest = not newest or newest.index < last.index or newest.load_id == last.id
+            if new.op == "add" or (latest and not self._would_keep_others(ledger, last)):
                 return last
         former_id = self.request.former_id
         if former_id and any(each.load_id == former_id for each in ledger.receipts.values()):
-            return replace(new, id=former_id)
-        parts = {*self.request.parts, *self.request.heads}
-        sharing = {
-            e.id
-            for e in ledger.loads.values()
-            if e.day == new.day and not parts.isdisjoint(e.parts)
-        }
-        for each in ledger.receipts.values() if sharing else ():
-            if each.load_id in sharing:
+            return progress.with_receipts(replace(new, id=former_id), ledger.receipts.values())
+        for each in self._sharing(ledger, new):
+            if each.progress.first_us:
                 raise Conflict(
-                    f"load {each.load_id} of dataset {self.dataset} has added some of these files, "
+                    f"load {each.id} of dataset {self.dataset} has added some of these files, "
                     "or an earlier version of one; name only what is new, or to add all of "
                     "it again, give the load an --id"
                 )
         return new
 
+    def _sharing(self, ledger: Ledger, new: Load) -> list[Load]:
+        """The additions that have some of its files."""
+        if not (parts := {*self.request.parts, *self.request.heads}):
+            return []
+        loads = ledger.loads.values()
+        sharing = {e.id: e for e in loads if e.day == new.day and not parts.isdisjoint(e.parts)}
+        for each in loads:  # a later one's sample may have none of them
+            if each.id in sharing and (heir := ledger.loads.get(each.progress.yielded_to or "")):
+                sharing[heir.id] = heir
+        return list(sharing.values())
+
+    def _would_keep_others(self, ledger: Ledger, load: Load) -> bool:
+        """Whether it is to become a full load, though others' rows have come since it began."""
+        if not self.intent.full or load.full or load.progress.dropped:
+            return False
+        return progress.stranger(ledger, load, load.progress.first_us or FOREVER_US) is not None
+
     def _named(self, ledger: Ledger, new: Load) -> Load:
-        last = next((each for each in reversed(ledger.loads.values()) if each.name == new.id), None)
-        saved = [each for each in ledger.receipts.values() if each.load_name == new.id]
+        earlier = progress.named(ledger, new.id)
+        last = earlier[-1] if earlier else None
+        taken = f"load id {new.id} of dataset {self.dataset} is taken by"
         if last and (last.op, last.day, last.content) == (new.op, new.day, new.content):
+            if self._would_keep_others(ledger, last):
+                raise Conflict(
+                    f"{taken} a load that was not a full one, and others have followed it; "
+                    "to drop their rows too, give this one a new --id"
+                )
             return last
+        saved = [each for each in ledger.receipts.values() if each.load_name == new.id]
         if not last and not saved:
             return new
-        taken = f"load id {new.id} of dataset {self.dataset} is taken by"
         before = last or saved[-1]
         if before.day != new.day:
             raise Conflict(f"{taken} a load of {before.day}")
         if not self.request.correct:
             if last or len(new.bounds) == 1:
                 raise Conflict(f"{taken} other content; to put this in its place, pass --correct")
-            return replace(new, unchecked=True)
+            return progress.with_receipts(replace(new, unchecked=True), saved)
         if (before.op, new.op) != ("replace", "replace"):
             raise Conflict(f"{taken} other content, and only a `replace` can correct a `replace`")
-        self._check_alone(ledger, new, saved[0].time_us if saved else FOREVER_US)
-        first_us = min(new.first_us, last.first_us if last else saved[0].time_us)
-        return replace(new, id=f"{new.id}:{new.index}", first_us=first_us, corrects=True)
-
-    def _check_order(self, ledger: Ledger, load: Load, as_of: date) -> None:
-        """A late export must not put old rows over newer ones. One that was dated past the next
-        day was probably mistyped, and must not stop every night until then.
-        """
-        receipts = ledger.receipts.values()
-        if sum(each.load_id == load.id for each in receipts) >= len(load.bounds) - 1:
-            return
-        for each in receipts:
-            later = ledger.loads.get(each.load_id)
-            if not (later and later.as_of and each.rows and each.op != "erase"):
-                continue
-            if as_of < later.as_of <= day_of(each.time_us) + timedelta(1):
-                raise Conflict(
-                    f"this export of {as_of} would replace newer rows of dataset {self.dataset}, "
-                    f"which has that of {later.as_of}; to load it, pass --any-day, and then load "
-                    "the later ones again without an --id"
-                )
-
-    def _check_alone(self, ledger: Ledger, new: Load, began_us: int) -> None:
-        """A correction takes a whole day, or else undoes all since the load began."""
-        alike = {load.id for load in ledger.loads.values() if load.content == new.content}
-        since_us = retention.since_us(ledger.receipts.values(), new.day, FOREVER_US)
-        since_us = since_us if new.day else max(since_us, began_us)
-        others = (
-            each.batch_id
-            for each in ledger.receipts.values()
-            if each.rows and each.op != "erase" and each.day == new.day and each.time_us >= since_us
-            if each.load_name != new.id and each.load_id not in alike
+        if self.intent.full is False and not new.day:
+            guards.check_partial_correction(ledger, new)
+        stamps = [each.progress.first_us for each in earlier] + [r.time_us for r in saved[:1]]
+        began_us = min(filter(None, stamps), default=FOREVER_US)
+        sealed = (label for label, time_us in ledger.seals.items() if time_us > began_us)
+        return replace(
+            self._as_old_as(new, [last or replace(new, first_us=began_us)]),
+            id=f"{new.id}:{new.index}",
+            corrects=True,
+            alone_from_us=0 if new.day else began_us,
+            seal=(last and last.seal) or next(sealed, None),
         )
-        if other := next(others, None):
-            way = (
-                f"load all files of {new.day} with --full instead"
-                if new.day
-                else "load the files under a new --id, and then the later ones again"
-            )
-            raise Conflict(
-                f"correcting load {new.id} of dataset {self.dataset} would undo batch {other} "
-                f"too; {way}"
-            )
+
+
+class EndUndo(Change):
+    """A correction has taken back all the rows that it lacks."""
+
+    dataset: str
+    load_id: str
+    generation: int
+
+    def apply(self, state: State, entry: Entry) -> None:
+        ledger = state.ledger(self.dataset)
+        ledger.check_generation(self.generation)
+        if not (load := ledger.loads.get(self.load_id)):
+            raise NotFound(f"dataset {self.dataset} has no load {self.load_id}")
+        if not load.progress.undone:
+            guards.check(ledger, load, sending=False)
+            load.progress.undone = True
+            progress.update_seal(ledger, load, entry)
 
 
 class Await(Change):
@@ -164,9 +210,18 @@ class Await(Change):
         ledger.awaited.append(Piece(add_file(state, self.file), self.first, self.stop, ""))
 
 
-def _forget_oldest(loads: dict[str, Load]) -> None:
-    """A load has a bound for each batch, and one more. So it outlasts its receipts."""
-    bounds = accumulate(len(load.bounds) for load in reversed(loads.values()))
-    for name, count in list(zip(reversed(loads), bounds, strict=True))[1:]:
-        if count > 2 * KEPT_RECEIPTS:
-            del loads[name]
+def _last_run(new: Load, alike: list[Load]) -> Load | None:
+    runs = [load for load in alike if (load.name, load.op, load.day) == (None, new.op, new.day)]
+    return runs[-1] if runs else None
+
+
+def _forget_oldest(loads: dict[str, Load], whole: bool) -> None:
+    """Bounds take the most room. Earlier releases dropped `whole` loads for that."""
+    counts = accumulate(len(load.bounds) for load in reversed(loads.values()))
+    for load, count in list(zip(reversed(loads.values()), counts, strict=True))[1:]:
+        if count > KEPT_BOUNDS and whole:
+            del loads[load.id]
+        elif count > KEPT_BOUNDS and load.bounds and not load.progress.unsent:
+            loads[load.id] = replace(load, bounds=[])
+    for name in list(islice(loads, max(0, len(loads) - KEPT_LOADS))):
+        del loads[name]

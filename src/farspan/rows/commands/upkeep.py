@@ -5,7 +5,7 @@ from datetime import date
 from msgspec import field
 
 from farspan.errors import Unavailable
-from farspan.rows import retention
+from farspan.rows import retention, takeover
 from farspan.rows.commands.base import Change, add_file, check_fresh
 from farspan.rows.state import File, Segment, State
 from farspan.sitelog.table import Entry
@@ -19,9 +19,14 @@ class Forget(Change):
     dataset: str
     horizon_us: int
     erased_us: int
+    barred_us: int = 0
+    takes_over: bool = False
 
     def apply(self, state: State, entry: Entry) -> None:
         ledger = state.ledger(self.dataset)
+        if self.takes_over:
+            takeover.take_over(ledger)
+        ledger.barred_us = max(ledger.barred_us, self.barred_us)
         ledger.erased_us = max(ledger.erased_us, self.erased_us)
         ledger.horizon_us = max(ledger.horizon_us, self.horizon_us, self.erased_us)
         if ledger.previous and ledger.previous.cutoff_us < ledger.erased_us:

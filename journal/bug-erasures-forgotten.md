@@ -1,0 +1,12 @@
+# Erasures were forgotten, or had the wrong day
+
+- **Found by** independent, model-run tests of row storage, of the operator's tools, and of recorded requests.
+- **It showed** in five ways. An erasure before a dataset's first load was forgotten. One that was repeated under its id after an upgrade did nothing.
+  One that was repeated after a restore dropped the lines of users who had come back. Anyone's rows of tomorrow barred the erased user's new lines of that day.
+  And jobs with an earlier cut committed until three quarters of the deadline, not half.
+- **Cause.** Marks were kept only while some known load was older, and an erasure was dated by its arrival, or by the latest day of any row.
+- **Fix.** Marks are always kept, with a day, which `--as-of` can set or mend. A repeat stores the marks that its receipt lacks. An erasure searches later days for its own keys.
+  From half of the deadline on, the log bars earlier cuts; the rewrite still waits until three quarters, so that it serves several erasures.
+- **Test.** The tests of erasures in tests/rows/test_dates.py.
+- **Cost.** 7 bytes a key and about 60 an erasure, for good, in the site log's checkpoints. An erasure takes up to 3 s longer if rows of tomorrow are stored.
+  If that search fails, it covers tomorrow for all its keys. Each erasure asks the other sites for the time once more.

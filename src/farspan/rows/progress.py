@@ -1,0 +1,141 @@
+"""What each load has saved and who has written to each day. Both outlast the receipts."""
+
+from collections.abc import Iterable
+from datetime import date, timedelta
+
+from msgspec.structs import replace
+
+from farspan.rows.api import FULL, UNDO, Load, Progress, Receipt
+from farspan.rows.state import Ledger, Write, Written
+from farspan.sitelog.table import Entry
+
+KEPT_WRITERS = 64  # of a day; the older ones count as one stranger
+
+
+def load_of(ledger: Ledger, batch_id: str) -> Load | None:
+    """The recorded load that a batch is a part, the marker or the undoing of."""
+    load_id, _, part = batch_id.rpartition(":")
+    load = ledger.loads.get(load_id)
+    if load and (part == FULL or part.startswith(UNDO) or number_in(load, batch_id) is not None):
+        return load
+    return None
+
+
+def number_in(load: Load, batch_id: str) -> int | None:
+    """Its place among the load's batches. Once the bounds are dropped, any number will do."""
+    part = batch_id.removeprefix(f"{load.id}:")
+    if not part.isdecimal() or part != str(number := int(part)):
+        return None
+    return number if number < len(load.bounds) - 1 or not load.bounds else None
+
+
+def was_saved(load: Load, batch_id: str) -> bool:
+    if (number := number_in(load, batch_id)) is not None:
+        return load.progress.has(number)
+    return batch_id == f"{load.id}:{FULL}" and load.progress.dropped
+
+
+def named(ledger: Ledger, name: str | None) -> list[Load]:
+    """A load and its corrections, oldest first."""
+    return [load for load in ledger.loads.values() if load.name == name]
+
+
+def written(ledger: Ledger, day: date | None) -> Written:
+    return ledger.written.get(day.toordinal() if day else 0) or Written()
+
+
+def stranger(ledger: Ledger, load: Load, since_us: int, alike: bool = False) -> Write | None:
+    """A batch of the load's day, from that time on, that is not of its name.
+
+    With `alike`, nor is it of a load that set the same rows.
+    """
+
+    def is_own(write: Write) -> bool:
+        load_id = write.batch_id.rpartition(":")[0]
+        other = ledger.loads.get(load_id) if alike else None
+        same = other is not None and (other.op, other.content) == (load.op, load.content)
+        return same or load_id.partition(":")[0] == load.id.partition(":")[0]
+
+    day = written(ledger, load.day)
+    late = (write for write in [*day.writes, day.earlier] if write and write.time_us >= since_us)
+    return next((write for write in late if write is day.earlier or not is_own(write)), None)
+
+
+def note(ledger: Ledger, receipt: Receipt) -> None:
+    """Take in a new receipt."""
+    load = load_of(ledger, receipt.batch_id)
+    if receipt.op != "erase":
+        day = written(ledger, receipt.day)
+        ledger.written[receipt.day.toordinal() if receipt.day else 0] = day
+        _note_write(day, receipt)
+        if load and load.full and not load.progress.first_us:
+            day.full_from_us = receipt.time_us
+    if load:
+        _note_batch(load, receipt)
+        note_export(ledger, load)
+
+
+def note_export(ledger: Ledger, load: Load) -> None:
+    if load.as_of and load.dated and load.progress.rows and load.op != "erase":
+        ledger.newest_export = max(load.as_of, ledger.newest_export or load.as_of)
+
+
+def with_receipts(load: Load, receipts: Iterable[Receipt]) -> Load:
+    """A load that has saved just its own among these batches."""
+    load = replace(load, progress=Progress(unsent=len(load.bounds) - 1))
+    for receipt in receipts:
+        if receipt.load_id == load.id:
+            _note_batch(load, receipt)
+    return load
+
+
+def is_plausible(as_of: date | None, today: date) -> bool:
+    """An export that is dated past the next day was probably mistyped. It must not stop every
+    night until then.
+    """
+    return as_of is not None and as_of <= today + timedelta(1)
+
+
+def stop_for_correction(load: Load) -> None:
+    load.progress.stopped = "a correction has taken its place"
+
+
+def update_seal(ledger: Ledger, load: Load, entry: Entry) -> None:
+    """After a load has changed rows: its seal counts only from when it is finished."""
+    if (label := load.seal) is None:
+        return
+    held = label in ledger.unsealed
+    if not load.finished:
+        ledger.unsealed += [label] * (not held)
+        return
+    if held:
+        ledger.unsealed.remove(label)
+    if label in ledger.seals:
+        ledger.seals[label] = ledger.stamp(entry.time_us)
+
+
+def _note_write(day: Written, receipt: Receipt) -> None:
+    if receipt.full_since_us:
+        day.full_since_us = max(day.full_since_us, receipt.full_since_us)
+        day.full_from_us = max(day.full_from_us, receipt.full_since_us)
+    if receipt.op == "add":
+        day.added_us = receipt.time_us
+    if receipt.rows:
+        load_id = receipt.load_id
+        others = [write for write in day.writes if write.batch_id.rpartition(":")[0] != load_id]
+        day.writes = [*others, Write(receipt.batch_id, receipt.time_us)]
+        if len(day.writes) > KEPT_WRITERS:
+            day.earlier = day.writes.pop(0)
+
+
+def _note_batch(load: Load, receipt: Receipt) -> None:
+    progress = load.progress
+    progress.dropped |= receipt.full_since_us is not None
+    if (number := number_in(load, receipt.batch_id)) is None or progress.has(number):
+        return
+    progress.mark(number)
+    progress.rows += receipt.rows
+    progress.entries += receipt.entries
+    progress.erased_rows += receipt.erased_rows
+    progress.first_us = progress.first_us or receipt.time_us
+    progress.last_us, progress.last_index = receipt.time_us, receipt.index
