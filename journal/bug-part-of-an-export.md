@@ -7,6 +7,7 @@
 | An Arrow stream whose writer was killed, or with a second stream appended, was read in part. | pyarrow stops at a file's end or at an end marker without a word. | Exactly the marker must follow the last batch. Appended Parquet, Feather and npz files had the same fault, and are refused too. |
 | An object that was replaced during the load gave a mix of both versions. | Ranged reads name no version. | Every file's size and version (ETag, or inode and time) are taken before any is read, and compared after it has been. A change exits 75. |
 | A folder with rsync's `.part-1.csv.Xk3PqA` loaded, as did `export/*.csv` beside `_temporary`. | The first was taken for hidden, and only named folders were examined. | More copiers' names are known, and `-of-N` shards are counted. The folder of a named file or partition is examined too, but only for jobs and for parts of the same series, since it may hold unrelated files. |
+| A CSV part with only a form feed ended its folder, and all later files were left out. | It raised `StopIteration`, which `map` took for the end. | It has no rows, and a stray stop is an error. |
 | nightly.sh kept a night's first export if the corrected one had only `_SUCCESS`. | The script only sealed. | `ingest` takes such a folder for no rows, and the script passes it on. |
 
 **Test.** `tests/inputs/test_whole_files.py`, and for the script `tests/scenarios/test_withdrawn_night.py`.

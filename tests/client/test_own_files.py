@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from itertools import count
 from pathlib import Path
 
 import numpy as np
@@ -66,15 +67,31 @@ def test_an_export_that_lists_no_files_is_replaced(tmp_path, format):
     assert set(contents(tmp_path)) == set(WRITTEN) - {"items.json"}
 
 
-@pytest.mark.parametrize("name", WRITTEN)
-def test_an_interrupted_export_can_be_run_again(tmp_path, monkeypatch, name):
+@pytest.mark.parametrize("step", range(9))
+def test_an_interrupted_export_leaves_the_earlier_one(tmp_path, monkeypatch, step):
     NUMBERED.save(tmp_path)
-    move = Path.replace
+    before, move, steps = contents(tmp_path), Path.replace, count(-1)
+
+    def interrupted(path, target):
+        move(path, target)
+        if next(steps) == step:
+            raise KeyboardInterrupt
+
+    monkeypatch.setattr(Path, "replace", interrupted)
+    with pytest.raises(KeyboardInterrupt):
+        NAMED.save(tmp_path)
+    assert contents(tmp_path) == before
+
+
+@pytest.mark.parametrize("step", range(9))
+def test_an_export_that_could_not_clean_up_can_be_run_again(tmp_path, monkeypatch, step):
+    NUMBERED.save(tmp_path)
+    move, steps = Path.replace, count(-1)
 
     def failing(path, target):
-        if target.name == name:
+        if next(steps) >= step:
             raise OSError("the disk has gone")
-        return move(path, target)
+        move(path, target)
 
     with monkeypatch.context() as patch, pytest.raises(Unavailable):
         patch.setattr(Path, "replace", failing)

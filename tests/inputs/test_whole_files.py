@@ -3,6 +3,7 @@
 import io
 import math
 import random
+import threading
 from fractions import Fraction
 
 import numpy as np
@@ -15,11 +16,13 @@ from deltalake import DeltaTable, write_deltalake
 from deltalake.exceptions import DeltaError
 
 from farspan.errors import BadInput, Unavailable
-from farspan.inputs import delimited, lines
+from farspan.inputs import agreement, delimited, lines
 from farspan.inputs.columns import Columns
+from farspan.inputs.entries import Source
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.sources import open_sources
 from farspan.inputs.staging import Staged
+from farspan.inputs.threads import map_ahead
 from tests.inputs import test_outages
 from tests.inputs.support import read, rows_of, write
 
@@ -100,6 +103,39 @@ def test_a_folder_must_have_all_of_its_counted_shards(tmp_path):
     assert read(first) == {"u": {"a": 1}}
     write(tmp_path, "plays-00001-of-00002.csv", TEXT)
     assert read(tmp_path) == {"u": {"a": 2}}
+
+
+@pytest.mark.parametrize("blank", ["\f\n", "\u3000\n", '""\x1c'])
+def test_a_blank_part_does_not_end_its_folder(tmp_path, blank):
+    for name, text in ("0.csv", TEXT), ("1.csv", blank), ("2.csv", TEXT):
+        write(tmp_path, name, text)
+    assert read(tmp_path) == {"u": {"a": 2}}
+
+
+def test_nor_does_a_reader_s_stray_stop():
+    with pytest.raises(RuntimeError):
+        list(map_ahead(next, [iter("a"), iter(""), iter("b")], alone=True))
+
+
+def test_ctrl_c_does_not_wait_for_other_files(monkeypatch):
+    reading, released, waited = threading.Event(), threading.Event(), []
+
+    def endless():
+        reading.set()
+        waited.append(released.wait(20))
+        yield from ()
+
+    def interrupted():
+        reading.wait()
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(agreement, "usable_cores", lambda: 2)
+    with pytest.raises(KeyboardInterrupt):
+        agreement.stage_sites(
+            [[Source("a", "table", read)] for read in (interrupted, endless)], 1, 0
+        )
+    assert not waited
+    released.set()
 
 
 def test_a_folder_without_files_has_no_rows_if_its_writer_says_so(tmp_path):

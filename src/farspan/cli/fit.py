@@ -105,7 +105,8 @@ def fit_files(
     with Steps(quiet=as_json) as steps, ExitStack() as stack:
         if on_nodes:
             shape["nursery"] = stack.enter_context(closing(Nodes()))
-        inputs = _read(files, k, columns, reading, steps)
+        with ended_by_signals():
+            inputs = _read(files, k, columns, reading, steps)
         _check_replaceable(out, inputs, model)
         try:
             if on_nodes:

@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Collection, Mapping
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from os.path import lexists
 from pathlib import Path
 from typing import Any
@@ -38,20 +38,42 @@ def check_replaceable(folder: Path, names: Collection[str]) -> dict[str, str]:
 
 
 def move_in(draft: Path, digests: Mapping[str, str], folder: Path) -> None:
-    """Even after a power cut, a manifest stands only beside its own whole files."""
+    """Even after a power cut, a manifest stands only beside its own whole files.
+
+    After an error or a signal, the earlier export is put back.
+    """
     new = {**digests, MANIFEST: file_digest(draft / MANIFEST)}
     for name in new:
         sync_path(draft / name)
     old = check_replaceable(folder, new)
     write_durably(folder / _MOVING, msgspec.json.encode([*old.items(), *new.items()]), mode=0o666)
-    for name in sorted(old, key=lambda name: name != MANIFEST):
-        (folder / name).unlink(missing_ok=True)
-    sync_path(folder)
-    for step in (digests, [MANIFEST]):
-        for name in step:
-            (draft / name).replace(folder / name)
-        sync_path(folder)
-    (folder / _MOVING).unlink(missing_ok=True)
+    (aside := draft / "old").mkdir()
+    steps = [
+        [(folder / name, aside / name) for name in sorted(old, key=lambda name: name != MANIFEST)],
+        [(draft / name, folder / name) for name in digests],
+        [(draft / MANIFEST, folder / MANIFEST)],
+    ]
+    with ExitStack() as undo:
+        undo.callback(_end_if_whole, folder)
+        for step in steps:
+            for source, target in step:
+                undo.callback(_move_back, source, target)
+                source.replace(target)
+            sync_path(folder)
+        undo.pop_all()
+    _end_if_whole(folder)
+
+
+def _move_back(source: Path, target: Path) -> None:
+    if not lexists(source):
+        target.replace(source)
+        sync_path(source.parent)
+
+
+def _end_if_whole(folder: Path) -> None:
+    """The list is needed for as long as there are files that no manifest stands for."""
+    if (folder / MANIFEST).exists() or not _own_files(folder):
+        (folder / _MOVING).unlink(missing_ok=True)
 
 
 def _own_files(folder: Path) -> dict[str, str]:

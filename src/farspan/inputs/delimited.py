@@ -39,7 +39,7 @@ NUMERIC_TIME = r"(1\d|[6-9])\d{8}(\.\d+|(\d{3})*)|(19|20)\d\d[01]\d[0-3]\d"  # U
 
 def open_delimited(file: File, options: ReadOptions) -> Source:
     heads = read_blocks(file, options.encoding, HEAD_CHARACTERS, options.skip_lines)
-    head = next((block for block in heads if block.text.strip(PADDING + '\n"')), None)
+    head = next((block for block in heads if re.search(r'[^\s\ufeff"]', block.text)), None)
     if head is None:
         return Source(file.name, "table", lambda: iter(()))
     dialect = sniff(head, options)

@@ -23,3 +23,8 @@ class Pool(ThreadPoolExecutor):
         except Exception as error:
             future.set_exception(error)
         return future
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        """Ctrl-C does not wait for the work that is under way."""
+        interrupted = kind is not None and issubclass(kind, KeyboardInterrupt | SystemExit)
+        self.shutdown(wait=not interrupted, cancel_futures=interrupted)

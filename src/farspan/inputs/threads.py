@@ -22,7 +22,8 @@ def map_ahead(function: Callable[[A], B], chunks: Iterable[A], alone: bool = Fal
     pending: deque[Future[B]] = deque()
     unread = iter(chunks)
     if alone:
-        yield from map(function, unread)
+        for chunk in unread:  # `map` would take a stray StopIteration for the end
+            yield function(chunk)
         return
     with Pool(THREADS) as pool:
         while True:
