@@ -308,3 +308,13 @@ def test_a_batch_whose_receipt_is_forgotten_loads_once(at_a_site, few_receipts):
             site.client.put("d", "first", Batch(["v"], [0, 1], [0], [1]))
         site.client.put("d", "end", Batch([], [0], [], []), full_from="first")
         site.check([("u", "a", 1), *events])
+
+
+def test_the_same_lines_of_a_day_after_an_erasure_bring_the_user_back(at_a_site):
+    @at_a_site
+    def story(site):
+        declare(site)
+        site.load(OTHER, as_of=YESTERDAY), site.client.erase("d", ["u0"], as_of=TODAY)
+        assert site.load(OTHER, as_of=TODAY).erased_rows == 1
+        site.load(OTHER, as_of=TODAY + timedelta(1))
+        site.check(OTHER)

@@ -18,6 +18,7 @@ from farspan.jobs.catch_up import CatchingUp
 from farspan.jobs.choices import Choices
 from farspan.jobs.declarations import Declarations
 from farspan.jobs.deletion import delete_dataset, delete_model
+from farspan.jobs.erasure_days import ErasureDays
 from farspan.jobs.extension import Extensions
 from farspan.jobs.inspector import Inspector
 from farspan.jobs.models import create_model, set_limits
@@ -67,6 +68,7 @@ class JobService:
         self._declarations = Declarations(site, runner)
         self.sites = SiteRoutes(site)
         Extensions(site, self._ask_leader)
+        self.erasure_days = ErasureDays(site, self._ask_leader)
         CatchingUp(site)
         Renewal(site)
         Choices(site)

@@ -69,7 +69,11 @@ class Begin(Change):
         return self._as_old_as(new, alike)
 
     def _as_old_as(self, load: Load, others: list[Load]) -> Load:
-        """So that it brings back no user whom an erasure keeps out of those."""
+        """So that it brings back no user whom an erasure keeps out of those, unless it is
+        of a later day than they are.
+        """
+        if load.as_of and self.today:
+            others = [each for each in others if each.as_of and each.as_of >= load.as_of]
         loads = [load, *others]
         days = [each.exported or each.as_of for each in loads] if self.today else []
         first_us = min(each.first_us for each in loads)
@@ -105,7 +109,12 @@ class Begin(Change):
         last = _last_run(new, alike)
         if last and not last.progress.yielded_to:
             latest = not newest or newest.index < last.index or newest.load_id == last.id
-            if new.op == "add" or (latest and not self._would_keep_others(ledger, last)):
+            redated = last.progress.erased_rows and (new.as_of or date.min) > (
+                last.as_of or date.min
+            )
+            if new.op == "add" or (
+                latest and not (redated or self._would_keep_others(ledger, last))
+            ):
                 return last
         former_id = self.request.former_id
         if former_id and any(each.load_id == former_id for each in ledger.receipts.values()):
