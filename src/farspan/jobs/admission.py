@@ -116,6 +116,7 @@ class Admission:
             now_us=now_us,
             accepted=site.host.steady(),
             windowed=bool(dataset.window_days),
+            meant=dataset.meant,
         )
 
     def _early_plan(

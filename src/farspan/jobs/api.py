@@ -31,6 +31,13 @@ class Model(Struct, frozen=True):
     home: Name
     first_version: int = 1  # above those of deleted models of the same name
     revision: int = 0  # rises with each change of its limits
+    id: str = ""  # see `specs.new_id`; empty if an earlier release declared it
+    follows: tuple[str, ...] = ()  # the ids of the last deleted models of the name
+
+    def is_like(self, other: "Model") -> bool:
+        """Whether the two differ at most in their limits, and in when they were declared."""
+        same = replace(self, id=other.id, follows=other.follows, first_version=other.first_version)
+        return same.is_revision_of(other)
 
     def is_revision_of(self, other: "Model") -> bool:
         """Whether the two differ in their limits at most."""
@@ -101,6 +108,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     parent: int | None
     state: JobState
     reason: str | None  # why it was refused, was cancelled or failed
+    held_back: list[str] = []  # why a committed version did not become the latest here
     submitted_us: int
     deadline_us: int
     cap_bytes: int
@@ -170,6 +178,7 @@ class Sites(Struct, frozen=True, kw_only=True):
     unaware: list[str]  # members that are not yet known to have made the same changes
     catching_up_with: list[str]  # members whose datasets and models this site has yet to copy
     told_until_us: dict[str, int]  # by member: how far it remembers this site's log
+    disputes: list[Finding] = []  # over datasets and models that the sites do not share
 
 
 class Resume(Spec, frozen=True, kw_only=True):

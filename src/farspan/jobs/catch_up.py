@@ -8,7 +8,7 @@ from farspan.errors import Conflict, FarspanError, Forbidden
 from farspan.exposure.books import Witnessed
 from farspan.failpoints import failpoint
 from farspan.jobs import repair
-from farspan.jobs.commands import CatchUp, Fetched, Recollect
+from farspan.jobs.commands import Ask, CatchUp, Fetched, Recollect, Redeliver
 from farspan.jobs.declarations import PIECE_TIMEOUT_S
 from farspan.jobs.protocol import Directive, Inventory, VersionName
 from farspan.jobs.site import LONGEST_PAUSE_S, RETRY_S, SiteServices
@@ -56,7 +56,8 @@ class CatchingUp:
                 await asyncio.sleep(pause_s := min(2 * pause_s, LONGEST_PAUSE_S))
 
     async def _ask(self, peer: str) -> None:
-        site = self._site
+        site, askings = self._site, self._site.state.askings
+        await site.hand_over()
         inventory = await site.border.call(peer, INVENTORY, None)
         for dataset in inventory.datasets:
             try:
@@ -71,40 +72,52 @@ class CatchingUp:
         failpoint("jobs.before_catch_up")
         for first in range(0, len(finished), JOBS_A_COMMAND):
             await site.propose(Recollect(finished[first : first + JOBS_A_COMMAND]))
-        await site.propose(CatchUp(peer, inventory))
+        await site.propose(CatchUp(peer, inventory, askings))
         failpoint("jobs.after_catch_up")
 
     async def _copy_dataset(self, peer: str, dataset: Dataset) -> None:
         site = self._site
-        columns = next((d.columns for d in site.rows.datasets() if d.name == dataset.name), 0)
+        same = (d for d in site.rows.datasets() if (d.name, d.id) == (dataset.name, dataset.id))
+        columns = 0 if dataset.name in site.rows.apart() else next((d.columns for d in same), 0)
         while columns < dataset.columns:
             request = (dataset.name, columns)
             piece = await site.border.call(peer, PIECE, request, timeout_s=PIECE_TIMEOUT_S)
-            before, columns = columns, (await site.rows.adopt(dataset.owner, piece)).columns
+            now = await site.rows.adopt(dataset.owner, piece)
+            if now.id != dataset.id:
+                raise Conflict(f"this site has the one that site {now.owner} declared")
+            before, columns = columns, now.columns
             if columns == before:
                 raise Conflict(f"its columns from {before} on do not fit this site's")
 
     async def _fetch(self, model: str, version: VersionName) -> None:
         site = self._site
-        if site.versions.highest(model) < version.number:
-            await repair.copy_version(site, model, version.number)
+        ours = site.state.shares(model, site.versions.model_ids().get(model, ""))
+        try:
+            if not ours or site.versions.highest(model) < version.number:
+                await repair.copy_version(site, model, version.number, version.job)
+        except repair.Nowhere:  # it was retired meanwhile, so a later one is the latest
+            await site.propose(Ask(site.peers))
         await site.propose(Fetched(model, version))
 
     async def _finished(self, peer: str, known: set[str]) -> list[Directive]:
         jobs = (self._site.state.closed | self._site.state.open).items()
         return [job.directive(peer) for name, job in jobs if job.account and name not in known]
 
-    async def _inventory(self, _peer: str, _request: None) -> Inventory:
+    async def _inventory(self, peer: str, _request: None) -> Inventory:
         site = self._site
-        await site.host.log.sync()
-        models, versions = site.state.models, site.versions
+        await site.propose(Redeliver(peer))
+        await site.hand_over()
+        state, versions = site.state, site.versions
+        models = {name: model for name, model in state.models.items() if name not in state.apart}
+        numbered = sorted((state.numbers.keys() | models.keys()).difference(state.apart))
         return Inventory(
-            datasets=site.rows.datasets(),
+            datasets=[d for d in site.rows.datasets() if d.name not in site.rows.apart()],
             models=list(models.values()),
-            numbers={m: max(site.state.highest_number(m), versions.highest(m)) for m in models},
+            numbers={m: max(state.highest_number(m), versions.highest(m)) for m in numbered},
             latest={
                 model: VersionName(manifest.version, manifest.job)
                 for model in models
                 if (manifest := versions.manifest(model, versions.latest(model) or 0))
+                and manifest.model_id == models[model].id
             },
         )

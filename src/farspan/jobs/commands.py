@@ -14,6 +14,7 @@ from farspan.jobs.protocol import (
     VersionName,
 )
 from farspan.jobs.state import Delivery
+from farspan.rows.api import Meant
 from farspan.specs import ModelSpec
 from farspan.steady import Instant
 from farspan.versions.api import Loss, Settlement
@@ -23,6 +24,39 @@ class Declare(Struct, tag=True):
     """Add a model. Its home then sends it, and its dataset, to every site afresh."""
 
     model: Model
+
+
+class Create(Struct, tag=True):
+    """`Declare` for this site's own admin, unless the dataset is being deleted."""
+
+    model: Model
+    dataset: str  # as in `Jobs.dropped`
+
+
+class DropDataset(Struct, tag=True):
+    """At the owner: let no model use a dataset from now on, unless one does."""
+
+    name: str
+    dataset: str  # as in `Jobs.dropped`
+
+
+class Obey(Struct, tag=True):
+    """Take in the deletions of models that a member knows of."""
+
+    deleted_ids: dict[str, tuple[str, ...]]
+    first_versions: dict[str, int]
+
+
+class Ask(Struct, tag=True):
+    """Catch up with other sites, which may know more than this one."""
+
+    peers: list[str]
+
+
+class Redeliver(Struct, tag=True):
+    """A site is catching up, so its answers to declarations may no longer hold."""
+
+    site: str
 
 
 class Revise(Struct, tag=True):
@@ -44,6 +78,7 @@ class Disown(Struct, tag=True):
     kind: str
     name: str
     peers: list[str]
+    wholly: bool = False  # with the model's jobs and numbers
 
 
 class Delivered(Struct, tag=True):
@@ -76,6 +111,7 @@ class Accept(Struct, tag=True, kw_only=True):
     now_us: int
     accepted: Instant | None = None
     windowed: bool = False
+    meant: Meant | None = None
 
 
 class Follow(Struct, tag=True):
@@ -144,6 +180,8 @@ class HearView(Struct, tag=True):
     configured: list[str]
     peer: str
     view: View
+    wary: bool = False  # the deletions wait for `Obey`
+    joining: tuple[str, ...] = ()  # if this site is no member yet: it, and others like it
 
 
 class CatchUp(Struct, tag=True):
@@ -151,6 +189,7 @@ class CatchUp(Struct, tag=True):
 
     peer: str
     inventory: Inventory
+    askings: int | None = None  # as in the table when this site began to ask
 
 
 class Recollect(Struct, tag=True):
@@ -231,6 +270,11 @@ class Close(_OnJob):
 
 Command = (
     Declare
+    | Create
+    | DropDataset
+    | Obey
+    | Ask
+    | Redeliver
     | Delivered
     | Measured
     | Accept

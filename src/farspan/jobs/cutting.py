@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from farspan.errors import Refused
 from farspan.failpoints import failpoint
+from farspan.jobs.agreement import columns_here, dataset_of
 from farspan.jobs.api import Finding
-from farspan.jobs.protocol import Definition
 from farspan.jobs.site import SiteServices
 from farspan.jobs.state import Job
 from farspan.specs import Cut
@@ -42,12 +42,11 @@ async def _cut_when_due(site: SiteServices, job: Job, on_step: OnStep) -> Cut:
 
     advice = f"If this lasts, run `farspan model create` again at site {owner}."
     waiting("site", f"site {owner}'s declaration of dataset {name}", advice)
-    await site.until(lambda: site.rows.has_dataset(name))
-    _check_same_dataset(site, definition)
+    await site.until(lambda: dataset_of(site, definition))
     if site.name in request.keep_previous_cut:
         return await site.rows.keep_previous_cut(name, definition.job)
     waiting("site", f"site {owner}'s new items of dataset {name}", advice)
-    await site.until(lambda: site.rows.dataset(name).columns >= definition.columns)
+    await site.until(lambda: columns_here(site, definition) >= definition.columns)
     cutoff_us, as_of_us = job.cutoff_us, definition.submitted_us
     if request.cutoff_us is not None:
         as_of_us = request.cutoff_us
@@ -69,22 +68,6 @@ async def _cut_when_due(site: SiteServices, job: Job, on_step: OnStep) -> Cut:
     cut = await site.rows.cut(name, cutoff_us, definition.job, as_of_us)
     failpoint("jobs.after_cut")
     return cut
-
-
-def _check_same_dataset(site: SiteServices, definition: Definition) -> None:
-    name = definition.dataset
-    if (owner := site.rows.dataset(name).owner) != definition.dataset_owner:
-        raise Refused(
-            f"at site {site.name}, dataset {name} is the one that site {owner} declared, not "
-            f"site {definition.dataset_owner}'s; delete one, or declare it under another name"
-        )
-    for peer, delivery in site.deliveries("dataset", name).items():
-        if delivery.conflict:  # as when a restored owner added other items than it had lost
-            raise Refused(
-                f"site {peer} rejects site {site.name}'s declaration of dataset {name} "
-                f"({delivery.conflict}); delete one of the two, and run `farspan model create` "
-                "again, or declare it under another name"
-            )
 
 
 async def _logged_at(site: SiteServices, dataset: str, time_us: int) -> int:

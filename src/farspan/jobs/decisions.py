@@ -101,7 +101,7 @@ def _verdict(reports: dict[str, Report]) -> Outcome:
     return Outcome(
         "failed",
         f"the sites computed different versions ({sides}); "
-        "check that they run the same release, and test their nodes' memory",
+        "check that they have the same release and items, and test their nodes' memory",
     )
 
 

@@ -9,17 +9,19 @@ from msgspec.structs import replace
 from farspan.concurrency import Backoff, race
 from farspan.errors import Conflict, FarspanError, Forbidden, Unavailable
 from farspan.jobs.api import Model, ModelStatus, Spread
-from farspan.jobs.commands import Declare, Delivered, Measured
+from farspan.jobs.commands import Ask, Declare, Delivered, Measured
 from farspan.jobs.protocol import Capacity
 from farspan.jobs.runner import JobRunner
 from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, SiteServices
 from farspan.jobs.state import Delivery, topic
+from farspan.rows.api import Dataset
 from farspan.transport.api import Method
 
 PIECE_TIMEOUT_S = 60.0
 WARM_S = 2.0
 
-DATASET: Method[bytes, int] = Method("jobs.dataset", bytes, int)
+DATASET: Method[bytes, Dataset] = Method("jobs.dataset", bytes, Dataset)
+"""The answer is the dataset that the site now has under that name."""
 MODEL: Method[Model, Capacity | None] = Method("jobs.model", Model, Capacity | None)
 
 logger = logging.getLogger(__name__)
@@ -31,7 +33,7 @@ class Declarations:
     def __init__(self, site: SiteServices, runner: JobRunner) -> None:
         self._site = site
         self._runner = runner
-        site.serve(DATASET, self._adopt_dataset)
+        site.serve(DATASET, site.rows.adopt)
         site.serve(MODEL, self._adopt_model)
         site.host.log.while_leader("jobs.declare", self._spread)
 
@@ -64,14 +66,16 @@ class Declarations:
         site = self._site
 
         def lacks(kind: str, name: str, size: int) -> bool:
+            if site.identity(kind, name) is None:
+                return False
             had = self._delivery(kind, name, peer)
             return had is None or (had.size < size and not had.conflict)
 
         for dataset in site.rows.datasets():
-            if dataset.owner == site.name and lacks("dataset", dataset.name, dataset.columns):
+            if lacks("dataset", dataset.name, dataset.columns):
                 yield "dataset", dataset.name
         for name, model in site.state.models.items():
-            if model.home == site.name and lacks("model", name, model.revision):
+            if lacks("model", name, model.revision):
                 yield "model", name
 
     async def _spread(self) -> None:
@@ -87,10 +91,10 @@ class Declarations:
             )
             try:
                 for kind, name in list(self._due(peer)):
-                    if (generation := self._site.generation(kind, name)) is None:
+                    if (own := self._site.identity(kind, name)) is None:
                         continue  # deleted meanwhile
                     delivery = await self._deliver(kind, name, peer, backoff)
-                    delivery = replace(delivery, generation=generation)
+                    delivery = replace(delivery, generation=own[0], id=own[1])
                     await self._site.propose(Delivered(topic(kind, name), peer, delivery))
                     backoff = Backoff(RETRY_S)
             except Unavailable:
@@ -106,11 +110,14 @@ class Declarations:
                     await site.propose(Measured({peer: capacity}))
                 return Delivery(model.revision)
             had = self._delivery(kind, name, peer)
-            piece = await site.rows.export(name, had.size if had else 0)
+            known, own = had.size if had else 0, site.rows.dataset(name)
+            pieces = site.rows.store.state.ledger(name).pieces
+            stop = next((each.stop for each in pieces if each.stop > known), own.columns)
+            piece = await site.rows.export(name, known)
             await site.host.log.sync()  # a job may have been accepted just behind the widening
             await site.until(lambda: not self._would_outgrow_a_plan(name, peer))
-            columns = await call(peer, DATASET, piece, timeout_s=PIECE_TIMEOUT_S, backoff=backoff)
-            return Delivery(columns)
+            theirs = await call(peer, DATASET, piece, timeout_s=PIECE_TIMEOUT_S, backoff=backoff)
+            return await self._compare(own, theirs, stop)
         except Unavailable:
             raise
         except FarspanError as error:
@@ -130,11 +137,22 @@ class Declarations:
             for job in site.state.undecided(site.name)
         )
 
-    async def _adopt_dataset(self, peer: str, piece: bytes) -> int:
-        dataset = await self._site.rows.adopt(peer, piece)
-        if dataset.owner != peer:
-            raise Conflict(f"site {dataset.owner} has declared dataset {dataset.name} already")
-        return dataset.columns
+    async def _compare(self, own: Dataset, theirs: Dataset, stop: int) -> Delivery:
+        """How much of the dataset a site is known to have, after a piece that ends at `stop`."""
+        site, name = self._site, own.name
+        if (theirs.id, theirs.owner) != (own.id, own.owner):
+            if site.rows.store.state.deletion(name).covers(theirs):
+                raise Unavailable(f"it has yet to hear that dataset {name} was deleted")
+            now = await site.rows.catalogues.meet(theirs)
+            if now and (now.id, now.owner) == (own.id, own.owner):
+                raise Conflict(f"site {theirs.owner} has declared dataset {name} already")
+            await site.propose(Ask(site.peers))
+            raise Unavailable(f"dataset {name} has given way to an older declaration")
+        # Its later columns may be other items, which only sending this site's will show.
+        same = (
+            site.rows.store.state.ledger(name).digest_at(theirs.columns) == theirs.catalogue_digest
+        )
+        return Delivery(theirs.columns if same else min(stop, theirs.columns))
 
     async def _adopt_model(self, peer: str, model: Model) -> Capacity | None:
         """Also connect to every site, so that the model's first job finds the links measured."""

@@ -1,40 +1,54 @@
-"""Deletes a model or dataset here. The other sites learn of it from this site's view."""
+"""Deletes a model or dataset here, and obeys the deletions that other sites' views show."""
 
 from farspan.concurrency import wait_at_most
 from farspan.errors import Conflict, Forbidden, NotReady
-from farspan.jobs.commands import Delete, Disown
+from farspan.jobs import model_rules
+from farspan.jobs.commands import Delete, Disown, DropDataset, Obey
+from farspan.jobs.membership import View
 from farspan.jobs.site import SiteServices
+from farspan.jobs.state import dataset_key
 from farspan.rows.api import Dataset
 
 CLOSING_WAIT_S = 5.0  # a job stays open for a round trip after its submitter has its last status
+ANSWER_WAIT_S = 3.0  # a declaration is sent again whenever a site catches up
 
 
 async def delete_model(site: SiteServices, name: str) -> None:
     await site.host.log.sync()
-    if name in site.state.models or name not in site.state.first_versions:
-        model = site.state.model(name)
-        if model.home != site.name:
+    await site.settle()
+    if name in site.state.models or name not in site.state.first_versions | site.state.deleted_ids:
+        model, apart = site.state.model(name), name in site.state.apart
+        if model.home != site.name and not apart:
             raise Forbidden(f"only its home, site {model.home}, can delete model {name}")
         await wait_at_most(site.host.log.until(lambda: not _is_closing(site, name)), CLOSING_WAIT_S)
-        shared = _is_shared(site, "model", name)
-        await site.propose(Delete(model) if shared else Disown("model", name, site.peers))
-    await site.versions.drop_before(name, site.state.first_versions.get(name, 1))
+        if not apart and await _is_shared(site, "model", name, model.id):
+            await site.propose(Delete(model))
+        else:
+            model_rules.check_idle(site.state, name)
+            await site.versions.drop_model(name, model.id)  # before another can have the name
+            await site.propose(Disown("model", name, _to_ask(site), wholly=True))
+    await _drop_versions(site)
 
 
 async def delete_dataset(site: SiteServices, name: str) -> Dataset:
     await site.host.log.sync()
-    site.state.check_caught_up()
-    dataset = site.rows.dataset(name)
-    if dataset.owner != site.name:
-        raise Forbidden(f"only its owner, site {dataset.owner}, can delete dataset {name}")
-    if not _is_shared(site, "dataset", name):
-        await site.rows.delete(name, dataset.generation + 1, everywhere=False)
-        await site.propose(Disown("dataset", name, site.peers))
-        return dataset
-    if users := [m for m, model in site.state.models.items() if model.spec.dataset == name]:
-        raise Conflict(f"model {', '.join(sorted(users))} uses dataset {name}; delete that first")
-    await site.rows.delete(name, dataset.generation + 1)
+    await site.settle()
+    dataset, apart = site.rows.dataset(name), name in site.rows.apart()
+    if not apart:
+        site.state.check_caught_up()
+        if dataset.owner != site.name:
+            raise Forbidden(f"only its owner, site {dataset.owner}, can delete dataset {name}")
+    everywhere = not apart and await _is_shared(site, "dataset", name, dataset.id)
+    if everywhere:
+        await site.propose(DropDataset(name, dataset_key(dataset)))
+    await site.rows.delete(name, dataset.generation + 1, everywhere, dataset.id)
+    if not everywhere:
+        await site.propose(Disown("dataset", name, _to_ask(site)))
     return dataset
+
+
+def _to_ask(site: SiteServices) -> list[str]:
+    return site.peers if site.name in site.sites else []
 
 
 def _is_closing(site: SiteServices, model: str) -> bool:
@@ -42,18 +56,106 @@ def _is_closing(site: SiteServices, model: str) -> bool:
     return any(job.outcome and job.definition.model_name == model for job in jobs)
 
 
-def _is_shared(site: SiteServices, kind: str, name: str) -> bool:
-    """Whether all sites have this site's declaration, or none does.
+async def _is_shared(site: SiteServices, kind: str, name: str, own_id: str) -> bool:
+    """Whether the deletion is for every site that has this one's declaration.
 
-    A deletion goes by name, so it must not reach a site that has something else under that name.
+    If all others reject that, they have something else under the name, which this site will take.
     """
-    deliveries = site.deliveries(kind, name)
-    if silent := [peer for peer in site.peers if peer not in deliveries]:
-        raise NotReady(f"site {', '.join(silent)} has yet to answer the declaration of {name}")
-    rejecting = [peer for peer in site.peers if deliveries[peer].conflict]
-    if rejecting and rejecting != site.peers:
+    if site.name not in site.sites:
+        return False
+
+    def silent() -> list[str]:
+        return [peer for peer in site.peers if peer not in site.deliveries(kind, name)]
+
+    await wait_at_most(site.host.log.until(lambda: not silent()), ANSWER_WAIT_S)
+    if silent():
+        raise NotReady(f"site {', '.join(silent())} has yet to answer the declaration of {name}")
+    rejecting = [peer for peer in site.peers if site.deliveries(kind, name)[peer].conflict]
+    if rejecting and rejecting != site.peers and not own_id:  # its deletion would go by name
         raise Conflict(
             f"site {', '.join(rejecting)} has another {kind} named {name}; delete it there, and "
             "run `farspan model create` here again"
         )
-    return not rejecting
+    return not rejecting or rejecting != site.peers
+
+
+def _stale_versions(site: SiteServices) -> list[tuple[str, str, int | None]]:
+    """The name and id of each deleted model that has versions here, and if some stay, the first."""
+    state, stale = site.state, list[tuple[str, str, int | None]]()
+    for name, model_id in site.versions.model_ids().items():
+        model, first_version = state.models.get(name), state.first_versions.get(name, 1)
+        if model.id != model_id if model else model_id in state.deleted_ids.get(name, ()):
+            stale.append((name, model_id, None))
+        elif not model_id and site.versions.has_any_before(name, first_version):
+            stale.append((name, model_id, first_version))
+    return stale
+
+
+async def _drop_versions(site: SiteServices) -> None:
+    for name, model_id, first_version in _stale_versions(site):
+        if first_version is None:
+            await site.versions.drop_model(name, model_id)
+        else:
+            await site.versions.drop_before(name, first_version)
+
+
+class Deletions:
+    """Runs on the leader."""
+
+    def __init__(self, site: SiteServices) -> None:
+        self._site = site
+        site.host.log.while_leader("jobs.drop_deleted", self._run)
+
+    async def drop_versions(self) -> None:
+        await _drop_versions(self._site)
+
+    async def _run(self) -> None:
+        site = self._site
+        while True:
+            await site.host.log.until(lambda: self._news() or _stale_versions(site))
+            if view := self._news():
+                await site.propose(Obey(view.deleted_models, view.first_versions))
+            await self.drop_versions()
+            for name, dataset_id, first_generation in self._new_datasets(view) if view else []:
+                await site.rows.delete(name, first_generation, id=dataset_id)
+
+    def _trusted(self) -> list[View]:
+        """The views that may delete.
+
+        A site that was restored may take a retired site for a member. So it first hears from most
+        of the others, which know better.
+        """
+        site, membership = self._site, self._site.state.membership
+        since_us, _ = site.started()
+        heard = [peer for peer in site.peers if site.state.heard_us.get(peer, 0) > since_us]
+        if site.name not in site.sites or 2 * len(heard) <= len(site.peers):
+            return []
+        return [membership.heard[peer] for peer in heard if not membership.would_retire(peer)]
+
+    def _news(self) -> View | None:
+        """A view with a deletion that this site has yet to obey."""
+        state = self._site.state
+        for view in self._trusted():
+            ids = view.deleted_models.items()
+            firsts = [each for each in view.first_versions.items() if each[0] not in state.apart]
+            if (
+                any(set(each).difference(state.deleted_ids.get(name, ())) for name, each in ids)
+                or any(first > state.first_versions.get(name, 1) for name, first in firsts)
+                or self._new_datasets(view)
+            ):
+                return view
+        return None
+
+    def _new_datasets(self, view: View) -> list[tuple[str, str, int]]:
+        """Names, each with an id, or if that is empty, with the first generation that stays."""
+        known = self._site.rows.store.state.deletion
+        return [
+            (name, dataset_id, 0)
+            for name, ids in view.deleted_datasets.items()
+            for dataset_id in ids
+            if dataset_id not in known(name).ids
+        ] + [
+            (name, "", first)
+            for name, first in view.first_generations.items()
+            if first > known(name).first_generation
+        ]

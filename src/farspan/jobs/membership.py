@@ -5,7 +5,10 @@ see that, and the others take its word. A retired name is never used again, so s
 changes in another order still end with the same members.
 """
 
+from collections.abc import Iterable, Mapping
+
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from farspan.errors import BadInput, Conflict, TooLarge
 from farspan.jobs.api import AgreedChange, Consent, PendingChange, SiteChange
@@ -25,6 +28,49 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
     revision: Mark = Mark()  # of the consents
     first_versions: dict[Name, int] = field(default_factory=dict)  # as in the jobs table
     first_generations: dict[Name, int] = field(default_factory=dict)  # as in the rows table
+    deleted_models: dict[Name, tuple[str, ...]] = field(default_factory=dict)  # their ids
+    deleted_datasets: dict[Name, tuple[str, ...]] = field(default_factory=dict)
+
+    def knows(self, site: str) -> bool:
+        """Whether the site is, or once was, a member of the sender's federation."""
+        return site in self.sites or any(site in each.change.sites for each in self.changes)
+
+    def with_deletions(self, *views: "View") -> "View":
+        """With all the deletions of these views in place of its own."""
+        return replace(
+            self,
+            first_versions=_highest(view.first_versions for view in views),
+            first_generations=_highest(view.first_generations for view in views),
+            deleted_models=_united(view.deleted_models for view in views),
+            deleted_datasets=_united(view.deleted_datasets for view in views),
+        )
+
+    def names_deleted_since(self, old: "View") -> set[str]:
+        pairs: list[tuple[Mapping[str, object], Mapping[str, object]]] = [
+            (self.first_versions, old.first_versions),
+            (self.first_generations, old.first_generations),
+            (self.deleted_models, old.deleted_models),
+            (self.deleted_datasets, old.deleted_datasets),
+        ]
+        return {name for new, was in pairs for name in new if new[name] != was.get(name)}
+
+
+def _highest(tables: Iterable[dict[str, int]]) -> dict[str, int]:
+    return dict(sorted(item for table in tables for item in table.items()))
+
+
+def _united(tables: Iterable[dict[str, tuple[str, ...]]]) -> dict[str, tuple[str, ...]]:
+    united: dict[str, tuple[str, ...]] = {}
+    for table in tables:
+        for name, ids in table.items():
+            united[name] = tuple(sorted({*united.get(name, ()), *ids}))
+    return united
+
+
+def added_with(site: str, changes: Iterable[AgreedChange]) -> tuple[str, ...]:
+    """The sites that were added together with one. Empty for a founder."""
+    adding = (agreed.change for agreed in changes if agreed.change.action == "add")
+    return next((change.sites for change in adding if site in change.sites), ())
 
 
 class Membership(Struct):
@@ -55,6 +101,16 @@ class Membership(Struct):
         """Whether a site is known to have made the same changes as this one."""
         theirs = self.heard[peer].changes if peer in self.heard else ()
         return {each.change for each in theirs} == {each.change for each in self.changes}
+
+    def has_joined(self, peer: str) -> bool:
+        """Whether a member knows that it is one, and so has set its own past apart."""
+        if not added_with(peer, self.changes):
+            return True
+        return peer in self.heard and bool(added_with(peer, self.heard[peer].changes))
+
+    def would_retire(self, peer: str) -> bool:
+        """Whether this site has consented to that, so that it may have happened."""
+        return any(peer in own.change.sites for own in self.consents)
 
     def made(self, change: SiteChange) -> bool:
         return any(agreed.change == change for agreed in self.changes)

@@ -1,9 +1,12 @@
 """Trades views of the federation with the other sites: members, consents and deletions."""
 
+import asyncio
+
 from farspan.failpoints import failpoint
 from farspan.jobs.commands import HearView
+from farspan.jobs.deletion import Deletions
 from farspan.jobs.history import Mark
-from farspan.jobs.membership import View
+from farspan.jobs.membership import View, added_with
 from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
 from farspan.transport.api import Method
 
@@ -16,11 +19,12 @@ class MembershipSync:
     def __init__(self, site: SiteServices) -> None:
         self._site = site
         site.border.serve(VIEW, self._answer)  # also to sites that are not members, so they know
-        site.host.log.while_leader("jobs.drop_deleted", self._keep_dropping)
+        self._deletions = Deletions(site)
+        self._hearing = asyncio.Lock()
 
     def view(self) -> View:
         state = self._site.state
-        return View(
+        view = View(
             sites=tuple(self._site.sites),
             founded=state.membership.sites is not None,
             changes=state.membership.changes,
@@ -28,7 +32,10 @@ class MembershipSync:
             revision=Mark(state.history.epoch, state.membership.revised_us),
             first_versions=dict(state.first_versions),
             first_generations=self._site.rows.first_generations(),
+            deleted_models=dict(state.deleted_ids),
+            deleted_datasets=self._site.rows.deleted_ids(),
         )
+        return view if state.membership.heard else view.with_deletions()
 
     async def trade(self, peer: str) -> None:
         view = await self._ready_view()
@@ -41,31 +48,49 @@ class MembershipSync:
 
     async def _hear(self, peer: str, view: View) -> None:
         site = self._site
-        if peer in site.peers:
+        site.started()
+        async with self._hearing:
+            membership = site.state.membership
+            founded = membership.sites is not None and site.name in site.sites
+            if peer not in site.peers or (founded and not view.knows(site.name)):
+                return  # it has yet to hear of this site, or belongs to another federation
+            if not (view.founded and peer in view.sites):
+                view = view.with_deletions()
+            joining = self._joining(view)
+            if joining or not membership.heard:
+                await self._leave_the_past(joining)
             failpoint("jobs.before_view")
-            await site.propose(HearView(site.name, site.host.config.sites, peer, view))
+            configured = site.host.config.sites
+            await site.propose(HearView(site.name, configured, peer, view, True, joining))
             failpoint("jobs.after_view")
-            known = site.rows.first_generations()
-            for dataset, first_generation in view.first_generations.items():
-                if first_generation > known.get(dataset, 0):
-                    await site.rows.delete(dataset, first_generation)
+
+    def _joining(self, view: View) -> tuple[str, ...]:
+        """This site and the others like it, while it is about to be added to the federation."""
+        site, membership = self._site, self._site.state.membership
+        if membership.sites is not None:
+            members, waits = membership.sites, site.name not in {*site.sites, *membership.retired()}
+        else:
+            members = view.sites
+            waits = view.founded and (not view.knows(site.name) or bool(self._added(view)))
+        strangers = set(site.host.config.sites).difference(members)
+        return tuple(sorted({*strangers, *self._added(view)})) if waits else ()
+
+    def _added(self, view: View) -> tuple[str, ...]:
+        return added_with(self._site.name, view.changes)
+
+    async def _leave_the_past(self, joining: tuple[str, ...]) -> None:
+        site = self._site
+        await self._deletions.drop_versions()
+        for name, model_id in site.versions.model_ids().items():
+            if name not in site.state.models:
+                await site.versions.drop_model(name, model_id)
+        if site.rows.first_generations() or site.rows.deleted_ids():
+            await site.rows.unlearn_deletions()
+        if joining:
+            await site.rows.set_apart(joining)
 
     async def _ready_view(self) -> View:
         """A site that shows a retirement must already know the datasets' new owner."""
-        site, view = self._site, self.view()
-        for owner in {dataset.owner for dataset in site.rows.datasets()}:
-            if (heir := site.state.membership.successor(owner)) != owner:
-                await site.rows.transfer(owner, heir)
+        view = self.view()
+        await self._site.hand_over()
         return view
-
-    async def _keep_dropping(self) -> None:
-        site = self._site
-
-        def deleted() -> list[tuple[str, int]]:
-            firsts = site.state.first_versions.items()
-            return [each for each in firsts if site.versions.has_any_before(*each)]
-
-        while True:
-            await site.host.log.until(deleted)
-            for model, first_version in deleted():
-                await site.versions.drop_before(model, first_version)

@@ -6,18 +6,29 @@ import msgspec
 
 from farspan.errors import BadInput, Conflict, Forbidden
 from farspan.jobs.api import LIMITS, Model
-from farspan.jobs.commands import Declare, Revise
+from farspan.jobs.commands import Create, Revise
 from farspan.jobs.site import SiteServices
-from farspan.specs import ModelSpec
+from farspan.jobs.state import dataset_key
+from farspan.rows.commands.datasets import apart_words
+from farspan.specs import ModelSpec, new_id
+
+FOLLOWED = 8  # deleted models that a new one names
 
 
 async def create_model(site: SiteServices, spec: ModelSpec) -> None:
     await site.host.log.sync()
-    columns = site.rows.dataset(spec.dataset).columns
-    if spec.k > columns:
+    await site.settle()
+    dataset, state = site.rows.dataset(spec.dataset), site.state
+    if spec.dataset in site.rows.apart() and site.name in site.sites:
+        raise Conflict(f"site {site.name} cannot declare a model: {apart_words(spec.dataset)}")
+    if spec.k > (columns := dataset.columns):
         raise BadInput(f"k is {spec.k}, but dataset {spec.dataset} has only {columns} columns")
-    model = Model(spec, site.name, site.state.first_versions.get(spec.name, 1))
-    if known := site.state.models.get(spec.name):
+    follows = ("",) * (spec.name in state.first_versions) + state.deleted_ids.get(spec.name, ())
+    first_version = state.highest_number(spec.name) + 1
+    model = Model(
+        spec, site.name, first_version, 0, new_id(site.host.now_us()), follows[-FOLLOWED:]
+    )
+    if known := state.models.get(spec.name):
         model = msgspec.structs.replace(known, spec=spec)
         if model != known and model.is_revision_of(known):
             other = [name for name in LIMITS if getattr(spec, name) != getattr(known.spec, name)]
@@ -26,7 +37,7 @@ async def create_model(site: SiteServices, spec: ModelSpec) -> None:
                 f"model {spec.name} exists with {limits}; `farspan model set` at its home, site "
                 f"{known.home}, changes its limits"
             )
-    await site.propose(Declare(model))
+    await site.propose(Create(model, dataset_key(dataset)))
 
 
 async def set_limits(site: SiteServices, name: str, limits: dict[str, Any]) -> None:

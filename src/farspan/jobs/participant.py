@@ -16,7 +16,7 @@ from farspan.border.exchange import Exchange
 from farspan.concurrency import Backoff, race
 from farspan.errors import FarspanError, NotFound, NotReady, Refused, Unavailable
 from farspan.failpoints import failpoint
-from farspan.jobs import allowance, byte_cap, repair
+from farspan.jobs import agreement, allowance, byte_cap, repair
 from farspan.jobs.api import Finding, Plan
 from farspan.jobs.commands import Follow, Promise, Withdraw
 from farspan.jobs.cutting import make_cut
@@ -220,7 +220,11 @@ class Participant:
                 f"{definition.arithmetic}; install the same release at every site, and submit again"
             )
         exchange = self.exchange = site.border.exchange(self._name, *self._limits())
-        await race(self._cut_and_compute(exchange), self._watch_bytes(exchange))
+        await race(
+            self._cut_and_compute(exchange),
+            self._watch_bytes(exchange),
+            agreement.watch_dataset(site, self._name),
+        )
 
     async def _cut_and_compute(self, exchange: Exchange) -> None:
         site = self._site
@@ -281,13 +285,12 @@ class Participant:
         order = self._order(plan, cut)
         self.doing = "comparing its history with the other sites"
         await site.until(self._history.checked)
-        if definition.parent is not None:
-            self.doing = f"copying version {definition.parent}"
-            await repair.obtain(site, definition, definition.parent)
-            order = self._order(plan, cut)  # which depends on the parent's manifest
         self.doing = f"waiting for the new items of dataset {cut.dataset}"
-        await site.until(lambda: site.rows.dataset(cut.dataset).columns >= plan.columns)
-        ledger = site.rows.store.state.ledger(cut.dataset)
+        await site.until(lambda: agreement.columns_here(site, definition) >= plan.columns)
+        digest = site.rows.store.state.ledger(cut.dataset).digest_at(plan.columns)
+        if definition.parent is not None:
+            await self._obtain_parent(definition.parent)
+            order = self._order(plan, cut)  # which depends on the parent's manifest
         self.doing = "computing"
         failpoint("jobs.before_run")
         solution, blocks = await site.engine.run(order, exchange, self._note)
@@ -298,8 +301,9 @@ class Participant:
             settings=order.settings,
             solution=solution,
             digests=[block.digest for block in blocks],
-            dataset_id=ledger.dataset.id,
-            catalogue_digest=ledger.digest_at(plan.columns),
+            model_id=definition.model.id,
+            dataset_id=definition.meant.id,
+            catalogue_digest=digest,
             parent=order.parent,
             warm=order.warm,
             coordinator=plan.coordinator,
@@ -314,10 +318,23 @@ class Participant:
         await site.propose(Promise(self._name))
         failpoint("jobs.after_hold")
         if self._job.promised:
-            identity = msgspec.msgpack.encode([solution, manifest.digests])
+            identity = msgspec.msgpack.encode([solution, manifest.digests, digest])
             self._digest = hashlib.sha256(identity).hexdigest()
             self._reach(Stage.HELD, "waiting for the home to commit")
         await asyncio.Event().wait()
+
+    async def _obtain_parent(self, number: int) -> None:
+        site, definition = self._site, self._job.definition
+        self.doing = f"copying version {number}"
+        try:
+            await repair.obtain(site, definition, number)
+        except repair.Nowhere:
+            raise Refused(
+                f"site {site.name} lacks version {number}, which the job starts from, and no site "
+                "has it; submit a new job, if need be with `--parent none`"
+            ) from None
+        if parent := site.versions.manifest(definition.model_name, number):
+            agreement.check_parent(site.rows.store.state.ledger(definition.dataset), parent)
 
     def _order(self, plan: Plan, cut: Cut) -> Order:
         definition, sites = self._job.definition, self._site.sites
@@ -362,15 +379,9 @@ class Participant:
             self.doing = "waiting for a second site to have the decision"
             await site.until(lambda: self.decision_shared)
             self.doing = "publishing"
-            await repair.obtain(site, definition, definition.version)
-            aged = (site.name, *definition.request.keep_previous_cut)
-            cutoff_us = min(outcome.cuts[each].cutoff_us for each in aged)
-            cutoff_us = min(cutoff_us, (await site.host.clock.read()).most_us)  # a log may be ahead
-            await self._amend(cuts=outcome.cuts, cutoff_us=cutoff_us, losses=list(outcome.losses))
             await site.rows.keep_cut(self._name)
-            failpoint("jobs.before_publish")
-            await site.versions.publish(definition.model_name, definition.version)
-            failpoint("jobs.after_publish")
+            with contextlib.suppress(repair.Nowhere):  # every site has retired it since
+                await self._publish(outcome)
             with contextlib.suppress(NotFound):  # a wiped site may still lack the dataset
                 self._capacity = site.capacity(definition.dataset)  # with measured links
         else:
@@ -378,6 +389,21 @@ class Participant:
             self._wanted_outcome = outcome
         self._reach(Stage.ENDED, "done")
         await site.rows.release(self._name)
+
+    async def _publish(self, outcome: Outcome) -> None:
+        site, definition = self._site, self._job.definition
+        if site.state.deleted(self._job):
+            return
+        if not site.versions.manifest(definition.model_name, definition.version):
+            await site.rows.release(self._name)  # the copy may have to wait for another site
+        await repair.obtain(site, definition, definition.version)
+        aged = (site.name, *definition.request.keep_previous_cut)
+        cutoff_us = min(outcome.cuts[each].cutoff_us for each in aged)
+        cutoff_us = min(cutoff_us, (await site.host.clock.read()).most_us)  # a log may be ahead
+        await self._amend(cuts=outcome.cuts, cutoff_us=cutoff_us, losses=list(outcome.losses))
+        failpoint("jobs.before_publish")
+        await site.versions.publish(definition.model_name, definition.version)
+        failpoint("jobs.after_publish")
 
     async def _amend(self, **fields: object) -> None:
         versions, definition = self._site.versions, self._job.definition

@@ -12,7 +12,7 @@ from msgspec import Meta, Struct, field
 
 from farspan.exposure.api import Standing
 from farspan.jobs.api import Account, Ending, Finding, JobRequest, Model, Plan
-from farspan.rows.api import Dataset
+from farspan.rows.api import Dataset, Meant
 from farspan.sitelog.api import Hardware
 from farspan.specs import Allowance, Cut, Name
 from farspan.steady import Instant
@@ -41,6 +41,7 @@ class Definition(Struct, frozen=True, kw_only=True):
     columns: Count  # the width that the estimate is for
     arithmetic: str  # the home's fingerprint, which is also the version of the job's messages
     windowed: bool = False  # then the sites cut only once they know the job's day
+    meant: Meant = Meant("")  # the dataset, as it was with `columns` columns
 
     @property
     def home(self) -> str:

@@ -12,7 +12,7 @@ from typing import TypeVar
 
 from farspan.border.api import Purpose
 from farspan.concurrency import Backoff, first_of
-from farspan.errors import FarspanError, NotFound, Refused, Unavailable
+from farspan.errors import FarspanError, NotFound, NotReady, Refused, Unavailable
 from farspan.jobs import byte_cap
 from farspan.jobs.commands import KeepBlocks
 from farspan.jobs.protocol import Definition
@@ -29,7 +29,10 @@ TICK_S = 0.5
 BLOCK_TIMEOUT_S = 120.0
 MANIFEST_TIMEOUT_S = 20.0
 
-MANIFEST: Method[tuple[str, int], Manifest] = Method("jobs.manifest", tuple[Name, int], Manifest)
+MANIFEST: Method[tuple[str, int, str], Manifest] = Method(
+    "jobs.manifest", tuple[Name, int, str], Manifest
+)
+"""Takes a model's name, the version's number, and the model's id."""
 BLOCK: Method[tuple[str, int, int], bytes] = Method("jobs.block", tuple[Name, int, int], bytes)
 
 
@@ -38,7 +41,7 @@ Version = TypeVar("Version")
 logger = logging.getLogger(__name__)
 
 
-class _Nowhere(Unavailable):
+class Nowhere(Unavailable):
     """Every other site has answered that it lacks the version."""
 
 
@@ -47,12 +50,17 @@ def serve(site: SiteServices) -> None:
 
     def published(model: str, number: int) -> Manifest:
         manifest = site.versions.manifest(model, number)
-        if manifest is None or not site.versions.published(model, number):
-            raise NotFound(f"site {site.name} has not published version {number} of {model}")
+        if manifest is None or model in site.state.apart:
+            raise NotFound(f"site {site.name} has no version {number} of {model}")
+        if not site.versions.published(model, number):
+            raise NotReady(f"site {site.name} has not published version {number} of {model}")
         return manifest
 
-    async def manifest(_peer: str, request: tuple[str, int]) -> Manifest:
-        return published(*request)
+    async def manifest(_peer: str, request: tuple[str, int, str]) -> Manifest:
+        model, number, model_id = request
+        if (found := published(model, number)).model_id != model_id:
+            raise NotFound(f"site {site.name} has the versions of another model {model}")
+        return found
 
     async def block(_peer: str, request: tuple[str, int, int]) -> bytes:
         published(*request[:2])
@@ -66,19 +74,22 @@ def serve(site: SiteServices) -> None:
 async def obtain(site: SiteServices, definition: Definition, number: int) -> None:
     """Make sure that this site has a committed version of a job's model."""
     model = definition.model_name
-    if site.versions.manifest(model, number):
+    if (held := site.versions.manifest(model, number)) and held.model_id == definition.model.id:
         await _publish_copied_parent(site, site.state.job(definition.job))
         return
-    manifest = await _fetch_manifest(site, model, number)
+    manifest = await _fetch_manifest(site, model, number, definition.model.id)
     if number == definition.parent:
         _check_affordable(site, definition, manifest)
     await site.propose(KeepBlocks(definition.job, manifest.job))
     await _copy_whole(site, manifest)
 
 
-async def copy_version(site: SiteServices, model: str, number: int) -> None:
+async def copy_version(site: SiteServices, model: str, number: int, job: str | None = None) -> None:
     """Outside any job: copy a version that the jobs table wants, and so keeps the blocks of."""
-    await _copy_whole(site, await _fetch_manifest(site, model, number))
+    manifest = await _fetch_manifest(site, model, number, site.state.model(model).id)
+    if job not in (None, manifest.job):
+        raise Unavailable(f"version {number} of {model} came from job {manifest.job}, not {job}")
+    await _copy_whole(site, manifest)
 
 
 async def keep_copying(
@@ -120,6 +131,8 @@ def _key(manifest: Manifest) -> tuple[str, int]:
 async def _copy_whole(site: SiteServices, manifest: Manifest) -> None:
     copying = site.copying[key := _key(manifest)]
     async with copying.lock:
+        if site.versions.model_ids().get(key[0], manifest.model_id) != manifest.model_id:
+            raise Unavailable(f"site {site.name} still has an earlier model {key[0]}")
         if not site.versions.published(*key):
             while len(copying.blocks) < len(manifest.digests):
                 copying.blocks.append(await _copy(site, manifest, len(copying.blocks)))
@@ -181,13 +194,14 @@ class _Repairer:
                 await _copy(site, manifest, index)
         except FarspanError as error:
             logger.warning("cannot repair the version of job %s: %s", manifest.job, error)
-            hopeless = isinstance(error, _Nowhere) and site.versions.published(*key)
+            hopeless = isinstance(error, Nowhere) and site.versions.published(*key)
             if hopeless and site.host.log.members().keys() <= set(site.host.log.live()):
                 await site.versions.give_up(*key)
 
 
-async def _fetch_manifest(site: SiteServices, model: str, number: int) -> Manifest:
-    return await _from_any(site, (model, number), MANIFEST, (model, number), Purpose.CALLS)
+async def _fetch_manifest(site: SiteServices, model: str, number: int, model_id: str) -> Manifest:
+    request = (model, number, model_id)
+    return await _from_any(site, (model, number), MANIFEST, request, Purpose.CALLS)
 
 
 async def _copy(site: SiteServices, manifest: Manifest, index: int) -> StagedBlock:
@@ -236,9 +250,9 @@ async def _from_any(
         else:
             copying.backoff = Backoff(RETRY_S)
             return answer
-    kind = _Nowhere if all(isinstance(error, NotFound) for error in errors) else Unavailable
+    kind = Nowhere if all(isinstance(error, NotFound) for error in errors) else Unavailable
     cause = "; ".join(map(str, errors)) or "there is no other site"
-    raise kind(f"site {site.name} has lost a version, and cannot copy {request}: {cause}")
+    raise kind(f"site {site.name} has lost a version, and cannot copy {version}: {cause}")
 
 
 async def _fail_when_silent(site: SiteServices, peer: str) -> None:

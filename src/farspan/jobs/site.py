@@ -1,23 +1,25 @@
 """The services of one site, as the parts of this package share them."""
 
 import asyncio
-import contextlib
 import math
 import statistics
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection
 from functools import partial
+from time import monotonic
 from typing import Protocol
+
+from msgspec.structs import replace
 
 from farspan.border.api import LinkState, Purpose
 from farspan.border.exchange import Exchange
 from farspan.border.service import Border
 from farspan.concurrency import Backoff, Wakeup, wait_at_most
-from farspan.errors import Forbidden, NotFound, Refused, Unavailable
+from farspan.errors import Forbidden, Refused, Unavailable
 from farspan.exposure.service import Budget
 from farspan.jobs.api import JobRequest
 from farspan.jobs.clocks import Clocks
-from farspan.jobs.commands import Command
+from farspan.jobs.commands import Accept, Command
 from farspan.jobs.protocol import Capacity, Link
 from farspan.jobs.state import Delivery, Jobs, topic
 from farspan.jobs.transitions import apply
@@ -25,6 +27,7 @@ from farspan.rows.service import RowService
 from farspan.runtime.order import Order, Progress
 from farspan.sitelog.api import Hardware
 from farspan.sitelog.host import Host
+from farspan.sitelog.table import Entry
 from farspan.specs import Cut, Solution
 from farspan.transport.api import Answer, Method, Request
 from farspan.versions.api import StagedBlock
@@ -33,6 +36,7 @@ from farspan.versions.service import VersionService
 CALL_TIMEOUT_S = 5.0
 RETRY_S = 0.2
 LONGEST_PAUSE_S = 30.0  # between tries to get what this site lacks
+SETTLING_S = 5.0
 
 
 class Engine(Protocol):
@@ -68,12 +72,50 @@ class SiteServices:
         self.border = border
         self.engine = engine
         self.name = host.config.site
-        self._table = host.log.table("jobs", Jobs, Command, Jobs(), apply)
+        self._table = host.log.table("jobs", Jobs, Command, Jobs(), self._apply)
+        rows.catalogues.before_declaring = self.settle
+        self._started: tuple[int, float] | None = None
+        host.keep_running("jobs.note_start", self._note_start)
         border.members = lambda: self.sites
         self.clocks = Clocks(host)
         self.copying: defaultdict[tuple[str, int], Copying] = defaultdict(Copying)
         self.changed = Wakeup()
         """Fired on the leader for each change of its log, or of what it keeps in memory."""
+
+    def _apply(self, state: Jobs, command: Command, entry: Entry) -> None:
+        """All tables change in one order, so every node sees the same dataset here."""
+        if isinstance(command, Accept) and command.meant and command.plan:
+            model = state.model(command.submission.request.model)
+            ledger = self.rows.store.state.ledgers.get(model.spec.dataset)
+            if not ledger or ledger.dataset.columns != command.plan.columns:
+                command = replace(command, plan=None)  # rows may have the new columns by now
+        apply(state, command, entry)
+
+    async def _note_start(self) -> None:
+        await self.host.log.until(lambda: self.host.log.caught_up)
+        self.started()
+        await asyncio.Event().wait()
+
+    def started(self) -> tuple[int, float]:
+        """When this node began to serve, by its log and a steady clock.
+
+        What the log has from before then may have come from a backup.
+        """
+        self._started = self._started or (self.host.log.applied_time_us, monotonic())
+        return self._started
+
+    async def settle(self) -> None:
+        """Before a declaration or deletion: find out, if it can, whether this site is behind."""
+        log, (since_us, since_s) = self.host.log, self.started()
+
+        def checked() -> bool:
+            marks = (self.state.history.told_to(peer).confirmed for peer in self.peers)
+            return self.name not in self.sites or all(mark.time_us > since_us for mark in marks)
+
+        await wait_at_most(log.until(checked), max(0.0, since_s + SETTLING_S - monotonic()))
+        await wait_at_most(log.until(lambda: not self.state.unasked), SETTLING_S)
+        if self.state.history.open_loss():
+            self.state.check_caught_up()
 
     @property
     def state(self) -> Jobs:
@@ -90,22 +132,33 @@ class SiteServices:
 
     def agrees(self, peer: str) -> bool:
         """Whether both sites are members, and know of the same changes of sites."""
-        return {self.name, peer} <= set(self.sites) and self.state.membership.agrees(peer)
+        membership = self.state.membership
+        members = {self.name, peer} <= set(self.sites)
+        return members and peer in membership.heard and membership.agrees(peer)
 
-    def generation(self, kind: str, name: str) -> int | None:
-        """Of a dataset or model that is this site's to declare. A deletion raises it."""
-        with contextlib.suppress(NotFound):
-            if kind == "dataset" and (dataset := self.rows.dataset(name)).owner == self.name:
-                return dataset.generation
-            if kind == "model" and (model := self.state.model(name)).home == self.name:
-                return model.first_version - 1
+    def identity(self, kind: str, name: str) -> tuple[int, str] | None:
+        """The generation and id of a dataset or model that is this site's to declare."""
+        if kind == "model":
+            model = self.state.models.get(name)
+            if model and model.home == self.name and name not in self.state.apart:
+                return model.first_version - 1, model.id
+            return None
+        ledger = self.rows.store.state.ledgers.get(name)
+        if ledger and ledger.dataset.owner == self.name and not ledger.apart:
+            return ledger.dataset.generation, ledger.dataset.id
         return None
+
+    async def hand_over(self) -> None:
+        """Give the retired sites' datasets to their heirs."""
+        for owner in {dataset.owner for dataset in self.rows.datasets()}:
+            if (heir := self.state.membership.successor(owner)) != owner:
+                await self.rows.transfer(owner, heir)
 
     def deliveries(self, kind: str, name: str) -> dict[str, Delivery]:
         """Each site's answer to this site's declaration of a dataset or model."""
         answers = self.state.deliveries.get(topic(kind, name), {}).items()
-        generation = self.generation(kind, name)
-        return {peer: answer for peer, answer in answers if answer.generation == generation}
+        own = self.identity(kind, name)
+        return {peer: answer for peer, answer in answers if (answer.generation, answer.id) == own}
 
     def serve(
         self,
@@ -118,8 +171,10 @@ class SiteServices:
         async def for_members(peer: str, request: Request) -> Answer:
             if peer in self.state.membership.retired():
                 raise Forbidden(f"site {peer} was retired from the federation")
-            if peer not in self.sites:
+            if peer not in self.sites or not self.state.membership.has_joined(peer):
                 raise Unavailable(f"site {self.name} has not yet added site {peer}")
+            if self.name not in self.sites:
+                raise Unavailable(f"site {self.name} is not one of the federation's")
             return await handler(peer, request)
 
         self.border.serve(method, for_members, last_word=last_word)

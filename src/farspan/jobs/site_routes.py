@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from farspan.concurrency import wait_at_most
 from farspan.errors import BadInput, Conflict
+from farspan.jobs.agreement import disputes
 from farspan.jobs.api import Consent, Resume, SiteChange, Sites
 from farspan.jobs.commands import GiveConsent, Settle, WithdrawConsent
 from farspan.jobs.site import SiteServices
@@ -42,6 +43,7 @@ class SiteRoutes:
             unaware=[peer for peer in site.peers if not membership.agrees(peer)],
             catching_up_with=site.state.unasked,
             told_until_us={peer: history.told_to(peer).confirmed.time_us for peer in site.peers},
+            disputes=list(disputes(site)),
         )
 
     def losses(self) -> list[Loss]:

@@ -14,6 +14,7 @@ from farspan.jobs.protocol import (
     Submission,
     VersionName,
 )
+from farspan.rows.api import Dataset
 from farspan.steady import Instant
 
 MAX_RUNNING = 4  # of one home's jobs; later ones have their cuts, and wait for a plan
@@ -60,6 +61,7 @@ class Delivery(Struct, frozen=True):
     size: int  # a dataset's columns, or a model's revision
     conflict: str | None = None
     generation: int = 0  # tells it from that of a deleted dataset or model of the same name
+    id: str = ""  # likewise
 
 
 class Jobs(Struct):
@@ -74,7 +76,13 @@ class Jobs(Struct):
     closed: dict[str, Job] = field(default_factory=dict)  # oldest first
     history: History = field(default_factory=History)
     membership: Membership = field(default_factory=Membership)
-    first_versions: dict[str, int] = field(default_factory=dict)  # by a deleted model's name
+    first_versions: dict[str, int] = field(default_factory=dict)  # of deleted models without ids
+    deleted_ids: dict[str, tuple[str, ...]] = field(default_factory=dict)  # by name, oldest first
+    dropped: dict[str, str] = field(default_factory=dict)  # by name: the last deleted `dataset_key`
+    apart: list[str] = field(default_factory=list)  # the models from before this site joined
+    wary: bool = False  # no declaration deletes a model, as one did in earlier releases
+    heard_us: dict[str, int] = field(default_factory=dict)  # when each site last showed its view
+    askings: int = 0  # how often `unasked` was filled
     unasked: list[str] = field(default_factory=list)  # sites that may know more than this one
     wanted: dict[str, VersionName] = field(default_factory=dict)  # by model, to copy from them
 
@@ -93,8 +101,22 @@ class Jobs(Struct):
 
     def deleted(self, job: Job) -> bool:
         """Whether the job's model is gone, though another may have its name."""
-        definition = job.definition
-        return definition.version < self.first_versions.get(definition.model_name, 1)
+        return self.is_deleted(job.definition.model)
+
+    def is_deleted(self, model: Model) -> bool:
+        if model.id:
+            return model.id in self.deleted_ids.get(model.spec.name, ())
+        return model.first_version < self.first_versions.get(model.spec.name, 1)
+
+    def shares(self, name: str, model_id: str) -> bool:
+        """Whether the name stands for that model here, and the federation has a part in it."""
+        return name in self.models and self.models[name].id == model_id and name not in self.apart
+
+    def ask(self, peers: list[str]) -> None:
+        self.unasked, self.askings = peers, self.askings + 1
+
+    def count(self, model: str, number: int) -> None:
+        self.numbers[model] = max(number, self.numbers.get(model, 0))
 
     def lacks_version(self, job: Job) -> bool:
         """Whether the job's version is on its way back to this site, after a loss."""
@@ -143,6 +165,11 @@ class Jobs(Struct):
                 f"{job.definition.request.model}; choose a new id"
             )
         return job
+
+
+def dataset_key(dataset: Dataset) -> str:
+    """Tells a dataset from the others that had its name at this site."""
+    return f"{dataset.id}/{dataset.generation}"
 
 
 def topic(kind: str, name: str) -> str:

@@ -1,23 +1,25 @@
 """What each command does to the jobs table. No I/O and no clock."""
 
-import contextlib
-
 from msgspec.structs import replace
 
-from farspan.errors import Conflict, NotReady, Refused, TooLarge
-from farspan.jobs.api import Account, AgreedChange, Model
+from farspan.errors import Conflict, NotReady, Refused
+from farspan.jobs import model_rules
+from farspan.jobs.api import Account, AgreedChange
 from farspan.jobs.commands import (
     Accept,
+    Ask,
     CatchUp,
     CheckMark,
     Close,
     Command,
+    Create,
     Date,
     Decide,
     Declare,
     Delete,
     Delivered,
     Disown,
+    DropDataset,
     Fetched,
     FixPlan,
     Follow,
@@ -27,10 +29,12 @@ from farspan.jobs.commands import (
     HearView,
     KeepBlocks,
     Measured,
+    Obey,
     OfferMark,
     Promise,
     Recollect,
     RecordAccount,
+    Redeliver,
     Reinstate,
     Reopen,
     Revise,
@@ -42,15 +46,12 @@ from farspan.jobs.protocol import (
     Capacity,
     Definition,
     Directive,
-    Inventory,
     Outcome,
 )
 from farspan.jobs.state import Job, Jobs, topic
+from farspan.rows.api import Meant
 from farspan.sitelog.table import Entry
-from farspan.specs import ModelSpec
 
-MAX_MODELS = 1000
-MAX_DELETED = 10_000  # names
 MAX_OPEN = 256  # with ended jobs, which stay open until every site has heard
 KEPT_JOBS = 1000  # closed jobs that a site remembers
 
@@ -58,14 +59,30 @@ KEPT_JOBS = 1000  # closed jobs that a site remembers
 def apply(state: Jobs, command: Command, entry: Entry) -> None:
     """Apply one command, or raise before changing anything."""
     match command:
-        case Declare(model):
-            _declare(state, model)
+        case Declare(model) | Create(model):
+            if isinstance(command, Create):
+                model_rules.create(state, model, command.dataset)
+            else:
+                model_rules.declare(state, model)
             state.deliveries.pop(topic("model", model.spec.name), None)
             state.deliveries.pop(topic("dataset", model.spec.dataset), None)
         case Revise(model, spec):
-            _revise(state, model, spec)
+            model_rules.revise(state, model, spec)
         case Delivered(key, site, delivery):
             state.deliveries.setdefault(key, {})[site] = delivery
+        case Redeliver(site):
+            for key, answers in state.deliveries.items():
+                if site in answers and (answers[site].conflict or key.startswith("dataset/")):
+                    del answers[site]
+        case DropDataset(name, dataset):
+            model_rules.drop_dataset(state, name, dataset)
+        case Obey(deleted_ids, first_versions):
+            for name, ids in deleted_ids.items():
+                model_rules.forget(state, name, ids)
+            for name, first_version in first_versions.items():
+                model_rules.forget_before(state, name, first_version)
+        case Ask(peers):
+            state.ask(peers)
         case Measured(capacities):
             _remember(state, capacities, entry)
         case RecordAccount(name, account, capacities) if job := state.open.get(name):
@@ -86,7 +103,8 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             state.history.hear(peer, told, losses)
         case CheckMark(site, peer, remembered, peers):
             if state.history.check(site, peer, remembered, entry.time_us):
-                state.unasked = peers
+                state.ask(peers)
+                state.deliveries.clear()
             for job in state.undecided():
                 job.outcome = None if job.promised else state.refusal()
         case Settle(settlement, last_changes_us, unwitnessed):
@@ -94,9 +112,10 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             if unwitnessed:
                 state.history.losses += (replace(unwitnessed, found_us=entry.time_us),)
             state.history.settle(replace(settlement, time_us=entry.time_us), last_changes_us)
-        case CatchUp(peer, inventory):
-            _catch_up(state, inventory)
-            state.unasked = [other for other in state.unasked if other != peer]
+        case CatchUp(peer, inventory, askings):
+            model_rules.catch_up(state, inventory)
+            if askings in (None, state.askings):
+                state.unasked = [other for other in state.unasked if other != peer]
         case Recollect(directives):
             _recollect(state, directives)
         case Fetched(model, version):
@@ -106,13 +125,15 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             _change_sites(state, command, entry)
         case WithdrawConsent(change):
             state.membership.withdraw(change, entry.time_us)
-        case Disown(kind, name, peers):
-            state.unasked = peers
+        case Disown(kind, name, peers, wholly):
+            if wholly:
+                model_rules.disown(state, name)
+            state.ask(peers)
             state.deliveries.pop(topic(kind, name), None)
             if kind == "model":
                 state.models.pop(name, None)
         case Delete(model):
-            _delete(state, model)
+            model_rules.delete(state, model)
         case Close(name):
             if job := state.open.pop(name, None):
                 state.closed[name] = job
@@ -128,73 +149,42 @@ def _remember(state: Jobs, capacities: dict[str, Capacity], entry: Entry) -> Non
         state.reported_us = entry.time_us
 
 
-def _declare(state: Jobs, model: Model) -> None:
-    name, model = model.spec.name, replace(model, home=state.membership.successor(model.home))
-    if model.first_version < state.first_versions.get(name, 1):
-        raise Conflict(f"model {name} was deleted; create it again")
-    if name not in state.models and len(state.models) >= MAX_MODELS:
-        raise TooLarge(f"model {name} would pass the limit of {MAX_MODELS} models")
-    _forget_before(state, name, model.first_version)
-    known = state.models.setdefault(name, model)
-    if not known.is_revision_of(model):
-        raise Conflict(
-            f"model {name} exists with home {known.home}, dataset {known.spec.dataset}, "
-            f"k = {known.spec.k} and {known.spec.weighting}; choose another name"
-        )
-    if model.revision >= known.revision:
-        state.models[name] = model
-
-
-def _revise(state: Jobs, model: Model, spec: ModelSpec) -> None:
-    known = state.model(spec.name)
-    if known.spec != spec:
-        state.check_caught_up()
-        if known != model:
-            raise NotReady(f"model {spec.name} was changed meanwhile")
-        state.models[spec.name] = replace(model, spec=spec, revision=model.revision + 1)
-
-
-def _delete(state: Jobs, model: Model) -> None:
-    name = model.spec.name
-    if name not in state.models or not state.models[name].is_revision_of(model):
-        return
-    state.check_caught_up()
-    for job in state.open.values():
-        if job.definition.model_name == name:
-            kind, what = (NotReady, "reach every site") if job.outcome else (Conflict, "end")
-            raise kind(f"job {job.definition.job} of model {name} has yet to {what}")
-    if name not in state.first_versions and len(state.first_versions) >= MAX_DELETED:
-        raise TooLarge(f"models of {MAX_DELETED} names have been deleted, which is the limit")
-    _forget_before(state, name, max(model.first_version, state.highest_number(name)) + 1)
-
-
-def _forget_before(state: Jobs, name: str, first_version: int) -> None:
-    """Take note that the models of this name with earlier versions are deleted."""
-    if first_version > state.first_versions.get(name, 1):
-        state.first_versions[name] = first_version
-        _count(state, name, first_version - 1)
-        state.models.pop(name, None)
-        state.wanted.pop(name, None)
-        state.deliveries.pop(topic("model", name), None)
-
-
 def _change_sites(state: Jobs, command: GiveConsent | HearView, entry: Entry) -> None:
     membership, site, configured = state.membership, command.site, command.configured
     made = len(membership.changes)
     if isinstance(command, GiveConsent):
         membership.consent(site, replace(command.consent, time_us=entry.time_us), configured)
+    elif command.wary:
+        _hear_view(state, command, entry)
     else:
         membership.hear(command.peer, command.view, configured)
         for name, first_version in command.view.first_versions.items():
-            _forget_before(state, name, first_version)
+            model_rules.forget_before(state, name, first_version)
     membership.make_agreed_changes(site, configured)
     if new := membership.changes[made:]:
         _follow_change(state, site, membership.members(configured), new[-1])
 
 
+def _hear_view(state: Jobs, command: HearView, entry: Entry) -> None:
+    membership, peer = state.membership, command.peer
+    if command.joining or not membership.heard:
+        model_rules.unlearn(state)
+    if command.joining:
+        model_rules.set_apart(state, command.joining)
+    state.wary, state.heard_us[peer] = True, entry.time_us
+    old = membership.heard.get(peer, command.view.with_deletions())
+    membership.hear(peer, command.view, command.configured)
+    # Views overtake each other, and one must not take back a deletion that waits to be obeyed.
+    new = membership.heard[peer] = membership.heard[peer].with_deletions(old, command.view)
+    for name in new.names_deleted_since(old):
+        for key in (topic("dataset", name), topic("model", name)):
+            if (answer := state.deliveries.get(key, {}).get(peer)) and answer.conflict:
+                del state.deliveries[key][peer]
+
+
 def _follow_change(state: Jobs, site: str, members: list[str], agreed: AgreedChange) -> None:
     """Move the retired sites' models, and end the jobs that were meant for the old sites."""
-    state.unasked = [other for other in members if other != site and site in members]
+    state.ask([other for other in members if other != site and site in members])
     for name, model in state.models.items():
         state.numbers[name] = state.highest_number(name)
         state.models[name] = replace(model, home=state.membership.successor(model.home))
@@ -207,16 +197,6 @@ def _follow_change(state: Jobs, site: str, members: list[str], agreed: AgreedCha
         if homeless:
             job.account = job.account or Account(0.0, {})
         job.allowances = {s: n for s, n in job.allowances.items() if s in (site, *members)}
-
-
-def _catch_up(state: Jobs, inventory: Inventory) -> None:
-    for model in inventory.models:
-        name = model.spec.name
-        _count(state, name, inventory.numbers.get(name, 0))
-        with contextlib.suppress(Conflict, TooLarge):  # the home's next declaration reports this
-            _declare(state, model)
-            if (latest := inventory.latest.get(name)) and latest.number >= model.first_version:
-                state.wanted[name] = max(latest, state.wanted.get(name, latest))
 
 
 def _recollect(state: Jobs, directives: list[Directive]) -> None:
@@ -236,10 +216,6 @@ def _recollect(state: Jobs, directives: list[Directive]) -> None:
     state.closed = {job.definition.job: job for job in oldest_first[-KEPT_JOBS:]}
 
 
-def _count(state: Jobs, model: str, number: int) -> None:
-    state.numbers[model] = max(number, state.numbers.get(model, 0))
-
-
 def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
     submission = command.submission
     if state.submitted(submission):
@@ -249,7 +225,9 @@ def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
     state.check_caught_up()
     if state.membership.sites not in (None, tuple(sorted(command.allowances))):
         raise NotReady("the federation's sites have just changed")
-    model = state.model(submission.request.model)
+    model = state.model(name := submission.request.model)
+    if name in state.apart:
+        raise Refused(f"site {model.home} runs no such job: {model_rules.apart_words(name)}")
     if len(state.undecided(model.home)) >= command.queue_limit:
         raise NotReady(
             f"site {model.home} already has {command.queue_limit} unfinished jobs, which is its "
@@ -275,6 +253,7 @@ def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
         columns=command.columns,
         arithmetic=command.arithmetic,
         windowed=command.windowed,
+        meant=command.meant or Meant(""),
     )
     state.open[definition.job] = Job(
         definition=definition,
@@ -291,8 +270,8 @@ def _follow(state: Jobs, command: Follow, entry: Entry) -> None:
     job = state.find(definition.job)
     if job is None:
         _check_number_is_free(state, definition)
-        _declare(state, definition.model)
-        _count(state, definition.model_name, definition.version)
+        model_rules.declare(state, definition.model)
+        state.count(definition.model_name, definition.version)
         job = state.open[definition.job] = Job(
             definition=definition,
             submitted_us=command.now_us - command.age_us,
@@ -319,7 +298,8 @@ def _check_number_is_free(state: Jobs, definition: Definition) -> None:
     model = definition.model_name
     for job in (state.open | state.closed).values():
         other = job.definition
-        if job.committed and (other.model_name, other.version) == (model, definition.version):
+        same = (other.model_name, other.model.id) == (model, definition.model.id)
+        if job.committed and same and other.version == definition.version:
             raise Conflict(
                 f"version {other.version} of model {model} came from job {other.job}, which site "
                 f"{definition.home} has forgotten; run `farspan status` there"
@@ -332,7 +312,7 @@ def _reopen(state: Jobs, command: Reopen, entry: Entry) -> None:
         return
     if definition.job in state.open:
         raise NotReady(f"another job with the id {definition.job} has yet to end")
-    _count(state, definition.model_name, definition.version)
+    state.count(definition.model_name, definition.version)
     state.closed.pop(definition.job, None)
     forgotten = f"the job's home, site {definition.home}, lost its record of it; submit a new job"
     state.open[definition.job] = Job(

@@ -54,6 +54,8 @@ def _of_federation(status: SiteStatus) -> Iterator[Problem]:
     if peers := ", ".join(sites.catching_up_with):
         cause = f"site {status.site} has yet to copy the datasets and models that {peers} knows"
         yield Problem("warning", status.site, cause, "Wait before you load rows or submit here.")
+    for finding in sites.disputes:
+        yield Problem("warning", finding.subject, finding.cause, finding.advice)
     for pending in sites.pending:
         if status.site in pending.waiting_for:
             asked = f"{pending.change.action} {' '.join(pending.change.sites)}"

@@ -84,6 +84,7 @@ class Merge(Change):
 
     dataset: Dataset
     deleted: Deletion = Deletion()  # as the site that has it knows
+    site: str = ""  # this one
 
     def apply(self, state: State, entry: Entry) -> Dataset | None:
         new, ledger = self.dataset, state.ledgers.get(self.dataset.name)
@@ -98,7 +99,11 @@ class Merge(Change):
             return None
         if self.deleted.covers(old):
             raise _unheard(old.name)
-        if (new.id, new.owner) < (old.id, old.owner) and _alike(old, new):
+        alike, partial = _alike(old, new), ledger.pieces and old.columns < new.columns
+        if new.id < old.id and partial and not (alike or ledger.receipts or old.owner == self.site):
+            _drop(state, ledger)  # its owner may give way before it has sent the rest
+            return None
+        if (new.id, new.owner) < (old.id, old.owner) and alike:
             if old.id != new.id:
                 ledger.former_ids.append(old.id)
                 generation = old.generation if new.id else new.generation
@@ -120,7 +125,7 @@ class Delete(Change):
     def apply(self, state: State, entry: Entry) -> None:
         name, ledger = self.dataset, state.ledgers.get(self.dataset)
         ids = [self.id]
-        if ledger and self._covers(ledger.dataset):
+        if ledger and self._covers(ledger.dataset) and not (ledger.apart and self.everywhere):
             ids.append(ledger.dataset.id)
             _drop(state, ledger)
         if self.everywhere:
@@ -176,8 +181,8 @@ class Transfer(Change):
 
 def apart_words(dataset: str) -> str:
     return (
-        f"dataset {dataset} there has rows from before the site joined. At that site, run "
-        "`farspan dataset delete`, which drops only those, or to let them count, run its "
+        f"its dataset {dataset} is from before it joined. At that site, run `farspan dataset "
+        "delete`, which drops only its own rows, or let those count by running the same "
         "`farspan dataset create` again"
     )
 

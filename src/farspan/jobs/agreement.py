@@ -1,0 +1,109 @@
+"""Whether this site means the same by a dataset or model as the other sites do."""
+
+from collections.abc import Iterator
+
+from farspan.errors import Conflict, Refused
+from farspan.jobs import model_rules
+from farspan.jobs.api import Finding
+from farspan.jobs.commands import Ask
+from farspan.jobs.protocol import Definition
+from farspan.jobs.site import SiteServices
+from farspan.rows.api import Meant
+from farspan.rows.commands.datasets import apart_words
+from farspan.rows.state import Ledger
+from farspan.versions.api import Manifest
+
+
+def dataset_of(site: SiteServices, definition: Definition) -> Ledger | None:
+    """The job's dataset, or None while this site may yet get it. Raises Refused if it cannot."""
+    name, meant, state = definition.dataset, definition.meant, site.rows.store.state
+    ledger = state.ledgers.get(name)
+    if ledger and ledger.apart and ledger.receipts:
+        raise Refused(f"site {site.name} takes no part in the job: {apart_words(name)}")
+    if ledger is None or ledger.apart or ledger.dataset.id != meant.id:
+        if definition.home == site.name or meant.id in state.deletion(name).ids:
+            raise Refused(
+                f"dataset {name} was deleted or replaced during the job; submit a new one"
+            )
+        return None
+    if not meant.id and (owner := ledger.dataset.owner) != definition.dataset_owner:
+        raise Refused(
+            f"at site {site.name}, dataset {name} is the one that site {owner} declared, not "
+            f"site {definition.dataset_owner}'s; delete one, or declare it under another name"
+        )
+    for finding in _rejections(site, "dataset", name):
+        raise Refused(f"{finding.cause}. {finding.advice}")
+    wide = meant.catalogue_digest and ledger.dataset.columns >= definition.columns
+    if wide and ledger.digest_at(definition.columns) != meant.catalogue_digest:
+        raise Refused(
+            f"site {site.name} has dataset {name} with other items than site {definition.home}; "
+            f"see `farspan status` at its owner, site {ledger.dataset.owner}"
+        )
+    return ledger
+
+
+def columns_here(site: SiteServices, definition: Definition) -> int:
+    ledger = dataset_of(site, definition)
+    return ledger.dataset.columns if ledger else 0
+
+
+async def watch_dataset(site: SiteServices, job: str) -> None:
+    """Raise Refused as soon as this site cannot have the job's dataset."""
+    asked = False
+    while True:
+        definition, plan = site.state.job(job).definition, site.state.job(job).plan
+        ledger, columns = dataset_of(site, definition), plan.columns if plan else definition.columns
+        owned = ledger and ledger.dataset.owner == site.name
+        if ledger and owned and ledger.dataset.columns < columns and not asked:
+            await site.propose(Ask(site.peers))  # it has lost its last items, and nobody noticed
+            asked = True
+        else:
+            await site.host.log.changed()
+
+
+def check_parent(ledger: Ledger, parent: Manifest) -> None:
+    try:
+        ledger.check_is(Meant(parent.dataset_id, parent.catalogue_digest))
+    except Conflict:
+        raise Refused(
+            f"version {parent.version} has other items in its columns than dataset "
+            f"{ledger.dataset.name} has now; submit with `--parent none`"
+        ) from None
+
+
+def disputes(site: SiteServices) -> Iterator[Finding]:
+    """What keeps this site's datasets and models from being every site's."""
+    cause = f"site {site.name} shares no {{}} with the others"
+    for name in site.rows.apart():
+        yield Finding(
+            "site", f"dataset {name}", cause.format(f"dataset {name}"), _sentence(apart_words(name))
+        )
+    for name in site.state.apart:
+        yield Finding(
+            "site",
+            f"model {name}",
+            cause.format(f"model {name}"),
+            _sentence(model_rules.apart_words(name)),
+        )
+    for dataset in site.rows.datasets():
+        yield from _rejections(site, "dataset", dataset.name)
+    for name in site.state.models:
+        yield from _rejections(site, "model", name)
+
+
+def _sentence(words: str) -> str:
+    return f"{words[0].upper()}{words[1:]}."
+
+
+def _rejections(site: SiteServices, kind: str, name: str) -> Iterator[Finding]:
+    answers = {p: each for p, each in site.deliveries(kind, name).items() if p in site.peers}
+    rejecting = {peer: each.conflict for peer, each in answers.items() if each.conflict}
+    advice = f"Delete the {kind} at the site that declared the wrong one."
+    if len(rejecting) == len(site.peers):
+        advice += (
+            f" At site {site.name}, `farspan {kind} delete {name}` drops only its own copy, and "
+            "fetches the others'." + " Then load its rows again." * (kind == "dataset")
+        )
+    for peer, conflict in rejecting.items():
+        cause = f"site {peer} rejects site {site.name}'s declaration of {kind} {name} ({conflict})"
+        yield Finding("site", f"{kind} {name}", cause, advice)
