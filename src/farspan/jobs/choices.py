@@ -46,14 +46,16 @@ class Choices:
 
     async def _keep_trading(self, peer: str) -> None:
         site, backoff = self._site, Backoff(RETRY_S, LONGEST_PAUSE_S)
-        traded: Standing | None = None
+        traded: object = None
 
-        def due() -> bool:
-            return peer in site.peers and self._standing() != traded
+        def to_trade() -> object:
+            """A site that has just got a model has yet to take the choices of it."""
+            ids = {name: model.id for name, model in site.state.models.items()}
+            return self._standing(), ids, list(site.state.apart), site.versions.model_ids()
 
         while True:
-            await site.host.log.until(due)
-            own = self._standing()
+            await site.host.log.until(lambda: site.agrees(peer) and to_trade() != traded)  # noqa: B023
+            own, trading = self._standing(), to_trade()
             try:
                 theirs = await site.border.call(
                     peer, TRADE, own, timeout_s=CALL_TIMEOUT_S, backoff=backoff
@@ -63,18 +65,26 @@ class Choices:
                 logger.debug("site %s has not traded its choices of versions: %s", peer, error)
                 await backoff.wait(RETRY_S)
             else:
-                traded, backoff = own, Backoff(RETRY_S, LONGEST_PAUSE_S)
+                traded, backoff = trading, Backoff(RETRY_S, LONGEST_PAUSE_S)
 
     async def _hear(self, peer: str, theirs: Standing) -> Standing:
-        site = self._site
-        first = site.state.first_versions
-        choices = theirs.choices.items()
-        if current := {m: choice for m, choice in choices if choice.to >= first.get(m, 1)}:
-            await site.versions.hear_choices(peer, current, theirs.awaited)
+        if current := self._shared(theirs.choices):
+            await self._site.versions.hear_choices(peer, current, theirs.awaited)
         return self._standing()
 
     def _standing(self) -> Standing:
-        return Standing(self._site.versions.choices(), sorted(self._site.versions.awaited()))
+        versions = self._site.versions
+        return Standing(self._shared(versions.choices()), sorted(versions.awaited()))
+
+    def _shared(self, choices: dict[str, Choice]) -> dict[str, Choice]:
+        """Those that are of the federation's models, and not of others of the same names."""
+        state = self._site.state
+        return {
+            model: choice
+            for model, choice in choices.items()
+            if state.shares(model, choice.model_id)
+            and choice.to >= state.models[model].first_version
+        }
 
     def _committed(self, model: str) -> set[int]:
         state = self._site.state
@@ -83,8 +93,8 @@ class Choices:
 
     async def _copy(self, model: str, choice: Choice) -> None:
         try:
-            await repair.copy_version(self._site, model, choice.to)
-        except repair._Nowhere:
+            await repair.copy_version(self._site, model, choice.to, choice.job)
+        except repair.Nowhere:
             await self._site.versions.abandon(model, choice)
 
     def _missing(self) -> list[tuple[str, Choice]]:

@@ -66,8 +66,9 @@ def _state(
         return "committing" if job.promised else "running"
     on_its_way = definition.job in site.state.open or site.state.lacks_version(job)
     if job.outcome.committed and on_its_way:
-        readable = site.versions.published(definition.model_name, definition.version)
-        return "committed" if readable else "committing"
+        key = definition.model_name, definition.version
+        retired = not site.versions.manifest(*key) and site.versions.highest(key[0]) > key[1]
+        return "committed" if retired or site.versions.published(*key) else "committing"
     return job.outcome.ending
 
 
