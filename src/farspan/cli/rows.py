@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from farspan.cli.common import JsonOption, ProfileOption, connect, show, table
+from farspan.cli.common import JsonOption, ProfileOption, connect, one_line, show, table
 from farspan.client.jobs import JobsClient
 from farspan.errors import BadInput, NotReady
 
@@ -126,7 +126,7 @@ def list_items(
     """Print the catalogue, one name a line, in column order."""
     client = _client(profile)
     names = client.awaited_items(name) if awaited else client.catalogue(name)
-    show(names, as_json, "\n".join(names))
+    show(names, as_json, "\n".join(map(one_line, names)))
 
 
 @rows.command()

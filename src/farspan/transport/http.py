@@ -33,7 +33,7 @@ __all__ = [
     "send",
 ]
 
-IDLE_CONNECTION_S = 3600.0
+IDLE_CONNECTION_S = 60.0  # from the handshake or the last answer, to the end of a request's headers
 STALLED_BODY_S = 60.0
 STALLED_READER_S = 10.0
 PIECE_BYTES = 2**19  # copied or encrypted in one turn of the event loop
