@@ -72,6 +72,6 @@ def test_a_lost_node_costs_the_site_less_than_two_forward_passes():
 def test_a_site_that_lost_every_cache_resumes_in_the_usual_memory():
     (calm, expected, usual), (storm, solutions, calls) = run(), run(*NODES)
     assert solutions == expected
-    assert calls > 1.3 * usual
+    assert usual < calls < 1.3 * usual  # the scores follow from the last restart's strips
     peak, usual_peak = (max(cache.peak for cache in s.caches.values()) for s in (storm, calm))
     assert peak <= usual_peak

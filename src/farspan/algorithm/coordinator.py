@@ -17,6 +17,7 @@ MOST_ROUNDS = 60
 _FLOAT32_RANGE = 1e6  # of eigenvalues, beyond which Gram matrices need float64
 _CANCELLING_RANGE = 2e3  # beyond which they will need it once the strongest directions have stepped
 _CANCELLING_PER_LOSS = 3e4  # in a variance, before its Gram matrix needs float64 too
+_ALL = 1 - 1e-5  # of the total variance, but for rounding
 _PRECISE_BITS = 20  # more, in a mix
 _COMPONENT_BITS, _SPARE_BITS = 32, 16  # in the final mix
 _MOST_REWEIGHTING = 1.5  # or a few tiny items could take all of a message's bits
@@ -79,12 +80,16 @@ class Coordinator:
         verdict = stop.judge(history := [*self._history, now], self._room, layout, evidence)
         wanted, shares, last = effort.plan(verdict, history, layout)
         missed, unmet = verdict.missed, verdict.unmet
+        if not now.values[layout.k - 1] and now.values.sum() < _ALL * self._columns.trace:
+            unmet = unmet or f"component {layout.k} has no variance, though the rows have more"
+            wanted = now.values > 0
         if not unmet:  # though the rounds may be fixed
             wanted = now.values > 0
         if fragile:
             wanted = wanted & (bool(unmet) | (np.arange(layout.width) >= layout.m))
             self._precise, unmet = True, "the last round must be measured more precisely"
         self._precise |= bool(values[0] > _CANCELLING_RANGE * values[layout.k - 1])
+        self._precise |= layout.settings.rounds == len(history)  # no later round could make up
         if stops(len(self._history), unmet, layout, MOST_ROUNDS):
             return final(now, mix[:, : layout.m], layout.k, missed, self._columns)
 
@@ -219,4 +224,4 @@ class Coordinator:
 
 def precise_from_the_start(layout: Layout) -> bool:
     """Whether a job asks for more than float32 Gram matrices can show."""
-    return layout.settings.loss < 1e-4
+    return layout.settings.loss < 1e-4 or layout.settings.rounds == 0

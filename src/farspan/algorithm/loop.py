@@ -93,7 +93,7 @@ def _step(rows: Rows, sums: CodedSum, round: int, state: State, decision: Decisi
     step = rows.directions(f"step {round}", len(unit), decode, precision is EXACT, alike=True)
     if state.scores:
         step = step._replace(scores=state.scores.ahead_of(step.scores))
-    anew = decision.precise and (not state.precise or bool(decision.restart))
+    anew = bool(decision.restart) or (decision.precise and not state.precise)
     state.measured, state.precise = len(state.basis) * (not anew), decision.precise
     state.basis = [*state.basis, step]
     state.spent.append(product.scores)
@@ -116,7 +116,10 @@ def _encode_step(rows: Rows, numbers: Columnwise, strip: int, residual: Array) -
 
 
 def _restart(rows: Rows, sums: CodedSum, round: int, state: State, decision: Decision) -> None:
-    """Replace a basis that has grown too deep by one block, and make that a checkpoint."""
+    """Replace a basis that has grown too deep by one block, and make that a checkpoint.
+
+    Its scores are made anew. Rayleigh-Ritz favours their errors, which would grow from mix to mix.
+    """
     site, copied = rows.site, round >= _FIRST_COPIED_ROUND
     mix, *forecast = map(matrix, decision.restart)
     how: Arithmetic = "float64" if decision.precise else "plain"
@@ -126,19 +129,22 @@ def _restart(rows: Rows, sums: CodedSum, round: int, state: State, decision: Dec
     async def by_strip(strip: int) -> Arrays:
         owned = rows.split.owners[strip] == site.name
         parts = await parts_of([mixed(strips, mix, how), sent, *[heard] * owned], strip)
-        return await site.compute(lambda: [part() for part in parts])
+        return await site.compute(lambda: [part().astype("f4", copy=False) for part in parts])
 
     async def by_shard(shard: int) -> Arrays:
-        return [await site.compute(await mixed(scores, mix, how).part(shard))]
+        return [await site.compute(await fresh.part(shard))]
 
+    for block in scores:
+        block.drop()
     inputs = [*strips, *state.told.sent, *state.told.heard]
-    state.spent += [*inputs, *scores, *filter(None, [state.strips, state.scores])]
+    state.spent += [*inputs, *filter(None, [state.strips, state.scores])]
     state.strips = Checkpoint(
         site, f"strips {round}", rows.split.holders, by_strip, inputs, state.strips, copied
     )
-    state.scores = Checkpoint(
-        site, f"scores {round}", rows.shard_holders, by_shard, scores, state.scores, copied
-    )
     width = mix.shape[1]
+    fresh = rows.scores_of(f"restart {round}", state.strips.block(0, width))
+    state.scores = Checkpoint(
+        site, f"scores {round}", rows.shard_holders, by_shard, [fresh], None, copied
+    )
     state.basis = [Directions(state.strips.block(0, width), state.scores.block(0, width))]
     state.told = Told([state.strips.block(1, sent.width)], [state.strips.block(2, sent.width)])

@@ -57,7 +57,7 @@ async def solve(rows: Rows, snapshot: Snapshot, source: Source) -> Components:
     _, answer = exchange(site, kinds, 0, split, send, lambda _, m: site.compute(decompose, m))
     values, vectors = (await answer.read(0)).arrays(("f8", k), ("f8", used, min(used, k)))
     captured = float(values.sum() / (columns.trace or 1))
-    quality = Quality(missed_estimate=0.0, residuals=[0.0] * k, history=[captured])
+    quality = Quality(missed_estimate=0.0, residuals=[], history=[captured])
     return Components(Block(k, part), values, quality)
 
 

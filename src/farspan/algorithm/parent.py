@@ -1,12 +1,18 @@
 """The version that a job starts from. A node fetches each strip of it once, and keeps it packed."""
 
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
-from farspan.algorithm.job import Source
+from farspan.algorithm.job import Job, Source
 from farspan.algorithm.layout import Layout
+from farspan.algorithm.ritz import ORTHOGONAL, orthogonality_error
 from farspan.arrays import Array
+from farspan.codec.exact import pack
+from farspan.dataflow.blocks import Deferred, inner
+from farspan.dataflow.messages import note
+from farspan.dataflow.parts import total
 from farspan.dataflow.site import Arrays, Site
 from farspan.parameters import Parameters, rows_of
 from farspan.specs import MIN_RELIABILITY
@@ -56,3 +62,23 @@ async def read_parent(site: Site, layout: Layout, source: Source, strip: int) ->
         return Packed.of(await source.parent(layout.span(strip)), layout.items(strip))
 
     return Packed(*await site.kept("packed parent", strip, fetch))
+
+
+async def is_sound(site: Site, job: Job, source: Source) -> bool:
+    """Whether the parent's components are orthonormal, as earlier releases did not always check."""
+
+    def overlap(old: Packed) -> Array:
+        finite = all(np.isfinite(a).all() for a in old)
+        w = old.components.clip(-2, 2) if finite else np.full((1, job.model.k), 2.0)
+        return inner(w, w)
+
+    async def term(strip: int) -> Deferred:
+        return partial(overlap, await read_parent(site, job.layout, source, strip))
+
+    async def make() -> bytes:
+        return pack(np.array(orthogonality_error(await summed(), np.zeros(job.model.k, bool))))
+
+    holders = job.split(site, job.layout.strips).holders
+    own = [strip for strip, node in enumerate(holders) if node == site.node]
+    summed = total(site, "overlap of the parent", own, term)
+    return bool((await note(site, "skew", 1, make)).arrays(("f8",))[0] <= ORTHOGONAL)

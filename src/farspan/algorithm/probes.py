@@ -43,6 +43,6 @@ def random_directions(
     return rows.rounded_directions(name, width, dtype, part)
 
 
-def plain_probes(rows: Rows) -> Directions:
+def plain_probes(rows: Rows, name: str = "plain probes") -> Directions:
     """Random directions, whose products with a vector show its length."""
-    return random_directions(rows, "plain probes", PLAIN_PROBES, key=2)
+    return random_directions(rows, name, PLAIN_PROBES, key=2)

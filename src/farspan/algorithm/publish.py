@@ -13,7 +13,7 @@ from farspan.algorithm.parent import read_parent
 from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array
 from farspan.concurrency import both
-from farspan.dataflow.blocks import Block, Deferred, cached, inner, mixed
+from farspan.dataflow.blocks import Arithmetic, Block, Deferred, inner, mixed
 from farspan.dataflow.messages import note
 from farspan.dataflow.parts import on_every_node, total
 from farspan.dataflow.site import Arrays
@@ -21,6 +21,7 @@ from farspan.kernels import dense
 from farspan.parameters import Parameters
 from farspan.specs import Quality, Solution
 
+FLOAT32_RANGE = 1e3  # of variances, beyond which float32 leaves the first in the last's residual
 _SAME_AXIS = 0.5  # a component this close to one of the parent's takes its sign
 
 Places = Callable[[int], Array | slice]
@@ -38,7 +39,6 @@ class Components(NamedTuple):
     strips: Block
     values: Array
     quality: Quality
-    scores: Block | None = None  # this site's, if the method has them
     trace: float | None = None  # if the columns' is not to be trusted
     spares: Block | None = None  # for the next job to start from
     reliability: Block | None = None  # of width 1
@@ -48,28 +48,14 @@ class Components(NamedTuple):
     @staticmethod
     def of(basis: Sequence[Directions], last: Decision, captured: list[float]) -> "Components":
         """Those that a final decision picks from a basis."""
-        numbers = columnwise(last)
-
-        def drop() -> None:
-            for block in basis:
-                block.scores.drop()
-
-        quality = Quality(
-            missed_estimate=last.missed,
-            residuals=numbers.residuals.tolist(),
-            history=captured,
-        )
-        mix, rest = np.hsplit(matrix(last.mix), [len(numbers.values)])
-        strips, scores = (mixed(blocks, mix) for blocks in zip(*basis, strict=True))
-        spares = mixed([block.strips for block in basis], rest) if rest.size else None
-        scores = scores._replace(drop=drop)
-        return Components(
-            strips,
-            numbers.values,
-            quality,
-            scores,
-            spares=spares,
-        )
+        values, strips = columnwise(last).values, [block.strips for block in basis]
+        for block in basis:
+            block.scores.drop()
+        quality = Quality(missed_estimate=last.missed, residuals=[], history=captured)
+        mix, rest = np.hsplit(matrix(last.mix), [len(values)])
+        how: Arithmetic = "float64" if values[0] > FLOAT32_RANGE * values[-1] else "plain"
+        spares = mixed(strips, rest) if rest.size else None
+        return Components(mixed(strips, mix, how), values, quality, spares=spares)
 
 
 class Orientation(Struct, frozen=True):
@@ -88,12 +74,8 @@ async def publish(
 
     Every site has built the same components from the same messages, so no matrix is sent.
     """
-    site, layout, columns = rows.site, rows.layout, rows.columns
-    source.begin("publish")
-    if found.scores:
-        found.scores.drop()
-    spread = np.ldexp(found.trace, -2 * columns.exponent) if found.trace else columns.total_spread
-    w = cached(site, "components", rows.split.holders, found.strips)
+    site, layout, columns, w = rows.site, rows.layout, rows.columns, found.strips
+    spread = columns.total_spread if found.trace is None else found.trace / columns.scale**2
 
     async def extremes_of(strip: int) -> Array:
         make = await w.part(strip)
@@ -104,7 +86,7 @@ async def publish(
 
     async def overlap_term(strip: int) -> Deferred:
         make, old = await both(w.part(strip), read_parent(site, job.layout, source, strip))
-        return lambda: inner(make(), old.loadings(found.places(strip)))
+        return lambda: inner(make(), np.nan_to_num(old.loadings(found.places(strip))).clip(-1, 1))
 
     async def decide() -> bytes:
         replies, along = await both(extremes(0), overlap())

@@ -8,10 +8,11 @@ from farspan.arrays import Array, reciprocal
 from farspan.codec.matrices import mirrored
 
 NULL = 1e-11  # an eigenvalue below this share of the largest counts as zero
+ORTHOGONAL = 1e-3  # the largest entry of W'W - I that a version may have
 PLAIN_PROBES, WEIGHTED_PROBES = 32, 16  # a length comes out within 13% and 18%
 PROBES = PLAIN_PROBES + WEIGHTED_PROBES
 
-_INDEPENDENT = {False: 1e-3, True: 1e-4}  # the least new part of a unit vector, squared
+_INDEPENDENT = {False: 1e-3, True: 1e-4}  # the least square of a mix, over its terms' squares
 _SHORTEST_SQUARE = {False: 1e-3, True: 1e-9}  # shorter basis vectors are not measured well enough
 _FAINT = 1e-6  # of the largest value; below it, a mix that cancels can make a value of its errors
 _CHUNK = 256
@@ -72,7 +73,8 @@ class Span(NamedTuple):
 def orthonormal(overlap: Array, precise: bool, known: Array | None = None) -> Array:
     """The mix of B that is an orthonormal basis of it, less what is nearly dependent.
 
-    `known` is that of B's first columns.
+    `known` is that of B's first columns. What counts is the whole mix that a new vector needs,
+    since a block that leans on an earlier near-dependence magnifies its errors once more.
     """
     squares = np.diag(overlap)
     scale = reciprocal(np.sqrt(np.where(squares > _SHORTEST_SQUARE[precise], squares, 0)))
@@ -84,10 +86,18 @@ def orthonormal(overlap: Array, precise: bool, known: Array | None = None) -> Ar
         new = -mix @ along
         new[span] += np.diag(scale[span])
         own = overlap[span, span] * scale[span] * scale[span, None] - along.T @ along
-        size, axes = np.linalg.eigh(own)
+        terms = new.T * squares.clip(0) @ new + np.diag(scale[span] == 0)
+        even = np.linalg.inv(np.linalg.cholesky(terms))
+        size, axes = np.linalg.eigh(even @ own @ even.T)
         keep = size > _INDEPENDENT[precise]
-        mix = np.hstack([mix, new @ (axes[:, keep] / np.sqrt(size[keep]))])
+        mix = np.hstack([mix, new @ (even.T @ axes[:, keep] / np.sqrt(size[keep]))])
     return mix
+
+
+def orthogonality_error(overlap: Array, real: Array) -> float:
+    """The largest entry of W'W - I, given its lower triangle. Only `real` columns must be there."""
+    there = real | (overlap.diagonal() != 0)
+    return float(abs(np.tril(overlap) - np.diag(there)).max(initial=0))
 
 
 def eigenpairs(span: Span, count: int) -> tuple[Array, Array]:

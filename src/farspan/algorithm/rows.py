@@ -182,6 +182,16 @@ class Rows:
         scores = Parts(site, f"scores of {name}", self.shard_holders, score, None)
         return Directions(Block(width, strip_of), stored(scores, width))
 
+    def scores_of(self, name: str, w: Block, precise: bool = False) -> Block:
+        """The scores of cached strips just as they are, in float64 if `precise`."""
+        dtype = np.float64 if precise else self.float_type
+
+        async def part(strip: int) -> Callable[[], Narrow]:
+            make, used = await w.part(strip), self.columns.used[self.layout.span(strip)]
+            return lambda: Narrow(np.ascontiguousarray(make(), dtype), used.astype(np.float32))
+
+        return self.rounded_directions(name, w.width, dtype, part, backward=False).scores
+
     def gram(
         self, name: str, old: Sequence[Block], new: Sequence[Block], precise: bool
     ) -> Callable[[], Awaitable[Array]]:

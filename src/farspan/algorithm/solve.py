@@ -1,12 +1,16 @@
 """One site's part of a job, from its snapshot to its staged blocks. Every node runs this."""
 
+from dataclasses import replace
+
 from farspan.algorithm import loop, narrow, textbook
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.lasting import Lasting
+from farspan.algorithm.parent import is_sound
 from farspan.algorithm.privacy import solve as privacy
 from farspan.algorithm.publish import Components, publish
 from farspan.algorithm.rows import Rows
 from farspan.algorithm.snapshot import Snapshot
+from farspan.algorithm.verify import verified
 from farspan.arrays import Array
 from farspan.dataflow.site import Site
 from farspan.errors import Refused
@@ -29,19 +33,22 @@ async def find(
     """All that other sites need of this one. Returns what `publish` takes; the last is the IDF."""
     if job.model.k > job.columns:
         raise Refused(f"k = {job.model.k} is more than the dataset's {job.columns} columns")
+    if job.layout.inherited and not await is_sound(site, job, source):
+        job = replace(job, warm=False)
     snapshot = Snapshot(site, job, source, lasting)
     rows = await snapshot.load()
+    found = await _by_method(rows, snapshot, job, source)
+    source.begin("publish")
+    return rows, await verified(rows, found), snapshot.idf
+
+
+async def _by_method(rows: Rows, snapshot: Snapshot, job: Job, source: Source) -> Components:
     if rows.columns.private_sites:
-        found = await privacy.solve(
-            rows, await snapshot.guard(rows), job, source, snapshot.recounted
-        )
-        return rows, found, snapshot.idf
+        guard = await snapshot.guard(rows)
+        return await privacy.solve(rows, guard, job, source, snapshot.recounted)
     is_narrow = narrow.is_narrow(rows.columns, job.layout)
     rows.columns.check_range(_NARROW_OCTAVES if is_narrow else _WIDE_OCTAVES)
     if is_narrow:
-        found = await narrow.solve(rows, snapshot, source)
-    elif job.layout.textbook:
-        found = await textbook.refine(rows, source)
-    else:
-        found = await loop.refine(rows, source)
-    return rows, found, snapshot.idf
+        return await narrow.solve(rows, snapshot, source)
+    refine = textbook.refine if job.layout.textbook else loop.refine
+    return await refine(rows, source)

@@ -1,0 +1,102 @@
+"""The last check of every job, on the components as they will be published.
+
+The rounds know their directions only through Gram matrices of a basis, whose errors a mix can
+magnify. Nothing here rests on those.
+"""
+
+from functools import partial
+
+import numpy as np
+from msgspec.structs import replace
+
+from farspan.algorithm.probes import plain_probes
+from farspan.algorithm.publish import FLOAT32_RANGE, Components
+from farspan.algorithm.ritz import ORTHOGONAL, PLAIN_PROBES, orthogonality_error
+from farspan.algorithm.rows import Rows
+from farspan.arrays import Array, reciprocal
+from farspan.codec.exact import pack
+from farspan.dataflow.blocks import Block, Deferred, cached, inner
+from farspan.dataflow.messages import Message, note, pooled
+from farspan.dataflow.parts import total
+from farspan.errors import Refused
+from farspan.kernels.dense import column_squares
+
+_MATCHING = 0.01  # of a variance
+_ZERO = 1e-10  # of the first variance; float32 components cannot resolve less
+
+
+async def verified(rows: Rows, found: Components) -> Components:
+    """With cached float32 strips and, under `open`, their own residuals. Refuses a wrong result.
+
+    A private job's price has measured its variances afresh, and nothing more may cross.
+    """
+    site, values = rows.site, found.values
+
+    async def rounded(strip: int) -> Deferred:
+        make = await found.strips.part(strip)
+        return lambda: make().astype(np.float32, copy=False)
+
+    async def term(strip: int) -> Deferred:
+        make = await w.part(strip)
+        return lambda: inner(a := np.nan_to_num(make(), nan=2).clip(-2, 2), a, precise=True)
+
+    async def skew() -> bytes:
+        return pack(np.array(orthogonality_error(await overlap(), values > 0)))
+
+    w = cached(site, "components", rows.split.holders, Block(len(values), rounded))
+    overlap = total(site, "overlap of components", rows.own_strips, term)
+    (error,) = (await note(site, "skew", 0, skew)).arrays(("f8",))
+    if not error <= ORTHOGONAL:
+        raise _wrong(f"its components are orthonormal only to {error:.2g}")
+    trace = rows.columns.trace if found.trace is None else found.trace
+    if not (values.min() >= 0 and values.sum() <= (1 + _MATCHING) * trace):
+        raise _wrong("its variances do not fit the total variance")
+    if rows.columns.private_sites:
+        return found._replace(strips=w)
+
+    measured, residuals = await _measured(rows, w, values[0] > FLOAT32_RANGE * values[-1])
+    if not (close := abs(measured - values) <= _MATCHING * values + _ZERO * values[0]).all():
+        raise _wrong(f"component {close.argmin() + 1} lacks the variance that the rounds gave it")
+    quality = replace(found.quality, residuals=(residuals * (values > 0)).tolist())
+    return found._replace(strips=w, quality=quality)
+
+
+async def _measured(rows: Rows, w: Block, precise: bool) -> list[Array]:
+    """Each component's sum of squares over all sites' rows, and its relative residual."""
+    site, k, probes = rows.site, w.width, plain_probes(rows, "last probes")
+    scores = rows.scores_of("components", w, precise)
+
+    def sums(z: Deferred, probed: Deferred) -> Array:
+        own = z()
+        return np.vstack([column_squares(own, np.ones(len(own))), inner(probed(), own)])
+
+    async def of_shard(shard: int) -> Deferred:
+        return partial(sums, await scores.part(shard), await probes.scores.part(shard))
+
+    async def of_strip(strip: int) -> Deferred:
+        signs, make = await probes.strips.part(strip), await w.part(strip)
+        return lambda: inner(signs(), make(), precise)
+
+    async def send() -> bytes:
+        own = await summed()
+        return pack(own[0], (own[1:] - await along() * own[0]).astype(np.float32))
+
+    async def answer(messages: list[Message]) -> bytes:
+        sites = [message.arrays(("f8", k), ("f4", PLAIN_PROBES, k)) for message in messages]
+        squares, probed = (np.sum(field, axis=0, dtype="f8") for field in zip(*sites, strict=True))
+        return pack(squares, np.sqrt(np.square(probed).mean(axis=0)) * reciprocal(squares))
+
+    summed = total(site, "squares of components", rows.tiles.units, of_shard)
+    along = total(site, "probes along components", rows.own_strips, of_strip)
+    answered = await pooled(site, ("variance", "price"), 0, send, answer)
+    scores.drop()
+    probes.scores.drop()
+    return answered.arrays(("f8", k), ("f8", k))
+
+
+def _wrong(fault: str) -> Refused:
+    return Refused(
+        f"the result failed its last check: {fault}. The rows' scales may differ by more than the "
+        "arithmetic can resolve; rescale the largest columns, use a weighting such as log1p, or "
+        "ask for fewer components"
+    )
