@@ -92,16 +92,22 @@ def faults(sites, result, settings):
     along, zero = (w * image).sum(axis=0), max(ZERO * truth.variances[0], 1e-20)
     total = spread(sites, truth.mean) / (x.rows - 1)
 
+    if total <= 1e-20 * truth.mean @ truth.mean:  # the rows do not vary
+        return []
+
     def want(holds, words):
         found.extend([] if holds else [words])
 
-    want(accuracy.orthogonality_error <= 1e-3, f"orthonormal to {accuracy.orthogonality_error:.2g}")
+    # A private job with fewer resolved items than k leaves components at zero.
+    skew = abs(w.T @ w - np.diag(w.any(axis=0) | (variances > 0))).max()
+    want(skew <= 1e-3, f"orthonormal to {skew:.2g}")
     off = abs(solution.total_variance - total) / max(total, zero)
     want(off <= (0.1 if private else 1e-6), f"total_variance is {off:.1%} off")
     # Noise is a share of a row's scores, so a private job's weakest variances are rough.
     floor = max(zero, 1e-3 * along.sum() * private)
-    off = (abs(variances - along) / np.maximum(along, floor)).max()
-    want(off <= (0.3 if private else 0.01), f"a variance is {off:.1%} off its component's")
+    off = (abs(variances - along) / np.maximum(np.minimum(along, variances), floor)).max()
+    allowed = 0.3 + 2 * (getattr(quality, "variance_error", 0) or 0) if private else 0.01
+    want(off <= allowed, f"a variance is {off:.1%} off its component's")
     if quality.residuals:
         clear = along > 100 * zero
         true = np.linalg.norm(image - w * along, axis=0)[clear] / along[clear]
@@ -110,8 +116,6 @@ def faults(sites, result, settings):
             initial=1
         )
         want(off <= 2, f"a residual is {off:.1f} times off")
-    if truth.variances[0] <= zero:
-        return found
     if private:
         cost = quality.privacy_cost
         bound = settings.loss + 1.25 * cost + 1e-3

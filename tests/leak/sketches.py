@@ -17,7 +17,8 @@ from farspan.keystream import KEY_BYTES
 
 OBSERVER = "site00"
 BY_COMPONENT = "squares", "variances", "loud"
-SINGLE = "scalars", "offset_variance"  # numbers for a whole site, which name no item
+# Numbers for a whole site, which name no item
+SINGLE = "misplaced", "spread", "scalars", "offset_variance"
 READ = {*BY_COMPONENT, *SINGLE, "sums", "offsets", "probed", "spikes", "marks"}
 assert set(price._Report._fields) == READ, "the search must read every field of `variance`"
 

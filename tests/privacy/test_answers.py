@@ -73,22 +73,24 @@ def test_items_that_cannot_rise_above_the_noise_do_not_cross(monkeypatch):
 
 
 def median_cosines(matrices, result):
-    """With the exact loadings and as reported, in each fifth of the items by popularity."""
+    """With the exact loadings and as reported, of the published in each fifth by popularity."""
     w, exact = result.components.T, exact_pca(matrices, len(result.components)).components.T
     left, _, right = np.linalg.svd(w.T @ exact[:, : w.shape[1]])
     exact = exact[:, : w.shape[1]] @ (left @ right).T
     lengths = np.linalg.norm(w, axis=1) * np.linalg.norm(exact, axis=1)
     cosines = (w * exact).sum(axis=1) / lengths.clip(1e-30)
     fifths = np.array_split(np.argsort((sp.vstack(matrices) != 0).sum(axis=0)), 5)
+    fifths = [each[result.reliability[each] > 0] for each in fifths]
     return [[np.median(a[each]) for each in fifths] for a in (cosines, result.reliability)]
 
 
-def test_bulky_nights_lose_no_items_and_do_not_overrate_faint_ones(monkeypatch):
+@pytest.mark.parametrize("allowance", [SHORT_WINDOW, None], ids=["short window", "a year"])
+def test_bulky_nights_lose_no_items_and_do_not_overrate_faint_ones(monkeypatch, allowance):
     monkeypatch.setattr(dose, "_BULKY", 0)
     pools, results = generated(40_000, 10_000, 30, sites=6), [None]
     for day in range(5):
         matrices = [x[day * (n := x.shape[0] // 54) :][: 50 * n] for x in pools]
-        how = {"parent": results[-1], "warm": True, "allowance": SHORT_WINDOW} if day else {}
+        how = {"parent": results[-1], "warm": True, "allowance": allowance} if day else {}
         results.append(fit(matrices, 8, ANY_COST, policy="private", **how))
     _, cold, *_, night = results
     before, after = (each.solution.quality.resolved_items for each in (cold, night))

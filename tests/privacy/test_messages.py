@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from farspan.algorithm.columns import Columns
+from farspan.algorithm.privacy import dose
 from farspan.algorithm.privacy.noise import Trail
 from farspan.codec.exact import unpack
 from farspan.sim.inprocess import fit
@@ -57,7 +58,8 @@ def test_a_row_with_large_values_does_not_show_in_the_price(matrices, monkeypatc
     assert np.square(probed).sum() < 1e-6 * squares.sum() ** 2
 
 
-def test_directions_that_differ_only_in_sign_get_other_masks():
+def test_directions_that_differ_only_in_sign_get_other_masks(monkeypatch):
+    monkeypatch.setattr(dose, "is_loud", lambda *_: True)  # the other loop starts from the spares
     parent = fit(SMALL, 8, ANY_COST, policy="masked")
     first, second = (
         sent(fit(SMALL, 8, ANY_COST, policy="masked", parent=each, warm=True), "masked", 1)[0]

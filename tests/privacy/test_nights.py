@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from farspan.algorithm.privacy import dose
 from farspan.inputs.generate import Recipe, matrix
 from farspan.sim.inprocess import fit
 from farspan.specs import SolverSettings
@@ -10,7 +11,7 @@ from farspan.specs import SolverSettings
 K = 32
 
 
-def test_a_night_does_not_split_the_strongest_component():
+def test_a_night_does_not_split_the_strongest_component(monkeypatch):
     """A heavy item's average dwarfs its loadings. On fewer rows, rounding keeps both."""
     recipe = Recipe(100_000, 300_000, 50, sites=3, seed=31, unevenness=1.5)
     pools, settings = (
@@ -23,6 +24,7 @@ def test_a_night_does_not_split_the_strongest_component():
         options = {"policy": "private", "secret": 31, "threads": 2}
         return fit(sites, K, settings, parent=parent, warm=bool(parent), **options)
 
+    monkeypatch.setattr(dose, "is_loud", lambda *_: True)
     first = job(0.94)
     averaged = job(0.96, first)
     assert averaged.spares.shape[1] == K + 1

@@ -13,6 +13,8 @@ from farspan.errors import Refused
 from farspan.kernels.jit import frozen
 
 _MOST_KEPT_COLUMNS = 2**20
+_FIRST_SPREAD = 4.5  # in squared values: about what one site's noise gives an item in a first job
+_SURE = 6  # deviations of its noise, above which a spread is the rows' own
 _BELOW_ALL_LEVELS = -2200  # that a float64 spread can have
 _EVENNESS_16THS = 3  # rounding steps follow spread ** (3 / 8), so rare items get finer ones
 _HIGHEST_LEVEL = 24  # relative to the median, above which steps get no coarser
@@ -61,6 +63,7 @@ class Columns:
     def __init__(self, bands: Sequence[Sequence[Array]], layout: Layout) -> None:
         sizes, *fields, levels, level_counts = zip(*bands, strict=True)
         spreads, self.mean, self.level, full, *counted = map(np.concatenate, fields)
+        self.noised_mean = self.mean  # a private job replaces `mean` before its first product
         self.count_bits, self.counts = counted  # under noise, a count may be negative
         self._layout = layout
         self._kept: dict[object, Array] = {}
@@ -82,7 +85,6 @@ class Columns:
             median = int(self._levels[np.searchsorted(self._counts.cumsum(), self.used_count / 2)])
         self.exponent = -top // 4
         self.scale = float(np.ldexp(1.0, self.exponent))
-        self.trace = float(np.ldexp(self.total_spread, 2 * self.exponent))
 
         every = np.arange(_BELOW_ALL_LEVELS, top + 1)
         steps = np.clip(every - min(top, median + _HIGHEST_LEVEL), _LOWEST_LEVEL, 0)
@@ -91,6 +93,20 @@ class Columns:
         self._item_scales[0] = self._lengths[0] = 0
         squares = np.square(self._by_level(self._item_scales, self._levels), dtype=np.float64)
         self.item_scale_rms = float(np.sqrt((squares * self._counts).sum() / (counts.sum() or 1)))
+        self.trace = min(float(np.ldexp(self.total_spread, 2 * self.exponent)), self._most_trace())
+
+    def _most_trace(self) -> float:
+        """Noise gives every item a spread, and a night's would outweigh the rows' many times.
+
+        The rules that size the passes were fitted with a first job's share of that.
+        """
+        if not self.count_noise:
+            return np.inf
+        spreads, counts = self.spreads()
+        sure = spreads * (spreads > _SURE * self.spread_noise) @ counts
+        first = _FIRST_SPREAD * np.sqrt(self.private_sites) * self.used_count
+        value = self.sum_noise * self.scale / self.count_noise  # that the noise covers
+        return float(max(self.entries * value * value, sure) + first * value * value)
 
     def of(self, items: Array, layout: Layout) -> "Columns":
         """Some ascending items, numbered afresh. If the widest is among them, the scale stays."""
@@ -105,7 +121,9 @@ class Columns:
         counted = self.count_bits[items], self.counts[items]
         fields = self.mean[items], level, full, *counted, levels, counts
         policies = self.private_sites, self.masking_sites
-        return Columns([[np.array([*sizes, *policies, *self.site_rows]), spread, *fields]], layout)
+        own = Columns([[np.array([*sizes, *policies, *self.site_rows]), spread, *fields]], layout)
+        own.noised_mean = self.noised_mean[items]
+        return own
 
     def _by_level(self, table: Array, levels: Array) -> Array:
         """Unused columns get the table's first entry."""

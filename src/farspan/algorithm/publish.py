@@ -42,7 +42,6 @@ class Components(NamedTuple):
     trace: float | None = None  # if the columns' is not to be trusted
     spares: Block | None = None  # for the next job to start from
     reliability: Block | None = None  # of width 1
-    mean: Block | None = None  # of width 1, if the columns' is not the best
     places: Places = everywhere  # of the lines in `strips` and `spares`; all others are zero
 
     @staticmethod
@@ -100,17 +99,17 @@ async def publish(
     signs = np.array(axes.signs, np.float32)
 
     def assemble(strip: int, make: Deferred, *optional: Deferred | None) -> Parameters:
-        span, (mean, reliability, spares) = layout.span(strip), optional
+        span, (reliability, spares) = layout.span(strip), optional
         return Parameters(
             np.multiply(make(), signs, dtype=np.float32),
-            (mean()[:, 0] if mean else columns.mean[span]).astype(np.float32),
+            columns.mean[span].astype(np.float32),
             None if idf is None else idf[span],
             reliability()[:, 0].astype(np.float32) if reliability else None,
             dense.halves(spares()) if spares else None,
         ).packed(found.places(strip))
 
     async def stage(strip: int) -> Arrays:
-        optional = found.mean, found.reliability, found.spares
+        optional = found.reliability, found.spares
         parts = [await block.part(strip) if block else None for block in optional]
         parameters = await site.compute(partial(assemble, strip, await w.part(strip), *parts))
         return [np.frombuffer(await source.stage(strip, parameters), np.uint8)]

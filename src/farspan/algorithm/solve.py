@@ -6,6 +6,7 @@ from farspan.algorithm import loop, narrow, textbook
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.lasting import Lasting
 from farspan.algorithm.parent import is_sound
+from farspan.algorithm.privacy import mean
 from farspan.algorithm.privacy import solve as privacy
 from farspan.algorithm.publish import Components, publish
 from farspan.algorithm.rows import Rows
@@ -44,6 +45,7 @@ async def find(
 
 async def _by_method(rows: Rows, snapshot: Snapshot, job: Job, source: Source) -> Components:
     if rows.columns.private_sites:
+        rows.columns.mean = await mean.estimate(rows.site, job, source, rows.columns)
         guard = await snapshot.guard(rows)
         return await privacy.solve(rows, guard, job, source, snapshot.recounted)
     is_narrow = narrow.is_narrow(rows.columns, job.layout)

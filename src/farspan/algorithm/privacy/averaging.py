@@ -24,12 +24,14 @@ from farspan.dataflow.blocks import Block, Deferred, cached, inner, mixed
 from farspan.specs import COLD_ALLOWANCE
 
 _FIRST_JOB = 4 / 3  # times its usual exposure: the nights will long rest on it
+_MOST_PASSES = 40
 _UNAVERAGED = 0.4  # of a first job's passes
 _MEMORY = 3.0  # the most exposure that a parent counts for, lest it lag too far
 _EXACT = 0.02  # the variance, in squared caps, that a parent without an average is given
 _CHANGED, _RESTART_PASSES = 0.35, 3  # the share of the average that a night must find again
 _DWARFING = 4  # a line's news over what was known of it, squared
 _STORED_NOISE = 2.0**-8  # like a rare item's loadings, and within float16's range
+_SUMS_ROUNDING = 2.0**-76  # of a `total`, which is all there is of rows that do not vary
 _DOUBT = 0.1  # a line's expected error, over the variance of its noise
 _NOISIEST = 4  # times the median: a scout that has just become a component is far noisier
 
@@ -57,7 +59,7 @@ async def refine(
     (basis, ritz, _, trail, history, *_), last, sigma = state, pace.passes, pace.sigma
     if parent is None and job.settings.rounds is None:
         left = min(job.allowance.most, _FIRST_JOB * job.allowance.usual) - trail.spent
-        last = max(last, int(left * LEAST_SIGMA**2))
+        last = max(last, _passes(left))
         sigma = _sigma(left, last)
     places = np.union1d(np.arange(k), [len(ritz.values) - 1] if parent else []).astype(int)
     mix, values = np.eye(len(ritz.values))[:, places], ritz.values[places.clip(0, k - 1)]
@@ -78,11 +80,10 @@ async def refine(
         scores = np.sqrt(values / n)
         product, caps = mixed([total.lines], np.diag(scores)), total.noise * scores / sigma
         if parent and number == 1:
-            product = await _recentred(rows, parent, product)
             average, changed = await _compared(rows, kept, w, product, caps)
             left = min(job.allowance.most, _FIRST_JOB * COLD_ALLOWANCE.usual) - trail.spent
             if changed and job.settings.rounds is None and left > _RESTART_PASSES / sigma**2:
-                more = max(int(left * LEAST_SIGMA**2), _RESTART_PASSES)
+                more = max(_passes(left), _RESTART_PASSES)
                 parent, last, unaveraged = None, 1 + more, 1 + int(more * _UNAVERAGED)
                 new, sigma, average = first_block(rows, k, None), _sigma(left, more), None
                 basis, ritz, trail = await measured(rows, guard, trail, number, new, sigma, False)
@@ -114,6 +115,10 @@ async def refine(
     spares = cached(site, "average", rows.split.holders, mixed(stored, scales))
     history, errors = history[pace.opening :], _constant(rows, error)
     return State(basis, ritz, errors, trail, history, None, sigma, last, spares)
+
+
+def _passes(exposure: float) -> int:
+    return int(min(exposure * LEAST_SIGMA**2, _MOST_PASSES))
 
 
 def _sigma(exposure: float, passes: int) -> float:
@@ -164,22 +169,6 @@ async def _inherited(rows: Rows, parent: Inherited, w: Block) -> _Kept | None:
     values = np.diag(right.T @ left.T @ overlap) / _STORED_NOISE
     lines = mixed([stored], np.pad(left @ right / _STORED_NOISE, ((0, 1), (0, w.width - k))))
     return _Kept(lines, squares / marks / _STORED_NOISE, values.clip(np.median(values) / 4 + 1e-9))
-
-
-async def _recentred(rows: Rows, parent: Inherited, product: Block) -> Block:
-    """Without the noise of tonight's means, which gets in as capped scores do not sum to 0."""
-
-    async def part(strip: int) -> Deferred:
-        old = await parent(span := rows.layout.span(strip))
-        return lambda: ((rows.columns.mean[span] - old.mean) * rows.columns.scale)[:, None]
-
-    def term(move: Array, lines: Array) -> Array:
-        return np.asarray(move[:, 0] @ np.c_[lines[:, : rows.layout.k], move])
-
-    move, m = Block(1, part), product.width
-    sums = await noted(rows, "kept", 2, [move, product], term, rows.layout.k + 1)
-    slopes = np.pad(sums[:-1] / (sums[-1] or 1), (0, m - rows.layout.k))
-    return mixed([product, move], np.vstack([np.eye(m), -slopes]))
 
 
 async def _compared(
@@ -259,7 +248,8 @@ async def _iterated(
         capped, along, gram = sums.reshape(3, m, m)
         axes = np.linalg.eigh(capped + capped.T)[1][:, ::-1] if turning else np.eye(m)
         gram = axes.T @ gram @ axes
-        root = np.linalg.cholesky(gram + np.diag(1e-10 * gram.diagonal() + 1e-14 * gram.max()))
+        ridge = 1e-10 * gram.diagonal() + 1e-14 * gram.max() + m * _SUMS_ROUNDING
+        root = np.linalg.cholesky(gram + np.diag(ridge))
         mix = axes @ np.linalg.inv(root).T
         left, _, right = np.linalg.svd(along @ mix)
         unturned = np.c_[np.eye(m, k), mix[:, k:] / mix.diagonal()[k:]]

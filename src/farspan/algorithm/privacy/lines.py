@@ -28,6 +28,10 @@ _CHURN = 0.03  # of what chance gives a line: the error that a night's new rows 
 _STORED = 256  # times a kept line, as float16 would round a rare item's away
 _EMPTY = 3  # deviations of its noise: a spread that no row need have given
 _STANDING = 18  # times its errors: a line's large squares, which need no rows to vouch for them
+_UNDENIABLE, _OWNING = 100, 1e-3  # the same for one loading, and the least sum of their squares
+_JUST_RESOLVED = MIN_RELIABILITY * 1.01
+_DROWNED = 2  # times its noise: a value whose direction is arbitrary, and so is not rated
+_MOSTLY, _MANY_EMPTY, _FEW_ROWS_COSINE = 0.9, 8, 0.55
 _COHERENT = 2  # times what usual items of its spread have: the most that a line holds
 _HOPEFUL = 0.05  # a cosine
 _LOW_CAPS = 0.72  # the cosine that the averaging loop's caps leave to a line without noise
@@ -71,19 +75,29 @@ async def resolve(
     """
     site, (basis, ritz, errors, trail, *_), k = rows.site, state, rows.layout.k
     w = cached(site, "last directions", rows.split.holders, basis.strips(ritz.mix))
+    live = max(np.count_nonzero(ritz.values[:k] > _DROWNED * ritz.noise), 1)
+    values = ritz.values[:live]
+
+    def shares(strip: int, lines: Array, power: Array, doubt: Array, known: Array) -> Array:
+        """The cosines, as fitted in journal/privacy-noise.md."""
+        seen: Array = power * reciprocal(power + doubt)
+        if state.spares:
+            return _LOW_CAPS * seen
+        taught = _most_signal(rows, strip, lines, _even(values)[0], doubt, known) * state.precision
+        return np.asarray(np.minimum(seen, 1 - (1 - known) / (1 + (1 - known) * taught)))
 
     def rate(strip: int, make: Deferred, error: Deferred, old: Parent | None) -> Array:
-        """The cosines, as fitted in journal/privacy-noise.md, and the part of each line to keep."""
-        lines, doubt, values = make()[:, :k], error(), ritz.values[:k]
-        power = power_of(rows, lines, values if state.spares else _even(values))
+        """The cosines, and the part of each line to keep."""
+        lines, known = make()[:, :live], _known(old) if old else np.zeros((1, 1))
+        power, doubt = power_of(rows, lines, values if state.spares else _even(values)), error()
+        share = shares(strip, lines, power, doubt, known)
+        if (stray := _stray_errors(rows, strip, power, share, known)).any():
+            share = shares(strip, lines, power, doubt := np.maximum(doubt, stray), known)
         seen = power * reciprocal(power + doubt)
-        if state.spares:
-            return np.hstack([_LOW_CAPS * seen, np.ones_like(seen)], dtype="f4")
-        known = _known(old) if old else np.zeros(1)
-        taught = _most_signal(rows, strip, lines, _even(values)[0], doubt, known) * state.precision
-        share = np.minimum(seen, 1 - (1 - known) / (1 + (1 - known) * taught))
         kept = np.sqrt(share * (1 - seen) * reciprocal(seen * (1 - share)))
-        return np.hstack([share, np.where(share < MIN_RELIABILITY, kept, 1)], dtype="f4")
+        share = np.maximum(share, _least_cosine(lines, doubt / (rows.columns.rows * values)))
+        whole = (share >= MIN_RELIABILITY) | bool(state.spares)
+        return np.hstack([share, np.where(whole, 1, kept)], dtype="f4")
 
     async def rating(strip: int) -> Deferred:
         old = await parent(rows.layout.span(strip)) if parent else None
@@ -113,6 +127,31 @@ async def resolve(
     kept, again, _ = await measured(rows, guard, trail, round, last, state.sigma, turning)
     spares = state.spares or (Block(w.width + 1, whole) if w.width > k else None)
     return state._replace(basis=kept, ritz=again, spares=spares), reliability
+
+
+def _stray_errors(rows: Rows, strip: int, power: Array, share: Array, known: Array) -> Array:
+    """Zeros, unless items without a sign of rows are rated higher than a few rows could make them.
+
+    Their lines are then what the start, rounding and Rayleigh-Ritz have left in all lines. These
+    errors leave nine in ten of them unresolved.
+    """
+    counts = rows.columns.counts[rows.layout.span(strip), None] / rows.columns.count_noise
+    empty = (counts < 1) & (known < MIN_RELIABILITY) & (power > 0)
+    if not empty.any() or np.quantile(share[empty], _MOSTLY) < _FEW_ROWS_COSINE:
+        return np.zeros(1)
+    enough = np.quantile(power[empty], _MOSTLY) * (1 / MIN_RELIABILITY - 1)
+    return np.asarray(enough * ((counts < _EMPTY) | (empty.sum() >= _MANY_EMPTY)))
+
+
+def _least_cosine(lines: Array, variances: Array) -> Array:
+    """From the loadings that stand far out of their errors, which the others must not cancel.
+
+    No line is longer than 1, so an item that owns a component has little in the rest. One that
+    holds a fair part of a component's variance is published in any case.
+    """
+    squares = np.square(lines, dtype=np.float64)
+    sure = (squares * (squares > _UNDENIABLE * variances)).sum(axis=1, keepdims=True)
+    return np.asarray(np.where(sure > _OWNING, sure.clip(_JUST_RESOLVED, 1), 0))
 
 
 def _most_signal(
@@ -147,6 +186,12 @@ def unresolved(old: Parent, m: int) -> Parent:
         return old
     w, cosines = spares[:, m - k : m].astype(np.float32), spares[:, m].astype(np.float32)
     return Parent(w / _STORED, old.mean, cosines, spares[:, : m - k])
+
+
+def is_averaged(old: Parent) -> bool:
+    """Whether the parent's spares are an average of products, beside a column of its variance."""
+    k = old.components.shape[1]
+    return old.spares.shape[1] == k + 1 and bool((old.spares[:, k] >= 0).all())
 
 
 def hopeful(old: Packed, m: int) -> Array:
@@ -214,8 +259,7 @@ def first_block(rows: Rows, m: int, parent: Inherited | None) -> Block:
 
     def continued(strip: int, w: Array, old: Parent, length: Array) -> Array:
         # An average of products is far longer than directions, which would be rounded away.
-        averaged = old.spares.shape[1] == layout.k + 1
-        spares = old.spares[:, : 0 if averaged else max(m - layout.k - SCOUTS, 0)]
+        spares = old.spares[:, : 0 if is_averaged(old) else max(m - layout.k - SCOUTS, 0)]
         known = np.hstack([old.components, spares])
         w[:, : known.shape[1]] = known + (w[:, : known.shape[1]] if m == layout.columns else 0)
         if m > known.shape[1]:

@@ -1,4 +1,4 @@
-"""A warm job's mean: its parent's, moved as far as a night's noisy moments bear out.
+"""A private job's mean: zero, or else its parent's, moved as far as the noisy moments bear out.
 
 A parent of quite other rows is no help, so the sites then send their moments again with less noise.
 """
@@ -15,13 +15,15 @@ from farspan.algorithm.parent import read_parent
 from farspan.algorithm.privacy import noise, shrink
 from farspan.arrays import Array, reciprocal
 from farspan.codec.exact import pack
-from farspan.dataflow.blocks import Block, Deferred
+from farspan.dataflow.blocks import Deferred
 from farspan.dataflow.messages import note
-from farspan.dataflow.parts import total
-from farspan.dataflow.site import Site
+from farspan.dataflow.parts import Parts, total
+from farspan.dataflow.site import Arrays, Site
 from farspan.specs import COLD_ALLOWANCE, Allowance
 
 _CHURN = 0.04  # of an item's spread: the variance of its sum's move in a night
+_EMPTY = 3  # deviations of its noise: a spread that no row need have given
+_SURE = 5  # standard errors. The noise may be far larger than all of a group's values.
 _OUTSTANDING = 30  # a move's square over its noise, which one item in 20 million has by chance
 _UNFIT = 12  # the same for the one move along the whole mean
 _CLOSE_ENOUGH = 0.01  # the mean's error over its length
@@ -39,8 +41,12 @@ class Move(NamedTuple):
 
 def move(columns: Columns, span: slice, strip: int, old: Array) -> Move:
     """Where like items have moved by more than a night explains, the parent counts for less."""
-    seen, deviation = columns.mean[span] - old, columns.sum_noise * columns.scale
-    churn = _CHURN * np.square(columns.length(strip) / deviation)
+    seen, deviation = columns.noised_mean[span] - old, columns.sum_noise * columns.scale
+    # Most of a rare item's spread is tonight's noise, and the parent's sum shows its rows better.
+    spread, value = np.square(columns.length(strip)), deviation / columns.count_noise
+    by_sum = abs(old) * (columns.rows * columns.scale * value)
+    spread = np.clip(by_sum, spread - _EMPTY * columns.spread_noise, spread)
+    churn = _CHURN * spread / (deviation * deviation)
     squares = np.square(seen * (columns.rows * columns.scale / deviation))
     groups = np.unique(columns.level[span] // 4 * 2 + (old == 0), return_inverse=True)[1]
     usual = np.sqrt(churn) + churn
@@ -56,15 +62,34 @@ def is_blended(job: Job, columns: Columns) -> bool:
     return bool(job.layout.inherited and job.settings.centre and columns.sum_noise)
 
 
-def blended(site: Site, job: Job, source: Source, columns: Columns) -> Block:
-    """The mean to publish."""
+def _shrunk(columns: Columns, span: slice) -> Array:
+    """A first job's. Items with like counts show together how far their sums top the noise."""
+    seen = columns.noised_mean[span]
+    squares = np.square(seen * (columns.rows / columns.sum_noise))
+    counts = (columns.counts[span] / columns.count_noise).clip(1)
+    groups = np.frexp(np.square(counts))[1] * 2 + (squares > _OUTSTANDING)
+    errors = shrink.excess(squares, np.unique(groups, return_inverse=True)[1], _SURE).clip(0)
+    errors = np.where(squares > _OUTSTANDING, np.square(squares), errors)
+    return np.asarray(seen * errors / (1 + errors))
 
-    async def part(strip: int) -> Deferred:
+
+async def estimate(site: Site, job: Job, source: Source, columns: Columns) -> Array:
+    """The mean to publish, and to centre the products on.
+
+    Capped scores do not sum to zero, so a mean's noise would pass for a part of its item's line.
+    """
+    if not (job.settings.centre and columns.sum_noise):
+        return columns.mean
+
+    async def of_strip(strip: int) -> Arrays:
         span = job.layout.span(strip)
+        if not job.layout.inherited:
+            return [await site.compute(_shrunk, columns, span)]
         old = (await read_parent(site, job.layout, source, strip)).mean
-        return lambda: (old + move(columns, span, strip, old).taken)[:, None]
+        return [old + (await site.compute(move, columns, span, strip, old)).taken]
 
-    return Block(1, part)
+    strips = Parts(site, "best mean", job.split(site, job.layout.strips).holders, of_strip)
+    return np.concatenate([own for (own,) in await site.each(range(job.layout.strips), strips)])
 
 
 async def _misfit(site: Site, job: Job, source: Source, columns: Columns) -> tuple[float, float]:
@@ -77,7 +102,9 @@ async def _misfit(site: Site, job: Job, source: Source, columns: Columns) -> tup
     def sums(strip: int, old: Array) -> Array:
         span, unit = job.layout.span(strip), columns.sum_noise / columns.rows
         taken, _, doubt = move(columns, span, strip, old)
-        left, new, old = (a / unit for a in (columns.mean[span] - old - taken, old + taken, old))
+        left, new, old = (
+            a / unit for a in (columns.noised_mean[span] - old - taken, old + taken, old)
+        )
         return np.array([doubt.sum(), (new * new).sum(), (left * old).sum(), (old * old).sum()])
 
     async def term(strip: int) -> Deferred:

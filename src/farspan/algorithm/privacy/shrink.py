@@ -111,8 +111,8 @@ def standing_out(squares: Array) -> Array:
     return kept
 
 
-def excess(squares: Array, groups: Array) -> Array:
+def excess(squares: Array, groups: Array, sure: float = _SURE) -> Array:
     """How far the mean of each square's group is surely above the 1 that noise gives it."""
     sizes = np.bincount(groups)
-    above: Array = np.bincount(groups, squares) / sizes - 1 - _SURE * np.sqrt(2 / sizes) - 8 / sizes
+    above: Array = np.bincount(groups, squares) / sizes - 1 - sure * np.sqrt(2 / sizes) - 8 / sizes
     return np.asarray(above[groups])

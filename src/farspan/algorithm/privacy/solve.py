@@ -9,7 +9,7 @@ import numpy as np
 
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.parent import Parent, read_parent
-from farspan.algorithm.privacy import averaging, davidson, dose, lines, mean, sizes
+from farspan.algorithm.privacy import averaging, davidson, dose, lines, mean, sizes, trace
 from farspan.algorithm.privacy.noise import Trail
 from farspan.algorithm.privacy.pace import Pace
 from farspan.algorithm.privacy.price import Origin, price, probes_for
@@ -21,11 +21,13 @@ from farspan.arrays import Array
 from farspan.codec.exact import pack
 from farspan.dataflow.blocks import Block, Deferred, cached
 from farspan.dataflow.messages import expect_pooled, note
-from farspan.dataflow.parts import Parts
+from farspan.dataflow.parts import Parts, total
 from farspan.dataflow.site import Arrays
 from farspan.errors import Refused
+from farspan.kernels import products
 from farspan.specs import Quality
 
+_OUTGROWN = 4  # times less noise than calls for averaging, at which a chain gives that up
 _WORTH_SELECTING = 0.8  # the most of the items that may be left
 
 
@@ -52,6 +54,7 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
         expect_pooled(site, kind, round)
     guard = guard._replace(idle=partial(site.shared.start, "probing", probe))
     _check(job, *dose.foreseen_cost(whole.columns, job))
+    sums = await trace.own_sums(whole)
     chosen = await _choose(whole, job, source, probes)
     rows, own_job = (chosen.rows, chosen.job) if chosen else (whole, job)
     parents = Parts(site, "parent", rows.split.holders, inherited)
@@ -64,6 +67,7 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
     source.begin("price")
     state, reliability = await lines.resolve(rows, guard, state, parent if warm else None)
     parents.drop()
+    resolved, entries = await _resolved(rows, reliability)
     basis, ritz = state.basis, state.ritz
     w = cached(site, "unsorted components", rows.split.holders, basis.strips(ritz.mix))
     scores = basis.scores(ritz.mix[:, :k], ritz.centre[:k])
@@ -75,24 +79,23 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
         w = chosen.regrouped("components", _columns(w, np.arange(k)))
         w = cached(site, "components by whole strips", whole.split.holders, w)
         reliability = chosen.scattered("reliability", reliability)
-    blending = mean.is_blended(job, whole.columns)
-    blend = mean.blended(site, job, source, whole.columns) if blending else None
-    origin = Origin(job, state, blend, places, spares)
+    origin = Origin(job, state, mean.is_blended(job, whole.columns), places, spares, sums, entries)
     measured = await price(whole, guard, origin, _columns(w, np.arange(k)), scores, probes)
     for block in probes.scores, *scores.blocks:
         block.drop()
     _check(job, measured.cost, measured.cost)
 
     order, history = np.argsort(-measured.values, kind="stable"), np.array(state.history)
-    resolved, entries = await _resolved(whole, reliability)
     quality = Quality(
         missed_estimate=state.missed,
         residuals=measured.residuals[order].tolist() if len(measured.residuals) else [],
         history=(history / history[-1] * measured.values.sum() / (measured.trace or 1)).tolist(),
         privacy_cost=measured.cost,
         exposure=state.trail.spent,
-        resolved_items=resolved,
-        resolved_entries=entries,
+        resolved_items=resolved / job.columns,
+        resolved_entries=measured.resolved_entries,
+        variance_error=measured.misplaced,
+        mean_noise=whole.columns.sum_noise / whole.columns.rows * job.settings.centre,
     )
     return Components(
         _columns(w, order),
@@ -101,7 +104,6 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
         trace=measured.trace,
         spares=spares,
         reliability=reliability,
-        mean=blend,
         places=places,
     )
 
@@ -115,8 +117,16 @@ async def _refine(
     basis, ritz, trail = await lines.measured(rows, guard, trail, 0, first, pace.sigma, True)
     errors, values = lines.inherited_errors(rows, basis, ritz, parent), ritz.values[: job.model.k]
     state = lines.State(basis, ritz, errors, trail, [float(values.sum())], None, pace.sigma, 0)
-    refine = averaging.refine if dose.is_loud(rows.columns, values) else davidson.refine
+    old = await parent(rows.layout.span(0)) if parent else None
+    refine = averaging.refine if _averages(rows, values, old) else davidson.refine
     return await refine(rows, guard, job, source, state, parent)
+
+
+def _averages(rows: Rows, values: Array, old: Parent | None) -> bool:
+    """A night keeps to its private parent's loop, which alone knows that parent's errors."""
+    if old is None or (old.reliability.any() and np.isin(old.reliability, (0, 1)).all()):
+        return dose.is_loud(rows.columns, values)
+    return lines.is_averaged(old) and dose.is_loud(rows.columns, values / _OUTGROWN)
 
 
 async def _choose(rows: Rows, job: Job, source: Source, probes: Directions) -> Selection | None:
@@ -155,18 +165,24 @@ def _columns(block: Block, places: Array) -> Block:
     return Block(len(places), part)
 
 
-async def _resolved(rows: Rows, reliability: Block) -> tuple[float, float]:
-    """The shares of the items, and of the entries, that are published."""
+async def _resolved(rows: Rows, reliability: Block) -> tuple[int, float]:
+    """The number of published items, and of this site's entries in them."""
+    site = rows.site
 
-    async def counts(strip: int) -> Deferred:
-        return lambda: rows.columns.counts[rows.layout.span(strip)]
+    async def of_strip(strip: int) -> Array:
+        return (await site.compute(await reliability.part(strip)))[:, 0] > 0
 
-    def term(known: Array, counts: Array) -> Array:
-        return np.array([np.count_nonzero(known), counts[known[:, 0] == 0].sum(dtype=np.float64)])
+    async def term(shard: int) -> Deferred:
+        tiles = await rows.tiles(shard)
+        return lambda: np.array([np.count_nonzero(known[products.entries(tiles)[1]])], np.float64)
 
-    items, lost = await lines.noted(rows, "resolved", 0, [reliability, Block(1, counts)], term, 2)
-    entries = 1 - lost / max(rows.columns.entries, 1)
-    return float(items / rows.layout.columns), float(np.clip(entries, 0, 1))
+    async def count() -> bytes:
+        return pack(await summed())
+
+    known = np.concatenate(await site.each(range(rows.layout.strips), of_strip))
+    summed = total(site, "resolved entries", rows.tiles.units, term)
+    (entries,) = (await note(site, "resolved", 0, count)).arrays(("f8", 1))
+    return int(known.sum()), float(entries[0])
 
 
 def _check(job: Job, least: float, most: float) -> None:

@@ -1,0 +1,92 @@
+"""A private job's total variance.
+
+The rows' squares less those of a noised mean would be a small difference of large, noisy terms. So
+each site measures its rows about its own exact mean, and only the sites' distances rest on the
+moments.
+"""
+
+import math
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.algorithm.columns import Columns
+from farspan.algorithm.rounding import EXACT
+from farspan.algorithm.rows import Rows
+from farspan.arrays import Array
+from farspan.codec.exact import pack
+from farspan.dataflow.blocks import Block, Deferred
+from farspan.dataflow.messages import note
+from farspan.dataflow.parts import total
+from farspan.kernels.products import rows_of
+
+_SURE = 4.5  # deviations
+_SMALL = 2.0**-8  # keeps the sums in range, however far the noise has lowered a column's length
+
+
+class Spread(NamedTuple):
+    """Scaled sums of squares over a site's rows, or over all sites'."""
+
+    within: float  # about the site's own mean
+    apart: float  # of that mean, about the moments' noised one
+
+
+class OwnSums(NamedTuple):
+    """The squares of a site's mean, over its rows. They never leave it."""
+
+    stored: float  # as its entries are stored
+    apart: float
+
+    def spread(self, squares: float) -> Spread:
+        """Given the squares of its stored entries."""
+        return Spread(squares - self.stored, self.apart)
+
+
+async def own_sums(rows: Rows) -> OwnSums:
+    """It takes a product with all items, of width 1."""
+    site, columns, count = rows.site, rows.columns, max(rows.count, 1)
+    if not rows.layout.settings.centre:
+        return OwnSums(0, 0)
+
+    async def ones(shard: int) -> Deferred:
+        shape = rows_of(await rows.tiles(shard)), 1
+        return partial(np.full, shape, unit, rows.float_type)
+
+    def squares(strip: int, make: Deferred) -> Array:
+        own = make()[:, 0].astype(np.float64) / (unit * count) * bool(rows.count)
+        span = rows.layout.span(strip)
+        seen = (columns.noised_mean[span] - columns.mean[span]) * columns.scale
+        both = np.array([own + columns.centre(strip), own - seen])
+        return np.asarray(np.square(both).sum(axis=1) * rows.count)
+
+    async def term(strip: int) -> Deferred:
+        return partial(squares, strip, await product.strips.part(strip))
+
+    async def make() -> bytes:
+        return pack(await summed(), compress=False)
+
+    unit = _SMALL / 2 ** (count.bit_length() // 2)
+    product = rows.loadings("own sums", Block(1, ones), count, EXACT)
+    summed = total(site, "squares of own sums", rows.own_strips, term)
+    (sums,) = (await note(site, "own sums", 0, make)).arrays(("f8", 2))
+    product.scores.drop()
+    return OwnSums(*sums.tolist())
+
+
+def joined(spread: Spread, variance: float, seen: float, columns: Columns) -> float:
+    """All rows' sum of squares about their mean.
+
+    `variance` is that of the noise on each field, and `seen` is the sites' spread along the
+    components. The noise of the moments counts as distance only as far as chance cannot explain it.
+    """
+    each = np.square(columns.sum_noise * columns.scale) / columns.rows
+    noise = (
+        each
+        * columns.used_count
+        * (1 + columns.private_sites / 12 / (columns.count_noise or 1) ** 2)
+    )
+    doubt = _SURE * math.sqrt(2 * (columns.used_count + 4) * each * each + variance)
+    usual = max(seen, spread.within * (np.count_nonzero(columns.site_rows) - 1) / columns.rows)
+    more = spread.apart - noise - usual
+    return spread.within + usual + (more - doubt * doubt / more if more > doubt else 0)
