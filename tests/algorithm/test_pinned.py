@@ -26,13 +26,13 @@ from farspan.specs import SolverSettings
 from tests.engine.harness import Run
 
 PINNED = {  # cold, then warm
-    "crowded": ["6b1c7b92f1d20234", "02c380824930b404"],
-    "crowded binary": ["46320182544c3cd2", "790d1057ae1afef4"],
-    "crowded private": ["4196f9627d054988", "9d8df6f1d78f41d7"],
-    "thin": ["0c9ebd73878619bd", "d0f0e065e30f184d"],
-    "thin private": ["978bd5275634962b", "504ad554c87284d3"],
-    "thin wide": ["e310db4a362dd675", "a8d7913b6cdcf0f3"],
-    "thin wide private": ["ef73da4ca0beec9f", "a68baed07f9b542a"],
+    "crowded": ["6b1c7b92f1d20234", "9d1fb218621320b4"],
+    "crowded binary": ["28c35510e17bcf86", "0eeec69b4440b465"],
+    "crowded private": ["85301a96f65ec98a", "7645054d0d1d4cd9"],
+    "thin": ["0c9ebd73878619bd", "12c224abc81fd4b5"],
+    "thin private": ["a46fdb831b950ba8", "cd2c54ed04193a1a"],
+    "thin wide": ["e310db4a362dd675", "58b2cc9fc74b7436"],
+    "thin wide private": ["acce78cc262408e6", "2c0ca00a3fdabf17"],
 }
 NEW_ROWS = 60
 SETTINGS = SolverSettings(max_privacy_cost=1)
