@@ -12,9 +12,9 @@ from farspan.jobs.agreement import columns_here, dataset_of
 from farspan.jobs.api import Finding
 from farspan.jobs.site import SiteServices
 from farspan.jobs.state import Job
+from farspan.rows.dating import Cutoff
+from farspan.rows.state import FOREVER_US
 from farspan.specs import Cut
-
-LOG_OFF_US = 60_000_000  # a log whose time is further from its site's cannot place a cutoff
 
 OnStep: TypeAlias = Callable[[str, Finding | None], None]
 """Is told what the site is doing, and what it needs from people meanwhile."""
@@ -44,20 +44,21 @@ async def _cut_when_due(site: SiteServices, job: Job, on_step: OnStep) -> Cut:
     waiting("site", f"site {owner}'s declaration of dataset {name}", advice)
     await site.until(lambda: dataset_of(site, definition))
     if site.name in request.keep_previous_cut:
-        return await site.rows.keep_previous_cut(name, definition.job)
+        return await _previous_cut(site, name, definition.job)
     waiting("site", f"site {owner}'s new items of dataset {name}", advice)
     await site.until(lambda: columns_here(site, definition) >= definition.columns)
-    cutoff_us, as_of_us = job.cutoff_us, definition.submitted_us
+    cutoff_us, as_of_us, at = job.cutoff_us, definition.submitted_us, None
     if request.cutoff_us is not None:
         as_of_us = request.cutoff_us
         waiting("cutoff", "the job's cutoff time", "Wait, or submit without a cutoff.")
-        cutoff_us = await _logged_at(site, name, request.cutoff_us)
+        cutoff_us, at = 0, await _once_past(site, request.cutoff_us)
     elif definition.windowed:
         advice = "If all sites answer, set their clocks; `farspan status` shows how they differ."
         waiting("site", "most sites to agree on the job's day", advice)
         await site.until(lambda: site.state.job(definition.job).as_of_us)
         as_of_us = site.state.job(definition.job).as_of_us or as_of_us
-    if label := request.wait_for_seal:
+    has_cut = definition.job in site.rows.store.state.pins  # its seal may be withdrawn since
+    if (label := request.wait_for_seal) and not has_cut:
         advice = f"Finish its load, then run `farspan rows seal {name} {label}` there."
         waiting("seal", f"seal {label}", advice)
         while (seal := site.rows.sealed(name, label)) is None:
@@ -65,24 +66,38 @@ async def _cut_when_due(site: SiteServices, job: Job, on_step: OnStep) -> Cut:
         cutoff_us = max(cutoff_us, seal.time_us)
     on_step("cutting", None)
     failpoint("jobs.before_cut")
-    cut = await site.rows.cut(name, cutoff_us, definition.job, as_of_us)
+    cut = await site.rows.cut(name, cutoff_us, definition.job, as_of_us, at)
     failpoint("jobs.after_cut")
     return cut
 
 
-async def _logged_at(site: SiteServices, dataset: str, time_us: int) -> int:
-    """Wait for a time, and return the log's time then. That follows the leader's clock, or a leap.
-
-    A cut ahead of the log would push later receipts past the next job's cutoff.
-    """
+async def _once_past(site: SiteServices, time_us: int) -> Cutoff:
+    """Wait until the site's clocks have passed a time."""
     host = site.host
-    while True:
-        now_us, steady = (await host.clock.read()).least_us, host.steady()
-        if now_us > time_us:
-            await site.clocks.record()  # any entry moves the log's time
-            if abs((logged_us := host.log.applied_time_us) - now_us) > LOG_OFF_US:
-                moment = await site.clocks.moment(steady.before(now_us - time_us))
-                return site.rows.cutoff_at(dataset, moment, min(time_us, logged_us))
-            if logged_us >= time_us:
-                return time_us
-        await asyncio.sleep(min(abs(time_us - now_us) / 1e6, 1.0) + 0.001)
+    while (now_us := (await host.clock.exact()).least_us) <= time_us:
+        await asyncio.sleep(min((time_us - now_us) / 1e6, 1.0) + 0.001)
+    moment = await site.clocks.moment(host.steady().before(now_us - time_us))
+    return Cutoff(time_us, now_us, moment)
+
+
+async def _previous_cut(site: SiteServices, dataset: str, job: str) -> Cut:
+    """0.1.0 also kept the cuts of jobs that did not commit."""
+    previous = site.rows.store.state.ledger(dataset).previous
+    known = [*site.state.closed.values(), *site.state.open.values()]
+    own = [each for each in known if each.definition.dataset == dataset]
+    cuts = [each.outcome.cuts.get(site.name) for each in own if each.outcome and each.committed]
+    cutoffs_us = [cut.cutoff_us for cut in cuts if cut]
+    others_us = [e.definition.request.cutoff_us or e.cutoff_us for e in own if not e.committed]
+    if (
+        not previous
+        or previous.first_day
+        or previous.cutoff_us in cutoffs_us
+        or previous.cutoff_us < min(others_us, default=FOREVER_US)  # its job is forgotten
+    ):
+        return await site.rows.keep_previous_cut(dataset, job)
+    if not (earlier_us := [each for each in cutoffs_us if each < previous.cutoff_us]):
+        raise Refused(
+            f"site {site.name} knows of no committed job whose cut of dataset {dataset} it could "
+            "keep; submit the job without keeping it"
+        )
+    return await site.rows.cut(dataset, earlier_us[-1], job)
