@@ -109,8 +109,9 @@ def test_a_fit_without_nodes_gives_the_same_files_and_fields(reference, files, t
     ours, theirs = (json.loads(each.pop("manifest.json")) for each in (here, there))
     assert here == there and list(ours) == list(theirs)
     account = {"job", "cutoff_us", "coordinator", "cuts", "seconds", "link_bytes", "timeline"}
+    ids = {"model_id", "dataset_id"}  # drawn at random by a site
     differing = {field for field in ours if ours[field] != theirs[field]}
-    assert differing <= account | {"wan_bytes", "wan_bytes_counted_by_links"}
+    assert differing <= account | ids | {"wan_bytes", "wan_bytes_counted_by_links"}
     assert 0.5 * theirs["wan_bytes"] < ours["wan_bytes"] < theirs["wan_bytes"]
     assert Model.load(tmp_path).n_samples_ == 3000
 

@@ -21,6 +21,7 @@ from farspan.border.service import Border
 from farspan.client.jobs import JobsClient
 from farspan.client.operator import OperatorClient
 from farspan.client.rows import RowsClient
+from farspan.client.versions import VersionsClient
 from farspan.exposure.service import Budget
 from farspan.jobs.api import JobRequest
 from farspan.jobs.service import JobService
@@ -138,6 +139,7 @@ class Stage:
         links = {site: cluster[site].connect() for site in SITES}
         self.jobs = {site: Blocking(JobsClient(link)) for site, link in links.items()}
         self.operator = {site: Blocking(OperatorClient(link)) for site, link in links.items()}
+        self.versions = {site: Blocking(VersionsClient(link)) for site, link in links.items()}
         self.rows = {site: Blocking(RowsClient(link)) for site, link in links.items()}
 
     async def put(self, site, key):
@@ -189,11 +191,14 @@ class Stage:
     async def lose(self, site):
         """Go back to the backup, or without one, to empty disks."""
         await self.stop(site)
+        self.wipe(site)
+        await self.start(site)
+
+    def wipe(self, site):
         for folder in map(self.cluster[site].data_dir, self.cluster[site].nodes):
             shutil.rmtree(folder)
             if folder.with_suffix(".backup").exists():
                 shutil.copytree(folder.with_suffix(".backup"), folder)
-        await self.start(site)
 
     async def tidy(self):
         """Wait until no site keeps a cut, scratch files or an unpublished version."""

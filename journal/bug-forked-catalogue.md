@@ -1,0 +1,20 @@
+# One column was different items at two sites
+
+**Found by** independent, model-run tests of restores and of readers.
+
+**How it showed.** A dataset's owner was restored, and added other items than it had lost. Jobs committed with both items summed, and the owner's readers got
+one item's loadings under the other's name.
+
+**Cause.** Deliveries and jobs compared only numbers of columns. The one record of a conflict was dropped by `model create`. An heir that caught up before
+it had taken the dataset over skipped the copy, and never tried again.
+
+**Fix.**
+- A site answers a delivery with its dataset, and the owner goes on sending until digests agree. It starts again after its own loss, and whenever that site catches up.
+- A job names its dataset's id and catalogue digest, which each site checks before it cuts and while it works. The digest at the job's width is part of what all sites must agree on to commit.
+- A manifest has that digest. Readers send it with each lookup, and a job checks its parent's.
+- An heir takes datasets over before it copies them. An answer to an earlier round of catching up no longer ends a later one.
+- An owner adds no items while it knows that it is behind. `status` names a conflict, and the way on.
+
+**Cost.** A site waits for the whole catalogue of a job's width before it computes. The first piece of each catalogue is sent again to a site that catches up.
+
+**Tests.** `test_forked_items_stop_jobs_until_the_owner_takes_the_others` and `test_a_site_with_forked_items_does_not_lend_their_names_to_a_version`.
