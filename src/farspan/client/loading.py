@@ -1,8 +1,8 @@
 """Loads files, matrices and tables into a dataset, so that a rerun loads nothing twice."""
 
 import re
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from datetime import date
 from functools import partial
 from typing import Any, Literal, TypeAlias, get_args
@@ -16,14 +16,19 @@ from farspan.client.connection import Connection
 from farspan.client.rows import RowsClient
 from farspan.errors import BadInput, Conflict
 from farspan.inputs.columns import Columns
+from farspan.inputs.earlier import earlier_states
+from farspan.inputs.entries import Source
+from farspan.inputs.fingerprint import lines_in
 from farspan.inputs.options import ReadOptions, UnknownItems
 from farspan.inputs.partitions import check_day
-from farspan.inputs.sources import open_sources, readings
+from farspan.inputs.pool import Pool
+from farspan.inputs.sources import check_row_order, open_sources, readings
 from farspan.inputs.staging import Staged
 from farspan.rows.api import (
     FULL,
     LOAD_NAME,
     MAX_PARTS,
+    Additions,
     Intent,
     Load,
     LoadRequest,
@@ -119,6 +124,7 @@ def ingest(
     client = RowsClient(connection, declared.meant)
     declared.check_day(day, op)
     sources = open_sources(data, options)
+    check_row_order(sources)
     if day and not any_day:
         for source in sources:
             for values in source.partitions:
@@ -132,11 +138,33 @@ def ingest(
     if declared.catalogue_digest and items is None:  # a new column would have no name
         unknown_items = "refuse"
     count = len(items) if items else declared.columns
-    columns = Columns(count, items, options.index_base, unknown_items)
-    staged = Staged(sources, columns, op, key_prefix, partial(on_progress, "reading"))
+
+    def stage(sources: Sequence[Source]) -> Staged:
+        columns = Columns(count, items, options.index_base, unknown_items)
+        return Staged(sources, columns, op, key_prefix, partial(on_progress, "reading"))
+
+    staged = stage(sources)
     run = Run(load_id, day, as_of, any_day, correct, Intent(full=full, seal=seal))
-    if staged.width > columns.count and unknown_items != "refuse":  # its items would stay for good
-        _begin(client, dataset, staged, replace(run, intent=replace(run.intent, trial=True)))
+    earlier = client.additions(dataset) if op == "add" else Additions([], [])
+    if earlier.unrecorded and staged.is_chunked and not (load_id or day):
+        former = stage(open_sources(data, options, as_in_0_1=True))
+        staged = former if _former_id(former, None) in earlier.unrecorded else staged
+    columns = staged.columns
+    unfinished = [each for each in earlier.unfinished if (each.name, each.day) == (load_id, day)]
+    # Unknown items would stay for good, though the load were refused.
+    if unfinished or (staged.width > columns.count and unknown_items != "refuse"):
+        try:
+            _begin(client, dataset, staged, replace(run, intent=replace(run.intent, trial=True)))
+        except Conflict as refusal:
+            for load in unfinished:
+                states = earlier_states(sources, staged.lines, lines_in(load.content))
+                if as_then := _with_content(load.content, map(stage, states)):
+                    save(client, dataset, as_then, replace(run, intent=Intent()), on_progress)
+                    raise Conflict(
+                        f"finished the interrupted load {load.id} with its {as_then.entries:,} "
+                        "lines; the input has changed since, so add what is new on its own"
+                    ) from refusal
+            raise
     added = _add_unknown(client, dataset, staged) if unknown_items == "add" else 0
     loaded = save(client, dataset, staged, run, on_progress)
     names = dict(enumerate(columns.new.texts.to_pylist(), columns.count))
@@ -144,6 +172,17 @@ def ingest(
     entries = max(0, loaded.entries - staged.count_unknown()) if skipped else loaded.entries
     left_out = {names.get(number, str(number)): lines for number, lines in skipped}
     return replace(loaded, entries=entries, readings=chosen, left_out=left_out, columns_added=added)
+
+
+def _with_content(content: str, candidates: Iterable[Staged]) -> Staged | None:
+    with suppress(BadInput):  # an old version's files or log may be gone
+        return next((each for each in candidates if each.content == content), None)
+    return None
+
+
+def _former_id(staged: Staged, day: date | None) -> str | None:
+    """What releases before 0.2.0 called an addition."""
+    return staged.digest and f"{staged.digest[:32]}{f'.{day}' if day else ''}.0"
 
 
 def _day(day: date | str | None) -> date | None:
@@ -235,7 +274,9 @@ def _begin(
         correct=differs,
         parts=staged.parts[:MAX_PARTS],
         heads=staged.heads[:MAX_PARTS],
-        former_id=staged.digest and f"{staged.digest[:32]}{f'.{run.day}' if run.day else ''}.0",
+        sample=staged.sample,
+        index_base=staged.index_base,
+        former_id=_former_id(staged, run.day),
     )
     try:
         return client.begin_load(dataset, request, run.intent)
@@ -248,7 +289,10 @@ def _begin(
 def _send(
     client: RowsClient, dataset: str, staged: Staged, load: Load, on_progress: OnProgress
 ) -> dict[int, Receipt]:
-    """The receipts of the batches that it sends, by number. The last one goes last."""
+    """The receipts of the batches that it sends, by number.
+
+    One that a node may have no room for goes first, and the last of the others goes last.
+    """
     if load.bounds != staged.bounds:
         staged.split_at(load.bounds)
 
@@ -260,12 +304,14 @@ def _send(
     found = [number for number in range(len(staged)) if load.progress.has(number)]
     missing = [number for number in range(len(staged)) if not load.progress.has(number)]
     receipts: dict[int, Receipt] = {}
-    with ThreadPoolExecutor(SENDERS) as pool:
+    with Pool(SENDERS) as pool:
         # The site checks an id against the content, and takes back what it has lost.
         if found and (load.unchecked or client.holdings(dataset).unreadable):
             receipts.update(zip(found, pool.map(send, found), strict=True))
         done = len(found)
-        for numbers in (missing[:-1], missing[-1:]):
+        first = [number for number in staged.hardest if number in missing]
+        rest = [number for number in missing if number not in first]
+        for numbers in (first, rest[:-1], rest[-1:]):
             for number, receipt in zip(numbers, pool.map(send, numbers), strict=True):
                 receipts[number], done = receipt, done + 1
                 on_progress("saving", done / len(staged))

@@ -16,6 +16,7 @@ from farspan.rows.api import (
     MAX_ITEM_BYTES,
     MAX_ITEMS,
     MEANT_HEADER,
+    Additions,
     BlockingRow,
     Dataset,
     Extension,
@@ -139,6 +140,9 @@ class RowsClient:
         """Find the load that some content is, or record a new one."""
         path, query = url("datasets", dataset, "loads"), asdict(intent) if intent else None
         return self._call("POST", path, Load, json=request, query=query)
+
+    def additions(self, dataset: str) -> Additions:
+        return self._call("GET", url("datasets", dataset, "additions"), Additions)
 
     def undo_corrected(self, dataset: str, load_id: str) -> None:
         """Take back the rows that a correction without a day lacks."""

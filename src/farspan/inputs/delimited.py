@@ -66,7 +66,15 @@ def open_delimited(file: File, options: ReadOptions) -> Source:
         heading = heading._replace(header="none")
     elif known_names(dialect.names, options) < 2:
         heading = heading._replace(header="unproven")
-    return Source(file.name, "table", read, reading=reading, roles=choice.names, heading=heading)
+    return Source(
+        file.name,
+        "table",
+        read,
+        reading=reading,
+        roles=choice.names,
+        heading=heading,
+        skips_lines=dialect.skipped_lines > 0,
+    )
 
 
 def _choose(file: File, dialect: Dialect, options: ReadOptions) -> Choice:

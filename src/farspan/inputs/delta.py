@@ -1,15 +1,17 @@
 """Delta tables, as their log says they are now."""
 
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from farspan.errors import BadInput
-from farspan.inputs.entries import Source
+from farspan.inputs.entries import Source, Versions
 from farspan.inputs.files import File
 from farspan.inputs.folders import check_plain
 from farspan.inputs.options import ReadOptions
@@ -17,6 +19,8 @@ from farspan.inputs.roles import is_period
 from farspan.inputs.tables import open_batches
 
 HISTORY = 100  # commits, among which the last overwrite is sought
+PAST_VERSIONS = 1000  # among which that of an interrupted load is sought
+DELETED = "deletion_vector.cardinality"
 
 
 @contextmanager
@@ -30,8 +34,10 @@ def _naming_faults() -> Iterator[None]:
 
 
 @_naming_faults()
-def open_delta(folder: File, options: ReadOptions, chosen: Mapping[str, str | None]) -> Source:
-    """The chosen partitions of the latest version, which stays the same for the source."""
+def open_delta(
+    folder: File, options: ReadOptions, chosen: Mapping[str, str | None], version: int | None = None
+) -> Source:
+    """The chosen partitions of a version, by default the latest. The source keeps to that one."""
     from deltalake import DeltaTable
 
     if folder.url_has_settings:  # deltalake would ignore them, and go to another server
@@ -50,7 +56,7 @@ def open_delta(folder: File, options: ReadOptions, chosen: Mapping[str, str | No
             seen += len(batch)
             yield batch, min(1.0, seen / rows)
 
-    table = DeltaTable(folder.url)
+    table = DeltaTable(folder.url, version)
     metadata = table.metadata()
     # Another format's log beside it may be the newer one, unless the table itself writes that.
     mirrors = metadata.configuration.get("delta.universalFormat.enabledFormats", "")
@@ -65,7 +71,30 @@ def open_delta(folder: File, options: ReadOptions, chosen: Mapping[str, str | No
     source = open_batches(name, schema, batches, options, folder.partitions, periods)
     rewrites = (commit["version"] for commit in table.history(HISTORY) if _rewrites(commit))
     lineage = f"{metadata.id} {sorted(chosen.items())} {max(rewrites, default=0)}"
-    return replace(source, partitions=held, lineage=lineage)
+    files = _files(table, chosen)
+
+    def earlier() -> Iterator[tuple[int, Callable[[], Source]]]:
+        with _naming_faults():
+            for older in range(table.version())[: -PAST_VERSIONS - 1 : -1]:
+                lines = sum(_files(DeltaTable(folder.url, older), chosen).values())
+                yield lines, partial(open_delta, folder, options, chosen, older)
+
+    versions = Versions(str(metadata.id), list(files), earlier)
+    return replace(source, partitions=held, lineage=lineage, versions=versions)
+
+
+def _files(table: Any, chosen: Mapping[str, str | None]) -> dict[str, int]:
+    """The files of the chosen partitions, each with the lines that the log gives it."""
+    actions = pa.table(table.get_add_actions(flatten=True))
+    if not len(actions) or not {f"partition.{key}" for key in chosen} <= {*actions.column_names}:
+        return {}
+    for column, value in chosen.items():
+        actions = actions.filter(pc.equal(actions[f"partition.{column}"].cast(pa.string()), value))
+    fields = {"path", "num_records", DELETED}.intersection(actions.column_names)
+    return {
+        file["path"]: (file.get("num_records") or 0) - (file.get(DELETED) or 0)
+        for file in actions.select(fields).to_pylist()
+    }
 
 
 def _rewrites(commit: Mapping[str, Any]) -> bool:

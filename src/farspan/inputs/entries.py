@@ -39,6 +39,14 @@ class Heading(NamedTuple):
     header: Literal["none", "unproven", "sure"] = "sure"  # a line of data could be an unproven one
 
 
+class Versions(NamedTuple):
+    """Of a table with a log, or of some of its partitions."""
+
+    table: str  # its id
+    files: list[str]  # that count now
+    earlier: Callable[[], Iterator[tuple[int, Callable[[], "Source"]]]]  # newest first, with lines
+
+
 @dataclass(frozen=True)
 class Source:
     """A file or a matrix, which can be read any number of times.
@@ -56,6 +64,9 @@ class Source:
     heading: Heading | None = None
     partitions: Sequence[Mapping[str, str | None]] = ()  # the values of each that it spans
     lineage: str = ""  # the same for versions of a table that may share lines
+    versions: Versions | None = None
+    written_ns: Callable[[], int] = lambda: 0
+    skips_lines: bool = False  # it is text, with a header or title
     identity: object = None  # of its file or table, and of the ids or value that folders add
     small: bool = False  # it has a few chunks at most, and is worth a thread of its own
 

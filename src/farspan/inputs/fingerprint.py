@@ -4,6 +4,8 @@ It is the sum, modulo 2**64, over all lines, of the product of hashes of the key
 Sites keep it to recognise a rerun, so it can never change.
 """
 
+import threading
+from collections import Counter
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -11,6 +13,7 @@ from numpy.typing import NDArray
 
 from farspan.inputs.entries import Entries
 from farspan.inputs.ids import as_texts, hash_texts, scramble
+from farspan.rows.samples import COUNT_BITS, SENT_LINES
 
 HEAD_LINES = 2**12
 
@@ -27,6 +30,39 @@ class Fingerprint(NamedTuple):
 
     def __str__(self) -> str:
         return f"{self.total:016x}{self.lines:x}"
+
+
+def lines_in(content: str) -> int:
+    """Of a fingerprint as text."""
+    return int(content[16:], 16)
+
+
+class Lowest:
+    """Collects a load's sample, in the form of `rows.samples`, from any number of threads."""
+
+    def __init__(self) -> None:
+        self._counts: Counter[int] = Counter()
+        self._bar = 2**64 - 1  # no line above it is among the lowest
+        self._lock = threading.Lock()
+
+    def offer(
+        self, keys: NDArray[np.uint64], indptr: NDArray[Any], items: NDArray[np.uint64]
+    ) -> None:
+        """Takes the entries in order of row, and `items` as `fingerprint` has left them."""
+        lines = scramble(items ^ np.repeat(scramble(keys), np.diff(indptr)))
+        lines >>= np.uint64(COUNT_BITS + 1)
+        found = np.unique(lines[lines <= np.uint64(self._bar)], return_counts=True)
+        with self._lock:
+            self._counts.update(
+                dict(zip(*(each[:SENT_LINES].tolist() for each in found), strict=True))
+            )
+            self._counts = Counter(dict(sorted(self._counts.items())[:SENT_LINES]))
+            if len(self._counts) == SENT_LINES:
+                self._bar = max(self._counts)
+
+    def sample(self) -> list[int]:
+        most = 2**COUNT_BITS - 1
+        return [line << COUNT_BITS | min(count, most) for line, count in self._counts.items()]
 
 
 def heads(first: Entries) -> list[int]:

@@ -5,7 +5,7 @@ import re
 import zipfile
 import zlib
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
@@ -62,11 +62,11 @@ OUTAGE = (
 )
 
 
-def open_sources(data: Any, options: ReadOptions) -> list[Source]:
+def open_sources(data: Any, options: ReadOptions, as_in_0_1: bool = False) -> list[Source]:
     """Open one load: a path or URL, a matrix, an Arrow table or data frame, or a list of these."""
     parts = list(_flattened(data))
     walker = Walker(shown(part) for part in parts if isinstance(part, str | os.PathLike))
-    sources = [source for part in parts for source in _open(part, options, walker)]
+    sources = [source for part in parts for source in _open(part, options, walker, as_in_0_1)]
     _check_each_once(sources)
     _check_no_packed_copies(sources)
     check_same_roles(sources)
@@ -134,14 +134,14 @@ def _flattened(data: Any) -> Iterator[Any]:
         yield data
 
 
-def _open(data: Any, options: ReadOptions, walker: Walker) -> Iterator[Source]:
+def _open(data: Any, options: ReadOptions, walker: Walker, as_in_0_1: bool) -> Iterator[Source]:
     if hasattr(data, "__arrow_c_stream__"):
         yield _opened("the table", "arrow", partial(open_frame, data, options))
     elif not isinstance(data, str | os.PathLike):
         yield open_matrix(data)
     else:
         with _naming_damage(shown(data), "a file or folder"):
-            found = walker.walk(locate(data))
+            found = walker.walk(replace(locate(data), as_in_0_1=as_in_0_1))
         if not found:
             yield _no_rows(shown(data))
         alone = all(each.place.is_local for each in found)
@@ -150,10 +150,7 @@ def _open(data: Any, options: ReadOptions, walker: Walker) -> Iterator[Source]:
 
 def _open_found(options: ReadOptions, found: Found) -> Source:
     file, delta = found
-    if delta is None:
-        source = _open_file(file, options)
-    else:
-        source = _opened(file.name, "a Delta table", partial(open_delta, file, options, delta))
+    source = _open_file(file, options) if delta is None else _open_table(file, options, delta)
     above = {name: partition.value for name, partition in file.partitions.items()}
     identity = file.identity(), *(above.get(column) for column in source.roles)
     folder = file.path.parent if delta is None else file.path
@@ -162,6 +159,19 @@ def _open_found(options: ReadOptions, found: Found) -> Source:
     elif not any(map(states_day, [above, *source.partitions])) and (day := date_in(folder)):
         above = {"folder's date": day} | above
     return replace(source, partitions=[above, *source.partitions], identity=identity)
+
+
+def _open_table(folder: File, options: ReadOptions, chosen: Mapping[str, str | None]) -> Source:
+    opened = partial(_opened, folder.name, "a Delta table")
+    source = opened(partial(open_delta, folder, options, chosen))
+    versions = source.versions
+    assert versions
+
+    def earlier() -> Iterator[tuple[int, Callable[[], Source]]]:
+        with _naming_damage(folder.name, "a Delta table"):
+            yield from ((lines, partial(opened, older)) for lines, older in versions.earlier())
+
+    return replace(source, versions=versions._replace(earlier=earlier))
 
 
 def _open_file(file: File, options: ReadOptions) -> Source:
@@ -196,7 +206,8 @@ def _open_file(file: File, options: ReadOptions) -> Source:
         _check_unchanged(file, state)
 
     small = (TINY_BYTES if file.is_local else 0) < size_bytes <= SMALL_BYTES
-    return replace(source, read=read, small=small)
+    written_ns = _naming_damage(file.name, kind)(file.written_ns)
+    return replace(source, read=read, small=small, written_ns=written_ns)
 
 
 def _check_unchanged(file: File, state: State) -> None:

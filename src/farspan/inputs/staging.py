@@ -23,7 +23,7 @@ from farspan.config import machine_memory_bytes
 from farspan.errors import BadInput, TooLarge, Unavailable
 from farspan.inputs.columns import Columns
 from farspan.inputs.entries import CHUNK_ENTRIES, Entries, Source, joined, reject, split
-from farspan.inputs.fingerprint import Fingerprint, fingerprint, heads
+from farspan.inputs.fingerprint import Fingerprint, Lowest, fingerprint, heads
 from farspan.inputs.ids import as_texts, check_ids, distinct, hash_texts, scramble
 from farspan.inputs.long_rows import LONG_ROW, with_sums
 from farspan.inputs.threads import map_ahead
@@ -65,6 +65,7 @@ class Staged:
     An addition also has a `digest` of its lines in their order, by which a site that has no record
     of the load may still find its batches. Its `parts` are hashes of its files and tables, and of
     how they begin. A later load that holds one of them has its hash among its `parts` or `heads`.
+    Its `sample` finds its lines in files that were written anew. `lines` counts each source's.
     """
 
     def __init__(
@@ -82,6 +83,12 @@ class Staged:
         self.columns = columns
         self._key_prefix = key_prefix
         self._numbers: NDArray[np.int32] | None = None
+        self._lowest = Lowest()
+        self.is_chunked = False  # a source with skipped lines has several chunks
+        numbered = (
+            columns.items is None and op != "erase" and any(s.kind == "table" for s in sources)
+        )
+        self.index_base = (columns.index_base or 0) if numbered else None
         content, digest = Fingerprint(), hashlib.sha256(op.encode())
         by_source: defaultdict[int, Fingerprint] = defaultdict(Fingerprint)
         starts: dict[int, list[int]] = {}
@@ -100,6 +107,7 @@ class Staged:
                         layouts.append([_append(file, array) for array in chunk.run])
                     content = content.plus(chunk.content)
                     digest.update(chunk.digests)
+                    self.is_chunked |= chunk.source.skips_lines and id(chunk.source) in by_source
                     by_source[id(chunk.source)] = by_source[id(chunk.source)].plus(chunk.content)
                     self.entries += len(chunk.run.indices)
                     self.width = max(self.width, chunk.width)
@@ -117,7 +125,10 @@ class Staged:
         self.digest = digest.hexdigest() if op == "add" else None
         filled = [each for each in sources if op == "add" and by_source[id(each)].lines]
         wholes = [each.lineage or by_source[id(each)] for each in filled]
-        self.parts = _hashed(key_prefix, [*wholes, *(each[-1] for each in starts.values())])
+        files = [file for each in filled if each.versions for file in each.versions.files]
+        self.lines = [by_source[id(each)].lines for each in sources]
+        self.sample = self._lowest.sample()
+        self.parts = _hashed(key_prefix, [*wholes, *files, *(each[-1] for each in starts.values())])
         self.heads = _hashed(key_prefix, chain(*starts.values()))
         used = np.flatnonzero(sizes)
         batch_of = (np.cumsum(sizes[used]) - sizes[used]) // BATCH_BYTES
@@ -213,6 +224,8 @@ class Staged:
             indices, items = self.columns.of(source, entries)
             values, compact = _checked_values(entries)
             content = fingerprint(hashes, indptr, items, compact, order)
+            if self.op == "add":
+                self._lowest.offer(hashes, indptr, items if order is None else items[order])
         width = int(indices.max(initial=-1)) + 1 if self.columns.unknown_items != "refuse" else 0
         if self.columns.unknown_items == "skip" and width > self.columns.count:
             numbers, counts = np.unique(indices[indices >= self.columns.count], return_counts=True)

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from farspan.errors import BadInput
 from farspan.rows.batch import Op
+from farspan.rows.samples import SENT_LINES
 from farspan.specs import MAX_COLUMNS, Name, Spec
 
 ERASE_WITHIN_S = 24 * 3600  # the default deadline for an erased row to leave every disk
@@ -118,6 +119,8 @@ class LoadRequest(Spec, frozen=True, kw_only=True):
     former_id: LoadName | None = None  # that its batches have if the site has no record of it
     parts: Annotated[list[PartHash], Meta(max_length=MAX_PARTS)] = field(default_factory=list)
     heads: Annotated[list[PartHash], Meta(max_length=MAX_PARTS)] = field(default_factory=list)
+    sample: Annotated[list[PartHash], Meta(max_length=SENT_LINES)] = field(default_factory=list)
+    index_base: Annotated[int, Meta(ge=-(2**62), le=2**62)] | None = None  # of tables' item numbers
 
 
 class Intent(Spec, frozen=True, kw_only=True):
@@ -169,6 +172,7 @@ class Load(Struct, frozen=True, kw_only=True):
     index: int  # of its entry in the site log
     first_us: int  # the stamp when its content, or the load that it corrects, was first seen
     parts: list[int] = field(default_factory=list)  # a sample of the request's
+    sample: list[int] = field(default_factory=list)  # the start of the request's
     corrects: bool = False
     unchecked: bool = False  # batches have its ids, and only sending them again compares them
     as_of: date | None = None
@@ -185,6 +189,13 @@ class Load(Struct, frozen=True, kw_only=True):
         progress = self.progress
         ended = not self.full and (progress.undone or not self.corrects)
         return not progress.unsent and (ended or progress.dropped)
+
+
+class Additions(Struct, frozen=True):
+    """Those that a loader must know of, to find one that it has run before."""
+
+    unfinished: list[Load]
+    unrecorded: list[str]  # the ids that releases before 0.2.0 made from their digests
 
 
 class Seal(Struct, frozen=True):

@@ -10,6 +10,7 @@ from msgspec import Meta
 
 from farspan.errors import NotFound
 from farspan.rows import json_batch
+from farspan.rows.additions import additions_of
 from farspan.rows.api import (
     BUCKETS,
     ERASE_WITHIN_S,
@@ -158,6 +159,10 @@ def add_routes(rows: "RowService") -> None:
     async def list_awaited(request: web.Request, dataset: str) -> object:
         await reserve(request, NAMES_FOOTPRINT * MAX_ITEM_BYTES)
         return await catalogues.awaited_page(dataset, query(request, _PageQuery).first)
+
+    @route("GET", "/additions", "loader")
+    async def additions(request: web.Request, dataset: str) -> object:
+        return additions_of(rows.store.state.ledger(dataset))
 
     @route("POST", "/loads", "loader")
     async def begin_load(request: web.Request, dataset: str) -> object:

@@ -140,6 +140,8 @@ class Ledger(Struct):
     erased: list[Erased] = []  # oldest first
     awaited: list[Piece] = []  # the names of items that entries have waited for
     waiting_width: int = 0  # one more than the highest number that an entry has waited for
+    first_columns: int = 0  # its width when this site first had it; 0 if that is not known
+    index_bases: list[int] = []  # from which the tables that were loaded number their items
     former_ids: list[str] = []  # of equal declarations that gave way to this one
     apart: bool = False  # it is from before this site joined, and no part of the federation
     tracked: bool = False  # the loads' progress and the next two fields are kept up

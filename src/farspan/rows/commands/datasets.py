@@ -28,6 +28,8 @@ class Declare(Change):
             return ledger.dataset
         ledger = ledger or self._new_ledger(state)
         new = replace(new, generation=ledger.dataset.generation)
+        if not ledger.dataset.columns:
+            ledger.first_columns = new.columns
         if new.catalogue_digest is not None:
             if self.file is None or self.first != ledger.dataset.columns:
                 raise Conflict(

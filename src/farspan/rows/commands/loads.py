@@ -10,6 +10,7 @@ from farspan.rows import guards, progress, takeover
 from farspan.rows.api import Intent, Load, LoadRequest, Progress
 from farspan.rows.commands.base import Change, add_file, check_fresh
 from farspan.rows.expiry import start_us
+from farspan.rows.samples import KEPT_LINES, Sample
 from farspan.rows.state import FOREVER_US, KEPT_RECEIPTS, File, Ledger, Piece, State
 from farspan.sitelog.table import Entry
 from farspan.specs import MAX_COLUMNS
@@ -59,6 +60,7 @@ class Begin(Change):
             bounds=request.bounds,
             columns=min(request.columns, ledger.dataset.columns),
             parts=request.parts[:KEPT_PARTS],
+            sample=request.sample[:KEPT_LINES],
             index=entry.index,
             first_us=ledger.clock_us,
             as_of=request.as_of,
@@ -98,6 +100,8 @@ class Begin(Change):
                     rival.progress.stopped = f"load {load.id} adds some of the same files"
                     rival.progress.yielded_to = load.id
         ledger.loads[load.id] = load
+        if (base := self.request.index_base) is not None:
+            ledger.index_bases = sorted({*ledger.index_bases, base})
         progress.note_export(ledger, load)
         _forget_oldest(ledger.loads, whole=not ledger.tracked)
 
@@ -120,6 +124,12 @@ class Begin(Change):
         if former_id and any(each.load_id == former_id for each in ledger.receipts.values()):
             return progress.with_receipts(replace(new, id=former_id), ledger.receipts.values())
         for each in self._sharing(ledger, new):
+            if each.progress.first_us and each.progress.unsent and not each.progress.stopped:
+                raise Conflict(
+                    f"load {each.id} of dataset {self.dataset} has added part of an earlier "
+                    "version of these files, and is unfinished; run it again on the lines that it "
+                    "had, and then name only what is new"
+                )
             if each.progress.first_us:
                 raise Conflict(
                     f"load {each.id} of dataset {self.dataset} has added some of these files, "
@@ -129,11 +139,16 @@ class Begin(Change):
         return new
 
     def _sharing(self, ledger: Ledger, new: Load) -> list[Load]:
-        """The additions that have some of its files."""
+        """The additions that have some of its files, or whose lines it has."""
         if not (parts := {*self.request.parts, *self.request.heads}):
             return []
-        loads = ledger.loads.values()
-        sharing = {e.id: e for e in loads if e.day == new.day and not parts.isdisjoint(e.parts)}
+        loads, sample = ledger.loads.values(), Sample(self.request.sample)
+        sharing = {
+            each.id: each
+            for each in loads
+            if each.day == new.day
+            and (not parts.isdisjoint(each.parts) or sample.holds(each.sample))
+        }
         for each in loads:  # a later one's sample may have none of them
             if each.id in sharing and (heir := ledger.loads.get(each.progress.yielded_to or "")):
                 sharing[heir.id] = heir

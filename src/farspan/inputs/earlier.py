@@ -1,0 +1,72 @@
+"""What a load's files and tables may have held when an interrupted run read them.
+
+These are only candidates. The fingerprint that the site has kept tells which one it was.
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from functools import partial
+
+from farspan.inputs.entries import Entries, Source
+
+
+def earlier_states(
+    sources: Sequence[Source], lines: Sequence[int], wanted: int
+) -> Iterator[list[Source]]:
+    """Those with `wanted` lines in all, if each source has so many `lines` now."""
+    yield from _older_versions(sources, lines, wanted)
+    if wanted < sum(lines):
+        by_name = list(range(len(sources)))
+        by_age = sorted(by_name, key=lambda at: sources[at].written_ns())
+        for order in [by_age, by_name][: 1 + (by_age != by_name)]:
+            yield _first_lines(sources, lines, order, wanted)
+
+
+def _older_versions(
+    sources: Sequence[Source], lines: Sequence[int], wanted: int
+) -> Iterator[list[Source]]:
+    """One Delta table at a time goes back, with all of its partitions that are named."""
+    for table in {source.versions.table for source in sources if source.versions}:
+        own = {
+            at: s.versions
+            for at, s in enumerate(sources)
+            if s.versions and s.versions.table == table
+        }
+        others = sum(count for at, count in enumerate(lines) if at not in own)
+        for past in zip(*(versions.earlier() for versions in own.values()), strict=False):
+            if others + sum(count for count, _ in past) == wanted:
+                older = {
+                    at: open_it for at, (count, open_it) in zip(own, past, strict=True) if count
+                }
+                kept = (at for at in range(len(sources)) if at in older or at not in own)
+                yield [older[at]() if at in own else sources[at] for at in kept]
+
+
+def _first_lines(
+    sources: Sequence[Source], lines: Sequence[int], order: Sequence[int], wanted: int
+) -> list[Source]:
+    kept = {}
+    for at in order:
+        if wanted <= 0:
+            break
+        source = sources[at]
+        kept[at] = (
+            source if lines[at] <= wanted else replace(source, read=partial(_head, source, wanted))
+        )
+        wanted -= lines[at]
+    return [kept[at] for at in sorted(kept)]
+
+
+def _head(source: Source, lines: int) -> Iterator[Entries]:
+    """A file's first lines, or as many whole rows as have no more entries."""
+    for chunk in source.read():
+        if len(chunk.values) > lines:
+            rows, indptr = lines, chunk.indptr
+            if indptr is not None:
+                rows = int(indptr.searchsorted(lines, "right")) - 1
+                indptr, lines = indptr[: rows + 1], int(indptr[rows])
+            keys, items, values = chunk.keys[:rows], chunk.items[:lines], chunk.values[:lines]
+            yield replace(chunk, keys=keys, items=items, values=values, indptr=indptr)
+            return
+        lines -= len(chunk.values)
+        yield chunk
