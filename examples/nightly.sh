@@ -52,13 +52,13 @@ fi
 [ -n "$model" ] || exit 0
 
 # The night's job stands unless rows have changed since. An urgent erasure or a change of sites
-# refuses the job that it meets, and asks for a new one.
+# refuses the job that it meets, another job may overtake it, and each asks for a new one.
 for _ in 1 2 3 4; do
     job=$(persist farspan job submit "$model" --id "$model-$night" --renew --seal "$night" \
         --deadline 6h --json)
     job=$(printf %s "$job" | sed -n 's/^  "job": "\(.*\)",$/\1/p')
     persist farspan job wait "$job" && exit || code=$?
-    [ "$code" -eq 3 ] || exit "$code"
-    case $(persist farspan job status "$job") in *"; submit a new "*) ;; *) exit 3 ;; esac
+    [ "$code" -eq 3 ] || [ "$code" -eq 4 ] || exit "$code"
+    case $(persist farspan job status "$job") in *"; submit a new "*) ;; *) exit "$code" ;; esac
 done
-exit 3
+exit "$code"

@@ -10,7 +10,7 @@ from farspan.client.connection import Connection
 from farspan.client.operator import OperatorClient
 from farspan.errors import Refused, Unavailable
 from farspan.node.node import Node
-from tests.border.world import world
+from tests.border.world import ECHO, world
 from tests.jobs.stage import Blocking
 from tests.support.keys import Layout
 from tests.support.site import eventually
@@ -36,6 +36,29 @@ def test_lines_whose_sync_failed_are_written_again(tmp_path):
             with recording_syncs(drop_the_new_lines), pytest.raises(Unavailable):
                 await append(3)
             assert await append(3) == 6 and path.read_bytes() == b"{}\n{}\n"
+
+    asyncio.run(scenario())
+
+
+def test_a_damaged_line_is_neither_read_nor_copied_and_is_replaced(tmp_path):
+    async def scenario():
+        async with world(tmp_path) as w:
+            await (await w.border("a")).call("b", ECHO, b"")
+            site = w.cluster["a"]
+            await (await w.border("a"))._ledger.flush()
+            keepers = [border.segments for border in site.services.values()]
+            for keeper in keepers:
+                await keeper.repair()
+            (path,) = (site.data_dir("n2") / "audit").iterdir()
+            sound = path.read_bytes()
+            with path.open("r+b") as file:
+                file.seek(at := sound.index(b'"bytes":') + len(b'"bytes":'))
+                file.write(b"2" if sound[at : at + 1] == b"1" else b"1")
+            with pytest.raises(Unavailable, match="damaged"):
+                await site.hosts["n0"].rpc.call("n2", segments.READ, segments.Piece(path.stem, 0))
+            await keepers[2].repair()
+            assert path.read_bytes().startswith(sound)
+            await site.hosts["n0"].rpc.call("n2", segments.READ, segments.Piece(path.stem, 0))
 
     asyncio.run(scenario())
 

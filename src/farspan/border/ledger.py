@@ -5,9 +5,8 @@ import secrets
 from collections.abc import Iterable
 from time import monotonic
 
-import msgspec
-
 from farspan.border.api import LEDGER_HEADER, Crossing
+from farspan.border.lines import checked_line
 from farspan.border.segments import APPEND, Piece
 from farspan.concurrency import Wakeup, together
 from farspan.config import COPIES
@@ -19,8 +18,6 @@ GATHER_S = 0.5  # how long a line that nobody waits for may stay in memory
 HEDGE_S = 0.05
 RETRY_S = 0.25
 CALL_TIMEOUT_S = 5.0
-
-_encode_lines = msgspec.json.Encoder().encode_lines
 
 
 class _Segment:
@@ -92,7 +89,7 @@ class Ledger:
     def _add(self, crossings: Iterable[Crossing]) -> _Segment:
         if len(self._segment.lines) > SEGMENT_BYTES:
             self._segment = _Segment(self._host)
-        self._segment.lines += _encode_lines(crossings)
+        self._segment.lines += b"".join(map(checked_line, crossings))
         if self._segment not in self._gathering:
             self._gathering.add(self._segment)
             self._host.spawn(self._flush_soon(self._segment))

@@ -1,4 +1,4 @@
-"""A node's copies of the audit ledger. Segments only grow, so the longest copy is the best."""
+"""A node's copies of the audit ledger. Segments only grow, so the longest sound copy is best."""
 
 import asyncio
 import os
@@ -9,6 +9,7 @@ from typing import BinaryIO
 
 from msgspec import Struct
 
+from farspan.border.lines import sound_length
 from farspan.concurrency import wait_at_most
 from farspan.config import COPIES
 from farspan.disk import make_folder, sync_path, writing_to
@@ -45,6 +46,7 @@ class Segments:
         self._lock = threading.Lock()
         self._lengths: dict[str, int] = {}
         self._listed: set[str] = set()  # segments whose folder has been synced
+        self._damaged: set[str] = set()  # their lengths are those of the sound part
         self._repaired = False  # since the process started
         host.rpc.serve(APPEND, self._append)
         host.rpc.serve(READ, lambda piece: host.io(self._read, piece))
@@ -114,6 +116,8 @@ class Segments:
                 with suppress(OSError):  # the next write does it too
                     os.truncate(path, before)
                 raise
+            if length > before:
+                self._damaged.discard(segment)
             self._lengths[segment] = length
             return length
 
@@ -143,7 +147,15 @@ class Segments:
             length = self._length(piece.segment)
         if not length:
             raise NotFound(f"node {self._host.config.node} has no ledger segment {piece.segment}")
-        return self._path(piece.segment).read_bytes()[piece.offset : length]
+        lines = (path := self._path(piece.segment)).read_bytes()[:length]
+        sound = sound_length(lines)
+        with self._lock:
+            if sound < length:
+                self._lengths[piece.segment] = sound  # so that `repair` replaces the rest
+                self._damaged.add(piece.segment)
+            if piece.segment in self._damaged:
+                raise Unavailable(f"{path} of node {self._host.config.node} is damaged")
+        return lines[piece.offset :]
 
     def _list(self) -> dict[str, int]:
         lengths = {}
@@ -152,6 +164,7 @@ class Segments:
                 if not self._path(segment).exists():  # an operator removed a damaged copy
                     self._lengths.pop(segment, None)
                     self._listed.discard(segment)
+                    self._damaged.discard(segment)
                 elif length := self._length(segment):
                     lengths[segment] = length
         return lengths

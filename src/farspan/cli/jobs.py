@@ -8,7 +8,16 @@ from typing import Annotated
 import typer
 from typer import Option
 
-from farspan.cli.common import JsonOption, ProfileOption, connect, note, printable, show, table
+from farspan.cli.common import (
+    JsonOption,
+    ProfileOption,
+    connect,
+    connect_within,
+    note,
+    printable,
+    show,
+    table,
+)
 from farspan.cli.options import (
     SolverOptions,
     checked,
@@ -17,7 +26,6 @@ from farspan.cli.options import (
 )
 from farspan.cli.units import describe_bytes, parse_seconds
 from farspan.client.jobs import JobsClient
-from farspan.client.versions import VersionsClient
 from farspan.errors import EXIT_HELD_BACK, BadInput
 from farspan.jobs.api import JobRequest, JobStatus, Prediction, Why, iso_time
 
@@ -190,19 +198,19 @@ def _headline(status: JobStatus) -> str:
             text += "; not every site has confirmed it yet"
         else:
             text += f" in {status.seconds:.1f} s, sending {describe_bytes(status.wan_bytes)}"
+        if status.held_back:
+            text += f"; it is held back: {'; '.join(status.held_back)}"
     return printable(text)
 
 
 def _wait(profile: Path | None, job: str, timeout_s: float | None, as_json: bool) -> None:
-    """A version that waits for an admin fails the command, so that a scheduler tells someone."""
-    connection = connect(profile)
-    status = JobsClient(connection).wait(job, timeout_s, _narrator())
+    """A version that readers do not get fails the command, so that a scheduler tells someone."""
+    status = JobsClient(connect_within(profile, timeout_s)).wait(job, timeout_s, _narrator())
     show(status, as_json, _headline(status))
-    for each in VersionsClient(connection).history(status.request.model):
-        if each.version == status.version and each.held_back and not each.rolled_back:
-            advice = "is held back until an admin runs `farspan version promote`"
-            note(f"version {each.version} {advice}: {'; '.join(each.held_back)}")
-            raise typer.Exit(EXIT_HELD_BACK)
+    if status.held_back:
+        advice = "is held back until an admin runs `farspan version promote`"
+        note(printable(f"version {status.version} {advice}: {'; '.join(status.held_back)}"))
+        raise typer.Exit(EXIT_HELD_BACK)
 
 
 def _narrator() -> Callable[[JobStatus], None]:

@@ -21,6 +21,7 @@ def status_of(
     """Without `participant`, it lacks only the progress and whom the job waits for."""
     definition, name, account = job.definition, job.definition.job, _account(site, job)
     state = _state(site, job, participant, decider)
+    version = definition.model_name, definition.version
     # The meter runs on while the account itself is delivered, which the account has paid for.
     sent = account.link_bytes.get(site.name, {}) if account else site.border.sent_bytes(name)
     return JobStatus(
@@ -32,6 +33,7 @@ def status_of(
         parent=definition.parent,
         state=state,
         reason=DELETED if state == "deleted" else job.outcome.reason if job.outcome else None,
+        held_back=site.versions.unserved(*version) if state == "committed" else [],
         submitted_us=job.submitted_us,
         deadline_us=job.deadline_us,
         cap_bytes=definition.cap_bytes,
