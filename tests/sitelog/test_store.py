@@ -50,6 +50,20 @@ def test_after_any_flipped_bit_the_log_is_whole_or_set_aside(store, tmp_path):
             store.close()
 
 
+def test_after_any_flipped_bit_of_the_header_the_log_takes_writes(store, tmp_path):
+    store.close()
+    path, aside = tmp_path / "log.sqlite", tmp_path / "log.damaged"
+    good = path.read_bytes()
+    for at in range(100):
+        for bit in (1, 4, 128):
+            aside.unlink(missing_ok=True)
+            path.write_bytes(good[:at] + bytes([good[at] ^ bit]) + good[at + 1 :])
+            records = store.load(EMPTY).records
+            assert records == ([] if aside.exists() else RECORDS), (at, bit)
+            store.write(Write(2, 0, len(records) + 1, RECORDS))
+            store.close()
+
+
 def test_a_file_that_cannot_be_opened_is_not_taken_for_damaged(tmp_path):
     (tmp_path / "log.sqlite").mkdir()
     with pytest.raises(Unavailable, match="cannot open the site log"):

@@ -16,6 +16,7 @@ from farspan.sitelog.journal import Write
 from farspan.sitelog.messages import FORMAT, Checkpoint, Record
 
 CHECKSUM_BYTES = 4
+WRITE_VERSION_AT, LAST_WRITE_VERSION = 18, 2  # in SQLite's header, which has no checksum
 SCHEMA = f"""
     BEGIN;
     CREATE TABLE facts (name TEXT PRIMARY KEY, value BLOB NOT NULL);
@@ -83,6 +84,9 @@ class LogFile:
         # SQLite takes up a commit that a killed process wrote but did not sync, and leaves it so.
         with suppress(FileNotFoundError):
             sync_path(self._wal)
+        with suppress(FileNotFoundError), self._path.open("rb") as file:
+            if file.read(WRITE_VERSION_AT + 1)[WRITE_VERSION_AT:] > bytes([LAST_WRITE_VERSION]):
+                raise _Damaged("its header would make SQLite refuse every write")
         db = self._db = sqlite3.connect(self._path, timeout=2.0)
         db.execute("PRAGMA locking_mode = EXCLUSIVE")  # also keeps a second node off this folder
         db.execute("PRAGMA journal_mode = WAL")
@@ -91,6 +95,9 @@ class LogFile:
         if version == 0:
             db.executescript(SCHEMA)
             sync_path(self._path.parent)
+        elif ((version ^ FORMAT) % 2**32).bit_count() == 1:
+            # A release with another format also changes the folder's label, which keeps us out.
+            raise _Damaged(f"its header has format {version}")
         elif version != FORMAT:
             raise BadInput(f"{self._path} has format {version}; this release reads format {FORMAT}")
         return db
