@@ -30,6 +30,10 @@ class Account(Struct):
     reserve_bytes: int = RESERVE_BYTES
     holdings: dict[str, Holding] = field(default_factory=dict)
     used_us: int = 0
+    submitted_us: int = 0  # tells the job from an earlier one of its id; 0 if unknown
+
+    def is_of_another(self, submitted_us: int) -> bool:
+        return bool(submitted_us) and self.submitted_us not in (0, submitted_us)
 
     def granted_to_others(self, holder: str) -> int:
         return sum(h.granted_bytes for name, h in self.holdings.items() if name != holder)
@@ -52,6 +56,7 @@ class Lease(Struct, frozen=True, kw_only=True, tag=True):
     submitter: str | None  # None until the job's exchange opens; so are the next two
     allowance_bytes: int
     reserve_bytes: int
+    submitted_us: int = 0
 
 
 class Settle(Struct, frozen=True, tag=True):
@@ -60,6 +65,7 @@ class Settle(Struct, frozen=True, tag=True):
     job: str
     holder: str
     holding: Holding
+    submitted_us: int = 0
 
 
 class Tidy(Struct, frozen=True, tag=True):
@@ -79,9 +85,13 @@ Command = Lease | Settle | Tidy | SetTap
 def apply(state: BorderState, command: Command, entry: Entry) -> int:
     match command:
         case Lease():
-            return _grant(state.accounts.setdefault(command.job, Account()), command, entry)
+            account = state.accounts.get(command.job)
+            if account is None or account.is_of_another(command.submitted_us):
+                account = state.accounts[command.job] = Account()
+            return _grant(account, command, entry)
         case Settle(job, holder, holding) if job in state.accounts:
-            state.accounts[job].holdings[holder] = holding
+            if not state.accounts[job].is_of_another(command.submitted_us):
+                state.accounts[job].holdings[holder] = holding
         case Tidy(jobs, bytes_per_s):
             state.bytes_per_s.update(bytes_per_s)
             for job, account in list(state.accounts.items()):
@@ -95,6 +105,7 @@ def apply(state: BorderState, command: Command, entry: Entry) -> int:
 
 def _grant(account: Account, lease: Lease, entry: Entry) -> int:
     account.used_us = entry.time_us
+    account.submitted_us = lease.submitted_us or account.submitted_us
     if lease.submitter is not None:
         account.submitter = lease.submitter
         account.allowance_bytes = max(account.allowance_bytes, lease.allowance_bytes)

@@ -93,6 +93,15 @@ class Gateway:
         self._used_at[name] = monotonic()
         return self.meters[name]
 
+    def begin(self, job: str, submitted_us: int) -> None:
+        """An id may be used again once the sites have forgotten its job, but not its account."""
+        meter = self.meter(job)
+        if meter.submitted_us not in (0, submitted_us):
+            self.close_exchange(job)
+            self._host.spawn(meter.settle())
+            self.meters[job] = Meter(self._host, self._table, job, submitted_us)
+        self.meters[job].submitted_us = submitted_us
+
     def warm(self, job: str | None) -> None:
         for site in filter(self._is_member, self.links):
             self.links[site].warm(job)

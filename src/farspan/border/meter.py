@@ -30,13 +30,17 @@ BACKGROUND_BULK_SHARE = 15 / 16  # so that copying versions cannot starve the sm
 class Meter:
     """One gateway's share of a job's account."""
 
-    def __init__(self, host: Host, table: Table[BorderState, Command], name: str) -> None:
+    def __init__(
+        self, host: Host, table: Table[BorderState, Command], name: str, submitted_us: int = 0
+    ) -> None:
         self.job: str | None = name
+        self.submitted_us = submitted_us
         self._name = name
         self._host = host
         self._table = table
         self._holder = f"{host.config.node}.{secrets.token_hex(4)}"
         account = self._account()
+        self.submitted_us = submitted_us or account.submitted_us
         self.submitter = account.submitter
         self._allowance_bytes = account.allowance_bytes
         self._reserve_bytes = account.reserve_bytes
@@ -134,10 +138,12 @@ class Meter:
             await self._leasing
             with contextlib.suppress(Unavailable):
                 holding = self._holding(self._spent_bytes)
-                await self._table.propose(Settle(self._name, self._holder, holding))
+                settling = Settle(self._name, self._holder, holding, self.submitted_us)
+                await self._table.propose(settling)
 
     def _account(self) -> Account:
-        return self._table.state.accounts.get(self._name) or Account()
+        account = self._table.state.accounts.get(self._name)
+        return Account() if not account or account.is_of_another(self.submitted_us) else account
 
     def _limit_bytes(self, purpose: Purpose) -> int:
         for_calls = min(self._reserve_bytes, RESERVE_BYTES)
@@ -200,6 +206,7 @@ class Meter:
             submitter=self.submitter,
             allowance_bytes=self._allowance_bytes,
             reserve_bytes=self._reserve_bytes,
+            submitted_us=self.submitted_us,
         )
         try:
             failpoint("border.before_lease")

@@ -134,6 +134,10 @@ class Border:
             ) from None
         return cast(Answer, decode(answer, method.answer_type))
 
+    def begin(self, job: str, submitted_us: int) -> None:
+        """Say which job of this id is meant, so that it has an account of its own."""
+        self._leading().begin(job, submitted_us)
+
     def allow(
         self, job: str, submitter: str, allowance_bytes: int, reserve_bytes: int = RESERVE_BYTES
     ) -> None:
