@@ -103,8 +103,9 @@ async def test_a_load_does_not_go_on_in_a_later_dataset(stage, monkeypatch, step
 
     monkeypatch.setattr(RowService, step, late)
     table = pa.table({"user": ["u"], "item": ["x"]})
+    sealing = {"seal": "night"} if step == "seal" else {}
     with pytest.raises(Conflict, match="declared anew"):
-        await asyncio.to_thread(client(stage, "b").ingest, "named", table, seal="night")
+        await asyncio.to_thread(client(stage, "b").ingest, "named", table, **sealing)
     holdings = await stage.rows["b"].holdings("named")
     assert (holdings.batches, holdings.seals) == (0, [])
 

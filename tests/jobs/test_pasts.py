@@ -163,23 +163,20 @@ async def test_a_wiped_site_does_not_take_a_dataset_over_by_declaring_it(stage):
 async def test_a_restored_site_does_not_obey_a_retired_one(stage):
     await commit_and_close(stage, "j1")
     await stage.back_up("b")
+    known = stage.table("b").membership.heard["a"]
     await stage.stop("a")
     await retire(stage, "a", heir="b")
     await asyncio.gather(stage.stop("b"), stage.stop("c"))
     await stage.start("a")
     await clean_up(stage, "a")
     await stage.lose("b")
-    await eventually(lambda: shows_deletions(stage.table("b").membership.heard["a"]))
+    await eventually(lambda: stage.table("b").membership.heard["a"] != known)
     await stage.start("c")
     await eventually(lambda: stage.table("b").history.losses and not stage.table("b").unasked)
     await stage.operator["b"].resume(Resume(rows="reloaded"))
     assert [owners(stage, site) for site in "bc"] == [{"d": "b"}] * 2
     manifest = await run(stage, "j2", "b")
     assert (manifest.parent, manifest.solution.rows) == (1, 2)
-
-
-def shows_deletions(view):
-    return view.first_generations or view.deleted_datasets
 
 
 @on_stage()

@@ -130,6 +130,7 @@ class Reopen(Struct, tag=True):
 
     directive: Directive
     allowances: dict[str, int]
+    presumes: bool = False  # earlier releases refused it before they had asked the other sites
 
 
 class OfferMark(Struct, tag=True):
@@ -153,6 +154,7 @@ class CheckMark(Struct, tag=True):
     peer: str
     remembered: Remembered
     peers: list[str]
+    backup_us: int = 0  # a job from before then may have committed in the history that is lost
 
 
 class Settle(Struct, tag=True):

@@ -73,6 +73,8 @@ def next_command(
         if job.account or behind(job, reports, Stage.ENDED):
             return None
         return RecordAccount(name, _account(job, reports, age_us), _capacities(reports))
+    if job.presumed:
+        return None if behind(job, reports, Stage.JOINED) else Decide(name, job.presumed)
     for _, report in sorted(reports.items()):
         if report.outcome and not report.outcome.committed:
             return Decide(name, report.outcome)

@@ -112,7 +112,7 @@ class HistorySync:
                 peer, HISTORY, request, job=job, timeout_s=CALL_TIMEOUT_S, backoff=backoff
             )
             failpoint("jobs.after_tell_history")
-            await site.propose(CheckMark(site.name, peer, answer, site.peers))
+            await site.propose(CheckMark(site.name, peer, answer, site.peers, site.started()[0]))
         self._checked.add(peer)
         site.changed.fire()
 

@@ -121,7 +121,7 @@ class Membership(Struct):
             return
         if site not in self.deciders(change, configured):
             raise BadInput(f"site {site} has no say in that: only the sites that remain consent")
-        if obstacle := self._obstacle(change, configured):
+        if obstacle := self._obstacle(change, site, configured):
             raise Conflict(obstacle)
         if len(self.consents) >= MAX_CONSENTS:
             raise TooLarge(f"site {site} has {MAX_CONSENTS} open consents; withdraw one")
@@ -132,6 +132,9 @@ class Membership(Struct):
         if self.made(change):
             raise Conflict("every site had consented, so the change is already made")
         self.consents = tuple(own for own in self.consents if own.change != change)
+        if self.sites and all(own.change.action == "retire" for own in self.consents):
+            most = len(self.sites) - 2  # to retire more, it needed an addition
+            self.consents = tuple(own for own in self.consents if len(own.change.sites) <= most)
         self.revised_us = time_us
 
     def hear(self, peer: str, view: View, configured: list[str]) -> None:
@@ -149,17 +152,29 @@ class Membership(Struct):
             self.sites = tuple(configured)
 
     def make_agreed_changes(self, site: str, configured: list[str]) -> None:
-        while agreed := next(
-            (p for p in self.pending(site, configured) if not p.waiting_for), None
-        ):
-            self._make(AgreedChange(agreed.change, tuple(agreed.consents)), configured)
+        while agreed := [p for p in self.pending(site, configured) if not p.waiting_for]:
+            due = agreed[:1]
+            if len(self.deciders(due[0].change, configured)) < 2 and due[0].change.heir:
+                due.insert(0, self._replacement(due[0].change, site, configured))
+            for each in due:
+                self._make(AgreedChange(each.change, tuple(each.consents)), configured)
+
+    def _replacement(self, retiring: SiteChange, site: str, configured: list[str]) -> PendingChange:
+        """The addition that the one site which a retirement leaves has consented to."""
+        (last,) = self.deciders(retiring, configured)
+        adding = (p for p in self.pending(site, configured) if p.change.action == "add")
+        return next(p for p in adding if last not in p.waiting_for)
+
+    def _consents_of(self, member: str, site: str) -> tuple[Consent, ...]:
+        if member == site:
+            return self.consents
+        return self.heard[member].consents if member in self.heard else ()
 
     def pending(self, site: str, configured: list[str]) -> list[PendingChange]:
         """The changes that could be made, and to which some site has consented."""
-        known = {peer: view.consents for peer, view in self.heard.items()} | {site: self.consents}
         given: dict[SiteChange, dict[str, Consent]] = {}
         for member in self.members(configured):
-            for consent in known.get(member, ()):
+            for consent in self._consents_of(member, site):
                 given.setdefault(consent.change, {})[member] = consent
         return [
             PendingChange(
@@ -168,14 +183,25 @@ class Membership(Struct):
                 [each for each in self.deciders(change, configured) if each not in consents],
             )
             for change, consents in given.items()
-            if not self._obstacle(change, configured)
+            if not self._obstacle(change, site, configured)
         ]
 
     def deciders(self, change: SiteChange, configured: list[str]) -> list[str]:
         """The sites whose consent a change needs."""
         return [site for site in self.members(configured) if site not in change.sites]
 
-    def _obstacle(self, change: SiteChange, configured: list[str]) -> str | None:
+    def _obstacle(self, change: SiteChange, site: str, configured: list[str]) -> str | None:
+        """A site that would be left alone may retire the others if it adds one in the same step."""
+        remaining = self.deciders(change, configured)
+        if (obstacle := self._misfit(change, configured)) or change.action == "add":
+            return obstacle
+        asked = (consent.change for consent in self._consents_of(remaining[0], site))
+        adds = any(each.action == "add" and not self._misfit(each, configured) for each in asked)
+        if len(remaining) < 2 and not adds:
+            return "two sites must remain, to hold each version; run `farspan site add` here first"
+        return None
+
+    def _misfit(self, change: SiteChange, configured: list[str]) -> str | None:
         members, remaining = self.members(configured), self.deciders(change, configured)
         for site in change.sites:
             if site in self.retired():
@@ -185,8 +211,6 @@ class Membership(Struct):
                 return f"{site} is {state} one of the sites, which are {', '.join(members)}"
         if change.action == "add" and len(members) + len(change.sites) > MAX_SITES:
             return f"a federation has at most {MAX_SITES} sites"
-        if change.action == "retire" and len(remaining) < 2:
-            return "two sites must remain, to hold each version; add one first"
         if change.action == "retire" and change.heir not in remaining:
             return f"the heir must be one of the sites that remain: {', '.join(remaining)}"
         return None
@@ -197,4 +221,4 @@ class Membership(Struct):
         sites = {*self.deciders(change, configured), *added} - self.retired().keys()
         self.sites = tuple(sorted(sites))
         self.changes += (agreed,)
-        self.consents = tuple(c for c in self.consents if not self._obstacle(c.change, configured))
+        self.consents = tuple(c for c in self.consents if not self._misfit(c.change, configured))

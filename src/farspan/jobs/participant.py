@@ -33,6 +33,7 @@ from farspan.versions.api import Loss, Manifest
 MAX_INTERNAL_ERRORS = 3  # unexpected errors on one leader before the job fails
 DEADLINE_GRACE_S = 2.0  # lets the home's own refusal, which knows more, arrive first
 MEASURE_TIMEOUT_S = 3.0
+RECALL_S = 30.0  # for the home's word on a job from a backup, whose deadline may be long past
 
 logger = logging.getLogger(__name__)
 
@@ -100,8 +101,11 @@ class Participant:
 
     async def _run_to_end(self) -> None:
         site = self._site
+        if not (self._job.outcome or self._job.presumed):
+            ended = site.until(lambda: self._job.outcome or self._job.presumed)
+            await race(self._keep_working(), ended)
         if self._job.outcome is None:
-            await race(self._keep_working(), site.until(lambda: self._job.outcome))
+            await self._ask_how_it_ended()
         committed = self._job.committed
         await self._end()
         await site.until(lambda: self._job.account or self._job.committed != committed)
@@ -113,6 +117,15 @@ class Participant:
                 seconds=account.seconds, wan_bytes=account.wan_bytes, link_bytes=account.link_bytes
             )
 
+    async def _ask_how_it_ended(self) -> None:
+        """After a loss. The job may have committed in the history that this site has lost."""
+        site = self._site
+        self._wanted_outcome, self.doing = self._job.presumed, "asking how the job ended"
+        site.changed.fire()
+        if not (self._at_home or await site.until(lambda: self._job.outcome, RECALL_S)):
+            await race(self._watch_deadline(), site.until(lambda: self._job.outcome))
+        await site.until(lambda: self._job.outcome)
+
     def _limits(self) -> tuple[str, int, int]:
         """The submitter, the allowance and the reserve, as the border takes them."""
         job, sites = self._job, len(self._site.sites)
@@ -123,6 +136,7 @@ class Participant:
         """Pass each grant on to the meter, whatever the job is doing."""
         while True:
             limits = self._limits()
+            self._site.border.begin(self._name, self._job.definition.submitted_us)
             self._site.border.allow(self._name, *limits)
             await self._site.until(lambda: self._limits() != limits)  # noqa: B023
 
@@ -208,6 +222,7 @@ class Participant:
         ).us + self._job.definition.allowed_us
         while (left_s := (due_us - site.host.steady().us) / 1e6) > -DEADLINE_GRACE_S:
             await asyncio.sleep(min(left_s + DEADLINE_GRACE_S, 5.0))
+        await site.await_check()
         awaited = sorted(site.unreachable() or self.waiting_for())
         await site.propose(Withdraw(self._name, deadline_outcome(self._job, awaited)))
         await site.until(lambda: self._job.outcome)
@@ -282,15 +297,18 @@ class Participant:
         """Hold the version, then go on serving the sites that still need this one's messages."""
         site, definition, plan = self._site, self._job.definition, self._job.plan
         assert plan is not None
-        order = self._order(plan, cut)
+        self._order(plan, cut)  # which checks the plan
         self.doing = "comparing its history with the other sites"
         await site.until(self._history.checked)
         self.doing = f"waiting for the new items of dataset {cut.dataset}"
         await site.until(lambda: agreement.columns_here(site, definition) >= plan.columns)
         digest = site.rows.store.state.ledger(cut.dataset).digest_at(plan.columns)
+        if cut.columns < plan.columns and site.name not in definition.request.keep_previous_cut:
+            await site.rows.widen_cut(self._name, plan.columns)
+            cut = self._cut = replace(cut, columns=plan.columns)
         if definition.parent is not None:
             await self._obtain_parent(definition.parent)
-            order = self._order(plan, cut)  # which depends on the parent's manifest
+        order = self._order(plan, cut)  # which depends on the parent's manifest
         self.doing = "computing"
         failpoint("jobs.before_run")
         solution, blocks = await site.engine.run(order, exchange, self._note)

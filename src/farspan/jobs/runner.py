@@ -18,6 +18,7 @@ from farspan.jobs.protocol import (
     RECALL,
     REPORT,
     Answer,
+    Direction,
     Directive,
     Report,
     Stage,
@@ -82,9 +83,9 @@ class JobRunner:
         del self.participants[name]
         self.deciders.pop(name, None)
 
-    async def _follow(self, home: str, request: tuple[Directive, Timing]) -> Answer:
+    async def _follow(self, home: str, request: Direction) -> Answer:
         site = self._site
-        directive, timing = request
+        directive, timing, choice = request
         name, heard, now_us = directive.definition.job, site.host.steady(), site.host.now_us()
         if directive.definition.home != home:
             raise Forbidden(f"site {home} is not the home of job {name}")
@@ -96,6 +97,8 @@ class JobRunner:
             age_us = heard.us - submitted.us
             dataset = directive.definition.dataset
             cutoff_us = await self._cutoff_us(dataset, submitted, now_us - age_us)
+        if choice and site.state.shares(model := directive.definition.model_name, choice.model_id):
+            await site.versions.hear_choices(home, {model: choice}, [])
         if job is None or job.directive(site.name) != directive:
             failpoint("jobs.before_follow")
             accepted = heard.before(age_us)
@@ -128,7 +131,7 @@ class JobRunner:
         if definition.home != site.name:
             raise Forbidden(f"site {site.name} is not the home of job {definition.job}")
         allowances = byte_cap.first_allowances(definition.cap_bytes, site.sites)
-        await site.propose(Reopen(directive, allowances))
+        await site.propose(Reopen(directive, allowances, presumes=True))
         return site.state.job(definition.job).directive(peer)
 
 

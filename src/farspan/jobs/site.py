@@ -104,8 +104,8 @@ class SiteServices:
         self._started = self._started or (self.host.log.applied_time_us, monotonic())
         return self._started
 
-    async def settle(self) -> None:
-        """Before a declaration or deletion: find out, if it can, whether this site is behind."""
+    async def await_check(self) -> None:
+        """Just after a start, give the other sites a moment to show that this one is behind."""
         log, (since_us, since_s) = self.host.log, self.started()
 
         def checked() -> bool:
@@ -113,7 +113,11 @@ class SiteServices:
             return self.name not in self.sites or all(mark.time_us > since_us for mark in marks)
 
         await wait_at_most(log.until(checked), max(0.0, since_s + SETTLING_S - monotonic()))
-        await wait_at_most(log.until(lambda: not self.state.unasked), SETTLING_S)
+
+    async def settle(self) -> None:
+        """Before a declaration or deletion: catch up, and raise NotReady if a loss needs that."""
+        await self.await_check()
+        await wait_at_most(self.host.log.until(lambda: not self.state.unasked), SETTLING_S)
         if self.state.history.open_loss():
             self.state.check_caught_up()
 

@@ -33,6 +33,7 @@ class Job(Struct, kw_only=True):
     copied_job: str | None = field(default=None, name="sheltered")  # it copies that job's version
     promised: bool = False  # it may have reported that it holds the version
     outcome: Outcome | None = None
+    presumed: Outcome | None = None  # after a loss: its ending, unless a site knows of a commit
     account: Account | None = None
 
     @property

@@ -106,7 +106,11 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
                 state.ask(peers)
                 state.deliveries.clear()
             for job in state.undecided():
-                job.outcome = None if job.promised else state.refusal()
+                refusal = None if job.promised else state.refusal()
+                if job.presumed or job.cutoff_us <= command.backup_us:
+                    job.presumed = job.presumed or refusal
+                else:
+                    job.outcome = refusal
         case Settle(settlement, last_changes_us, unwitnessed):
             state.check_caught_up()
             if unwitnessed:
@@ -315,12 +319,14 @@ def _reopen(state: Jobs, command: Reopen, entry: Entry) -> None:
     state.count(definition.model_name, definition.version)
     state.closed.pop(definition.job, None)
     forgotten = f"the job's home, site {definition.home}, lost its record of it; submit a new job"
+    refusal = None if directive.outcome else Outcome("refused", forgotten)
     state.open[definition.job] = Job(
         definition=definition,
         submitted_us=definition.submitted_us,
         cutoff_us=entry.time_us,
         allowances=command.allowances,
-        outcome=directive.outcome or Outcome("refused", forgotten),
+        outcome=directive.outcome or (None if command.presumes else refusal),
+        presumed=refusal if command.presumes else None,
     )
 
 
@@ -333,7 +339,7 @@ def _advance(job: Job, command: Command) -> None:
             job.as_of_us = job.as_of_us or as_of_us
         case KeepBlocks(_, other):
             job.copied_job = other
-        case Promise() if job.outcome is None:
+        case Promise() if job.outcome is None and job.presumed is None:
             job.promised = True
         case Decide(_, outcome):
             job.outcome = job.outcome or outcome

@@ -28,7 +28,7 @@ from farspan.rows.api import (
 from farspan.rows.batch import COLUMN_LIMIT, Batch
 from farspan.rows.catalogue import Catalogues
 from farspan.rows.commands.batches import SetSeal
-from farspan.rows.commands.cuts import Keep, NoteBlocking, Pin, Release, SetQuarantine
+from farspan.rows.commands.cuts import Keep, NoteBlocking, Pin, Release, SetQuarantine, Widen
 from farspan.rows.commands.datasets import Delete, SetApart, Transfer, Unlearn
 from farspan.rows.commands.loads import Begin
 from farspan.rows.compaction import Compactor
@@ -213,6 +213,10 @@ class RowService:
     async def keep_previous_cut(self, dataset: str, job: str) -> Cut:
         """Like `cut`, with the cut of the last job that committed."""
         return await self._pin(Pin(job, dataset, None, keep_previous=True))
+
+    async def widen_cut(self, job: str, columns: int) -> None:
+        """The dataset must have that many columns here."""
+        await self.store.table.propose(Widen(job, columns))
 
     async def keep_cut(self, job: str) -> None:
         """Make the cut of a job that has committed the previous one. Call it before `release`."""

@@ -169,18 +169,18 @@ class SiteLog:
     def live(self) -> list[str]:
         """The members that the leader heard from lately and that can take work, sorted."""
         heard = self._heard()
-        hung = self._only_hung(heard)
-        return [node for node in heard if node != hung]
+        hung = self._few_hung(heard)
+        return [node for node in heard if node not in hung]
 
     @property
     def left_for_its_disk(self) -> bool:
         """Whether the site goes on without this node, because its disk hangs."""
-        return self.info.disk_hangs and self._only_hung(self._heard()) == self._node
+        return self.info.disk_hangs and self._node in self._few_hung(self._heard())
 
-    def _only_hung(self, heard: list[str]) -> str | None:
-        """The one node whose disk hangs. If several do, the load is the likelier cause."""
+    def _few_hung(self, heard: list[str]) -> list[str]:
+        """The nodes whose disks hang. If half or more do, the load is the likelier cause."""
         hung = [node for node in heard if self._nodes.state[node].disk_hangs]
-        return hung[0] if len(hung) == 1 else None
+        return hung if len(hung) == 1 or 2 * len(hung) < len(heard) else []
 
     def _heard(self) -> list[str]:
         arithmetic = self.arithmetic()

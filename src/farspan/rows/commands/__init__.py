@@ -3,7 +3,15 @@
 from typing import Any
 
 from farspan.rows.commands.batches import Record, Remember, Resent, SetSeal
-from farspan.rows.commands.cuts import Keep, NoteBlocking, Pin, Release, SetQuarantine, Summarise
+from farspan.rows.commands.cuts import (
+    Keep,
+    NoteBlocking,
+    Pin,
+    Release,
+    SetQuarantine,
+    Summarise,
+    Widen,
+)
 from farspan.rows.commands.datasets import (
     Declare,
     Delete,
@@ -34,6 +42,7 @@ Command = (
     | Resent
     | SetSeal
     | Pin
+    | Widen
     | Keep
     | Release
     | Summarise

@@ -56,6 +56,17 @@ class Pin(Change):
         return Cut(self.dataset, next(included, 0), cutoff_us, ledger.dataset.columns, first_day)
 
 
+class Widen(Change):
+    """Give a job's cut the job's width, so that entries which waited for those items count."""
+
+    job: str
+    columns: int
+
+    def apply(self, state: State, entry: Entry) -> None:
+        if cut := state.pins.get(self.job):
+            state.pins[self.job] = replace(cut, columns=max(cut.columns, self.columns))
+
+
 class Keep(Change):
     """The job has committed, so its cut is the previous one."""
 
