@@ -17,11 +17,11 @@ from tests.inputs.test_overlaps import (
     few_receipts,
     one_sender,
     with_and_without_days,
-)  # noqa: F401
-from tests.inputs.test_reruns import TODAY, at_a_site  # noqa: F401
+)
+from tests.inputs.test_reruns import TODAY, at_a_site
 from tests.rows.support import expected_rows, snapshot
 
-# ruff: noqa: F811
+# ruff: noqa: F401, F811
 
 
 class Saved(NamedTuple):
