@@ -9,6 +9,9 @@
 | Under pandas' header `0,1,2`, the line (0, 1, 2) was dropped. | It was taken for a repeated header. | It is refused, with the options that load it. |
 | A second header `item_id,user_id` loaded as a line, and the lines below it were swapped. | Only the first header's exact reverse was looked for. | Any line of columns' names is refused. |
 | A stray quote that a later line closed merged the lines between. | That is valid CSV. | It is refused if those lines also look like records, unless `--quoting` says which is meant. |
+| A German TSV file's `1.500` was 1.5, even beside a part with `2,5`. | A point was assumed for each file without semicolons. | It is assumed only between commas, or if every value has three decimals and no other file has a decimal comma. |
+| A first line of data that began with `# ` was dropped. | It was taken for a comment. | Quoted, it is data. Otherwise it is refused if its fields are like the next record's. |
+| `"ann"` and `"ann "` became one user in spite of `--verbatim-ids`. | Fields are trimmed, which no page said. | With that option it is refused. Not trimming would have changed loaded keys. |
 | Ids like `7.0` doubled the users from Parquet. | Only CSV ids were checked. | All text ids are. |
 | `a.csv` beside `a.csv.gz` counted twice. | Only links were compared. | Such a pair is refused. |
 | Parts 0 to 11 of a matrix were numbered 0, 1, 10, so an erasure hit the wrong row. | Files go by name. | `ingest` refuses that order. Sorting by number would have given loaded rows other keys. |

@@ -191,3 +191,28 @@ def test_a_partition_s_day_outranks_the_date_of_its_export(tmp_path):
     (folder := tmp_path / "2027-01-06/day=2027-01-05").mkdir(parents=True)
     write(folder, "a.csv", "u1,7,2\n")
     assert open_sources(folder, ReadOptions())[0].partitions == [{"day": "2027-01-05"}]
+
+
+@pytest.mark.parametrize("parts", [["1.500\nu2\t8\t12"], ["2,5", "1.500"], ["1.500", "2,5"]])
+def test_a_point_that_may_group_thousands_is_not_guessed(tmp_path, parts):
+    for number, part in enumerate(parts):
+        write(tmp_path, f"{number}.tsv", f"u{part[0]}\t7\t{part}\n")
+    with pytest.raises(BadInput, match="may be a fraction or thousands"):
+        read(tmp_path)
+    assert read(tmp_path, decimal=",")["u1"] == {"7": 1500}
+
+
+def test_a_fixed_format_needs_no_option(tmp_path):
+    assert read(write(tmp_path, "a.tsv", "u1\t7\t2.000\nu2\t8\t3.000\n")) == BOTH
+
+
+def test_a_first_line_of_data_is_not_dropped_as_a_comment(tmp_path):
+    with pytest.raises(BadInput, match=r"line 1: .* may be data.*quote its first field"):
+        read(write(tmp_path, "a.csv", "# 1 fan,7,2\nu2,8,3\n"))
+    assert len(read(write(tmp_path, "a.csv", '"# 1 fan",7,2\nu2,8,3\n'))) == 2
+    assert read(write(tmp_path, "a.tsv", "# FromNodeId\tToNodeId\n5\t7\n")) == {"5": {"7": 1}}
+
+
+def test_verbatim_ids_are_not_joined_by_trimming(tmp_path):
+    with pytest.raises(BadInput, match="would be one"):
+        read(write(tmp_path, "a.csv", 'user,item\n"ann",a\n"ann ",a\n'), verbatim_ids=True)

@@ -10,15 +10,21 @@ from farspan.errors import BadInput
 from farspan.inputs.entries import Where, convert
 
 SPACED_GROUP = "(\\d)[ '\xa0\u202f](\\d{3})\\b"
+HINT = "name the decimal mark with --decimal . or --decimal ,"
+ASSUMED = "a point, by custom"
 PERHAPS_THOUSANDS = r"^[+-]?[1-9]\d{0,2}[.,]\d{3}$"
 
 
 class Numbers:
-    """Reads one file's values. The first value that only one decimal mark explains decides it."""
+    """Reads one file's values. The first value that only one decimal mark explains decides it.
 
-    def __init__(self, delimiter: str, decimal: str | None) -> None:
+    `marks` is shared by the files of a load, and says where each way of deciding was used.
+    """
+
+    def __init__(self, delimiter: str, decimal: str | None, marks: dict[str, str]) -> None:
         self._decimal = decimal
-        self._usual = None if delimiter == ";" else "."
+        self._delimiter = delimiter
+        self._marks = marks
 
     def parse(self, texts: pa.Array, where: Where) -> pa.Array:
         if self._decimal == "." or not (self._decimal or _any(pc.match_substring(texts, "."))):
@@ -39,14 +45,24 @@ class Numbers:
         if len(clear):
             marks = re.findall("[.,]", clear[0].as_py())
             only_groups = len(marks) > 1 and len(set(marks)) == 1
-            return _other(marks[-1]) if only_groups else str(marks[-1])
-        if self._usual and not _any(pc.match_substring(texts, ",")):
-            return self._usual
+            mark = _other(marks[-1]) if only_groups else str(marks[-1])
+            self._note(mark, where(pc.index(texts, clear[0]).as_py()))
+            return mark
         first = pc.index(unclear, True).as_py()
-        raise BadInput(
-            f"{where(first)}: {texts[first].as_py()!r} may be a fraction or thousands; "
-            "name the decimal mark with --decimal . or --decimal ,"
-        )
+        doubt = f"{where(first)}: {texts[first].as_py()!r} may be a fraction or thousands"
+        # A fixed format gives every value its three decimals.
+        is_usual = self._delimiter == "," or (self._delimiter != ";" and not unclear.false_count)
+        if not is_usual or _any(pc.match_substring(texts, ",")):
+            raise BadInput(f"{doubt}; {HINT}")
+        if self._delimiter != ",":
+            self._note(ASSUMED, doubt)
+        return "."
+
+    def _note(self, way: str, place: str) -> None:
+        marks = self._marks
+        marks.setdefault(way, place)
+        if {ASSUMED, ","} <= marks.keys():
+            raise BadInput(f"{marks[ASSUMED]}, since {marks[',']} has a decimal comma; {HINT}")
 
     def _standardise(self, texts: pa.Array, where: Where) -> pa.Array:
         decimal = self._decimal or "."

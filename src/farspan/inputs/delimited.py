@@ -47,7 +47,7 @@ def open_delimited(file: File, options: ReadOptions) -> Source:
     spellings = spellings_for(options)
 
     def read() -> Iterator[Entries]:
-        numbers = Numbers(dialect.syntax.delimiter, options.decimal)
+        numbers = Numbers(dialect.syntax.delimiter, options.decimal, file.decimal_marks)
         blocks = read_blocks(file, options.encoding, skip_lines=dialect.skipped_lines)
         bodies = (
             block for block in dialect.syntax.whole_records(blocks) if not block.text.isspace()
@@ -125,6 +125,10 @@ def _parse(
         noise = _all_equal(whole, [""] * len(whole))
     if syntax.quoting is None and '"' in block.text:
         check_no_stray_quote(block, dialect, choice, len(noise))
+    if not spellings and syntax.quoting != "none":
+        _check_no_quoted_padding(
+            block, dialect, [at for at in choice.positions[:2] if at in positions]
+        )
     header = [dialect.names[at] for at in positions]
     is_like_data = all(map(is_number, header))
     if dialect.has_header and not is_like_data:  # files that were joined end to end repeat it
@@ -148,6 +152,23 @@ def _parse(
     return list(map(_as_integers, columns)), where, block.done
 
 
+def _check_no_quoted_padding(block: LineBlock, dialect: Dialect, positions: list[int]) -> None:
+    """Every field is trimmed, which must not join ids that are to be taken as they are written."""
+    separator = re.escape(dialect.syntax.separator)
+    pad = f"[{PADDING.replace(dialect.syntax.separator, '')}]"
+    if not re.search(f'(?m)(^|{separator})"{pad}|{pad}"($|{separator})', block.text):
+        return
+    for column in _split(block, dialect, positions, trim=False):
+        seen: dict[str, str] = {}
+        for text in column.unique().to_pylist():
+            other = seen.setdefault(text.strip(PADDING), text)
+            if other != text and (f'"{text}"' in block.text or f'"{other}"' in block.text):
+                raise BadInput(
+                    f"{block.file}: the ids {other!r:.80} and {text!r:.80} would be one, since a "
+                    "CSV file's fields are trimmed; trim them in the export, or write Parquet"
+                )
+
+
 def _as_integers(ids: pa.Array) -> pa.Array:
     """Integers, which are quicker to work on, if each field is one's own text."""
     if not len(ids) or ids.null_count or pc.ascii_is_decimal(ids).false_count:
@@ -158,7 +179,9 @@ def _as_integers(ids: pa.Array) -> pa.Array:
     return ids if padded else ids.cast(pa.int64())
 
 
-def _split(block: LineBlock, dialect: Dialect, positions: Sequence[int]) -> list[pa.Array]:
+def _split(
+    block: LineBlock, dialect: Dialect, positions: Sequence[int], trim: bool = True
+) -> list[pa.Array]:
     names = [str(i) for i in range(len(dialect.names))]
     text, syntax = block.text.encode() + b"\n", dialect.syntax
     table = pyarrow.csv.read_csv(
@@ -176,7 +199,7 @@ def _split(block: LineBlock, dialect: Dialect, positions: Sequence[int]) -> list
         ),
     )
     columns = [column.combine_chunks() for column in table.columns]
-    if any(pad in block.text for pad in PADDING.replace(syntax.separator, "")):
+    if trim and any(pad in block.text for pad in PADDING.replace(syntax.separator, "")):
         return [pc.utf8_trim(column, PADDING) for column in columns]
     return columns
 

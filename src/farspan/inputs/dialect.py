@@ -50,7 +50,10 @@ def sniff(head: LineBlock, options: ReadOptions) -> Dialect:
     start = _named_header(sample, options)
     has_header = True if start is not None else options.header
     if start is None:
-        start = next((at for at, (_, fields) in enumerate(sample) if not _is_title(fields)), None)
+        texts = head.text.split("\n")
+        start = next(
+            (at for at, (n, fields) in enumerate(sample) if not _is_title(fields, texts[n])), None
+        )
     if start is None:
         raise _no_delimiter(head, f"{name_delimiter(delimiter)} does not split it")
     line, first = sample[start]
@@ -59,7 +62,7 @@ def sniff(head: LineBlock, options: ReadOptions) -> Dialect:
     if has_header is None:
         has_header = _is_header(head.place(line), first, rest, options)
     title_lines = head.first_line - 1 + line
-    _check_title(head, sample[:start], len(first), has_header, title_lines)
+    _check_title(head, sample[:start], first, has_header, title_lines)
     if not has_header:
         names = [str(at + 1) for at in range(len(first))]
         return Dialect(syntax, names, False, title_lines, title_lines, [first, *rest])
@@ -135,23 +138,29 @@ def _named_header(sample: Sample, options: ReadOptions) -> int | None:
     return None
 
 
-def _is_title(fields: Sequence[str]) -> bool:
-    return sum(map(bool, fields)) < 2 or re.fullmatch(COMMENT, fields[0]) is not None
+def _is_title(fields: Sequence[str], text: str) -> bool:
+    is_comment = re.fullmatch(COMMENT, fields[0]) is not None and not text.startswith('"')
+    return sum(map(bool, fields)) < 2 or is_comment
 
 
-def _check_title(head: LineBlock, title: Sample, width: int, has_header: bool, lines: int) -> None:
+def _check_title(
+    head: LineBlock, title: Sample, first: list[str], has_header: bool, lines: int
+) -> None:
     """No line that could be a record is skipped without an option."""
-    texts = head.text.split("\n")
+    texts, width = head.text.split("\n"), len(first)
     for line, fields in title:
+        kinds = [[(bool(text), is_number(text)) for text in each[1:]] for each in (fields, first)]
+        is_comment = re.fullmatch(COMMENT, fields[0]) and (has_header or kinds[0] != kinds[1])
         if has_header:
             fits = len(fields) == width and sum(map(bool, fields)) >= min(width, 3)
         else:
             fits = any(texts[line].count(delimiter) == width - 1 for delimiter in DELIMITERS)
-        if fits and not re.fullmatch(COMMENT, fields[0]):
+        if fits and not is_comment:
             raise BadInput(
                 f"{head.place(line)}: {texts[line]!r:.80} may be data, but the table seems to "
                 f"start at line {lines + 1}; if it does, pass --skip-lines {lines}"
                 + (", and if that line is data too, --no-header" if has_header else "")
+                + (", and if not, quote its first field" if texts[line][:1] in ("#", "%") else "")
             )
 
 

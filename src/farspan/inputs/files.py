@@ -35,6 +35,7 @@ class File:
     partitions: Mapping[str, Partition] = field(default_factory=dict)  # from folders' names
     dated: str | None = None  # the name of a folder of the load that it is in, if that is a date
     finished: bool = False  # its writer left a marker that says so
+    decimal_marks: dict[str, str] = field(default_factory=dict)  # of its load; see `Numbers`
     as_in_0_1: bool = False  # its first block counts the lines that are skipped, as in 0.1.0
 
     def __str__(self) -> str:

@@ -66,7 +66,8 @@ def open_sources(data: Any, options: ReadOptions, as_in_0_1: bool = False) -> li
     """Open one load: a path or URL, a matrix, an Arrow table or data frame, or a list of these."""
     parts = list(_flattened(data))
     walker = Walker(shown(part) for part in parts if isinstance(part, str | os.PathLike))
-    sources = [source for part in parts for source in _open(part, options, walker, as_in_0_1)]
+    shared = {"as_in_0_1": as_in_0_1, "decimal_marks": {}}  # by all of its files
+    sources = [source for part in parts for source in _open(part, options, walker, shared)]
     _check_each_once(sources)
     _check_no_packed_copies(sources)
     check_same_roles(sources)
@@ -134,14 +135,16 @@ def _flattened(data: Any) -> Iterator[Any]:
         yield data
 
 
-def _open(data: Any, options: ReadOptions, walker: Walker, as_in_0_1: bool) -> Iterator[Source]:
+def _open(
+    data: Any, options: ReadOptions, walker: Walker, shared: dict[str, Any]
+) -> Iterator[Source]:
     if hasattr(data, "__arrow_c_stream__"):
         yield _opened("the table", "arrow", partial(open_frame, data, options))
     elif not isinstance(data, str | os.PathLike):
         yield open_matrix(data)
     else:
         with _naming_damage(shown(data), "a file or folder"):
-            found = walker.walk(replace(locate(data), as_in_0_1=as_in_0_1))
+            found = walker.walk(replace(locate(data), **shared))
         if not found:
             yield _no_rows(shown(data))
         alone = all(each.place.is_local for each in found)
