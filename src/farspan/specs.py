@@ -140,7 +140,9 @@ class Solution(Struct, frozen=True, kw_only=True):
     arithmetic: str
     drift_radians: list[float] | None = None  # principal angles to the parent version
     rotation: bytes | None = None  # float32 (k, parent's k): scores @ rotation is on its axes
-    overlap: bytes | None = None  # float32 W' (the parent's W); a site keeps what follows from it
+    # float32 W' (the parent's W), over a row with the shares of the total variance that lie along
+    # the parent's components. A site keeps only what follows from it.
+    overlap: bytes | None = None
     site_rows: dict[str, int] | None = None
 
 

@@ -15,9 +15,9 @@ from farspan.errors import Refused
 
 MOST_ROUNDS = 60
 _FLOAT32_RANGE = 1e6  # of eigenvalues, beyond which Gram matrices need float64
+_SCORES_RANGE = 1e7  # and beyond which the scores need it too
 _CANCELLING_RANGE = 2e3  # beyond which they will need it once the strongest directions have stepped
 _CANCELLING_PER_LOSS = 3e4  # in a variance, before its Gram matrix needs float64 too
-_ALL = 1 - 1e-5  # of the total variance, but for rounding
 _PRECISE_BITS = 20  # more, in a mix
 _COMPONENT_BITS, _SPARE_BITS = 32, 16  # in the final mix
 _MOST_REWEIGHTING = 1.5  # or a few tiny items could take all of a message's bits
@@ -63,6 +63,7 @@ class Coordinator:
         self._scatter, self._overlap, self._span = Gram(), Gram(), Span()
         self._history: list[Spectrum] = []
         self._precise = precise_from_the_start(layout)
+        self._exact = False
         self._scouting = np.arange(layout.width) >= layout.m  # for each column of the basis
         self._mix = np.zeros((0, layout.width))  # the last round's Ritz vectors
         self._told, self._known = np.zeros((2, 0, layout.width))
@@ -80,7 +81,7 @@ class Coordinator:
         verdict = stop.judge(history := [*self._history, now], self._room, layout, evidence)
         wanted, shares, last = effort.plan(verdict, history, layout)
         missed, unmet = verdict.missed, verdict.unmet
-        if not now.values[layout.k - 1] and now.values.sum() < _ALL * self._columns.trace:
+        if not now.values[layout.k - 1] and not self._exhausted(now.values):
             unmet = unmet or f"component {layout.k} has no variance, though the rows have more"
             wanted = now.values > 0
         if not unmet:  # though the rounds may be fixed
@@ -88,6 +89,9 @@ class Coordinator:
         if fragile:
             wanted = wanted & (bool(unmet) | (np.arange(layout.width) >= layout.m))
             self._precise, unmet = True, "the last round must be measured more precisely"
+        widening = not self._exact and bool(values[0] > _SCORES_RANGE * values[layout.k - 1])
+        if widening:
+            self._exact, unmet = True, "the scores must be made more precisely"
         self._precise |= bool(values[0] > _CANCELLING_RANGE * values[layout.k - 1])
         self._precise |= layout.settings.rounds == len(history)  # no later round could make up
         if stops(len(self._history), unmet, layout, MOST_ROUNDS):
@@ -98,7 +102,8 @@ class Coordinator:
         self._history.append(now)
         numbers, allowed = self._plan(now, shares)
         restart = []
-        if len(mix) + len(wanted) * (not last) > layout.most_basis:  # a last one would not repay it
+        deep = len(mix) + len(wanted) * (not last) > layout.most_basis  # a last would not repay it
+        if deep or widening:
             restart = self._restart(moves, wanted, allowed)
         self._search.extend(wanted)
         inverse = reciprocal(now.values[wanted])
@@ -115,6 +120,7 @@ class Coordinator:
             forecast=forecast,
             restart=restart,
             precise=self._precise,
+            exact=self._exact,
             rung=rung,
             rough=rounding.rough(rung, allowed[wanted]),
         )
@@ -133,6 +139,14 @@ class Coordinator:
         unit = outside @ ritz.orthonormal(outside.T @ overlap @ outside, self._precise)
         more_values, more = ritz.eigenpairs(Span.of(unit, scatter), self._layout.scouts)
         return np.r_[values, more_values], np.hstack([mix, more])
+
+    def _exhausted(self, values: Array) -> bool:
+        """Whether the rank has shown: the basis has more directions, and no more variance."""
+        size, m = self._span.unit.shape[1], self._layout.m
+        spare = size > np.count_nonzero(values[:m]) or size >= self._columns.used_count
+        return bool(
+            spare and values[:m].sum() >= (1 - self._layout.settings.loss) * self._columns.trace
+        )
 
     def _fragile(self, values: Array, mix: Array) -> bool:
         """Whether float32's errors in the Gram matrices could pass for variance."""

@@ -45,6 +45,7 @@ class Decision(Struct, frozen=True, array_like=True, kw_only=True):
     forecast: list[bytes] = []  # for the residuals, as in `sums.coded.Forecast`
     restart: list[bytes] = []  # the mix that is the new basis, and the forecast that it keeps
     precise: bool = True  # whether Gram matrices are measured in float64 from now on
+    exact: bool = False  # whether scores are, too. That begins with a restart.
     rung: int = 0  # of `rounding.LADDER`
     rough: bool = False  # as in `sums.coded.Request`
 

@@ -90,7 +90,8 @@ def _step(rows: Rows, sums: CodedSum, round: int, state: State, decision: Decisi
     async def decode(strip: int) -> Deferred:
         return partial(rows.code.decode, await steps.read(strip), len(unit))
 
-    step = rows.directions(f"step {round}", len(unit), decode, precision is EXACT, alike=True)
+    form = {"precise": precision is EXACT, "alike": True, "exact": decision.exact}
+    step = rows.directions(f"step {round}", len(unit), decode, **form)
     if state.scores:
         step = step._replace(scores=state.scores.ahead_of(step.scores))
     anew = bool(decision.restart) or (decision.precise and not state.precise)
@@ -142,7 +143,7 @@ def _restart(rows: Rows, sums: CodedSum, round: int, state: State, decision: Dec
         site, f"strips {round}", rows.split.holders, by_strip, inputs, state.strips, copied
     )
     width = mix.shape[1]
-    fresh = rows.scores_of(f"restart {round}", state.strips.block(0, width))
+    fresh = rows.scores_of(f"restart {round}", state.strips.block(0, width), decision.exact)
     state.scores = Checkpoint(
         site, f"scores {round}", rows.shard_holders, by_shard, [fresh], None, copied
     )

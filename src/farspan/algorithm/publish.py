@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from farspan.algorithm.decision import Decision, columnwise, matrix
 from farspan.algorithm.job import Job, Source
@@ -43,6 +44,7 @@ class Components(NamedTuple):
     spares: Block | None = None  # for the next job to start from
     reliability: Block | None = None  # of width 1
     places: Places = everywhere  # of the lines in `strips` and `spares`; all others are zero
+    along_parent: Array | None = None  # like `values`, on the parent's components, if measured
 
     @staticmethod
     def of(basis: Sequence[Directions], last: Decision, captured: list[float]) -> "Components":
@@ -91,6 +93,15 @@ async def publish(
         replies, along = await both(extremes(0), overlap())
         largest = extreme([row for reply in replies for row in reply])
         axes = await site.compute(orient, largest, along if job.has_parent else None)
+        if axes.overlap:
+            # Unless it was measured, only what the components hold of it is sure to be left.
+            left = (
+                found.values @ np.square(along)
+                if found.along_parent is None
+                else found.along_parent
+            )
+            shares = left / (spread * columns.scale**2 or 1)
+            axes = replace(axes, overlap=axes.overlap + shares.astype("<f4").tobytes())
         return msgpack.encode(axes)
 
     extremes = on_every_node(site, "extremes", on_this_node)

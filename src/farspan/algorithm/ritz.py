@@ -12,7 +12,7 @@ ORTHOGONAL = 1e-3  # the largest entry of W'W - I that a version may have
 PLAIN_PROBES, WEIGHTED_PROBES = 32, 16  # a length comes out within 13% and 18%
 PROBES = PLAIN_PROBES + WEIGHTED_PROBES
 
-_INDEPENDENT = {False: 1e-3, True: 1e-4}  # the least square of a mix, over its terms' squares
+_INDEPENDENT = 1e-3  # the least square of a mix, over its terms' squares
 _SHORTEST_SQUARE = {False: 1e-3, True: 1e-9}  # shorter basis vectors are not measured well enough
 _FAINT = 1e-6  # of the largest value; below it, a mix that cancels can make a value of its errors
 _CHUNK = 256
@@ -89,7 +89,7 @@ def orthonormal(overlap: Array, precise: bool, known: Array | None = None) -> Ar
         terms = new.T * squares.clip(0) @ new + np.diag(scale[span] == 0)
         even = np.linalg.inv(np.linalg.cholesky(terms))
         size, axes = np.linalg.eigh(even @ own @ even.T)
-        keep = size > _INDEPENDENT[precise]
+        keep = size > _INDEPENDENT
         mix = np.hstack([mix, new @ (even.T @ axes[:, keep] / np.sqrt(size[keep]))])
     return mix
 
@@ -109,7 +109,7 @@ def eigenpairs(span: Span, count: int) -> tuple[Array, Array]:
     zero = NULL * values.max(initial=0)
     real = values > zero
     faint = real & (values < zero / NULL * _FAINT)
-    real[faint] = values[faint] > zero / 10 * np.square(unit @ vectors[:, faint]).sum(axis=0)
+    real[faint] = values[faint] > zero / 300 * np.square(unit @ vectors[:, faint]).sum(axis=0)
     values, null = values[real][::-1][:count], unit @ vectors[:, ~real]
     vectors = unit @ vectors[:, real][:, ::-1][:, :count]
     if len(values) < count:

@@ -121,13 +121,15 @@ class Rows:
         precise: bool = False,
         reused: bool = True,
         alike: bool = False,
+        exact: bool = False,
     ) -> Directions:
         """Directions whose strips any node can make, rounded to bytes unless `precise`.
 
         Holders cache their strips of those that are `reused`, which spares decoding them.
-        `alike` says that every site has the same ones.
+        `alike` says that every site has the same ones. The scores of `exact` ones are float64.
         """
         dtype = self.layout.exact_type or ("float32" if precise else "int8")
+        dtype = "float64" if exact else dtype
 
         async def rounded(strip: int) -> Callable[[], Narrow]:
             make = await part(strip)

@@ -40,7 +40,7 @@ async def find(
     rows = await snapshot.load()
     found = await _by_method(rows, snapshot, job, source)
     source.begin("publish")
-    return rows, await verified(rows, found), snapshot.idf
+    return rows, await verified(rows, job, source, found), snapshot.idf
 
 
 async def _by_method(rows: Rows, snapshot: Snapshot, job: Job, source: Source) -> Components:

@@ -32,13 +32,17 @@ class Start(NamedTuple):
 
 async def begin(rows: Rows, source: Source) -> Start:
     """A warm job starts from its parent, and its local SVDs look only outside that."""
+
+    async def read_mean(strip: int) -> Arrays:
+        return [(await read_parent(rows.site, rows.layout, source, strip)).mean]
+
     source.begin("local SVD")
     expect(rows.site, "summary", 0, rows.split)
     layout, basis, means = rows.layout, [], None
     if layout.inherited:
         layout = await _with_spares(rows, source)
-        parent, means = _parent(rows, layout, source)
-        basis = [parent]
+        basis = [parent_directions(rows, layout, source, "parent")]
+        means = Parts(rows.site, "parent's mean", rows.split.holders, read_mean)
     rank = layout.summary_rank(len(rows.site.sites))
     summary, spent = await local_svd(rows, rank, [block.scores for block in basis])
     source.begin("merge")
@@ -59,27 +63,25 @@ async def _with_spares(rows: Rows, source: Source) -> Layout:
     return replace(layout, inherited=min(held, layout.m))
 
 
-def _parent(rows: Rows, layout: Layout, source: Source) -> tuple[Directions, Parts]:
-    """Its components and spares, rounded, and for each strip also its mean."""
+def parent_directions(rows: Rows, layout: Layout, source: Source, name: str) -> Directions:
+    """As many of its components and spares as the layout inherits, rounded."""
     site = rows.site
     dtype = layout.exact_type or ("int8" if layout.settings.loss >= 1e-3 else "int16")
 
     def rounded(packed: Packed) -> Narrow:
         old = packed.take()
         spares = old.spares[:, : layout.inherited - layout.k]
-        return narrow(np.hstack([old.components, spares], dtype=np.float32), dtype)
+        return narrow(
+            np.nan_to_num(np.hstack([old.components.clip(-1, 1), spares], dtype="f4")), dtype
+        )
 
     async def read(strip: int) -> Arrays:
         old = await read_parent(site, layout, source, strip)
         values, scale = await site.compute(rounded, old)
         return values, scale * rows.columns.used[layout.span(strip)]
 
-    async def read_mean(strip: int) -> Arrays:
-        return [(await read_parent(site, layout, source, strip)).mean]
-
     async def part(strip: int) -> partial[Narrow]:
         return partial(Narrow, *await strips(strip))
 
-    strips = Parts(site, "parent", rows.split.holders, read)
-    means = Parts(site, "parent's mean", rows.split.holders, read_mean)
-    return rows.rounded_directions("parent", layout.inherited, dtype, part), means
+    strips = Parts(site, name, rows.split.holders, read)
+    return rows.rounded_directions(name, layout.inherited, dtype, part)

@@ -13,9 +13,9 @@ from farspan.algorithm.ritz import Spectrum
 from farspan.arrays import Array, reciprocal
 
 USUAL_LOSS = 1e-3  # a larger one relaxes only the total, not what each component must meet
-_VARIANCE_ERROR, _IN_SPAN, _SINE_SQUARED = 0.02, 1.1, 0.03  # the contract's limits
+VARIANCE_ERROR, _IN_SPAN, _SINE_SQUARED = 0.02, 1.1, 0.03  # the contract's limits
 _MARGIN = 2  # on an estimate, since the probes measure a square to about a quarter
-_MOST_TO_GAIN = 0.75 * _VARIANCE_ERROR  # for one component, by the gap's estimate
+_MOST_TO_GAIN = 0.75 * VARIANCE_ERROR  # for one component, by the gap's estimate
 _SHARES = 0.5, 1.2  # the least and most of the gap's estimate that the rate's may make it
 _TINY = 1e-30
 _STEADY = 0.01  # while more is missed, the rate is still slowing
@@ -72,7 +72,7 @@ def judge(history: Sequence[Spectrum], room: float, layout: Layout, evidence: fl
     next_value = min((values * (1 + gain / _MARGIN))[min(k, m - 1)], values[k - 1])
     gap, gain = gap[:k], _joint_gain(now, gain, gap[k - 1], layout)
     missed, at_most = _missed(history, gain)
-    clear = values[:k] > (_IN_SPAN - _VARIANCE_ERROR) * next_value
+    clear = values[:k] > (_IN_SPAN - VARIANCE_ERROR) * next_value
     allowed = np.where(clear, _SINE_SQUARED * gap, 1).clip(0, _MOST_TO_GAIN)
     tail = np.square(now.weighted_residuals * reciprocal(now.weighted_lengths))[:k] / k
     tail *= (len(history) <= _TAIL_ROUNDS) / _TAIL_RESIDUAL**2 / max(1, loss / USUAL_LOSS)
@@ -143,7 +143,7 @@ def _searched(history: Sequence[Spectrum], room: float, layout: Layout, evidence
         return bool(reach <= level)
     if reach > harmless * now.values[k - 1]:
         return False
-    warm_rounds = 2 if harmless < _IN_SPAN - _VARIANCE_ERROR else 1  # the parent had the others
+    warm_rounds = 2 if harmless < _IN_SPAN - VARIANCE_ERROR else 1  # the parent had the others
     fewest = warm_rounds if layout.inherited else COLD_ROUNDS
     needed = _EVIDENCE_AT_FULL_ROOM * excess * excess * excess if rounds >= fewest else np.inf
     return bool(evidence >= min(needed, _AMPLE_EVIDENCE))
@@ -154,7 +154,7 @@ def _harmless(values: Array, layout: Layout) -> float:
 
     Leaving it out moves every component below it up a place, so their variances must be close.
     """
-    step = 1 + _VARIANCE_ERROR
+    step = 1 + VARIANCE_ERROR
     levels = np.maximum(values[: layout.k] * reciprocal(values[layout.k - 1 : layout.k]), 1)
     below_a_step = np.r_[True, levels[:-1] > step * levels[1:]]
     affordable = 1 + layout.settings.loss / 2 * levels.sum()

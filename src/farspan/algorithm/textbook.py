@@ -105,5 +105,7 @@ def _settled(k: int, rounds: int) -> float:
 
     One that is stronger by k times the loss would break the contract, and shows only as that
     excess times its overlap. Among many components it matters less, and rounds raise its overlap.
+    But no excess may pass the limit on one variance.
     """
+    k = min(k, round(stop.VARIANCE_ERROR / stop.USUAL_LOSS))
     return _LEAST_OVERLAP * k * stop.USUAL_LOSS * (1 + k * k / 256) * (1 + rounds * rounds / 1e4)

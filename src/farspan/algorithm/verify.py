@@ -4,29 +4,32 @@ The rounds know their directions only through Gram matrices of a basis, whose er
 magnify. Nothing here rests on those.
 """
 
+import dataclasses
 from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
 
+from farspan.algorithm.job import Job, Source
 from farspan.algorithm.probes import plain_probes
 from farspan.algorithm.publish import FLOAT32_RANGE, Components
-from farspan.algorithm.ritz import ORTHOGONAL, PLAIN_PROBES, orthogonality_error
+from farspan.algorithm.ritz import NULL, ORTHOGONAL, PLAIN_PROBES, orthogonality_error
 from farspan.algorithm.rows import Rows
+from farspan.algorithm.start import parent_directions
 from farspan.arrays import Array, reciprocal
 from farspan.codec.exact import pack
-from farspan.dataflow.blocks import Block, Deferred, cached, inner
+from farspan.dataflow.blocks import Block, Deferred, cached, inner, parts_of
 from farspan.dataflow.messages import Message, note, pooled
 from farspan.dataflow.parts import total
 from farspan.errors import Refused
 from farspan.kernels.dense import column_squares
 
 _MATCHING = 0.01  # of a variance
-_ZERO = 1e-10  # of the first variance; float32 components cannot resolve less
+_ZERO = 2 * NULL  # of the first variance
 
 
-async def verified(rows: Rows, found: Components) -> Components:
-    """With cached float32 strips and, under `open`, their own residuals. Refuses a wrong result.
+async def verified(rows: Rows, job: Job, source: Source, found: Components) -> Components:
+    """With cached float32 strips and, under `open`, their own figures. Refuses a wrong result.
 
     A private job's price has measured its variances afresh, and nothing more may cross.
     """
@@ -54,44 +57,54 @@ async def verified(rows: Rows, found: Components) -> Components:
     if rows.columns.private_sites:
         return found._replace(strips=w)
 
-    measured, residuals = await _measured(rows, w, values[0] > FLOAT32_RANGE * values[-1])
+    layout = dataclasses.replace(rows.layout, inherited=len(values))
+    old = [parent_directions(rows, layout, source, "old axes").scores] if job.has_parent else []
+    squares, residuals = await _measured(rows, w, old, values[0] > FLOAT32_RANGE * values[-1])
+    measured, *along_parent = squares
     if not (close := abs(measured - values) <= _MATCHING * values + _ZERO * values[0]).all():
         raise _wrong(f"component {close.argmin() + 1} lacks the variance that the rounds gave it")
+    values = np.minimum.accumulate(measured * (values > 0))
     quality = replace(found.quality, residuals=(residuals * (values > 0)).tolist())
-    return found._replace(strips=w, quality=quality)
+    return found._replace(
+        strips=w, values=values, quality=quality, along_parent=next(iter(along_parent), None)
+    )
 
 
-async def _measured(rows: Rows, w: Block, precise: bool) -> list[Array]:
-    """Each component's sum of squares over all sites' rows, and its relative residual."""
+async def _measured(rows: Rows, w: Block, others: list[Block], precise: bool) -> list[Array]:
+    """Sums of squares over all sites' rows, a row for `w` and each of the `others` (scores).
+
+    Also the components' relative residuals.
+    """
     site, k, probes = rows.site, w.width, plain_probes(rows, "last probes")
-    scores = rows.scores_of("components", w, precise)
+    scores, height = rows.scores_of("components", w, precise), 1 + len(others)
 
-    def sums(z: Deferred, probed: Deferred) -> Array:
-        own = z()
-        return np.vstack([column_squares(own, np.ones(len(own))), inner(probed(), own)])
+    def sums(probed: Deferred, *parts: Deferred) -> Array:
+        each = [part() for part in parts]
+        squares = [column_squares(z, np.ones(len(z))) for z in each]
+        return np.vstack([*squares, inner(probed(), each[0])])
 
     async def of_shard(shard: int) -> Deferred:
-        return partial(sums, await scores.part(shard), await probes.scores.part(shard))
+        return partial(sums, *await parts_of([probes.scores, scores, *others], shard))
 
     async def of_strip(strip: int) -> Deferred:
         signs, make = await probes.strips.part(strip), await w.part(strip)
         return lambda: inner(signs(), make(), precise)
 
     async def send() -> bytes:
-        own = await summed()
-        return pack(own[0], (own[1:] - await along() * own[0]).astype(np.float32))
+        squares, probed = np.split(await summed(), [height])
+        return pack(squares, (probed - await along() * squares[0]).astype(np.float32))
 
     async def answer(messages: list[Message]) -> bytes:
-        sites = [message.arrays(("f8", k), ("f4", PLAIN_PROBES, k)) for message in messages]
+        sites = [message.arrays(("f8", height, k), ("f4", PLAIN_PROBES, k)) for message in messages]
         squares, probed = (np.sum(field, axis=0, dtype="f8") for field in zip(*sites, strict=True))
-        return pack(squares, np.sqrt(np.square(probed).mean(axis=0)) * reciprocal(squares))
+        return pack(squares, np.sqrt(np.square(probed).mean(axis=0)) * reciprocal(squares[0]))
 
     summed = total(site, "squares of components", rows.tiles.units, of_shard)
     along = total(site, "probes along components", rows.own_strips, of_strip)
     answered = await pooled(site, ("variance", "price"), 0, send, answer)
-    scores.drop()
-    probes.scores.drop()
-    return answered.arrays(("f8", k), ("f8", k))
+    for block in scores, probes.scores, *others:
+        block.drop()
+    return answered.arrays(("f8", height, k), ("f8", k))
 
 
 def _wrong(fault: str) -> Refused:

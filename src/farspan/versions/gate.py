@@ -17,15 +17,21 @@ _DIGITS = 4
 
 
 def measured(manifest: Manifest, parent: Manifest) -> Manifest:
-    """With its drift and row changes, in place of the large matrix that the drift comes from."""
+    """With its drift and row changes, in place of the large matrix that the drift comes from.
+
+    That matrix ends with what the new rows have along the parent's components, which shows those
+    that have faded though others of their strength have taken their place.
+    """
     new, old = manifest.solution, parent.solution
     assert new.overlap is not None
-    overlap = np.frombuffer(new.overlap, "<f4").reshape(new.k, old.k).astype(np.float64)
-    variances = (np.array(each.explained_variance) for each in (new, old))
+    rows = np.frombuffer(new.overlap, "<f4").reshape(-1, old.k).astype(np.float64)
+    (overlap, shares), before = np.split(rows, [new.k]), np.array(old.explained_variance)
+    lost = (before - shares * new.total_variance).max(initial=0) / (before[0] or 1)
+    seen = drift(overlap, np.array(new.explained_variance), before)
     return replace(
         manifest,
         solution=replace(new, overlap=None),
-        drift=round(drift(overlap, *variances), _DIGITS),
+        drift=round(max(seen, float(lost)), _DIGITS),
         row_changes=_row_changes(new, old),
     )
 
@@ -47,7 +53,7 @@ def drift(overlap: Array, new: Array, old: Array) -> float:
 def past_limits(manifest: Manifest) -> list[str]:
     """Why the version must wait to be promoted, if it must."""
     reasons, model = [], manifest.model
-    if model.max_drift is not None and (manifest.drift or 0) > model.max_drift:
+    if model.max_drift is not None and not (manifest.drift or 0) <= model.max_drift:
         reasons.append(f"{_drift_words(manifest)}, above the limit of {model.max_drift:g}")
     if (limit := model.max_row_change) is not None:
         reasons += [

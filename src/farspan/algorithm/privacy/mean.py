@@ -22,7 +22,6 @@ from farspan.dataflow.site import Arrays, Site
 from farspan.specs import COLD_ALLOWANCE, Allowance
 
 _CHURN = 0.04  # of an item's spread: the variance of its sum's move in a night
-_EMPTY = 3  # deviations of its noise: a spread that no row need have given
 _SURE = 5  # standard errors. The noise may be far larger than all of a group's values.
 _OUTSTANDING = 30  # a move's square over its noise, which one item in 20 million has by chance
 _UNFIT = 12  # the same for the one move along the whole mean
@@ -45,12 +44,14 @@ def move(columns: Columns, span: slice, strip: int, old: Array) -> Move:
     # Most of a rare item's spread is tonight's noise, and the parent's sum shows its rows better.
     spread, value = np.square(columns.length(strip)), deviation / columns.count_noise
     by_sum = abs(old) * (columns.rows * columns.scale * value)
-    spread = np.clip(by_sum, spread - _EMPTY * columns.spread_noise, spread)
+    spread = np.clip(by_sum, spread - _SURE * columns.spread_noise, spread)
     churn = _CHURN * spread / (deviation * deviation)
     squares = np.square(seen * (columns.rows * columns.scale / deviation))
     groups = np.unique(columns.level[span] // 4 * 2 + (old == 0), return_inverse=True)[1]
     usual = np.sqrt(churn) + churn
-    errors = np.maximum(usual, shrink.excess(squares.clip(0, _OUTSTANDING), groups))
+    usual_squares = squares.clip(0, _OUTSTANDING)
+    known, new = shrink.excess(usual_squares, groups), shrink.excess(usual_squares, groups, _SURE)
+    errors = np.maximum(usual, np.where(old == 0, new, known))
     errors += np.maximum(squares - _OUTSTANDING, 0)
     standing = np.maximum(1 - 4 * (1 + churn) * reciprocal(squares), 0) * (squares > 0)
     doubt = 1 / (1 + usual) - 1 / (1 + errors)

@@ -17,7 +17,7 @@ from farspan.algorithm.privacy.sizes import Guard
 from farspan.algorithm.publish import Components, Places, everywhere
 from farspan.algorithm.rows import Directions, Rows
 from farspan.algorithm.selection import Selection, select
-from farspan.arrays import Array
+from farspan.arrays import Array, reciprocal
 from farspan.codec.exact import pack
 from farspan.dataflow.blocks import Block, Deferred, cached
 from farspan.dataflow.messages import expect_pooled, note
@@ -62,7 +62,7 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
     known = await site.compute(sizes.digest, whole.columns.level, whole.columns.counts, *items)
     trail = Trail.of(job, guard.survey, source.arithmetic.partition("-")[0], known, *site.sites)
     trail, warm = replace(trail, spent=trail.spent + spent), job.layout.inherited > 0
-    state = await _refine(rows, guard, own_job, source, trail, parent if warm else None)
+    state, left = await _refine(rows, guard, own_job, source, trail, parent if warm else None)
 
     source.begin("price")
     state, reliability = await lines.resolve(rows, guard, state, parent if warm else None)
@@ -105,13 +105,17 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
         spares=spares,
         reliability=reliability,
         places=places,
+        along_parent=left * measured.values.sum() / ritz.values[:k].sum() if warm else None,
     )
 
 
 async def _refine(
     rows: Rows, guard: Guard, job: Job, source: Source, trail: Trail, parent: lines.Inherited | None
-) -> lines.State:
-    """The first Ritz values tell which loop the noise calls for."""
+) -> tuple[lines.State, Array]:
+    """The first Ritz values tell which loop the noise calls for.
+
+    They also give the most that the first k directions, which are any parent's, may have.
+    """
     source.begin("local SVD")
     pace, first = Pace(job, rows.columns), lines.first_block(rows, dose.width(job), parent)
     basis, ritz, trail = await lines.measured(rows, guard, trail, 0, first, pace.sigma, True)
@@ -119,7 +123,12 @@ async def _refine(
     state = lines.State(basis, ritz, errors, trail, [float(values.sum())], None, pace.sigma, 0)
     old = await parent(rows.layout.span(0)) if parent else None
     refine = averaging.refine if _averages(rows, values, old) else davidson.refine
-    return await refine(rows, guard, job, source, state, parent)
+    along = (
+        ritz.values @ np.square(ritz.mix.T @ basis.overlap) * reciprocal(basis.overlap.diagonal())
+    )
+    return await refine(rows, guard, job, source, state, parent), along[
+        : job.model.k
+    ] + 2 * ritz.noise
 
 
 def _averages(rows: Rows, values: Array, old: Parent | None) -> bool:

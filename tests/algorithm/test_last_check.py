@@ -1,0 +1,94 @@
+"""No open job commits a wrong answer, whatever its units, its rounds or its parent."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from farspan.algorithm import loop, textbook
+from farspan.algorithm.ritz import orthonormal
+from farspan.dataflow.blocks import mixed
+from farspan.errors import Refused
+from farspan.sim.inprocess import fit
+from farspan.specs import SolverSettings
+from farspan.versions import gate
+from tests.algorithm import sweep, tables
+from tests.versions.test_latest import version
+
+ONCE_WRONG = {108: "mixed units", 145: "money beside ones", 174: "100 rounds", 201: "float32"}
+ONCE_WRONG |= {2: "narrow residuals", 29: "a huge row's residuals"}
+
+
+def halves(x):
+    return [x[::2], x[1::2]]
+
+
+@pytest.mark.parametrize("seed", [*ONCE_WRONG, 0, 1, 3, 4, 5, 6, 8, 9, 10])
+def test_a_share_of_the_sweep_is_right(seed):
+    assert [each for each in sweep.outcomes("open", seed) if each.verdict != "right"] == []
+
+
+def test_blocks_that_each_lean_on_the_last_do_not_blow_up_the_mix():
+    basis, mix = np.eye(12) / 30 + np.eye(12, k=1), None
+    for size in range(1, 13):
+        mix = orthonormal((basis.T @ basis)[:size, :size], True, mix)
+    assert np.linalg.norm(mix * np.linalg.norm(basis, axis=0)[:, None], axis=0).max() <= 100
+
+
+SPOILS = {
+    "orthonormal only": lambda found: found._replace(strips=mixed([found.strips], np.tri(4))),
+    "orthonormal only to": lambda found: found._replace(
+        strips=mixed([found.strips], np.full((4, 4), np.nan))
+    ),
+    "fit the total": lambda found: found._replace(values=found.values * 1e6),
+    "component 2 lacks": lambda found: found._replace(values=found.values * [1, 0.98, 1, 1]),
+    "component 4 lacks": lambda found: found._replace(values=found.values * [1, 1, 1, 0]),
+}
+
+
+@pytest.mark.parametrize("words", SPOILS)
+def test_a_wrong_result_is_refused_even_with_fixed_rounds(words, monkeypatch):
+    refine = loop.refine
+
+    async def spoilt(*arguments):
+        return SPOILS[words](await refine(*arguments))
+
+    monkeypatch.setattr(loop, "refine", spoilt)
+    with pytest.raises(Refused, match=f"last check: .*{words}"):
+        fit(halves(tables.ones(np.random.default_rng(0), 600, 200)), 4, SolverSettings(rounds=2))
+
+
+@pytest.mark.parametrize("policy", ["open", "private"])
+@pytest.mark.parametrize("factor", [0, 1e-9, 1e12, np.nan])
+def test_a_parent_that_was_committed_wrongly_does_not_spoil_a_night(policy, factor):
+    sites = halves(tables.ones(np.random.default_rng(1), 20_000, 300, 12))
+    parent, settings = fit(sites, 40), SolverSettings(max_privacy_cost=1)
+    garbage = parent._replace(
+        components=parent.components * factor, spares=np.zeros_like(parent.spares)
+    )
+    night = fit(sites, 40, settings, policy=policy, parent=garbage, warm=True)
+    assert sweep.faults(sites, night, settings) == []
+
+
+@pytest.mark.parametrize("warm", [True, False])
+@pytest.mark.parametrize("policy", ["open", "private"])
+@pytest.mark.parametrize("k", [1, 4])
+def test_drift_shows_shuffled_items(k, policy, warm):
+    rng, settings = np.random.default_rng(0), SolverSettings(max_privacy_cost=1)
+    x = tables.ones(rng, 20_000, 600, 30)
+    parent = fit(halves(x), k, settings, policy=policy)
+
+    def drift(rows):
+        night = fit(halves(rows), k, settings, policy=policy, parent=parent, warm=warm)
+        new, old = (replace(version(1), solution=each.solution) for each in (night, parent))
+        return gate.measured(new, old).drift
+
+    assert drift(x) < 0.1 and 0.6 < drift(x[:, rng.permutation(600)]) < 1.05
+
+
+def test_a_drift_that_is_no_number_holds_a_version_back():
+    assert gate.past_limits(version(2, 1, float("nan"), max_drift=0.5))
+
+
+def test_the_textbook_method_lets_no_stronger_direction_hide_among_many_components():
+    """A direction that is 2% stronger breaks the contract at any k, and shows as a residual."""
+    assert textbook._settled(100, 35) == textbook._settled(20, 35) < 0.005

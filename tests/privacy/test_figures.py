@@ -1,0 +1,73 @@
+"""What a private version says of itself is true, in the units that users have."""
+
+import numpy as np
+import pytest
+import scipy.sparse as sp
+
+from farspan.errors import Refused
+from farspan.inputs.generate import Recipe, matrix
+from farspan.sim.inprocess import fit
+from farspan.specs import Allowance
+from tests.algorithm import sweep, tables
+from tests.privacy.test_price import ANY_COST
+
+ONCE_WRONG = {3: "ages", 25: "years", 8: "a survey's nights", 19: "other units", 13: "money"}
+ONCE_WRONG |= {5: "large counts", 10: "rows that do not vary"}
+
+
+def thirds(x):
+    return [x[site::3] for site in range(3)]
+
+
+def private(sites, k, parent=None, **how):
+    return fit(sites, k, ANY_COST, policy="private", parent=parent, warm=True, **how)
+
+
+@pytest.mark.parametrize("seed", [*ONCE_WRONG, 0, 1, 2, 4])
+def test_a_share_of_the_sweep_keeps_its_bound_and_tells_the_truth(seed):
+    found = sweep.outcomes("private", seed)
+    assert [each for each in found if each.verdict not in ("right", "dear")] == []
+
+
+def test_a_night_on_a_wide_catalogue_keeps_its_parents_loop_and_items():
+    recipe = Recipe(60_000, 20_000, 20, sites=3, tastes=10, values="binary")
+    sites = [matrix(recipe, site) for site in range(3)]
+    for x in sites:
+        x.resize((x.shape[0], 300_000))
+    night = private(sites, 4, first := private(sites, 4))
+    before, after = first.solution.quality, night.solution.quality
+    assert before.missed_estimate is not None and after.missed_estimate is not None
+    assert after.resolved_items < 1.1 * before.resolved_items
+    assert after.privacy_cost < 1.5 * before.privacy_cost + 1e-3
+    counts = np.bincount(sp.vstack(sites).indices, minlength=300_000)
+    for result in first, night:
+        true = counts[result.reliability > 0].sum() / counts.sum()
+        assert result.solution.quality.resolved_entries == pytest.approx(true, abs=0.002)
+
+
+def test_a_money_column_is_published_and_leaves_the_other_means_alone():
+    rng = np.random.default_rng(0)
+    x = tables.beside(tables.ones(rng, 21_000, 60), rng.lognormal(10, 0.4, 21_000).round())
+    result = None
+    for _ in range(3):
+        result = fit(thirds(x), 16, policy="private", parent=result, warm=True)
+        assert result.reliability[-1] > 0.99 and abs(result.components[0, -1]) > 0.99
+        error = abs(result.mean - x.mean(axis=0))
+        assert error[:-1].max() < 1 and error[-1] < 4 * result.solution.quality.mean_noise
+
+
+def test_one_large_count_that_falsifies_the_variances_refuses_the_job_and_shows_as_a_figure():
+    x = tables.ratings(np.random.default_rng(0), 30_000, 30)
+    x.data[0] = 900
+    with pytest.raises(Refused, match="privacy would cost"):
+        fit(thirds(x), 30, policy="private")
+    result = private(thirds(x), 30)
+    told, true = np.array(result.solution.explained_variance), (x @ result.components.T).var(axis=0)
+    assert 0.25 < abs(told / true - 1).max() <= result.solution.quality.variance_error
+    assert result.solution.quality.residuals == []
+
+
+def test_a_huge_allowance_makes_a_bounded_number_of_passes():
+    x = tables.ones(np.random.default_rng(0), 300, 2000)
+    solution = private(thirds(x), 8, allowance=Allowance(60, 60)).solution
+    assert solution.quality.missed_estimate is None and solution.rounds <= 40
