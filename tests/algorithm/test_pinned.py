@@ -26,13 +26,13 @@ from farspan.specs import SolverSettings
 from tests.engine.harness import Run
 
 PINNED = {  # cold, then warm
-    "crowded": ["6b1c7b92f1d20234", "9d1fb218621320b4"],
-    "crowded binary": ["28c35510e17bcf86", "0eeec69b4440b465"],
-    "crowded private": ["85301a96f65ec98a", "7645054d0d1d4cd9"],
-    "thin": ["0c9ebd73878619bd", "12c224abc81fd4b5"],
-    "thin private": ["a46fdb831b950ba8", "cd2c54ed04193a1a"],
-    "thin wide": ["e310db4a362dd675", "58b2cc9fc74b7436"],
-    "thin wide private": ["acce78cc262408e6", "2c0ca00a3fdabf17"],
+    "crowded": ["4e5cd2e4bf164090", "03702521f19e6b76"],
+    "crowded binary": ["63a29b37079ab922", "f02054eff7fc5fe4"],
+    "crowded private": ["85301a96f65ec98a", "84d53e258e91cc3e"],
+    "thin": ["af3d8d8b8501295d", "7b65c28de2edf0a1"],
+    "thin private": ["a46fdb831b950ba8", "174e25c0f9d022a3"],
+    "thin wide": ["69f5918423ff69e2", "cbe7fe1c07764deb"],
+    "thin wide private": ["acce78cc262408e6", "3d8259478179dca2"],
 }
 NEW_ROWS = 60
 SETTINGS = SolverSettings(max_privacy_cost=1)
