@@ -7,11 +7,16 @@
 | A pivot with an item called `books` scored every user as an empty row. | That name and the index `user` made it a long table. | It is wide if that column holds numbers and the labels are items. If the numbers are items too, it is refused. |
 | `fraud_score` counted a pivot's `user` column as an unknown item. | It was one. | It is left out. |
 | `{199: 5}` scored column 199, though an item `"199"` existed. | Integers were checked only if most of a sample of names were numbers. | They always are, but for a count from 0 that is mostly no item's name. |
+| A table that was loaded with `--index-base 1` was scored with every item shifted. | The model did not know the base. | Each site's cut lists the bases of its tables. Unless all are 0, `LongTable` needs `index_base`. Assuming it would have shifted the tables of programs that subtract it themselves. |
+| A list of item numbers, a table without a header, or a transposed matrix got scores. | Every narrow matrix was padded. | The cuts have the dataset's first width, and anything narrower is refused. So are up to 4 columns for a model of 20. |
+| `reconstruction_error` was off by 7e-6 of the distance, and beside a mean of 1e6 by 1e-2. | It took the components for orthonormal, and expanded the square. | The manifest has their Gram matrix. A row's own items are centred first, and the rest is summed exactly if it would cancel. |
 | `fraud_score` was not the documented formula. | The page said "correlation" for a partial one. | The page. Plain correlation [cannot tell fraud](fraud-score.md) where some users are busy. |
 | A model raised `RuntimeError` in a thread that outlived the main one. | Python's pools then take no work. | The caller does it. |
 | `LongTable(user_column=1)` and `dok_matrix` failed. | The first took only text, and the second is a mapping. | Both are read. |
 | `python -m build reader` failed. | The source distribution lacked `../src`. | It gets a copy. |
 
-**Test.** `tests/client/test_readings.py`. The build has none, as it needs a newer setuptools than the tests have; its wheel was compared with one built directly.
+**Test.** `tests/client/test_readings.py` and `test_known_columns.py`. The build has none, as it needs a newer setuptools than the tests have; its wheel was compared with one built directly.
 
-**Cost.** In a dataset with names, each integer that is new to a model is looked up once.
+**Cost.** In a dataset with names, each integer that is new to a model is looked up once. A manifest grows by 4 k² bytes.
+
+**Not covered.** Sites have no Gram matrix of older versions, no bases of older loads, and no first width of an older dataset without names.

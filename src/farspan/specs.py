@@ -91,6 +91,8 @@ class Cut(Struct, frozen=True):
     cutoff_us: int
     columns: int
     first_day: date | None = None  # of its window, if the dataset has one
+    first_columns: int = 0  # for readers: the dataset's first width, if the site knows it
+    index_bases: tuple[int, ...] = ()  # and from where the site's tables number their items
 
 
 class Allowance(Struct, frozen=True):
@@ -143,6 +145,7 @@ class Solution(Struct, frozen=True, kw_only=True):
     # float32 W' (the parent's W), over a row with the shares of the total variance that lie along
     # the parent's components. A site keeps only what follows from it.
     overlap: bytes | None = None
+    gram: bytes | None = None  # float32 W'W, which is only nearly the identity
     site_rows: dict[str, int] | None = None
 
 

@@ -71,6 +71,12 @@ def test_the_reconstruction_error_keeps_its_bound_beside_a_large_mean(level):
     assert (errors <= 1e-6 * np.square(centred).sum(axis=1)).all()
 
 
+def test_and_with_components_that_are_only_nearly_orthonormal():
+    rows = RNG.standard_normal((9, 3)) @ W.T
+    shrunk = model_of(W @ (np.eye(3) - 2e-5), np.zeros(20), np.ones(3))
+    assert (shrunk.reconstruction_error(rows) <= 1e-6 * np.square(rows).sum(axis=1)).all()
+
+
 AFTER_THE_MAIN_THREAD = """
 import pickle, sys, threading
 import farspan.client.scoring as scoring

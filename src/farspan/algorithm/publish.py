@@ -43,6 +43,7 @@ class Components(NamedTuple):
     trace: float | None = None  # if the columns' is not to be trusted
     spares: Block | None = None  # for the next job to start from
     reliability: Block | None = None  # of width 1
+    gram: Array | None = None  # float32 W'W, once they have been checked
     places: Places = everywhere  # of the lines in `strips` and `spares`; all others are zero
     along_parent: Array | None = None  # like `values`, on the parent's components, if measured
 
@@ -146,6 +147,7 @@ async def publish(
         drift_radians=axes.drift_radians,
         rotation=axes.rotation,
         overlap=axes.overlap,
+        gram=None if found.gram is None else (found.gram * np.outer(signs, signs)).tobytes(),
         site_rows=dict(zip(site.sites, columns.site_rows, strict=True)),
     )
     return solution, receipts

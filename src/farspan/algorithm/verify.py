@@ -44,11 +44,13 @@ async def verified(rows: Rows, job: Job, source: Source, found: Components) -> C
         return lambda: inner(a := np.nan_to_num(make(), nan=2).clip(-2, 2), a, precise=True)
 
     async def skew() -> bytes:
-        return pack(np.array(orthogonality_error(await overlap(), values > 0)))
+        gram = np.tril(lower := await overlap()) + np.tril(lower, -1).T
+        return pack(np.array(orthogonality_error(lower, values > 0)), gram.astype(np.float32))
 
     w = cached(site, "components", rows.split.holders, Block(len(values), rounded))
     overlap = total(site, "overlap of components", rows.own_strips, term)
-    (error,) = (await note(site, "skew", 0, skew)).arrays(("f8",))
+    error, gram = (await note(site, "skew", 0, skew)).arrays(("f8",), ("f4", *2 * values.shape))
+    found = found._replace(gram=gram)
     if not error <= ORTHOGONAL:
         raise _wrong(f"its components are orthonormal only to {error:.2g}")
     trace = rows.columns.trace if found.trace is None else found.trace

@@ -70,7 +70,7 @@ def _manifest(model: "Model", extra: Mapping[str, object]) -> bytes:
     """The manifest with its solution's fields at the top level."""
     fields = msgspec.to_builtins(model.manifest)
     solution = fields.pop("solution")
-    del solution["rotation"], solution["overlap"]
+    del solution["rotation"], solution["overlap"], solution["gram"]
     return msgspec.json.format(msgspec.json.encode({**solution, **fields, **extra})) + b"\n"
 
 

@@ -1,6 +1,6 @@
 """Translates between item names and a version's column indices."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from functools import cached_property
 from typing import Protocol
 
@@ -11,6 +11,7 @@ from farspan.client.connection import Connection
 from farspan.client.rows import RowsClient
 from farspan.errors import BadInput, NotFound
 from farspan.rows.api import Meant
+from farspan.specs import Cut
 from farspan.versions.api import Manifest
 
 _MAX_KNOWN_NAMES = 1_000_000
@@ -86,10 +87,12 @@ class LocalCatalogue:
 
 
 class ItemNames:
-    """The first `width` items of a dataset."""
+    """The first `width` items of a dataset, and what the sites' `cuts` say of its columns."""
 
-    def __init__(self, catalogue: Catalogue, width: int) -> None:
+    def __init__(self, catalogue: Catalogue, width: int, cuts: Collection[Cut] = ()) -> None:
         self.width = width
+        self.first_width = min((cut.first_columns for cut in cuts), default=0)
+        self.index_bases = sorted({base for cut in cuts for base in cut.index_bases})
         self._catalogue = catalogue
         self._only_columns: set[int] = set()  # integers that are no other item's name
 

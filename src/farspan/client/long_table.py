@@ -16,6 +16,7 @@ class LongTable:
     """A pandas, polars or Arrow table, read as `ingest` reads it, with a row for each user.
 
     A column is given by name, or by position from 1. `value_column="none"` counts lines.
+    Where items are numbers, `index_base` is that of the first column.
     """
 
     def __init__(
@@ -25,7 +26,9 @@ class LongTable:
         user_column: str | int | None = None,
         item_column: str | int | None = None,
         value_column: str | int | None = None,
+        index_base: int | None = None,
     ) -> None:
+        self.index_base = index_base
         user, item, value = (
             None if column is None else str(column)
             for column in (user_column, item_column, value_column)

@@ -38,6 +38,7 @@ def as_matrix(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
     width = matrix.shape[1]
     if width > names.width and not allow_unknown:
         raise BadInput(f"the rows have {width} columns, but the version has {names.width}")
+    _check_wide_enough(width, names)
     matrix.resize(matrix.shape[0], max(width, names.width))
     matrix.sum_duplicates()
     matrix.eliminate_zeros()
@@ -45,6 +46,19 @@ def as_matrix(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
         row = np.searchsorted(matrix.indptr, bad[0], side="right") - 1
         raise BadInput(f"row {row} has the value {matrix.data[bad[0]]}; it must be finite")
     return matrix
+
+
+def _check_wide_enough(width: int, names: ItemNames) -> None:
+    """No matrix is from before the dataset was declared, and a very narrow one is a table."""
+    if (
+        width < min(names.first_width, names.width)
+        or width <= _LONG_WIDTH < names.width // _LONG_WIDTH
+    ):
+        raise BadInput(
+            f"the rows have {width} columns, but the version has {names.width}, and a matrix needs "
+            "one for each item; pass lists of items as {item: 1}, and a table of users and items "
+            "as `farspan.LongTable(table, user_column=..., item_column=...)`"
+        )
 
 
 def row_labels(rows: Rows, names: ItemNames) -> Any:
@@ -75,7 +89,7 @@ def _read(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
         raise BadInput("rows must be a list of {item: value}; put a single row in a list")
     rows = _as_table(rows, names)
     if isinstance(rows, LongTable):
-        items = _numbered(rows.items) if not names.has_catalogue else [*map(str, rows.items)]
+        items = [*map(str, rows.items)] if names.has_catalogue else _from_zero(rows, names)
         columns = names.columns(items, allow_unknown)[rows.item_positions]
         return entries(len(rows.users), rows.rows, columns, rows.values)
     if (labels := column_labels(rows)) is not None:
@@ -159,7 +173,13 @@ def _label_columns(labels: list[Any], names: ItemNames, allow_unknown: bool) -> 
     if labels and labels == positions.tolist():  # as in a frame that was made from an array
         named = names.columns(map(str, labels), True) if names.has_catalogue else positions
         if ((named >= names.width) | (named == positions)).all():
+            _check_wide_enough(len(labels), names)
             return positions
+    if not names.has_catalogue and any(names.index_bases):
+        raise BadInput(
+            f"{_bases(names)}, so these labels may be items or columns; pass a matrix, a list of "
+            "{column: value}, or `farspan.LongTable(table, index_base=...)`"
+        )
     if names.has_catalogue and not all(isinstance(label, str) for label in labels):
         raise BadInput(
             "the dataset's items have names, but not all of these columns' labels are text; "
@@ -172,6 +192,20 @@ def _label_columns(labels: list[Any], names: ItemNames, allow_unknown: bool) -> 
             "user and an item, pass `farspan.LongTable(table, user_column=..., item_column=...)`"
         )
     return columns
+
+
+def _from_zero(table: LongTable, names: ItemNames) -> list[Item]:
+    if table.index_base is None and any(names.index_bases):
+        raise BadInput(
+            f"{_bases(names)}; say where this one's start, as in "
+            f"`farspan.LongTable(table, index_base={names.index_bases[-1]})`"
+        )
+    return [int(item) - (table.index_base or 0) for item in _numbered(table.items)]
+
+
+def _bases(names: ItemNames) -> str:
+    bases = " or ".join(map(str, names.index_bases))
+    return f"the dataset was loaded from tables whose items are numbered from {bases}"
 
 
 def _numbered(labels: list[Any]) -> list[Item]:

@@ -69,7 +69,7 @@ class Model(FittedTransformer):
         """(k, the parent's k): `scores @ rotation_` is on the parent's axes."""
         if solution.rotation is not None:
             self.rotation_ = np.frombuffer(solution.rotation, "<f4").reshape(solution.k, -1)
-        self.names = ItemNames(catalogue, solution.columns)
+        self.names = ItemNames(catalogue, solution.columns, manifest.cuts.values())
         self._source = source
         self._mean_scores = np.array(source.mean_products[:-1])
         self._mean_square = source.mean_products[-1]
@@ -226,7 +226,10 @@ class Model(FittedTransformer):
     def reconstruction_error(self, rows: Rows) -> Doubles:
         """Each row's squared distance from the model's subspace, also called Q or SPE."""
         x, block = self._weighted(rows)
-        error: Doubles = self._distances(x, block) - np.square(self._scores(x, block)).sum(axis=1)
+        scores = self._scores(x, block)
+        error: Doubles = self._distances(x, block) - (scores @ self._inverse_gram * scores).sum(
+            axis=1
+        )
         return error.clip(min=0)
 
     def t_squared(self, rows: Rows) -> Doubles:
@@ -369,6 +372,19 @@ class Model(FittedTransformer):
             squares = np.square(mean[x.indptr[row] : x.indptr[row + 1]])
             distances[row] = own[row] + math.fsum([*self._exact_mean_square, *(-squares).tolist()])
         return distances
+
+    @cached_property
+    def _inverse_gram(self) -> Doubles:
+        """The components are orthonormal only to about 1e-5."""
+        k, stated = self.n_components_, self.manifest.solution.gram
+        if stated is not None:
+            gram = np.frombuffer(stated, "<f4").reshape(k, k).astype(np.float64)
+        elif isinstance(self._source, LocalVersion):
+            parts = (loadings.astype(np.float64) for _, loadings, _ in self.resolved_items())
+            gram = sum((part.T @ part for part in parts), np.zeros((k, k)))
+        else:  # a site does not know it for the versions of 0.2.0
+            gram = np.eye(k)
+        return np.asarray(np.linalg.pinv(gram, _ROUNDING, hermitian=True), np.float64)
 
     @cached_property
     def _exact_mean_square(self) -> tuple[float, float]:

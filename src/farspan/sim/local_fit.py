@@ -224,6 +224,7 @@ def fit(
     solution, source, timeline = _run_in(workers, run, show)
     show("solving", 1.0, "done")
 
+    bases = tuple({site.index_base for site in inputs.sites if site.index_base is not None})
     manifest = Manifest(
         model=model,
         version=1,
@@ -233,7 +234,9 @@ def fit(
         digests=[digest for _, digest in sorted(source.digests.items())],
         cutoff_us=cutoff_us,
         coordinator=coordinator,
-        cuts={name: Cut(model.dataset, 0, cutoff_us, columns) for name in names},
+        cuts={
+            name: Cut(model.dataset, 0, cutoff_us, columns, None, columns, bases) for name in names
+        },
         seconds=max(sum(phase.wall_s for phase in phases) for phases in timeline.values()),
         wan_bytes=traffic.total_bytes,
         link_bytes=traffic.by_link(),

@@ -53,7 +53,16 @@ class Pin(Change):
             cutoff_us = max(cutoff_us, dating.place(ledger, self.at, now_us))
         included = (r.index for r in reversed(ledger.receipts.values()) if r.time_us <= cutoff_us)
         first_day = ledger.first_day(self.today) if self.today else None
-        return Cut(self.dataset, next(included, 0), cutoff_us, ledger.dataset.columns, first_day)
+        first_columns = ledger.first_columns or next((piece.stop for piece in ledger.pieces), 0)
+        return Cut(
+            self.dataset,
+            next(included, 0),
+            cutoff_us,
+            ledger.dataset.columns,
+            first_day,
+            first_columns,
+            tuple(ledger.index_bases),
+        )
 
 
 class Widen(Change):
