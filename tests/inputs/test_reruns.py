@@ -240,6 +240,9 @@ def test_a_correction_without_a_day_puts_back_the_rows_that_it_lacks(at_a_site):
         site.load([("test user", "b", 1)], **night)
         site.check([("test user", "b", 1), *LINES])
         site.call(site.service.store.table.propose(Forget("d", site.cut().cutoff_us, 0)))
+        for service in site.site.services.values():  # as an earlier release would have left it
+            site.call(service.host.log.sync())
+            service.store.state.ledger("d").correctable = None
         with pytest.raises(Conflict, match="'test user', whose older versions are gone"):
             site.load([("u0", "a", 7)], **night)
         site.load([("u0", "a", 8)])

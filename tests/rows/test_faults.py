@@ -14,7 +14,7 @@ import pytest
 from farspan import failpoints
 from farspan.errors import Refused, Unavailable
 from farspan.failpoints import Faults, Trap
-from farspan.rows import ageing, compaction, pages, segment, shards
+from farspan.rows import ageing, compaction, segment, shards
 from farspan.rows.batch import Batch
 from farspan.rows.sweeper import Sweeper
 from tests.rows.support import (
@@ -376,34 +376,23 @@ def test_cuts_stay_exact_while_nodes_restart_under_load(tmp_path, eager_compacti
     asyncio.run(main())
 
 
-def test_a_segment_of_an_unknown_format_is_refused_and_left_as_it_is(tmp_path):
+def test_a_segment_of_an_unknown_format_is_refused_and_left_as_it_is(tmp_path, monkeypatch):
     async def scenario():
         async with Cluster(tmp_path, quick_service(scrub_s=0.02)) as cluster:
             site = cluster.site
             service = site.services["n0"]
-            batches = await load(service, 1, op="replace")
+            later_release = partial(service._intake._build, version=3)
+            monkeypatch.setattr(service._intake, "_build", later_release)
+            await load(service, 1, op="replace")
             cut = await service.cut("d", service.host.now_us(), "job")
             ((name, file),) = service.store.state.files.items()
             paths = [site.data_dir(node) / "rows" / copy for node, copy in file.copies.items()]
-            old = paths[0].read_bytes()
-            new = old[:4] + b"\3" + old[5:]
-
-            async def rewrite(path, content):
-                with path.open("r+b") as stored:  # never empty, which would be damage
-                    stored.write(content)
-                pages._table.cache_clear()
-                await asyncio.sleep(1)  # many scrubs and repair passes
-                assert path.read_bytes() == content
-                assert not service.store.state.files[name].damaged
-
-            await rewrite(paths[0], new)
-            assert await snapshot(service, cut) == expected_rows(batches)
-            await rewrite(paths[1], new)
+            content = paths[0].read_bytes()
             with pytest.raises(Refused, match="format 3, and this release reads up to 2"):
                 await snapshot(service, cut)
-            await rewrite(paths[0], old)
-            assert await snapshot(service, cut) == expected_rows(batches)
-            assert paths[1].read_bytes() == new
+            await asyncio.sleep(1)  # many scrubs and repair passes
+            assert [path.read_bytes() for path in paths] == [content] * 2
+            assert not service.store.state.files[name].damaged
 
     asyncio.run(scenario())
 

@@ -271,7 +271,9 @@ def _way_on(held: "Holdings") -> str:
     if ids := held.batches_to_send:
         more = f" and {len(ids) - IDS_SHOWN} more (see --json)" if len(ids) > IDS_SHOWN else ""
         ways.append(f"send these batches again: {', '.join(ids[:IDS_SHOWN])}{more}")
-    if ids != []:
+    if held.lost_awaited:
+        ways.append("run the loads again that first skipped unknown items")
+    if ids != [] or held.lost_awaited:
         days = ", ".join(map(str, held.unreadable_days or held.days))
         ways.append("run `farspan ingest --full` with all rows" + (f" of {days}" if days else ""))
     else:

@@ -118,6 +118,8 @@ class Calendar:
 
     async def _tell(self, _peer: str, _request: None) -> SiteTime:
         site = self._site
+        if site.host.log.trouble():  # on full disks, the log could not pay for the answer
+            await site.rows.store.reserves.release_where_full()
         now = await site.host.clock.read()
         own = map(_needed_from_us, site.state.undecided(site.name))
         return SiteTime(*now, min([now.least_us, *own]))

@@ -3,7 +3,8 @@
 import fcntl
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import msgspec
 from msgspec import Struct
@@ -14,7 +15,8 @@ from farspan.errors import BadInput, Unavailable
 
 # An older folder needs only its label changed, which keeps older releases out of it.
 FORMAT_VERSION = 4
-LABEL_FILE = "node.json"
+LABEL_FILE, SPARE_LABEL_FILE = "node.json", "node.spare.json"
+OWN_FOLDERS = "sitelog", "rows", "versions", "audit", "messages", "scratch", "tap"
 
 
 class _Versioned(Struct, frozen=True):
@@ -31,8 +33,29 @@ class Label(_Versioned, frozen=True):
 
 
 def check_label(config: NodeConfig) -> bool:
-    """Whether the folder has this node's label, of this version. Another node's is an error."""
-    path = config.data_dir / LABEL_FILE
+    """Whether the folder has this node's label, of this version. Another node's is an error.
+
+    So is none, if there is data: the node would delete what its own log does not name.
+    """
+    folder = config.data_dir
+    own = _read_label(folder / LABEL_FILE)
+    if not (label := own or _read_label(folder / SPARE_LABEL_FILE)):
+        if found := [name for name in OWN_FOLDERS if (folder / name).exists()]:
+            text = msgspec.json.encode(Label(1, config.site, config.node)).decode()
+            raise BadInput(
+                f"{folder} has {found[0]}/, but no readable {LABEL_FILE} to say whose it is; empty "
+                f"the folder, or if it is surely this node's, write {text} into that file"
+            )
+        return False
+    if (label.site, label.node) != (config.site, config.node):
+        raise BadInput(
+            f"{config.data_dir} holds the data of node {label.node} of site {label.site}, "
+            f"not of node {config.node} of site {config.site}"
+        )
+    return own is not None and own.version == FORMAT_VERSION
+
+
+def _read_label(path: Path) -> Label | None:
     try:
         text = path.read_bytes()
         version = msgspec.json.decode(text, type=_Versioned).version
@@ -40,15 +63,9 @@ def check_label(config: NodeConfig) -> bool:
             raise BadInput(
                 f"{path} has version {version}; this release reads up to {FORMAT_VERSION}"
             )
-        label = msgspec.json.decode(text, type=Label)
-    except (FileNotFoundError, msgspec.DecodeError):
-        return False
-    if (label.site, label.node) != (config.site, config.node):
-        raise BadInput(
-            f"{config.data_dir} holds the data of node {label.node} of site {label.site}, "
-            f"not of node {config.node} of site {config.site}"
-        )
-    return version == FORMAT_VERSION
+        return msgspec.json.decode(text, type=Label)
+    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        return None
 
 
 @contextmanager
@@ -66,9 +83,13 @@ def claimed(config: NodeConfig) -> Iterator[None]:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise Unavailable(f"another node is running in {folder}") from None
+        text = msgspec.json.encode(Label(FORMAT_VERSION, config.site, config.node))
+        spare = folder / SPARE_LABEL_FILE
         if not check_label(config):
-            label = Label(FORMAT_VERSION, config.site, config.node)
-            write_durably(folder / LABEL_FILE, msgspec.json.encode(label))
+            write_durably(folder / LABEL_FILE, text)
+        if not spare.exists() or spare.read_bytes() != text:
+            with suppress(Unavailable):  # a full disk must not keep the node down
+                write_durably(spare, text)
         remove_leftovers(folder)
         yield
     finally:

@@ -15,9 +15,18 @@ logger = logging.getLogger(__name__)
 
 
 class Members:
-    """``needed_for(node)`` counts what would have under two copies without that node."""
+    """``needed_for(node)`` counts what would have under two copies without that node.
 
-    def __init__(self, host: Host, needed_for: Callable[[str], Awaitable[int]]) -> None:
+    ``outdate_copies()`` keeps a node that has not heard of a drain from adding to that count.
+    """
+
+    def __init__(
+        self,
+        host: Host,
+        needed_for: Callable[[str], Awaitable[int]],
+        outdate_copies: Callable[[], Awaitable[None]],
+    ) -> None:
+        self._outdate_copies = outdate_copies
         self._log = host.log
         self._needed_for = needed_for
         host.api.route("GET", "/v1/nodes", ANY_CLIENT, self._list)
@@ -66,6 +75,8 @@ class Members:
         force = query(request, Removal).force
         await self._log.sync()
         if member := self._log.members().get(node):
+            if member.draining:
+                await self._outdate_copies()
             needed_for = 0 if force else await self._needed_for(node)
             if not force and (needed_for or not member.draining):
                 raise Refused(
@@ -73,6 +84,8 @@ class Members:
                     f"Run `farspan node drain {node}` first, or pass --force if its disk is gone"
                 )
             await self._log.remove_node(node)
+            if not member.draining:
+                await self._outdate_copies()
         return await self._done(request, f"removed node {node}")
 
     async def _recover(self, request: web.Request) -> web.Response:

@@ -45,8 +45,9 @@ class Node:
         status = Status(host, self.process, self.rows, self.versions, self.border, self.jobs)
         Metrics(host, self.process, status, self.engine)
         Credentials(host)
-        Members(host, self._needed_for)
+        Members(host, self._needed_for, self.rows.outdate_copies)
         self.process.chores.append(self._copying_ledger)
+        self.process.chores.append(self.rows.sweeper.chore)
 
     async def start(self, listener: socket.socket | None = None) -> None:
         await self.host.start()

@@ -54,6 +54,7 @@ class Ageing:
         granted = at_any_time
         if backoff.due:
             backoff.note_try()
+            await self._store.reserves.release_where_full()  # a call is first paid for in the log
             word = await clock.ask_other_sites()
             granted = due_at(OtherSites(*(min(now_us, us) for us in word)))
         if granted != wanted:

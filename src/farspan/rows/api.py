@@ -238,6 +238,7 @@ class Holdings(Struct, frozen=True):
     batches_to_send: list[str] | None = field(default_factory=list)
     days: list[date] = field(default_factory=list)  # that have rows here, if there is a window
     unreadable_days: list[date] = field(default_factory=list)
+    lost_awaited: int = 0  # of the unreadable files, those with names of awaited items
 
 
 class BlockingRow(Struct, frozen=True):

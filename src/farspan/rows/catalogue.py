@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from farspan.codec import exact
 from farspan.errors import BadInput, Conflict, Forbidden, NotFound, TooLarge
+from farspan.rows import losses
 from farspan.rows.api import MAX_ITEM_BYTES, MAX_ITEMS, Dataset, Items
 from farspan.rows.commands.datasets import Declare, Merge, SetApart, check_window
 from farspan.rows.commands.loads import Await
@@ -24,6 +25,8 @@ from farspan.rows.texts import Texts, offsets_of
 from farspan.specs import MAX_COLUMNS, new_id
 
 CACHED_S = 300.0  # how long names stay in memory after their last use
+
+LOST = -1  # in place of the column of an awaited name whose file is lost
 
 _VERSION = 3
 
@@ -198,7 +201,7 @@ class Catalogues:
         async with self._awaiting:
             await self._host.log.sync()
             ledger = self._store.state.ledger(name)
-            pieces, first = list(ledger.awaited), ledger.awaited_count
+            pieces, first = await self._awaited_pieces(ledger, texts), ledger.awaited_count
             numbers = await self._find(pieces, texts)
             unknown = await self._find(self._pieces(name), texts) == MAX_COLUMNS
             if len(new := np.flatnonzero(unknown & (numbers == MAX_COLUMNS))):
@@ -210,9 +213,12 @@ class Catalogues:
         return [None if number == MAX_COLUMNS else number for number in numbers.tolist()]
 
     async def awaited_columns(self, name: str) -> NDArray[np.int32]:
-        """The column of each awaited name, or MAX_COLUMNS if it has none yet."""
+        """The column of each awaited name, MAX_COLUMNS if it has none yet, or LOST."""
         pieces, parts = self._pieces(name), [np.zeros(0, np.int32)]
         for piece in list(self._store.state.ledger(name).awaited):
+            if self._is_lost(piece):
+                parts.append(np.full(piece.stop - piece.first, LOST, np.int32))
+                continue
             known = self._awaited_columns.get(piece.file)
             if not known or known[0] != pieces[-1].digest:
                 (names,) = await self._load([piece])
@@ -230,6 +236,26 @@ class Catalogues:
         (names,) = await self._load([piece := pieces[_piece_at(pieces, lacking[0])]])
         texts = names.texts.take(lacking[lacking < piece.stop] - piece.first)
         return Items(first=first, names=await self._host.compute(lambda: list(texts)))
+
+    async def _awaited_pieces(self, ledger: Ledger, texts: Texts) -> list[Piece]:
+        """Those that can be read, after these names have stood in for any that they once made.
+
+        The names of any other get new numbers, so that a full load can do without it.
+        """
+        kept: list[Piece] = []
+        for piece in list(ledger.awaited):
+            if lost := self._is_lost(piece):
+                new = np.flatnonzero(await self._find(kept, texts) == MAX_COLUMNS)
+                await self._restore([piece], piece.first, texts.take(new))
+                lost = self._is_lost(piece)
+            kept += [] if lost else [piece]
+        return kept
+
+    def _is_lost(self, piece: Piece) -> bool:
+        state, members = self._store.state, self._host.log.members()
+        return piece.file not in state.files or bool(
+            losses.unreadable(state, [piece.file], members)
+        )
 
     async def _find(self, pieces: Sequence[Piece], texts: Texts) -> NDArray[np.int32]:
         """Where each name is in the pieces, or MAX_COLUMNS."""

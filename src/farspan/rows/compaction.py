@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from farspan.concurrency import together
 from farspan.errors import NotFound, Refused, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import losses, retention, segment, takeover
+from farspan.rows import losses, progress, retention, segment, takeover
 from farspan.rows.ageing import Ageing
 from farspan.rows.commands.upkeep import Drop, Forget, Swap
 from farspan.rows.records import SLOTS
@@ -44,6 +44,7 @@ class Merge(Struct):
     horizon_us: int = -1
     periods: list[retention.Period] = field(default_factory=lambda: [(0, FOREVER_US)])  # to keep
     erased_us: int = -1
+    undo_us: int = -1
 
 
 Output = tuple[File, Segment]
@@ -70,13 +71,17 @@ class Compactor:
         ticks = 1
         while True:
             await asyncio.sleep(ticks * self._timing.tick_s)
-            failed = False
+            failed, unexpected = False, None
             for dataset in list(self._store.state.ledgers):
                 try:
                     await self._tend(dataset)
                 except (Unavailable, Refused, NotFound) as error:
                     logger.warning("compaction of dataset %s must wait: %s", dataset, error)
                     failed = True
+                except Exception as error:  # the other datasets' erasures go first
+                    unexpected = error
+            if unexpected:
+                raise unexpected
             ticks = min(2 * ticks, LONGEST_BACKOFF_TICKS) if failed else 1
 
     async def _tend(self, dataset: str) -> None:
@@ -86,6 +91,7 @@ class Compactor:
             await store.table.propose(Forget(dataset, 0, 0, takes_over=True))
         forget, expired = await self._ageing.due(dataset)
         if forget:
+            await store.reserves.release_where_full()
             await store.table.propose(forget)
         ledger = store.state.ledger(dataset)
         finished = retention.unfinished(ledger) != ledger.full_loads
@@ -104,13 +110,19 @@ class Compactor:
         state, dataset = self._store.state, ledger.dataset
         steps, goal = ledger.steps, (ledger.horizon_us, ledger.erased_us)
         inputs = {file: copy(s) for file, s in ledger.segments.items() if s.first_us <= goal[0]}
-        plans = []
+        plans, for_undo = [], _undo_fences(ledger)
         for day in [*sorted({s.day for s in inputs.values() if s.day}), None]:
             files = {file: s for file, s in inputs.items() if s.day in (day, None)}
             starts = [load.full_since_us or 0 for load in ledger.full_loads if load.day == day]
-            fences = [*state.fences(dataset.name), *(start_us - 1 for start_us in starts)]
+            fences = [
+                *state.fences(dataset.name),
+                *(start_us - 1 for start_us in starts),
+                *for_undo,
+            ]
             periods = retention.periods_in_use(state, ledger, day)
-            whole = Merge(files, 0, SLOTS, day, fences, goal[0], periods, goal[1])
+            whole = Merge(
+                files, 0, SLOTS, day, fences, goal[0], periods, goal[1], min(for_undo, default=-1)
+            )
             size_bytes = stored_bytes(state, files, 0, SLOTS)
             plans.append((whole, split(0, SLOTS, size_bytes, self._shards.part_bytes)))
         for whole, ranges in plans:
@@ -184,7 +196,14 @@ class Compactor:
             start,
             stop,
             lambda runs: segment.merge(
-                runs, start, stop, merge.fences, merge.horizon_us, merge.periods, merge.erased_us
+                runs,
+                start,
+                stop,
+                merge.fences,
+                merge.horizon_us,
+                merge.periods,
+                merge.erased_us,
+                merge.undo_us,
             ),
         )
         if not built.rows:
@@ -193,3 +212,17 @@ class Compactor:
         stamps = built.first_us, built.last_us
         part = Segment(start, stop, stop - start, *stamps, built.rows, built.entries, merge.day)
         return await self._store.save(built.content, digest), part
+
+
+def _undo_fences(ledger: Ledger) -> list[int]:
+    """Where a load that can still be corrected began. An erasure since then must not be folded into
+    a later version before it is due, or nothing would take the version before that fence away.
+    """
+    if not (ledger.tracked and ledger.correctable):
+        return []
+    (_, undo_us), (*_, last) = ledger.correctable, progress.written(ledger, None).writes
+    first_us = max(undo_us, ledger.erased_us)
+    return [
+        undo_us,
+        *(p.time_us for p in ledger.purges.values() if first_us < p.time_us < last.time_us),
+    ]

@@ -46,9 +46,10 @@ def oldest_load_us(ledger: Ledger) -> int:
 
 def since_unrecorded_loads(ledger: Ledger, batch_id: str) -> list[Erased]:
     """The erasures that a load's batch is older than if an earlier release has had it too."""
-    if not ledger.erased or ledger.dataset.window_days or _load_id(batch_id) not in ledger.loads:
+    load_id, _, number = batch_id.rpartition(":")
+    if not ledger.erased or ledger.dataset.window_days or not (load_id and number.isdecimal()):
         return []
-    first_us = _oldest_unrecorded_us(ledger)
+    first_us = _oldest_unrecorded_us(ledger) if load_id in ledger.loads else 0  # its own loader
     return [each for each in ledger.erased if each.time_us > first_us]
 
 
@@ -63,7 +64,7 @@ def later_than(
         return []
     load = ledger.loads.get(_load_id(batch_id))
     saved = ledger.receipts.get(batch_id) or forgotten.find(ledger, batch_id)
-    first_us = min(first_us, load.first_us) if load else FOREVER_US
+    first_us = min(first_us, load.first_us) if load else first_us
     dated = day or (load and load.exported)
 
     def covers(each: Erased) -> bool:

@@ -39,6 +39,7 @@ Scratch = tuple[Numbers, Floats, Offsets, Floats, Offsets]  # four for a row's e
 SLICE_ENTRIES = 2**18  # that are plain at one time, unless one row has more
 SUM_BYTES = 64  # of memory for each entry of a row that is being sorted and summed
 
+_NEVER_US = 2**62
 _POSITION_BITS = 31
 _DIGIT_BITS = 7
 _FEW = 24  # entries, which need no radix sort
@@ -51,6 +52,7 @@ class Rules(NamedTuple):
     fences: Offsets = np.empty(0, np.int64)  # cutoffs that are still in use
     rounded: bool = False
     erased_us: int = -1  # no fence protects a version that was replaced or erased by then
+    undo_us: int = -1  # but this one does, unless it was erased
 
 
 def fold(
@@ -151,6 +153,7 @@ def _fold(
     fences: Offsets,
     rounded: bool,
     erased_us: int,
+    undo_us: int,
     scratch: Scratch,
 ) -> int:
     count = first = 0
@@ -165,9 +168,11 @@ def _fold(
                     base = stop
             stop += 1
         last = records[stop - 1]
-        if _ends_earlier(words, records[first:stop], erased_us):
-            while count and _compare_keys(words, records[count - 1], last) == 0:
-                count -= 1
+        ended_us = _ended_from_us(words, records[first:stop], erased_us, undo_us)
+        while count and _compare_keys(words, records[count - 1], last) == 0:
+            if stamp_of(words, records[count - 1]) < ended_us:
+                break
+            count -= 1
         first, flags = stop, words[last + FLAGS]
         if flags & ERASE:
             hides = count > 0 and _compare_keys(words, records[count - 1], last) == 0
@@ -185,11 +190,14 @@ def _fold(
 
 
 @kernel
-def _ends_earlier(words: Words, versions: Offsets, until_us: int) -> bool:
-    ends = False
+def _ended_from_us(words: Words, versions: Offsets, erased_us: int, undo_us: int) -> int:
+    """The first stamp of the earlier versions that these put an end to, whatever the fences."""
+    from_us = _NEVER_US
     for version in versions:
-        ends |= words[version + FLAGS] & ADD == 0 and stamp_of(words, version) <= until_us
-    return ends
+        flags, stamp = words[version + FLAGS], stamp_of(words, version)
+        if stamp <= erased_us and not flags & ADD:
+            from_us = min(from_us, 0 if flags & ERASE or stamp <= undo_us else undo_us + 1)
+    return from_us
 
 
 @kernel

@@ -77,7 +77,9 @@ class Intake:
                         await self._remember(declared, stored, barred, as_of)
                     return stored
                 record = stored
-            segments = store.state.ledger(dataset).segments if full_from else {}
+            ledger, members = store.state.ledger(dataset), host.log.members()
+            lost = full_from and losses.lost_for_full_load(store.state, ledger, day, members)
+            names = losses.unreadable(store.state, ledger.awaited_files(), members) if lost else []
             record = replace(
                 record,
                 asked_us=now.least_us,
@@ -85,7 +87,8 @@ class Intake:
                 erase_within_us=int(erase_within_s * 1e6),
                 proposed=host.steady(),
                 generation=declared.generation,
-                after_loss=bool(losses.unreadable(store.state, segments, host.log.live())),
+                after_loss=bool(lost),
+                lost_names=tuple(names),
                 erased_rows=erased_rows,
                 erasures_seen_us=seen_us,
                 bars=tuple(barred),

@@ -1,6 +1,7 @@
 """Which batches, if they are sent again, make up for files that have no copy left."""
 
 from collections.abc import Collection
+from datetime import date
 from typing import NamedTuple
 
 from farspan.rows import retention
@@ -18,6 +19,14 @@ class Group(NamedTuple):
 def unreadable(state: State, files: Collection[str], live: Collection[str]) -> list[str]:
     """Those of the files that have no intact copy on a live node."""
     return [name for name in files if not state.files[name].intact_on(live)]
+
+
+def lost_for_full_load(
+    state: State, ledger: Ledger, day: date | None, members: Collection[str]
+) -> bool:
+    """Whether a full load of the day makes up for a lost file. A node that is down is no loss."""
+    segments = [name for name, part in ledger.segments.items() if part.day in (day, None)]
+    return bool(unreadable(state, segments + ledger.awaited_files(), members))
 
 
 def groups(state: State, ledger: Ledger, lost: Collection[str]) -> list[Group]:

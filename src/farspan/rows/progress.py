@@ -70,6 +70,7 @@ def note(ledger: Ledger, receipt: Receipt) -> None:
         _note_write(day, receipt)
         if load and load.full and not load.progress.first_us:
             day.full_from_us = receipt.time_us
+        _note_correctable(ledger, load, receipt)
     if load:
         _note_batch(load, receipt)
         note_export(ledger, load)
@@ -112,6 +113,17 @@ def update_seal(ledger: Ledger, load: Load, entry: Entry) -> None:
         ledger.unsealed.remove(label)
     if label in ledger.seals:
         ledger.seals[label] = ledger.stamp(entry.time_us)
+
+
+def _note_correctable(ledger: Ledger, load: Load | None, receipt: Receipt) -> None:
+    """Without days, a correction needs the rows as they were, until another load rules it out."""
+    if not receipt.rows:
+        ledger.correctable = None if receipt.full_since_us else ledger.correctable
+    elif not (load and load.name and load.op == "replace") or load.day or load.full:
+        ledger.correctable = None
+    elif not ledger.correctable or ledger.correctable[0] != load.name:
+        intact = receipt.time_us > ledger.horizon_us
+        ledger.correctable = (load.name, receipt.time_us - 1) if intact else None
 
 
 def _note_write(day: Written, receipt: Receipt) -> None:

@@ -1,6 +1,7 @@
 """Keeps some of each disk for the erasure or deletion that comes when it is full."""
 
 import asyncio
+import time
 from contextlib import suppress
 
 from farspan.disk import Reserve
@@ -11,6 +12,8 @@ from farspan.transport.api import Method
 LEAST_BYTES, MOST_BYTES = 2 * 2**20, 2**30
 SHARE = 1 / 16  # of a node's rows
 TIMEOUT_S = 1.0
+STARTING_S = 2.0  # a node that cannot join its site's log does not even hear of an erasure
+STUCK_S = 60.0
 
 RELEASE: Method[None, None] = Method("rows.release_reserve", None, type(None))
 
@@ -23,6 +26,7 @@ class Reserves:
         self._own = Reserve(host.config.data_dir)
         self._size_bytes = LEAST_BYTES
         host.rpc.serve(RELEASE, lambda _: host.io(self._own.release_if_full))
+        host.keep_running("rows.reserve", self._release_while_stuck)
 
     def fit_to(self, stored_bytes: int) -> None:
         self._size_bytes = min(LEAST_BYTES + int(SHARE * stored_bytes), MOST_BYTES)
@@ -41,3 +45,13 @@ class Reserves:
 
         asked = {node: host.spawn(ask(node)) for node in host.log.members()}
         await asyncio.gather(*(asked[node] for node in host.log.live() if node in asked))
+
+    async def _release_while_stuck(self) -> None:
+        """A site without a working log cannot find out what it may delete."""
+        log, well_s = self._host.log, time.monotonic()
+        while True:
+            await asyncio.sleep(TIMEOUT_S)
+            if log.caught_up and not log.trouble():
+                well_s = time.monotonic()
+            elif time.monotonic() > well_s + (STUCK_S if log.caught_up else STARTING_S):
+                await self._host.io(self._own.release_if_full)

@@ -112,11 +112,12 @@ def merge(
     horizon_us: int,
     periods: Sequence[tuple[int, int]] = ((0, FOREVER_US),),
     erased_us: int = -1,
+    undo_us: int = -1,
 ) -> Built:
     """One segment of the versions stamped in these periods, folded as `Rules` describes."""
     words, found = scan(runs, FOREVER_US)
     found = found[stamped_in(words, found, periods)]
-    rules = Rules(horizon_us, np.array(sorted(fences), np.int64), erased_us=erased_us)
+    rules = Rules(horizon_us, np.array(sorted(fences), np.int64), False, erased_us, undo_us)
     return _build(_gather(fold(words, found, rules)), start, stop, pages.VERSION)
 
 

@@ -31,6 +31,7 @@ from farspan.rows.commands.batches import SetSeal
 from farspan.rows.commands.cuts import Keep, NoteBlocking, Pin, Release, SetQuarantine, Widen
 from farspan.rows.commands.datasets import Delete, SetApart, Transfer, Unlearn
 from farspan.rows.commands.loads import Begin
+from farspan.rows.commands.upkeep import EndEpoch
 from farspan.rows.compaction import Compactor
 from farspan.rows.dating import Cutoff
 from farspan.rows.expiry import day_of
@@ -63,7 +64,8 @@ class RowService:
         Stubs(store, timing)
         host.log.while_leader("rows.compact", Compactor(store, self._shards, timing).run)
         host.log.while_leader("rows.repair", Repairer(store, timing).run)
-        host.keep_running("rows.sweep", Sweeper(store, timing).run)
+        self.sweeper = Sweeper(store, timing)
+        host.keep_running("rows.sweep", self.sweeper.run)
         add_routes(self)
 
     def dataset(self, name: str) -> Dataset:
@@ -302,6 +304,10 @@ class RowService:
     def quarantines(self, dataset: str) -> list[Quarantine]:
         return list(self._ledger(dataset).quarantines)
 
+    async def outdate_copies(self) -> None:
+        """Make the log refuse the copies that were begun before now, wherever they were placed."""
+        await self.store.table.propose(EndEpoch(self.store.state.epoch + 1))
+
     def batches_needing(self, node: str) -> int:
         """How many files of rows or item names still have a copy on this node."""
         return sum(node in file.copies for file in self.store.state.files.values())
@@ -309,7 +315,7 @@ class RowService:
     def holdings(self, dataset: str) -> Holdings:
         """What the site stores of a dataset, how safely, and how far its erasures have come."""
         state, ledger, live = self.store.state, self._ledger(dataset), set(self.host.log.live())
-        pieces = [piece.file for piece in [*ledger.pieces, *ledger.awaited]]
+        pieces = [*(piece.file for piece in ledger.pieces), *ledger.awaited_files()]
         files = [state.files[name] for name in [*ledger.segments, *pieces]]
         copies = [len(file.intact_on(live)) for file in files]
         lost = losses.unreadable(state, ledger.segments, live)
@@ -342,6 +348,7 @@ class RowService:
             erasures=purges,
             batches_to_send=losses.batches_to_send(state, ledger, lost) if lost else [],
             days=sorted(filter(None, ledger.days())),
+            lost_awaited=len(losses.unreadable(state, ledger.awaited_files(), live)),
             unreadable_days=sorted(filter(None, {ledger.segments[file].day for file in lost})),
         )
 

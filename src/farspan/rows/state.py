@@ -55,6 +55,7 @@ class Piece(Struct, frozen=True):
     first: int
     stop: int
     digest: str  # of the catalogue up to here
+    lost_us: int = 0  # of awaited names: when the first full load without them began
 
 
 class Purge(Struct):
@@ -148,6 +149,7 @@ class Ledger(Struct):
     written: dict[int, Written] = {}  # by the day's ordinal, or 0
     newest_export: date | None = None  # the latest plausible `as_of` that has saved a row
     forgotten: dict[int, bytearray] = {}
+    correctable: tuple[str, int] | None = None  # the last writer, and the stamp before it began
     unsealed: list[str] = []  # labels whose load is half done
     barred_us: int = 0  # no job may use a cut before this erasure, whose rows are still stored
     asked_cutoff_us: int = 0  # the latest time of day that a job was cut at
@@ -174,6 +176,10 @@ class Ledger(Struct):
     @property
     def has_waiting(self) -> bool:
         return self.waiting_width > 0
+
+    def awaited_files(self) -> list[str]:
+        """A piece that was lost, and that no row needs any more, has none."""
+        return [piece.file for piece in self.awaited if piece.file]
 
     @property
     def awaited_count(self) -> int:

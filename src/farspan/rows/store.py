@@ -1,6 +1,7 @@
 """Immutable files on two of the site's nodes: writing them, and reading from whichever is up."""
 
 import asyncio
+import errno
 import secrets
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
@@ -30,6 +31,7 @@ COPY_PATTERN = r"\A[0-9]{1,12}-[0-9a-f]{24}\Z"  # the epoch, then a random part
 PATIENCE_S = 3.0  # before another node is tried, plus the time to move the bytes
 SLOW_BYTES_PER_S = 10e6
 CALL_TIMEOUT_S = 120.0
+SHORTAGES = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EAGAIN
 
 Copy = Annotated[str, Meta(pattern=COPY_PATTERN)]
 
@@ -209,8 +211,10 @@ class Store:
     def verified(self, whole: Whole) -> Bytes | None:
         """Like `read_own`, but it blocks, and gives None for a bad copy."""
         try:
-            content = np.fromfile(self.folder / whole.copy, np.uint8)
-        except OSError:
+            content = np.frombuffer((self.folder / whole.copy).read_bytes(), np.uint8)
+        except OSError as error:
+            if error.errno in SHORTAGES:  # which say nothing of the copy
+                raise Unavailable(f"cannot read copy {whole.copy}: {error.strerror}") from error
             return None
         return content if digest_of(content) == whole.digest else None
 
@@ -259,8 +263,17 @@ class Store:
         if not failed:
             return Pages(words, spans)
         self.suspects.update(ranges[i].name for i in failed)
-        causes = await self.host.io(lambda: {i: pages.unknown_format(wanted[i][0]) for i in failed})
+        causes = {i: await self._unknown_format(ranges[i].name) for i in failed}
         return Pages(words, spans, {i: cause for i, cause in causes.items() if cause})
+
+    async def _unknown_format(self, copy: str) -> str | None:
+        """A file of another release matches its digest, and one with a damaged format does not."""
+        if not (cause := await self.host.io(pages.unknown_format, f"{self.folder}/{copy}")):
+            return None
+        file = next((f for f in self.state.files.values() if copy in f.copies.values()), None)
+        if not file or await self.host.io(self.verified, Whole(copy, file.digest)) is None:
+            return None
+        return cause
 
 
 def _timeouts_s(size_bytes: int) -> list[float]:

@@ -13,7 +13,6 @@ from farspan.disk import sync_path
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows.commands.upkeep import EndEpoch, Mark, Swept
-from farspan.rows.pages import unknown_format
 from farspan.rows.state import Purge, epoch_of
 from farspan.rows.store import COPY_PATTERN, Store, Whole
 from farspan.rows.timing import Timing
@@ -33,6 +32,19 @@ class Sweeper:
         self._timing = timing
         self._named: set[str] = set()  # copies that the log named at the last sweep
         self._epoch_seen = (-1, 0.0)  # the epoch, and since when
+        self._lost_at_start: list[str] | None = None  # files; None until the log knows of them
+        self._rejected: dict[str, object] = {}  # damaged copies, as they were when last read
+
+    def chore(self) -> str | None:
+        """What must still happen before the site can do without another node's disk."""
+        if self._lost_at_start is None:
+            return "it is comparing its rows with the site log"
+        files, node, live = self._store.state.files, self._host.config.node, self._host.log.live()
+        self._lost_at_start = [
+            name for name in self._lost_at_start if name in files and node in files[name].damaged
+        ]
+        count = sum(bool(files[name].intact_on(live)) for name in self._lost_at_start)
+        return f"{count} files of rows that it has lost are being copied again" if count else None
 
     async def run(self) -> None:
         await self._host.log.until(lambda: self._host.log.caught_up)
@@ -65,15 +77,18 @@ class Sweeper:
         garbage = {copy for copy in unnamed if copy in self._named or epoch_of(copy) < epoch - 1}
         await self._host.io(self._delete, garbage, bool(unconfirmed))
         self._named = set(mine)
-        await self._keep_reserve()
         waiting = unnamed - garbage
         suspects, store.suspects = store.suspects, set()
         trusted = {copy: name for copy, name in mine.items() if not self._marked(name)}
         if lost := {name: copy for copy, name in trusted.items() if copy not in copies}:
             logger.warning("%d copies of rows are missing from this node's disk", len(lost))
             await store.table.propose(Mark(node, lost, damaged=True))
+        if self._lost_at_start is None:
+            self._lost_at_start = list(filter(self._marked, mine.values()))
+        await self._keep_reserve()
         for copy in suspects & copies & trusted.keys():
             await self._verify(mine[copy], copy)
+        await self._verify_if_changed({c: mine[c] for c in copies & mine.keys() - trusted.keys()})
         if unconfirmed and all(epoch_of(copy) > max(unconfirmed) for copy in waiting):
             for clean in store.caches:
                 await clean()
@@ -81,6 +96,18 @@ class Sweeper:
         # If a disk from before an erasure comes back, its first sweep must be free to delete.
         erased = any(purge.rewritten_epoch >= epoch - 1 for purge in self._rewritten())
         await self._age(epoch, bool(waiting) or erased)
+
+    async def _verify_if_changed(self, marked: dict[str, str]) -> None:
+        """So that a copy that has been put back counts at once."""
+        now = await self._host.io(lambda: {copy: self._look_at(copy) for copy in marked})
+        for copy, name in marked.items():
+            if now[copy] != self._rejected.get(copy):
+                await self._verify(name, copy)
+        self._rejected = now
+
+    def _look_at(self, copy: str) -> object:
+        found = (self._store.folder / copy).stat()
+        return found.st_ino, found.st_size, found.st_ctime_ns
 
     async def _keep_reserve(self) -> None:
         """A node that holds no row may still be a keeper, whose log an erasure needs."""
@@ -117,9 +144,6 @@ class Sweeper:
         if file is None or file.copies.get(node) != copy:
             return
         damaged = await self._host.io(store.verified, Whole(copy, file.digest)) is None
-        if cause := await self._host.io(unknown_format, f"{store.folder}/{copy}"):
-            logger.error("copy %s of rows cannot be read, and is left as it is: %s", copy, cause)
-            return
         if damaged != (node in file.damaged):
             logger.warning("copy %s of rows is %s", copy, "damaged" if damaged else "back")
             await store.table.propose(Mark(node, {name: copy}, damaged))

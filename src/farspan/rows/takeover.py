@@ -32,7 +32,7 @@ def may_hide_erased_rows(ledger: Ledger) -> bool:
 
 def from_receipts(ledger: Ledger) -> None:
     """Know just what an earlier release did, as when its entries are applied again."""
-    ledger.written, ledger.newest_export = {}, None
+    ledger.written, ledger.newest_export, ledger.correctable = {}, None, None
     for load in list(ledger.loads.values()):
         ledger.loads[load.id] = progress.with_receipts(replace(load, dated=False), ())
     for receipt in ledger.receipts.values():

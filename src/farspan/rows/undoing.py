@@ -47,7 +47,8 @@ async def undo(
         files = retention.segments_of(ledger, Cut(dataset, 0, FOREVER_US, 0))
         size_bytes = stored_bytes(store.state, overlapping(files, start, SLOTS), start, SLOTS)
         stop = split(start, SLOTS, size_bytes, PART_BYTES)[0][1]
-        known, work = exports[0][0] > ledger.horizon_us, partial(_batches, exports)
+        before_us, work = exports[0][0] - 1, partial(_batches, exports)
+        known = before_us >= ledger.horizon_us or ledger.correctable == (load.name, before_us)
         files = overlapping(files, start, stop)
         put = partial(intake.put, waiting=True, bars=False, generation=generation)
         for batch in await shards.process(files, start, stop, work, list(ledger.full_loads)):

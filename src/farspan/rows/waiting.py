@@ -10,9 +10,10 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from farspan.errors import Unavailable
 from farspan.rows.api import RowShard
 from farspan.rows.batch import WAITING
-from farspan.rows.catalogue import Catalogues
+from farspan.rows.catalogue import LOST, Catalogues
 from farspan.rows.state import Ledger
 from farspan.rows.texts import offsets_of
 from farspan.sitelog.host import Host
@@ -36,10 +37,21 @@ def place(shard: RowShard, columns: NDArray[np.int32] | None, width: int) -> Row
     waits = np.flatnonzero(indices >= WAITING)
     rows, numbers = indptr.searchsorted(waits, "right") - 1, indices[waits] - WAITING
     targets = numbers if columns is None else columns[numbers]
+    if (targets == LOST).any():
+        raise Unavailable(
+            "some entries wait for items whose names are in a lost file; `farspan dataset show` "
+            "at this site says what to load again"
+        )
     lengths = np.diff(indptr) - np.bincount(rows, minlength=len(indptr) - 1)
     due = np.flatnonzero(targets < width)
     due = due[np.lexsort((targets[due], rows[due]))]
     rows, targets, added = rows[due], targets[due], values[waits[due]]
+    firsts = np.flatnonzero((np.diff(rows, prepend=-1) != 0) | (np.diff(targets, prepend=-1) != 0))
+    if doubled := len(firsts) < len(
+        rows
+    ):  # a name has two numbers if its file was lost for a while
+        rows, targets = rows[firsts], targets[firsts]
+        added = np.add.reduceat(added.astype(np.float64), firsts)
     stops = indptr[rows] + lengths[rows]
     places = _search(indices, indptr[rows], stops, targets)
     meets = (places < stops) & (indices[places] == targets)
@@ -49,7 +61,7 @@ def place(shard: RowShard, columns: NDArray[np.int32] | None, width: int) -> Row
         lengths += step * np.bincount(changed, minlength=len(lengths))
     places = (places - gone.searchsorted(places))[new]
     indices = np.insert(np.delete(indices, gone), places, targets[new])
-    if values.strides == (0,) and not meets.any():
+    if values.strides == (0,) and not (doubled or meets.any()):
         values = np.broadcast_to(np.float32(1), len(indices))
     else:
         values = _joined([np.delete(values, gone), sums[new]], places)

@@ -45,6 +45,7 @@ class Record(Change):
     day: date | None = None
     full_from: str | None = None  # the first batch of the full load that this one ends
     after_loss: bool = False  # files are lost, so what that load replaces should go at once
+    lost_names: tuple[str, ...] = ()  # files of awaited items among them
     waiting_width: int = 0
     erased_rows: int = 0
     erasures_seen_us: int = FOREVER_US  # the latest erasure whose rows it was searched for
@@ -108,7 +109,20 @@ class Record(Change):
         if self.after_loss:
             Forget(self.dataset, now, now).apply(state, entry)
             Drop(self.dataset).apply(state, entry)
+            self._give_up_names(state, ledger)
         return receipt
+
+    def _give_up_names(self, state: State, ledger: Ledger) -> None:
+        """Once every day has had a full load since the loss, no entry waits for them."""
+        for at, piece in enumerate(ledger.awaited):
+            if piece.file in self.lost_names:
+                since_us = progress.written(ledger, self.day).full_since_us
+                lost_us = min(since_us, piece.lost_us or since_us)
+                days = ledger.days() - {None} if self.day else ()
+                if all(progress.written(ledger, day).full_since_us >= lost_us for day in days):
+                    del state.files[piece.file]
+                    piece = replace(piece, file="")
+                ledger.awaited[at] = replace(piece, lost_us=lost_us)
 
     def _forgotten_receipt(self, ledger: Ledger, load: Load | None) -> Receipt | None:
         """For a batch that was saved long ago. One of a load gets the time of its latest."""

@@ -1,0 +1,141 @@
+"""What counts as a lost copy, when a loss is made good, and what a full site can still do."""
+
+import asyncio
+import errno
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+
+from farspan import failpoints
+from farspan.errors import Unavailable
+from farspan.failpoints import Faults
+from farspan.rows import pages
+from farspan.rows.batch import Batch
+from farspan.rows.commands.batches import Record
+from farspan.rows.repair import Repairer
+from farspan.rows.store import Whole
+from tests.rows.support import destroy, expected_rows, healed, load, quick_service, snapshot
+from tests.rows.test_retention import noon, one, today  # noqa: F401
+from tests.support.site import Cluster, eventually
+
+
+@pytest.fixture
+def at_a_site(tmp_path):
+    def run(story, nodes=3, **timing):
+        async def main():
+            async with Cluster(tmp_path, quick_service(**timing), nodes=nodes) as cluster:
+                await story(cluster.site, cluster.site.services["n0"])
+
+        asyncio.run(main())
+
+    return run
+
+
+def only_file(site, rows):
+    (file,) = rows.store.state.files.values()
+    return file, [site.data_dir(node) / "rows" / copy for node, copy in file.copies.items()]
+
+
+def test_a_flipped_bit_in_the_format_is_damage(at_a_site):
+    async def story(site, rows):
+        batches = await load(rows, 1, op="replace")
+        file, (path, _) = only_file(site, rows)
+        before, content = dict(file.copies), path.read_bytes()
+        path.write_bytes(content[:5] + b"\1" + content[6:])
+        pages._table.cache_clear()
+        await eventually(lambda: only_file(site, rows)[0].copies != before, 20)
+        await healed(site)
+        assert await snapshot(rows, await rows.cut("d", None, "job")) == expected_rows(batches)
+
+    at_a_site(story, scrub_s=0.02)
+
+
+def test_a_copy_that_is_put_back_counts_before_the_scrub_comes(at_a_site):
+    async def story(site, rows):
+        await load(rows, 1, op="replace")
+        file, (path, _) = only_file(site, rows)
+        content = path.read_bytes()
+        destroy(site, file)
+        await eventually(lambda: rows.holdings("d").unreadable)
+        path.write_bytes(content)
+        await eventually(lambda: not rows.holdings("d").short_of_copies, 20)
+
+    at_a_site(story, scrub_s=3600)
+
+
+def test_a_lack_of_descriptors_is_no_damage(at_a_site, monkeypatch):
+    def exhausted(path):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    @at_a_site
+    async def story(site, rows):
+        await load(rows, 1, op="replace")
+        file, _ = only_file(site, rows)
+        node, copy = min(file.copies.items())
+        with monkeypatch.context() as patch, pytest.raises(Unavailable, match="Too many"):
+            patch.setattr(Path, "read_bytes", exhausted)
+            site.services[node].store.verified(Whole(copy, file.digest))
+
+
+def test_an_emptied_node_has_a_chore_until_its_files_have_two_copies(at_a_site, monkeypatch):
+    recopy, opened = Repairer._recopy_here, []
+
+    async def gated(self, *arguments):
+        await eventually(lambda: opened)
+        await recopy(self, *arguments)
+
+    monkeypatch.setattr(Repairer, "_recopy_here", gated)
+
+    @at_a_site
+    async def story(site, rows):
+        await load(rows, 1, op="replace")
+        node = max(only_file(site, rows)[0].copies)
+        await site.restart(node, wipe=True)
+        chore = site.services[node].sweeper.chore
+        assert chore()
+        await eventually(lambda: "1 files" in chore())
+        opened.append(True)
+        await eventually(lambda: not chore())
+        assert not site.services[node].holdings("d").short_of_copies
+
+
+def test_a_copy_from_before_a_removal_gets_no_receipt(at_a_site):
+    @at_a_site
+    async def story(site, rows):
+        await rows.catalogues.set_width("d", 3)
+        record = await rows._intake._save("d", "late", one("u"), None, None)
+        assert isinstance(record, Record)
+        await rows.outdate_copies()
+        with pytest.raises(Unavailable, match="took too long"):
+            await rows.store.table.propose(record)
+
+
+@pytest.mark.parametrize("days_back", [0, 1])
+def test_a_full_load_while_two_nodes_are_down_ends_no_cut(at_a_site, days_back):
+    async def story(site, rows):
+        await rows.catalogues.set_width("d", 3, 5)
+        await rows.put("d", "old", one("u"), day=today() - timedelta(days_back))
+        cut, down = await rows.cut("d", None, "waiting"), list(only_file(site, rows)[0].copies)
+        for node in down:
+            await site.stop(node)
+            await site.settled()
+        rows = next(iter(site.services.values()))
+        await rows.put("d", "new", one("v"), day=today(), full_from="new")
+        rows.check_cut(cut)
+
+    at_a_site(story, nodes=5, repair_after_s=3600)
+
+
+def test_a_site_that_restarts_on_full_disks_takes_an_erasure(at_a_site):
+    @at_a_site
+    async def story(site, rows):
+        await load(rows, 1, op="replace")
+        await eventually(lambda: all((site.data_dir(n) / "reserve").exists() for n in site.nodes))
+        failpoints.arm(Faults(levels={"disk.full": 1}))
+        async with asyncio.timeout(40):
+            await site.restart(*site.nodes)
+        rows = site.services["n0"]
+        with pytest.raises(Unavailable, match="No space left"):
+            await rows.put("d", "more", one("u"))
+        await rows.put("d", "erasure", Batch.erasing(["user-1"]))
