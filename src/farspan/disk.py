@@ -18,6 +18,7 @@ TEMP_SUFFIX = ".tmp"
 _making_folders = threading.RLock()
 _released: set[Path] = set()  # folders whose reserve was given up, so that `disk.full` spares them
 _writing: dict[object, tuple[Path, float]] = {}  # the writes that are under way, and since when
+_reading: dict[object, Path] = {}  # the reads that are under way
 
 
 @contextmanager
@@ -38,6 +39,21 @@ def longest_write_s(folder: Path) -> float:
     """The age of the oldest write that is under way within a folder."""
     now_s, writes = time.monotonic(), _writing.copy().values()
     return max((now_s - since_s for path, since_s in writes if folder in path.parents), default=0)
+
+
+@contextmanager
+def reading_from(path: Path) -> Iterator[None]:
+    """Let the watch on the disk see a read that never ends, as of a bad sector."""
+    _reading[token := object()] = path
+    try:
+        yield
+    finally:
+        del _reading[token]
+
+
+def open_reads(folder: Path) -> set[object]:
+    """A token for each read that is under way within a folder."""
+    return {token for token, path in _reading.copy().items() if folder in path.parents}
 
 
 class Reserve:

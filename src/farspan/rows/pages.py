@@ -11,12 +11,14 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import lru_cache
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 from numba import types
 from numpy.typing import NDArray
 
+from farspan.disk import reading_from
 from farspan.kernels.jit import frozen, kernel
 from farspan.rows.records import Offsets, Words, mix
 
@@ -110,6 +112,11 @@ def read(wanted: Sequence[tuple[str, int, int]]) -> tuple[Words, list[Span | Non
 
     Also return where each lies in it, or None if the file is missing, damaged or unknown.
     """
+    with reading_from(Path(wanted[0][0] if wanted else "")):
+        return _read_pages(wanted)
+
+
+def _read_pages(wanted: Sequence[tuple[str, int, int]]) -> tuple[Words, list[Span | None]]:
     plan, end = [], 0
     for path, start, stop in wanted:
         try:

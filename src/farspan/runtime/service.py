@@ -11,7 +11,7 @@ from farspan.algorithm.job import Job
 from farspan.algorithm.solve import solve
 from farspan.border.exchange import Exchange
 from farspan.concurrency import first_of
-from farspan.errors import FarspanError, Refused, Unavailable
+from farspan.errors import FarspanError, NotFound, Refused, Unavailable
 from farspan.exposure.service import Budget
 from farspan.heap import release_above, release_freed_memory
 from farspan.kernels.device import Device
@@ -47,6 +47,7 @@ class Engine:
         self._rows = rows
         self._versions = versions
         self._scratch = Scratch(host.config.data_dir / "scratch")
+        rows.store.caches.append(self._drop_erased)  # first, since it hands tiles to their cache
         self.tiles = TileCache(host, rows, self._scratch)
         self._secret = Secret(host)
         self._stragglers = Stragglers(host)
@@ -69,10 +70,26 @@ class Engine:
     def keep_only(self, jobs: Collection[str]) -> None:
         """Forget all other jobs."""
         if ended := self._sites.keys() - set(jobs):
-            for job in ended:
-                self._sites.pop(job).close()
-                self.tiles.close(job)
+            self._close(ended)
             self._host.spawn(self._clean_up())
+
+    async def _drop_erased(self) -> None:
+        """A job that awaits its home's decision outlives its cut, and its scratch has the rows."""
+        if ended := [job for job, site in self._sites.items() if self._is_over(site)]:
+            self._close(ended)
+            await self._clean_up()
+
+    def _is_over(self, site: NodeSite) -> bool:
+        try:
+            self._rows.check_cut(site.assignment.order.cut)
+        except (NotFound, Refused):
+            return True
+        return False
+
+    def _close(self, jobs: Collection[str]) -> None:
+        for job in jobs:
+            self._sites.pop(job).close()
+            self.tiles.close(job)
 
     async def _clean_up(self) -> None:
         for _ in range(2):  # again, for what the jobs' last threads put there meanwhile

@@ -15,7 +15,7 @@ from msgspec import Struct
 from numba import types
 from numpy.typing import NDArray
 
-from farspan.disk import remove_leftovers, sync_path, write_durably, writing_to
+from farspan.disk import reading_from, remove_leftovers, sync_path, write_durably, writing_to
 from farspan.errors import BadInput, Unavailable
 from farspan.failpoints import failpoint
 from farspan.kernels.jit import Array, address, kernel
@@ -168,7 +168,8 @@ class BlockStore:
         """A whole block."""
         self.uncached.discard(name)
         try:
-            payload = np.frombuffer(self._path(name).read_bytes(), np.uint8)
+            with reading_from(path := self._path(name)):
+                payload = np.frombuffer(path.read_bytes(), np.uint8)
         except FileNotFoundError:
             raise self._lose(name, "is missing") from None
         except OSError as error:
