@@ -15,6 +15,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 from farspan.failpoints import Trap
+from farspan.jobs.restores import NOTE_FILE
 from farspan.sim.federation import Federation
 from farspan.sim.processes import Nodes
 
@@ -58,6 +59,7 @@ class PowerlessFederation(Federation):
             left = self._left(copies, root, _paths(data), luck)
             self.tally.update(["power losses", *["that changed the disk"] * (left != tree)])
             tree = left
+            tree.pop(NOTE_FILE, None)  # the files are written anew, and yet it is the same disk
         for folder in (data, copies):
             shutil.rmtree(folder, ignore_errors=True)
         copies.mkdir(parents=True)

@@ -1,6 +1,7 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from farspan.errors import Refused
 from farspan.jobs import byte_cap
@@ -32,6 +33,12 @@ def test_a_catalogue_that_outgrew_the_cap_refuses_the_job():
     _, job = home_with_job()
     ruling = rule(job, everyone(Stage.CUT, columns=10**7))
     assert ruling.outcome.ending == "refused" and "byte cap" in ruling.outcome.reason
+
+
+def test_a_narrow_job_s_overhead_does_not_grow_with_its_catalogue():
+    _, job = home_with_job()
+    job.definition = replace(job.definition, columns=1, estimate_bytes=10_000)
+    assert isinstance(rule(job, everyone(Stage.CUT, columns=100_000)), FixPlan)
 
 
 def test_it_commits_only_what_every_site_holds_alike():

@@ -180,7 +180,9 @@ async def test_a_restored_site_does_not_obey_a_retired_one(stage):
 
 
 @on_stage()
-async def test_a_model_that_a_restored_home_deletes_takes_its_later_versions_along(stage):
+async def test_a_model_that_a_restored_home_deletes_takes_its_later_versions_along(
+    stage, by_snapshot
+):
     await commit_and_close(stage, "j1")
     await stage.back_up("a")
     await stage.commit("j2")

@@ -195,11 +195,14 @@ def iso_time(time_us: int) -> str:
 def loss_finding(loss: Loss) -> Finding:
     """A loss that is not settled, in words."""
     after = f" after {iso_time(loss.since_us)}" if loss.since_us else ""
+    sign = f"is behind what site {loss.witness} remembers of it"
+    if loss.witness == loss.site:
+        sign = "most of its data folders are copies"
     return Finding(
         "site",
         loss.site,
-        f"site {loss.site} was wiped or restored from a backup, and is behind what site "
-        f"{loss.witness} remembers of it. It may lack the rows that it acknowledged{after}"
+        f"site {loss.site} was wiped or restored from a backup, and {sign}. "
+        f"It may lack the rows that it acknowledged{after}"
         + (", and rows erased since then may be back" if after else ""),
         f"At site {loss.site}, send those loads and erasures again in their order, and run "
         "`farspan site resume --reloaded`. To go on without them, run "

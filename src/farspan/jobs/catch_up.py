@@ -46,8 +46,13 @@ class CatchingUp:
 
     async def _keep_asking(self, peer: str) -> None:
         site, pause_s = self._site, RETRY_S
+
+        def due() -> bool:
+            checked = site.state.history.has_checked(peer)
+            return peer in site.state.unasked and site.agrees(peer) and checked
+
         while True:
-            await site.host.log.until(lambda: peer in site.state.unasked and site.agrees(peer))
+            await site.host.log.until(due)
             try:
                 await self._ask(peer)
                 pause_s = RETRY_S

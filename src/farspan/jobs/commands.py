@@ -157,6 +157,14 @@ class CheckMark(Struct, tag=True):
     backup_us: int = 0  # a job from before then may have committed in the history that is lost
 
 
+class Restored(Struct, tag=True):
+    """Most of this site's nodes have started from copies of their folders."""
+
+    site: str
+    peers: list[str]
+    backup_us: int  # the time of a copy's last entry
+
+
 class Settle(Struct, tag=True):
     """Record the admin's word on this site's losses, so that it takes part in jobs again."""
 
@@ -184,6 +192,7 @@ class HearView(Struct, tag=True):
     view: View
     wary: bool = False  # the deletions wait for `Obey`
     joining: tuple[str, ...] = ()  # if this site is no member yet: it, and others like it
+    doubted: tuple[SiteChange, ...] = ()  # its consents to these may have come from a backup
 
 
 class CatchUp(Struct, tag=True):
@@ -294,6 +303,7 @@ Command = (
     | OfferMark
     | HearMark
     | CheckMark
+    | Restored
     | Settle
     | CatchUp
     | Fetched

@@ -14,6 +14,7 @@ from farspan.jobs.commands import Command, Decide, FixPlan, Grant, RecordAccount
 from farspan.jobs.planning import make_plan
 from farspan.jobs.protocol import Capacity, Outcome, Report, Stage
 from farspan.jobs.state import Job
+from farspan.runtime.estimate import estimate
 from farspan.specs import Cut
 
 # A link to or from the home still carries the last reports and the account itself after its count.
@@ -132,6 +133,9 @@ def _fix(job: Job, reports: dict[str, Report]) -> FixPlan:
     definition, k = job.definition, job.definition.model.spec.k
     columns = max(cut.columns for cut in _cuts(reports).values())
     estimate_bytes = definition.estimate_bytes * columns // max(1, definition.columns)
+    if columns > definition.columns:  # a narrow job's estimate is mostly overhead
+        anew = estimate(columns, k, len(reports), definition.request.settings).bytes
+        estimate_bytes = min(estimate_bytes, anew)
     byte_cap.admit(definition.cap_bytes, estimate_bytes, len(reports))
     plan = make_plan(definition.request, k, columns, _capacities(reports))
     offers = [definition.request.allowance, *(report.allowance for report in reports.values())]

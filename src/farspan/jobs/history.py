@@ -48,6 +48,7 @@ class History(Struct):
     told: dict[str, Told] = field(default_factory=dict)  # by other site
     heard: dict[str, Remembered] = field(default_factory=dict)
     earliest_cutoffs_us: dict[str, int] = field(default_factory=dict)  # by dataset, after a reload
+    restored_us: int = 0  # when this site last found, by itself, that it was restored
 
     def told_to(self, peer: str) -> Told:
         return self.told.get(peer, Told())
@@ -59,6 +60,18 @@ class History(Struct):
         """This site's earliest loss that its admin has not settled."""
         unsettled = [loss for loss in self.losses if loss.settlement is None]
         return min(unsettled, key=lambda loss: loss.since_us, default=None)
+
+    def has_checked(self, peer: str) -> bool:
+        """Whether a site has compared its memory with this one's, since that was restored."""
+        return not self.restored_us or self.told_to(peer).confirmed.time_us > self.restored_us
+
+    def note_restore(self, site: str, backup_us: int, time_us: int) -> bool:
+        """Whether that is news."""
+        if any(loss.found_us > backup_us for loss in self.losses):
+            return False
+        self.losses += (Loss(site=site, witness=site, since_us=backup_us, found_us=time_us),)
+        self.restored_us = time_us
+        return True
 
     def offer(self, peer: str, time_us: int) -> None:
         told = self.told_to(peer)
@@ -80,7 +93,8 @@ class History(Struct):
         if told.explains(remembered.mark):
             return None
         loss = Loss(site=site, witness=peer, since_us=told.confirmed.time_us, found_us=time_us)
-        self.losses += (loss,)
+        if self.has_checked(peer) or not self.open_loss():  # else it is the restore that it knows
+            self.losses += (loss,)
         self.epoch = remembered.mark.epoch + 1
         mark = Mark(self.epoch, time_us)
         self.told = {other: Told(each.confirmed, mark) for other, each in self.told.items()}

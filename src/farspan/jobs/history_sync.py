@@ -11,13 +11,15 @@ from farspan.failpoints import failpoint
 from farspan.jobs.commands import CheckMark, HearMark, OfferMark
 from farspan.jobs.history import Remembered, Told
 from farspan.jobs.membership_sync import MembershipSync
+from farspan.jobs.restores import Restores
 from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, SiteServices
 from farspan.transport.api import Method
 from farspan.versions.api import Loss
 
 TELL_EVERY_S = 1.0  # while rows keep arriving
 BURST_S = 5.0  # the first few changes after a quiet time are told at once
-LONGEST_PAUSE_S = 300.0  # between tries of a site that is away
+LONGEST_PAUSE_S = 300.0  # between tries of a site that is away, and has missed no rows
+UNTOLD_PAUSE_S = 1.0  # if it has
 
 Request = tuple[Told, tuple[Loss, ...]]
 HISTORY: Method[Request, Remembered] = Method("jobs.history", Request, Remembered)
@@ -31,6 +33,7 @@ class HistorySync:
     def __init__(self, site: SiteServices) -> None:
         self._site = site
         self._membership = MembershipSync(site)
+        self._restores = Restores(site)
         self._checked: set[str] = set()
         site.serve(HISTORY, self._hear)
         site.host.log.while_leader("jobs.tell_history", self._run)
@@ -39,7 +42,7 @@ class HistorySync:
         """Whether every site has compared this site's past with its memory, under this leader."""
         site = self._site
         founded = site.state.membership.sites is not None or not site.peers
-        return founded and self._checked.issuperset(site.peers)
+        return founded and self._checked.issuperset(site.peers) and not self._restores.in_doubt
 
     async def tell_all(self, job: str) -> None:
         """At a job's expense: return once every site remembers this site's log as it is now."""
@@ -75,6 +78,8 @@ class HistorySync:
                 shown = None
                 logger.info("site %s has not heard how far this site has got: %s", peer, error)
                 await asyncio.sleep(TELL_EVERY_S)
+                if self._has_untold_rows(peer):
+                    pause_s = UNTOLD_PAUSE_S
                 await wait_at_most(log.until(lambda: self._signs_of_life(peer) != signs), pause_s)  # noqa: B023
                 pause_s = min(4 * pause_s, LONGEST_PAUSE_S)
             else:
@@ -91,13 +96,18 @@ class HistorySync:
         paid_job = site.engine.budget.enforced and next(reversed(state.closed), None)
         return datasets, dict(state.models), paid_job, state.history.losses, self._view_for(peer)
 
+    def _has_untold_rows(self, peer: str) -> bool:
+        rows, told_us = self._site.rows, self._site.state.history.told_to(peer).confirmed.time_us
+        return any(rows.last_change_us(dataset.name) > told_us for dataset in rows.datasets())
+
     def _view_for(self, peer: str) -> object:
-        return self._membership.view(), self._site.state.history.heard_from(peer).mark.epoch
+        epoch = self._site.state.history.heard_from(peer).mark.epoch
+        return self._membership.view(), epoch, self._membership.doubted()
 
     def _signs_of_life(self, peer: str) -> object:
         """Changes when a site that was away is worth another try."""
         state = self._site.state
-        return state.history.heard_from(peer), dict(state.numbers), self._membership.view()
+        return state.history.heard_from(peer), dict(state.numbers), self._progress(peer)
 
     async def _tell(self, peer: str, job: str | None, backoff: Backoff | None = None) -> None:
         site = self._site

@@ -151,8 +151,12 @@ class Membership(Struct):
         if self.sites is None and named == [tuple(configured)] * (len(configured) - 1):
             self.sites = tuple(configured)
 
-    def make_agreed_changes(self, site: str, configured: list[str]) -> None:
-        while agreed := [p for p in self.pending(site, configured) if not p.waiting_for]:
+    def make_agreed_changes(
+        self, site: str, configured: list[str], but: tuple[SiteChange, ...] = ()
+    ) -> None:
+        while agreed := [
+            p for p in self.pending(site, configured) if not (p.waiting_for or p.change in but)
+        ]:
             due = agreed[:1]
             if len(self.deciders(due[0].change, configured)) < 2 and due[0].change.heir:
                 due.insert(0, self._replacement(due[0].change, site, configured))

@@ -3,6 +3,7 @@
 import asyncio
 
 from farspan.failpoints import failpoint
+from farspan.jobs.api import SiteChange
 from farspan.jobs.commands import HearView
 from farspan.jobs.deletion import Deletions
 from farspan.jobs.history import Mark
@@ -37,6 +38,18 @@ class MembershipSync:
         )
         return view if state.membership.heard else view.with_deletions()
 
+    def doubted(self) -> tuple[SiteChange, ...]:
+        """Its consents from before it started, until the other deciders have checked its past."""
+        site, configured = self._site, self._site.host.config.sites
+        membership, (since_us, _) = site.state.membership, site.started()
+
+        def unchecked(change: SiteChange) -> bool:
+            others = set(membership.deciders(change, configured)) - {site.name}
+            return any(site.state.history.told_to(p).confirmed.time_us <= since_us for p in others)
+
+        old = (consent.change for consent in membership.consents if consent.time_us <= since_us)
+        return tuple(filter(unchecked, old))
+
     async def trade(self, peer: str) -> None:
         view = await self._ready_view()
         answer = await self._site.border.call(peer, VIEW, view, timeout_s=CALL_TIMEOUT_S)
@@ -61,7 +74,8 @@ class MembershipSync:
                 await self._leave_the_past(joining)
             failpoint("jobs.before_view")
             configured = site.host.config.sites
-            await site.propose(HearView(site.name, configured, peer, view, True, joining))
+            hear = HearView(site.name, configured, peer, view, True, joining, self.doubted())
+            await site.propose(hear)
             failpoint("jobs.after_view")
 
     def _joining(self, view: View) -> tuple[str, ...]:

@@ -118,7 +118,8 @@ class SiteServices:
         """Before a declaration or deletion: catch up, and raise NotReady if a loss needs that."""
         await self.await_check()
         await wait_at_most(self.host.log.until(lambda: not self.state.unasked), SETTLING_S)
-        if self.state.history.open_loss():
+        history = self.state.history  # a site that is cut off must be able to go on loading
+        if history.open_loss() and any(map(history.has_checked, self.peers)):
             self.state.check_caught_up()
 
     @property

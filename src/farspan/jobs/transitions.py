@@ -37,6 +37,7 @@ from farspan.jobs.commands import (
     Redeliver,
     Reinstate,
     Reopen,
+    Restored,
     Revise,
     Settle,
     Withdraw,
@@ -101,16 +102,14 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             state.history.offer(peer, entry.time_us)
         case HearMark(peer, told, losses):
             state.history.hear(peer, told, losses)
-        case CheckMark(site, peer, remembered, peers):
+        case CheckMark(site, peer, remembered, peers, backup_us):
             if state.history.check(site, peer, remembered, entry.time_us):
-                state.ask(peers)
-                state.deliveries.clear()
-            for job in state.undecided():
-                refusal = None if job.promised else state.refusal()
-                if job.presumed or job.cutoff_us <= command.backup_us:
-                    job.presumed = job.presumed or refusal
-                else:
-                    job.outcome = refusal
+                _follow_loss(state, peers, backup_us, entry)
+            _refuse_after_loss(state, backup_us)
+        case Restored(site, peers, backup_us):
+            if state.history.note_restore(site, backup_us, entry.time_us):
+                _follow_loss(state, peers, backup_us, entry)
+                _refuse_after_loss(state, backup_us)
         case Settle(settlement, last_changes_us, unwitnessed):
             state.check_caught_up()
             if unwitnessed:
@@ -153,6 +152,23 @@ def _remember(state: Jobs, capacities: dict[str, Capacity], entry: Entry) -> Non
         state.reported_us = entry.time_us
 
 
+def _follow_loss(state: Jobs, peers: list[str], backup_us: int, entry: Entry) -> None:
+    state.ask(peers)
+    state.deliveries.clear()
+    for consent in state.membership.consents:
+        if consent.time_us <= backup_us:  # its admin may have withdrawn it since
+            state.membership.withdraw(consent.change, entry.time_us)
+
+
+def _refuse_after_loss(state: Jobs, backup_us: int) -> None:
+    for job in state.undecided():
+        refusal = None if job.promised else state.refusal()
+        if job.presumed or job.cutoff_us <= backup_us:
+            job.presumed = job.presumed or refusal
+        else:
+            job.outcome = refusal
+
+
 def _change_sites(state: Jobs, command: GiveConsent | HearView, entry: Entry) -> None:
     membership, site, configured = state.membership, command.site, command.configured
     made = len(membership.changes)
@@ -164,7 +180,8 @@ def _change_sites(state: Jobs, command: GiveConsent | HearView, entry: Entry) ->
         membership.hear(command.peer, command.view, configured)
         for name, first_version in command.view.first_versions.items():
             model_rules.forget_before(state, name, first_version)
-    membership.make_agreed_changes(site, configured)
+    doubted = command.doubted if isinstance(command, HearView) else ()
+    membership.make_agreed_changes(site, configured, doubted)
     if new := membership.changes[made:]:
         _follow_change(state, site, membership.members(configured), new[-1])
 

@@ -135,6 +135,11 @@ class SiteLog:
         """The time of the last entry that this node applied."""
         return self._replica.machine.applied_time_us
 
+    @property
+    def stored_time_us(self) -> int:
+        """The time of the last entry that this node found on its disk when it started."""
+        return self._replica.stored_time_us
+
     async def sync(self, timeout_s: float = PROPOSE_TIMEOUT_S) -> None:
         """Wait until this node has applied everything that was committed before the call."""
         await self._requests.sync(timeout_s)

@@ -16,7 +16,7 @@ from farspan.sitelog.keepers import first_roster
 from farspan.sitelog.machine import Machine
 from farspan.sitelog.messages import AnyMessage
 from farspan.sitelog.network import Network
-from farspan.sitelog.store import LogFile
+from farspan.sitelog.store import LogFile, log_path
 from farspan.sitelog.table import Outcome, Unreadable
 from farspan.supervisor import Supervisor
 from farspan.transport.rpc import Rpc
@@ -49,10 +49,11 @@ class Replica:
         self.on_outcome: Callable[[int, Outcome], None] = lambda index, outcome: None
         self.on_new_leader: Callable[[], None] = lambda: None
         self.caught_up = False
+        self.stored_time_us = 0
         self.disk_error: str | None = None
         self.unreadable: str | None = None  # why this node has left the log
         self._now_us = now_us
-        self._store = LogFile(config.data_dir / "sitelog" / "log.sqlite", config.site)
+        self._store = LogFile(log_path(config.data_dir), config.site)
         self._disk = ThreadPoolExecutor(1, "sitelog")
         self._network = Network(rpc, self._receive)
         self._dirty = asyncio.Event()
@@ -66,6 +67,7 @@ class Replica:
     async def start(self) -> None:
         loop = asyncio.get_running_loop()
         journal = Journal(await loop.run_in_executor(self._disk, self._store.load, self._empty))
+        self.stored_time_us = journal[journal.last].time_us
         self.core = Core(self.core.node, self.core.incarnation, journal, Random(), self._now_us)
         self._stepped_s = time.monotonic()
         run = self._supervisor.run

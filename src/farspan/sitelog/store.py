@@ -30,6 +30,10 @@ T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
 
+def log_path(data_dir: Path) -> Path:
+    return data_dir / "sitelog" / "log.sqlite"
+
+
 class _Damaged(Exception):
     pass
 

@@ -63,6 +63,8 @@ class Reads:
         """The federation's other sites."""
         self.committed: Callable[[str], set[int]] = lambda model: set()
         """A model's versions, as far as this site remembers their jobs."""
+        self.check_latest: Callable[[str], None] = lambda model: None
+        """Raises while the site may have forgotten a model's latest version."""
         versions = "/v1/models/{model}/versions"
         host.api.route("GET", versions, ("reader", "submitter"), self._list)
         host.api.route("GET", versions + "/{version}", ("reader", "submitter"), self._open)
@@ -137,6 +139,7 @@ class Reads:
     def _choose(self, model: str, number: int | None, after: int | None) -> Held:
         state = self._table.state
         if number is None:
+            self.check_latest(model)
             number = state.models[model].latest if model in state.models else None
         if number is None:
             raise NotReady(f"site {self._host.config.site} has no version of model {model} yet")

@@ -1,0 +1,100 @@
+"""Notices that this site was restored from a backup, which no other site need have seen.
+
+A node notes which file holds its log. A copy of the folder has that note, and another file. One
+such folder is only an old disk, but if most nodes start from one, the site has gone back in time.
+A snapshot of a whole file system keeps its files' identities, so only other sites can notice that.
+"""
+
+import asyncio
+import contextlib
+import fcntl
+import os
+from typing import BinaryIO, Literal
+
+from farspan.concurrency import together
+from farspan.disk import write_durably
+from farspan.errors import NotReady, Unavailable
+from farspan.jobs.commands import Restored
+from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, SiteServices
+from farspan.sitelog.store import log_path
+from farspan.transport.api import Method
+
+NOTE_FILE = "log-identity"
+FS_IOC_GETVERSION = 0x80087601  # Linux: tells a file from earlier ones with its inode number
+
+Origin = Literal["own", "copy", "empty"]
+ORIGIN: Method[None, Origin] = Method("jobs.origin", None, Origin)
+
+
+class Restores:
+    """Runs on every node. Build it before the log is opened."""
+
+    def __init__(self, site: SiteServices) -> None:
+        self._site = site
+        self._log_file = log_path(site.host.config.data_dir)
+        self._note = site.host.config.data_dir / NOTE_FILE
+        self._origin = self._look()
+        site.host.rpc.serve(ORIGIN, self._answer)
+        site.host.keep_running("jobs.restores", self._run)
+        site.versions.reads.check_latest = self._check_latest
+
+    @property
+    def in_doubt(self) -> bool:
+        return self._origin == "copy"
+
+    def _look(self) -> Origin:
+        if not self._log_file.exists():
+            return "empty"
+        with self._log_file.open("rb") as log:
+            copied = self._note.exists() and self._note.read_bytes() != _identity(log)
+        return "copy" if copied else "own"
+
+    async def _answer(self, _request: None) -> Origin:
+        return self._origin
+
+    async def _run(self) -> None:
+        host = self._site.host
+        await host.log.until(lambda: host.log.caught_up)
+        with self._log_file.open("rb") as log:  # closing it would release SQLite's lock
+            while True:
+                with contextlib.suppress(Unavailable):
+                    await self._judge()
+                    await host.io(write_durably, self._note, _identity(log))
+                    break
+                await asyncio.sleep(RETRY_S)
+            await asyncio.Event().wait()
+
+    async def _judge(self) -> None:
+        site, host = self._site, self._site.host
+        if self._origin == "copy":
+            await host.log.sync()
+            if len(nodes := {host.config.node, *host.log.live()}) < 2:
+                raise Unavailable("no other node can say whether it was restored too")
+            origins = await together(host.rpc.call(n, ORIGIN, None, CALL_TIMEOUT_S) for n in nodes)
+            if origins.count("copy") > origins.count("own"):
+                await site.propose(Restored(site.name, site.peers, host.log.stored_time_us))
+            await host.log.sync()  # another node may have said so
+        self._origin = "own"
+        site.changed.fire()
+
+    def _check_latest(self, model: str) -> None:
+        """Raise NotReady while readers may have had a later version from this site."""
+        site, state = self._site, self._site.state
+        if self.in_doubt:
+            raise Unavailable(f"node {site.host.config.node} has yet to check its copied folder")
+        wanted = state.wanted.get(model)
+        unheard = site.peers and set(site.peers) <= set(state.unasked)
+        if state.history.open_loss() and (
+            unheard or (wanted and wanted.number > site.versions.highest(model))
+        ):
+            raise NotReady(
+                f"site {site.name} was restored, and has yet to get the latest version of model "
+                f"{model} from another site; versions can still be opened by number"
+            )
+
+
+def _identity(file: BinaryIO) -> bytes:
+    generation = b""
+    with contextlib.suppress(OSError):  # not every file system has generations
+        generation = fcntl.ioctl(file, FS_IOC_GETVERSION, bytes(8))
+    return f"{os.fstat(file.fileno()).st_ino} {generation.hex()}\n".encode()
