@@ -30,10 +30,11 @@ async def configure(stage, monkeypatch, **federations):
     await asyncio.gather(*map(stage.start, federations))
 
 
-async def declare(stage, site, dataset="d"):
+async def declare(stage, site, dataset="d", wait=True):
     await stage.rows[site].create_dataset(dataset, columns=COLUMNS)
     await stage.jobs[site].create_model(replace(MODEL, dataset=dataset))
-    await stage.jobs[site].wait_declared("m")
+    if wait:
+        await stage.jobs[site].wait_declared("m")
 
 
 async def run(stage, job, at):

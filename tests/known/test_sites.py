@@ -1,0 +1,69 @@
+"""Open bugs of sites and jobs."""
+
+import asyncio
+
+import pytest
+
+from farspan.jobs import restores
+from farspan.jobs.commands import Grant
+from farspan.jobs.protocol import Stage
+from farspan.specs import ModelSpec
+from tests.jobs.builders import CAP_BYTES, home_with_job, report
+from tests.jobs.stage import SITES, on_stage
+from tests.jobs.test_decisions import everyone, rule
+from tests.jobs.test_pasts import commit_and_close
+from tests.jobs.test_site_changes import retire
+from tests.support.site import eventually
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, reason=reason, raises=AssertionError)
+
+
+@known("a file system's snapshot looks like a restart, and no other site remembers more")
+@on_stage()
+async def test_a_restore_of_every_site_from_snapshots_is_noticed(stage, monkeypatch):
+    monkeypatch.setattr(restores.Restores, "_look", lambda _self: "own")
+    await asyncio.gather(*map(stage.stop, SITES))
+    await asyncio.gather(*map(stage.back_up, SITES))
+    await stage.put("b", "lost")
+    await asyncio.gather(*map(stage.stop, SITES))
+    await asyncio.gather(*map(stage.lose, SITES))
+    manifest = await stage.commit("j")
+    assert manifest.losses or manifest.solution.rows == 4
+
+
+@known("a restored site takes a retired one for a member until it hears from another")
+@on_stage()
+async def test_a_retired_site_s_rollback_does_not_reach_a_restored_member(stage):
+    for job in ("j1", "j2"):
+        await commit_and_close(stage, job)
+    await stage.back_up("b")
+    await stage.stop("a")
+    await retire(stage, "a", heir="b")
+    await asyncio.gather(stage.stop("b"), stage.stop("c"))
+    await stage.start("a")
+    await stage.versions["a"].roll_back("m", 1)
+    await stage.lose("b")
+    await eventually(lambda: stage.services("b").versions.choices())
+    assert stage.services("b").versions.latest("m") == 2
+
+
+@known("an owner deletes a dataset without asking the other sites for their newest models")
+@on_stage()
+async def test_a_dataset_is_not_deleted_under_a_model_that_another_site_has_just_declared(stage):
+    await stage.jobs["a"].delete_model("m")
+    await stage.stop("a")
+    await stage.jobs["b"].create_model(ModelSpec(name="n", dataset="d", k=1))
+    await stage.stop("b")
+    await stage.start("a")
+    await asyncio.gather(stage.rows["a"].delete_dataset("d"), return_exceptions=True)
+    assert await stage.rows["a"].datasets()
+
+
+@known("the part of a cap that a site was granted is never taken back")
+def test_a_job_is_not_refused_for_bytes_that_no_site_has_sent():
+    log, job = home_with_job()
+    log.run(rule(job, everyone(Stage.CUT)))
+    needy = report(Stage.CUT, needs_bytes=int(0.8 * CAP_BYTES))
+    assert isinstance(rule(job, everyone(Stage.CUT) | {"c": needy}), Grant)
