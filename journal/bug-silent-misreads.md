@@ -19,4 +19,5 @@
 
 **Test.** `tests/inputs/test_one_reading.py`.
 
-**Cost.** Such loads need an option. Text ids in typed tables take a little longer to check.
+**Cost.** Such loads need an option. In one run each on 3M lines, checking took 3.4 s of CPU for 2.3 with CSV pairs of text ids, and 1.4 for 1.2 with Parquet.
+With 600,000 lines of which a third have a quoted line break, it took 1.5 s for 0.5.

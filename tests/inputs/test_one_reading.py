@@ -160,13 +160,14 @@ def test_a_compressed_copy_is_not_loaded_beside_its_file(tmp_path):
         read(tmp_path)
 
 
-def test_numbered_rows_need_parts_in_order_of_number(tmp_path):
-    for part in 1, 2, 10:
-        np.save(tmp_path / f"part-{part}.npy", np.eye(1))
+@pytest.mark.parametrize("tags", [["", "", ""], ["-9f3a", "-c07e", "-55b1"]])
+def test_numbered_rows_need_parts_in_order_of_number(tmp_path, tags):
+    in_order = [tmp_path / f"part-{n}{tag}.npy" for n, tag in zip((1, 2, 10), tags, strict=True)]
+    for path in in_order:
+        np.save(path, np.eye(1))
     for data in tmp_path, sorted(tmp_path.iterdir()):
-        with pytest.raises(BadInput, match=r"part-10\.npy comes before .*part-2\.npy"):
+        with pytest.raises(BadInput, match=r"part-10.* comes before .*part-2"):
             sources.check_row_order(open_sources(data, ReadOptions()))
-    in_order = [tmp_path / f"part-{part}.npy" for part in (1, 2, 10)]
     sources.check_row_order(open_sources(in_order, ReadOptions()))
 
 

@@ -4,13 +4,13 @@ import os
 import re
 import zipfile
 import zlib
-from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from itertools import pairwise
 from pathlib import PurePosixPath
+from string import digits
 from typing import Any
 
 import msgspec
@@ -30,7 +30,6 @@ from farspan.inputs.partitions import date_in, states_day
 from farspan.inputs.svmlight import open_svmlight
 from farspan.inputs.tables import open_arrow, open_frame, open_parquet
 from farspan.inputs.threads import map_ahead
-from farspan.inputs.unfinished import series
 
 FORMATS: dict[Format, tuple[Callable[[File, ReadOptions], Source], tuple[str, ...]]] = {
     "parquet": (open_parquet, (".parquet", ".pq")),
@@ -114,17 +113,16 @@ def _check_no_packed_copies(sources: Sequence[Source]) -> None:
 
 def check_row_order(sources: Sequence[Source]) -> None:
     """Raise BadInput if parts whose rows go by number come as 1, 10, 2, as sorted names do."""
-    parts: defaultdict[str, list[str]] = defaultdict(list)
-    for source in filter(lambda each: each.kind != "table", sources):
-        parts[series(source.name)].append(source.name)
-    for names in filter(lambda names: names == sorted(names), parts.values()):
-        for first, second in pairwise(names):
-            if [*map(int, re.findall(r"\d+", first))] > [*map(int, re.findall(r"\d+", second))]:
-                raise BadInput(
-                    f"{first} comes before {second} by name, but after it by number, and their "
-                    "order gives the rows their keys; name the files in order of number, or "
-                    "rename them so that both orders agree, as in part-02"
-                )
+    for first, second in pairwise(each.name for each in sources if each.kind != "table"):
+        same = next((at for at, (a, b) in enumerate(zip(first, second, strict=False)) if a != b), 0)
+        start = len(first[:same].rstrip(digits))
+        a, b = (re.match(r"[0-9]+(?![0-9A-Za-z])", name[start:]) for name in (first, second))
+        if first < second and a and b and int(a[0]) > int(b[0]):
+            raise BadInput(
+                f"{first} comes before {second} by name, but after it by number, and their order "
+                "gives the rows their keys; name the files in order of number, or rename them so "
+                "that both orders agree, as in part-02"
+            )
 
 
 def _flattened(data: Any) -> Iterator[Any]:

@@ -60,16 +60,16 @@ def check_no_job(folder: File, listing: Collection[str]) -> None:
 
 def arriving(names: Iterable[str]) -> dict[str, str]:
     """The files that are still being copied, by their series."""
-    return {series(final): name for name in names if (final := _final_name(name))}
+    return {_series(final): name for name in names if (final := _final_name(name))}
 
 
 def check_no_part_arriving(file: File, copies: Mapping[str, str]) -> None:
     """A file that is named may lie among unrelated ones, but `*.csv` misses a part on its way."""
-    if copy := copies.get(series(file.path.name)):
+    if copy := copies.get(_series(file.path.name)):
         raise _unfinished(file.parent, copy)
 
 
-def series(name: str) -> str:
+def _series(name: str) -> str:
     """What the parts of one export have in common. Other days' exports differ in it."""
     pieces = re.split(r"((?<!\d)20\d\d[-_.]?[01]\d[-_.]?[0-3]\d(?!\d))", name)
     return "".join(each if at % 2 else re.sub(r"\d+", "#", each) for at, each in enumerate(pieces))
