@@ -189,3 +189,21 @@ def test_the_previous_cut_is_the_last_committed_one_whatever_its_time(at_a_site)
         for job in "spoilt", "back", "spoilt":  # a new leader repeats the step
             await rows.keep_cut(job)
         assert await rows.keep_previous_cut("d", "next") == back
+
+
+def test_a_list_that_is_erased_every_night_is_kept_once(at_a_site):
+    async def story(site):
+        rows, day = site.rows, today()
+        await rows.put("d", "once", Batch.erasing(["bo", "0"]))
+        receipts = []
+        for night in range(3):
+            set_day(night)
+            await rows.put("d", f"list{night}", Batch.erasing(range(1000 + night)), 30 * DAY_S)
+            receipts.append(await rows.put("d", "old lines", one("7"), day=day))
+        assert receipts == receipts[:1] * 3 and receipts[0].erased_rows == 1
+        assert sum(len(each.marks) for each in rows.store.state.ledger("d").erased) == 7 * 1003
+        for key, offset, erased_rows in ("bo", 0, 1), ("bo", 1, 0), ("0", 2, 1), ("0", 3, 0):
+            put = rows.put("d", f"{key}-{offset}", one(key), day=day + timedelta(offset))
+            assert (await put).erased_rows == erased_rows
+
+    at_a_site(story, window_days=30)

@@ -91,6 +91,7 @@ class Receipt(Struct, frozen=True):
     day: date | None = None
     full_since_us: int | None = None  # if it ends a full load, when that began
     erased_rows: int = 0  # that it left out, since they were erased after its day or first load
+    sent_digest: str | None = None  # of the batch with those rows
 
     @property
     def load_id(self) -> str:

@@ -3,6 +3,7 @@
 from datetime import date
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from farspan.rows import forgotten
@@ -13,13 +14,33 @@ from farspan.rows.segment import hash_keys
 from farspan.rows.state import FOREVER_US, Erased, Ledger
 
 MARK_BYTES = 7  # so that the marks of the largest batch fit into one entry of the site log
+MANY_KEYS = 1000  # from here on, an erasure is worth a search for its keys in earlier ones
 
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
 def marks_of(hashes: NDArray[np.uint64]) -> bytes:
     """What the site log keeps of erased keys."""
-    return np.unique(_marks(hashes)).view(np.uint8).reshape(-1, 8)[:, :MARK_BYTES].tobytes()
+    return _packed(np.unique(_marks(hashes)))
+
+
+def remember(ledger: Ledger, new: Erased) -> None:
+    """It takes its keys from the erasures that it covers, so a nightly list is kept once."""
+    if len(new.marks) >= MANY_KEYS * MARK_BYTES and new.day:
+        places = [
+            at
+            for at, old in enumerate(ledger.erased)
+            if old.marks and old.day and old.day <= new.day and (old.backdated or not new.backdated)
+        ]
+        olds = [ledger.erased[at] for at in places]
+        marks, own = _unpacked(olds), _unpacked([new])
+        again = own[np.minimum(own.searchsorted(marks), len(own) - 1)] == marks
+        bounds = np.cumsum([0, *(len(old.marks) // MARK_BYTES for old in olds)])
+        for each in np.unique(bounds.searchsorted(np.flatnonzero(again), "right") - 1):
+            part = slice(*bounds[each : each + 2])
+            rest = _packed(marks[part][~again[part]])
+            ledger.erased[places[each]] = replace(olds[each], marks=rest)
+    ledger.erased.append(new)
 
 
 def records_of(ledger: Ledger, receipt: Receipt) -> list[Erased]:
@@ -78,11 +99,19 @@ def later_than(
 
 def without(batch: Batch, erasures: list[Erased]) -> tuple[Batch, int]:
     """The batch less the erased rows, and how many those are."""
-    packed = np.frombuffer(b"".join(each.marks for each in erasures), np.uint8)
-    erased = np.pad(packed.reshape(-1, MARK_BYTES), [(0, 0), (0, 8 - MARK_BYTES)]).view(np.uint64)
     marks = _marks(hash_keys(batch.keys))
-    gone = np.isin(marks, erased)
+    gone = np.isin(marks, _unpacked(erasures))
     return (batch.take(np.flatnonzero(~gone)) if gone.any() else batch), len(set(marks[gone]))
+
+
+def _packed(marks: NDArray[np.uint64]) -> bytes:
+    return marks.view(np.uint8).reshape(-1, 8)[:, :MARK_BYTES].tobytes()
+
+
+def _unpacked(erasures: list[Erased]) -> NDArray[np.uint64]:
+    packed = np.frombuffer(b"".join(each.marks for each in erasures), np.uint8)
+    padded = np.pad(packed.reshape(-1, MARK_BYTES), [(0, 0), (0, 8 - MARK_BYTES)])
+    return padded.view(np.uint64).ravel()
 
 
 def _load_id(batch_id: str) -> str:

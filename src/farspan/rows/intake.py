@@ -71,7 +71,7 @@ class Intake:
                 await host.io(erasures.without, batch, later) if later else (batch, 0)
             )
             if not record or record.erased_rows != erased_rows:
-                stored = await self._save(dataset, batch_id, kept, day, full_from)
+                stored = await self._save(dataset, batch_id, kept, day, full_from, batch)
                 if isinstance(stored, Receipt):
                     if barred:
                         await self._remember(declared, stored, barred, as_of)
@@ -128,13 +128,26 @@ class Intake:
         return next((each.time_us for each in receipts if each.digest in digests), FOREVER_US)
 
     async def _save(
-        self, dataset: str, batch_id: str, batch: Batch, day: date | None, full_from: str | None
+        self,
+        dataset: str,
+        batch_id: str,
+        batch: Batch,
+        day: date | None,
+        full_from: str | None,
+        sent: Batch | None = None,
     ) -> Receipt | Record:
-        """The batch's receipt if it has one, or else the record of its new copies."""
+        """The batch's receipt if it has one, or else the record of its new copies.
+
+        `sent` is the batch before erased rows were left out.
+        """
         store = self._store
         async with self._room:
+            whole = None if sent is None or sent is batch else (await self._build(sent))[1]
             built, digest = await self._build(batch)
             receipt = store.state.ledger(dataset).receipts.get(batch_id)
+            same = receipt and (receipt.sent_digest, receipt.day) == (whole or digest, day)
+            if receipt and same and receipt.digest != digest:  # later erasures have taken its keys
+                return receipt
             if receipt and receipt.digest != digest:  # 0.1.0 may have given it
                 built, digest = await self._build(batch, version=1)
             receipt = store.state.ledger(dataset).receipt_for(batch_id, digest, day, full_from)
@@ -153,6 +166,7 @@ class Intake:
             erase_within_us=0,
             day=day,
             full_from=full_from,
+            sent_digest=whole,
             waiting_width=max(0, batch.width - WAITING),
         )
 

@@ -51,6 +51,7 @@ class Record(Change):
     erasures_seen_us: int = FOREVER_US  # the latest erasure whose rows it was searched for
     marks: bytes = b""  # earlier releases' form of `bars`, with the next field
     asked_on: date | None = None
+    sent_digest: str | None = None
     bars: tuple[Erased, ...] = ()  # the keys that it erases, without their stamp
     site_us: int = 0  # see `Stamp`. The entries of earlier releases have none, and are not guarded.
 
@@ -80,7 +81,8 @@ class Record(Change):
             ledger.purges[self.batch_id] = purge
         if self.marks:
             self._remember(ledger, now)
-        ledger.erased += [replace(each, time_us=now) for each in self.bars]
+        for each in self.bars:
+            erasures.remember(ledger, replace(each, time_us=now))
         ledger.waiting_width = max(ledger.waiting_width, self.waiting_width)
         receipt = ledger.receipts[self.batch_id] = Receipt(
             self.dataset,
@@ -95,6 +97,7 @@ class Record(Change):
             day=self.day,
             full_since_us=(since_us or now) if self.full_from else None,
             erased_rows=self.erased_rows,
+            sent_digest=self.sent_digest,
         )
         ledger.segments[add_file(state, self.file)] = _segment_of(receipt)
         if ledger.tracked:
