@@ -11,6 +11,7 @@ from farspan.node.device import open_device
 from farspan.rows import pages
 from farspan.rows.batch import Batch
 from farspan.rows.service import RowService
+from farspan.rows.store import READ_WHOLE
 from farspan.runtime.scratch import Key
 from farspan.runtime.service import Engine
 from farspan.versions.service import VersionService
@@ -44,6 +45,24 @@ def test_an_erasure_is_confirmed_only_once_the_scratch_of_earlier_cuts_is_gone(
                 while not (await client.holdings("d")).erasures[0].done:
                     await asyncio.sleep(0.05)
             assert engine._scratch.get(key) is None
+
+    asyncio.run(main())
+
+
+def test_a_node_whose_own_copy_stalls_reads_the_other(tmp_path, monkeypatch):
+    monkeypatch.setattr("farspan.rows.store.PATIENCE_S", 0.2)
+
+    async def main():
+        async with Cluster(tmp_path, RowService) as cluster:
+            client = Blocking(RowsClient(cluster.site.connect()))
+            await client.create_dataset("d", items=["jazz"])
+            await cluster.site.hosts["n0"].log.sync()
+            ((name, file),) = cluster.site.services["n0"].store.state.files.items()
+            store = cluster.site.services[min(file.copies)].store
+            await store.host.log.sync()
+            store.host.rpc._handlers[READ_WHOLE.name] = READ_WHOLE, lambda _: asyncio.Event().wait()
+            async with asyncio.timeout(30):
+                assert len(await store.read_whole(name)) == file.size_bytes
 
     asyncio.run(main())
 

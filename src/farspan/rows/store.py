@@ -14,7 +14,7 @@ import numpy as np
 from msgspec import Meta, Struct
 
 from farspan.config import COPIES
-from farspan.disk import write_durably
+from farspan.disk import reading_from, write_durably
 from farspan.errors import Refused, Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows import pages
@@ -189,8 +189,13 @@ class Store:
     async def ask(
         self, node: str, method: Method[Request, Answer], request: Request, timeout_s: float
     ) -> Answer:
-        """Like `Host.call_while_up`, but a node that seems down already gets a short try."""
+        """Like `Host.call_while_up`, but a node that seems down already gets a short try.
+
+        So does this node's own disk, while there is another copy to turn to.
+        """
         host = self.host
+        if node == host.config.node and timeout_s < CALL_TIMEOUT_S:
+            return await host.rpc.call(node, method, request, timeout_s)
         if node == host.config.node or node in host.log.live():
             return await host.call_while_up(node, method, request, timeout_s)
         return await host.rpc.call(node, method, request, min(timeout_s, PATIENCE_S))
@@ -211,7 +216,8 @@ class Store:
     def verified(self, whole: Whole) -> Bytes | None:
         """Like `read_own`, but it blocks, and gives None for a bad copy."""
         try:
-            content = np.frombuffer((self.folder / whole.copy).read_bytes(), np.uint8)
+            with reading_from(path := self.folder / whole.copy):
+                content = np.frombuffer(path.read_bytes(), np.uint8)
         except OSError as error:
             if error.errno in SHORTAGES:  # which say nothing of the copy
                 raise Unavailable(f"cannot read copy {whole.copy}: {error.strerror}") from error
