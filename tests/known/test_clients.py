@@ -2,10 +2,12 @@
 
 from contextlib import suppress
 
+import numpy as np
 import pytest
 
-from farspan.errors import Conflict, Unavailable
+from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.inputs import staging
+from tests.client.support import model_of
 from tests.inputs import test_reruns
 from tests.inputs.test_grown import NEW, OLD, add, crash, write_csv
 
@@ -34,3 +36,11 @@ def test_an_interrupted_addition_is_finished_from_a_rewritten_file(at_a_site, tm
         with pytest.raises(Conflict):
             add(site, write_csv(tmp_path / "log.csv", sorted(OLD + NEW)))
         site.check(OLD)
+
+
+@pytest.mark.xfail(strict=True, reason="it may be from before new items", raises=AssertionError)
+def test_a_transposed_matrix_is_refused_without_a_first_width():
+    scores = None
+    with suppress(BadInput):
+        scores = model_of(np.eye(40, 2), np.zeros(40), np.ones(2)).transform(np.ones((10, 40)).T)
+    assert scores is None
