@@ -14,5 +14,7 @@
   A loader with `--correct` also answered any conflict by correcting, which would have let a stopped export correct its own correction.
 - **Weighed and dropped.** Letting an undoing read again and go on beside other writers: an `add` on top of a wrong row hides that row from it.
 - **Old entries** are applied by the old rules, since they lack `Record.site_us` and `Begin.today`. `rows/takeover.py` derives the new records from the receipts.
+  The first attempt did that for each old entry, which kept an upgraded site down for minutes; `commands/former_loads.py` now has the old rules.
+  It also guessed whether an old correction had ended, where a rerun now reads the rows, and took the wrong label for a load that named none.
 - **Test.** tests/inputs/test_overlaps.py.
 - **Cost.** A load can be refused half way, where it used to end with wrong rows. Its seal then waits for the way on that the message names.

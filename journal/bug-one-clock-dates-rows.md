@@ -9,6 +9,8 @@
   Each node keeps the last time that the site agreed on, and carries it forward by its steady clock. That stands in for a node that is down, and names the day's byte account.
 - **Weighed and dropped.** Placing every cutoff by steady clocks: they drift from the time of day by seconds over the 12 hours of history, and lose count at a boot.
   They now place only changes that have no true date.
+- **The first attempt** cut after the last change dated before the cutoff. A batch that was held up in an election then took later ones along, as a test of the fix found.
+  The cut now ends at the first change dated after the cutoff, unless steady clocks show that date to come from a leap.
 - **Test.** tests/rows/test_dates.py, tests/jobs/test_cutoffs.py, tests/sitelog/test_site_time.py and tests/border/test_daily_limit.py.
 - **Cost.** Each node reads its peers' clocks every 10 s, and at most once a second while it takes batches. With its own clock wrong, it does so for every batch.
   A node that has never seen the clocks agree refuses an erasure without `--as-of` while they differ on the day.

@@ -6,5 +6,6 @@
 - **Cause.** The site kept the committed cut with the latest time, not the last one. 0.1.0 kept any cut that had been summarised, and that carried over.
 - **Fix.** A job's commit makes its cut the previous one whatever its time, and only once. A previous cut that belongs to no committed job
   gives way to the last committed one before it, or else the job is refused.
-- **Test.** `test_the_previous_cut_is_the_last_committed_one_whatever_its_time` in tests/rows/test_dates.py, and the last test of tests/jobs/test_cutoffs.py.
+  A site that was away at a commit could also take the cut before it, as a test of the fix found. It now first waits for the outcome of any job whose version it holds.
+- **Test.** `test_the_previous_cut_is_the_last_committed_one_whatever_its_time` in tests/rows/test_dates.py, and the tests of kept cuts in tests/jobs/test_cutoffs.py.
 - **Cost.** None.

@@ -81,7 +81,7 @@ class Reserve:
         """Give the space up, if there is more of it than the disk has free."""
         with self._lock:
             if self._free_bytes() < self._held_bytes():
-                self._path.unlink()
+                os.truncate(self._path, 0)
                 _released.add(self._folder)
 
     def _held_bytes(self) -> int:

@@ -318,3 +318,14 @@ def test_the_same_lines_of_a_day_after_an_erasure_bring_the_user_back(at_a_site)
         assert site.load(OTHER, as_of=TODAY).erased_rows == 1
         site.load(OTHER, as_of=TODAY + timedelta(1))
         site.check(OTHER)
+
+
+def test_a_correction_unseals_the_label_that_first_followed_its_load(at_a_site, die_at):
+    @at_a_site
+    def story(site):
+        declare(site, YESTERDAY)
+        site.load(OTHER, day=YESTERDAY, load_id="a"), site.client.seal("d", "first")
+        site.load(OTHER, day=TODAY, load_id="b"), site.client.seal("d", "second")
+        site.load(LINES, day=YESTERDAY, load_id="a", correct=True)
+        die_at(":2", site.load, LINES, day=TODAY, load_id="b", correct=True)
+        assert sealed(site, "first") and not sealed(site, "second")

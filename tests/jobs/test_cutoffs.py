@@ -5,9 +5,15 @@ import asyncio
 import pytest
 
 from farspan import failpoints
+from farspan.rows.api import Dataset
 from farspan.rows.commands.cuts import Summarise
+from farspan.rows.dating import Cutoff, place
+from farspan.rows.service import RowService
+from farspan.rows.state import Ledger
 from farspan.sitelog.host import Host
+from farspan.steady import Instant
 from tests.jobs.stage import SITES, on_stage
+from tests.support.site import eventually
 
 
 @pytest.fixture
@@ -69,3 +75,32 @@ async def test_a_cut_that_an_earlier_release_kept_for_a_refused_job_is_not_used(
     await stage.tidy()
     opened.set()
     assert (await stage.commit("next", keep_previous_cut=("b",))).solution.rows == len(SITES)
+
+
+@pytest.mark.parametrize("moment", [{1: 5 * 10**6}, {}], ids=["same boot", "rebooted"])
+def test_an_early_batch_that_is_logged_late_takes_no_late_one_along(moment):
+    ledger = Ledger(Dataset("d", "a", 1))
+    for time_s, sent_s in (1, 1), (8, 7), (9, 4):
+        ledger.stamp(time_s * 10**6, Instant(1, sent_s * 10**6), sent_s * 10**6)
+    assert place(ledger, Cutoff(5 * 10**6, 20 * 10**6, moment), 20 * 10**6) == 5 * 10**6
+
+
+@on_stage()
+async def test_a_kept_cut_waits_for_the_job_that_is_being_published(stage, monkeypatch):
+    await stage.commit("first")
+    await stage.put("b", "second")
+    keep_cut, opened = RowService.keep_cut, asyncio.Event()
+
+    async def late(rows, job):
+        if rows.host.config.site == "b":
+            await opened.wait()
+        await keep_cut(rows, job)
+
+    monkeypatch.setattr(RowService, "keep_cut", late)
+    await stage.submit("last")
+    await eventually(lambda: stage.table("a").job("last").committed)
+    await stage.submit("next", keep_previous_cut=("b",))
+    await eventually(lambda: stage.table("b").find("next"))
+    await asyncio.sleep(0.3)  # in which it must not cut
+    opened.set()
+    assert stage.manifest("a", (await stage.wait("next")).version).solution.rows == len(SITES) + 1

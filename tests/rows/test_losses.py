@@ -149,7 +149,7 @@ def test_a_site_whose_disks_are_full_takes_an_erasure_but_no_rows(tmp_path):
                 assert await current(rows, f"job{number}") == expected_rows(batches)
             failpoints.arm(Faults(levels={"disk.full": 0}))
             await eventually(lambda: all(each.done for each in rows.holdings("d").erasures))
-            await eventually(lambda: all(path.exists() for path in reserves))
+            await eventually(lambda: all(path.stat().st_size for path in reserves))
 
     try:
         asyncio.run(main())

@@ -67,6 +67,26 @@ def test_a_load_and_a_correction_go_on_after_the_upgrade():
         log.put(f"{correction.id}:1")
 
 
+def test_a_correction_of_an_earlier_release_looks_at_its_rows_when_it_is_run_again():
+    log = Log()
+    log.begin("a", name="night"), log.put("night:0")
+    correction = log.begin("b", name="night", correct=True)
+    log.put(f"{correction.id}:0")
+    log.upgraded = True
+    log.put("event")
+    assert not log.begin("b", name="night").finished
+    with pytest.raises(Conflict, match="would undo batch event"):
+        log.put(f"{correction.id}:undo-0")
+
+
+def test_old_entries_are_applied_without_working_out_the_progress(monkeypatch):
+    monkeypatch.delattr(takeover, "_from_receipts")
+    log = Log()
+    log.put(f"{log.begin('a', as_of=date(2027, 1, 4)).id}:0")
+    assert log.begin("b", as_of=date(2027, 1, 3)) is None
+    assert len(log.ledger.loads) == 1
+
+
 def test_receipts_that_an_earlier_release_forgot_count_as_other_loads(monkeypatch):
     for module in batches, takeover:
         monkeypatch.setattr(module, "KEPT_RECEIPTS", 3)

@@ -44,6 +44,8 @@ async def _cut_when_due(site: SiteServices, job: Job, on_step: OnStep) -> Cut:
     waiting("site", f"site {owner}'s declaration of dataset {name}", advice)
     await site.until(lambda: dataset_of(site, definition))
     if site.name in request.keep_previous_cut:
+        waiting("site", "an earlier job's outcome", "See `farspan job why` for that job.")
+        await site.until(lambda: not _may_keep_another(site, name, definition.job))
         return await _previous_cut(site, name, definition.job)
     waiting("site", f"site {owner}'s new items of dataset {name}", advice)
     await site.until(lambda: columns_here(site, definition) >= definition.columns)
@@ -78,6 +80,16 @@ async def _once_past(site: SiteServices, time_us: int) -> Cutoff:
         await asyncio.sleep(min((time_us - now_us) / 1e6, 1.0) + 0.001)
     moment = await site.clocks.moment(host.steady().before(now_us - time_us))
     return Cutoff(time_us, now_us, moment)
+
+
+def _may_keep_another(site: SiteServices, dataset: str, job: str) -> bool:
+    """Whether another job may have committed, unknown to this site or with its cut not yet kept."""
+    rows = site.rows.store.state
+    return job not in rows.pins and any(
+        other.promised and (other.committed or not other.outcome)
+        for name, other in site.state.open.items()
+        if other.definition.dataset == dataset and name in rows.pins and name not in rows.kept
+    )
 
 
 async def _previous_cut(site: SiteServices, dataset: str, job: str) -> Cut:

@@ -145,6 +145,7 @@ class Progress(Struct):
     last_index: int = 0
     dropped: bool = False  # it has ended as a full load
     undone: bool = False  # it has taken back the rows that only the corrected load had
+    maybe_undone: bool = False  # earlier releases did not say, so only the rows can tell
     stopped: str | None = None  # why it takes no more batches
     yielded_to: str | None = None  # the load that was to add its files instead
 

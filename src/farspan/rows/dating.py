@@ -5,14 +5,15 @@ during a leap.
 """
 
 from bisect import bisect_right
-from itertools import islice
+from itertools import islice, takewhile
 
 from msgspec import Struct
 
 from farspan.rows.state import CLOSE_US, Ledger, Stamp
-from farspan.steady import Moment
+from farspan.steady import DRIFT_PARTS, Moment
 
 LOG_OFF_US = 1_000_000
+READING_US = 250_000  # how far off a moment by steady clocks may be, besides their drift
 
 
 class Cutoff(Struct, frozen=True, array_like=True):
@@ -28,6 +29,13 @@ class Cutoff(Struct, frozen=True, array_like=True):
             return stamp.date_us > self.time_us
         return stamp.proposed.follows(self.moment)
 
+    def is_surely_before(self, stamp: Stamp) -> bool:
+        """And steady clocks do not put that date down to a leap of the whole site."""
+        slack_us = READING_US + 3 * (self.now_us - self.time_us) // DRIFT_PARTS
+        clock, proposed_us = stamp.proposed.clock, stamp.proposed.us
+        leapt = clock in self.moment and proposed_us < self.moment[clock] - slack_us
+        return self.is_before(stamp) and not leapt
+
 
 def place(ledger: Ledger, cutoff: Cutoff, logged_us: int) -> int:
     """The stamp up to which a cut has just the changes before the cutoff.
@@ -36,7 +44,9 @@ def place(ledger: Ledger, cutoff: Cutoff, logged_us: int) -> int:
     push later receipts past the next job's cutoff.
     """
     stamps, time_us = ledger.stamps, cutoff.time_us
-    dated = (at for at, stamp in enumerate(stamps) if _is_dated(stamp, cutoff.now_us))
+    # A change that is logged after a late one was acknowledged late, however early it was sent.
+    early = takewhile(lambda stamp: not cutoff.is_surely_before(stamp), stamps)
+    dated = (at for at, stamp in enumerate(early) if _is_dated(stamp, cutoff.now_us))
     taken = max((at + 1 for at in dated if stamps[at].date_us <= time_us), default=0)
     while taken < len(stamps) and not cutoff.is_before(stamps[taken]):
         taken += 1

@@ -20,6 +20,12 @@ def check(ledger: Ledger, load: Load, sending: bool) -> None:
         raise Conflict(f"{cause}{_left_behind(ledger, load)}")
 
 
+def check_end(ledger: Ledger, load: Load) -> None:
+    """Before the steps that follow its batches. Any batch that they take is checked again."""
+    if load.progress.stopped or not load.progress.maybe_undone:
+        check(ledger, load, sending=False)
+
+
 def check_partial_correction(ledger: Ledger, correction: Load) -> None:
     """The rows that a full load has dropped cannot be put back."""
     if any(load.progress.dropped for load in progress.named(ledger, correction.name)):

@@ -12,7 +12,7 @@ def take_over(ledger: Ledger) -> None:
     """Once, at this release's first entry. Where receipts are forgotten, assume the worst."""
     if ledger.tracked:
         return
-    from_receipts(ledger)
+    _from_receipts(ledger)
     ledger.tracked = True
     if len(ledger.receipts) >= KEPT_RECEIPTS:
         _allow_for_forgotten(ledger, next(iter(ledger.receipts.values())))
@@ -30,11 +30,9 @@ def may_hide_erased_rows(ledger: Ledger) -> bool:
     return bool(ledger.full_loads and ledger.erased_us)
 
 
-def from_receipts(ledger: Ledger) -> None:
-    """Know just what an earlier release did, as when its entries are applied again."""
-    ledger.written, ledger.newest_export, ledger.correctable = {}, None, None
+def _from_receipts(ledger: Ledger) -> None:
     for load in list(ledger.loads.values()):
-        ledger.loads[load.id] = progress.with_receipts(replace(load, dated=False), ())
+        ledger.loads[load.id] = progress.with_receipts(load, ())
     for receipt in ledger.receipts.values():
         own = ledger.loads.get(receipt.load_id)
         if own and not own.dated and progress.is_plausible(own.as_of, day_of(receipt.time_us)):
@@ -56,7 +54,6 @@ def _allow_for_forgotten(ledger: Ledger, oldest: Receipt) -> None:
 
 
 def _link_corrections(ledger: Ledger) -> None:
-    """A correction that other loads have followed is taken to have ended."""
     began_us = {each.load_name: each.time_us for each in reversed(ledger.receipts.values())}
     last: dict[str, Load] = {}
     for load in list(ledger.loads.values()):
@@ -65,7 +62,6 @@ def _link_corrections(ledger: Ledger) -> None:
         if load.corrects:
             if name in last:
                 progress.stop_for_correction(last[name])
-            followed = progress.stranger(ledger, load, own.last_us) is not None
-            own.undone = followed and not own.unsent and not load.day
+            own.maybe_undone = not own.unsent and not load.day
             ledger.loads[load.id] = replace(load, alone_from_us=0 if load.day else began_us[name])
         last[name] = load

@@ -40,7 +40,7 @@ async def undo(
         raise NotFound(f"dataset {dataset} has no correction {load_id} without a day")
     if load.progress.undone or load.progress.dropped:
         return None
-    guards.check(ledger, load, sending=False)
+    guards.check_end(ledger, load)
     guards.check_partial_correction(ledger, load)
     generation, stop = ledger.dataset.generation, SLOTS
     if exports := _exports(ledger, load):

@@ -1,7 +1,7 @@
 """Receipts and seals."""
 
 from datetime import date
-from itertools import islice
+from itertools import islice, takewhile
 from typing import Any
 
 from msgspec.structs import replace
@@ -248,7 +248,15 @@ class SetSeal(Change):
         if self.label not in ledger.seals:
             ledger.seals[self.label] = ledger.stamp(entry.time_us)
             _keep_newest(ledger.seals, KEPT_SEALS)
+            if ledger.tracked:
+                self._note_in_loads(ledger)
         return ledger.seals[self.label]
+
+    def _note_in_loads(self, ledger: Ledger) -> None:
+        """A correction of a load that this label was the first to follow will unseal it."""
+        for load in list(takewhile(lambda load: not load.seal, reversed(ledger.loads.values()))):
+            if load.name and load.finished:
+                ledger.loads[load.id] = replace(load, seal=self.label)
 
     def _is_last_word(self, ledger: Ledger) -> bool:
         loads = (load for load in reversed(ledger.loads.values()) if load.seal == self.label)

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from farspan.errors import BadInput, Conflict, NotFound, TooLarge, Unavailable
 from farspan.rows import guards, progress, takeover
 from farspan.rows.api import Intent, Load, LoadRequest, Progress
+from farspan.rows.commands import former_loads
 from farspan.rows.commands.base import Change, add_file, check_fresh
-from farspan.rows.expiry import start_us
 from farspan.rows.samples import KEPT_LINES, Sample
 from farspan.rows.state import FOREVER_US, KEPT_RECEIPTS, File, Ledger, Piece, State
 from farspan.sitelog.table import Entry
@@ -29,29 +29,32 @@ class Begin(Change):
     intent: Intent = Intent()
     today: date | None = None  # by the site's clocks; None in the entries of earlier releases
 
-    def apply(self, state: State, entry: Entry) -> Load:
+    def apply(self, state: State, entry: Entry) -> Load | None:
         ledger, request = state.ledger(self.dataset), self.request
         ledger.check_generation(self.generation)
         ledger.dataset.check_day(request.day, request.op)
         if request.as_of and ledger.dataset.window_days and request.op != "erase":
             raise BadInput(f"dataset {self.dataset} has a window, so pass --day and not --as-of")
-        if self.today:
-            takeover.take_over(ledger)
-        elif not ledger.tracked:
-            takeover.from_receipts(ledger)
+        new = self._new(ledger, entry)
+        if not (self.today or ledger.tracked):
+            refused = request.as_of and ledger.dataset.window_days
+            return None if refused else former_loads.begin(ledger, request, new)
+        takeover.take_over(ledger)
         alike = [load for load in ledger.loads.values() if load.content == request.content]
-        new = self._new(ledger, entry, alike)
+        new = self._as_old_as(new, alike)
         load = self._named(ledger, new) if request.name else self._unnamed(ledger, new, alike)
         load = self._as_asked(load)
-        if not load.finished:
-            guards.check(ledger, load, sending=load.progress.unsent > 0)
+        if load.progress.unsent:
+            guards.check(ledger, load, sending=True)
+        elif not load.finished:
+            guards.check_end(ledger, load)
         if not (load.unchecked or self.intent.trial):
             self._record(ledger, load)
         return replace(load, bounds=load.bounds or request.bounds)
 
-    def _new(self, ledger: Ledger, entry: Entry, alike: list[Load]) -> Load:
+    def _new(self, ledger: Ledger, entry: Entry) -> Load:
         request = self.request
-        new = Load(
+        return Load(
             id=request.name or f"{request.content}.{entry.index}",
             name=request.name,
             op=request.op,
@@ -66,18 +69,15 @@ class Begin(Change):
             as_of=request.as_of,
             progress=Progress(unsent=len(request.bounds) - 1),
         )
-        if request.as_of and not self.today:
-            new = replace(new, first_us=min(new.first_us, start_us(request.as_of)))
-        return self._as_old_as(new, alike)
 
     def _as_old_as(self, load: Load, others: list[Load]) -> Load:
         """So that it brings back no user whom an erasure keeps out of those, unless it is
         of a later day than they are.
         """
-        if load.as_of and self.today:
+        if load.as_of:
             others = [each for each in others if each.as_of and each.as_of >= load.as_of]
         loads = [load, *others]
-        days = [each.exported or each.as_of for each in loads] if self.today else []
+        days = [each.exported or each.as_of for each in loads]
         first_us = min(each.first_us for each in loads)
         return replace(load, first_us=first_us, exported=min(filter(None, days), default=None))
 
@@ -103,7 +103,7 @@ class Begin(Change):
         if (base := self.request.index_base) is not None:
             ledger.index_bases = sorted({*ledger.index_bases, base})
         progress.note_export(ledger, load)
-        _forget_oldest(ledger.loads, whole=not ledger.tracked)
+        _forget_oldest(ledger.loads)
 
     def _unnamed(self, ledger: Ledger, new: Load, alike: list[Load]) -> Load:
         """An addition counts once. But to replace or erase rows again, once other batches may have
@@ -113,12 +113,9 @@ class Begin(Change):
         last = _last_run(new, alike)
         if last and not last.progress.yielded_to:
             latest = not newest or newest.index < last.index or newest.load_id == last.id
-            redated = last.progress.erased_rows and (new.as_of or date.min) > (
-                last.as_of or date.min
-            )
-            if new.op == "add" or (
-                latest and not (redated or self._would_keep_others(ledger, last))
-            ):
+            is_later = (new.as_of or date.min) > (last.as_of or date.min)
+            anew = (is_later and last.progress.erased_rows) or self._would_keep_others(ledger, last)
+            if new.op == "add" or (latest and not anew):
                 return last
         former_id = self.request.former_id
         if former_id and any(each.load_id == former_id for each in ledger.receipts.values()):
@@ -187,13 +184,14 @@ class Begin(Change):
             guards.check_partial_correction(ledger, new)
         stamps = [each.progress.first_us for each in earlier] + [r.time_us for r in saved[:1]]
         began_us = min(filter(None, stamps), default=FOREVER_US)
-        sealed = (label for label, time_us in ledger.seals.items() if time_us > began_us)
+        later = sorted((us, label) for label, us in ledger.seals.items() if us > began_us)
+        sealed = new.id if new.id in ledger.seals else later[0][1] if later else None
         return replace(
             self._as_old_as(new, [last or replace(new, first_us=began_us)]),
             id=f"{new.id}:{new.index}",
             corrects=True,
             alone_from_us=0 if new.day else began_us,
-            seal=(last and last.seal) or next(sealed, None),
+            seal=(last and last.seal) or sealed,
         )
 
 
@@ -210,9 +208,10 @@ class EndUndo(Change):
         if not (load := ledger.loads.get(self.load_id)):
             raise NotFound(f"dataset {self.dataset} has no load {self.load_id}")
         if not load.progress.undone:
-            guards.check(ledger, load, sending=False)
+            guards.check_end(ledger, load)
             load.progress.undone = True
-            progress.update_seal(ledger, load, entry)
+            if load.seal in ledger.unsealed:
+                progress.update_seal(ledger, load, entry)
 
 
 class Await(Change):
@@ -239,13 +238,11 @@ def _last_run(new: Load, alike: list[Load]) -> Load | None:
     return runs[-1] if runs else None
 
 
-def _forget_oldest(loads: dict[str, Load], whole: bool) -> None:
-    """Bounds take the most room. Earlier releases dropped `whole` loads for that."""
+def _forget_oldest(loads: dict[str, Load]) -> None:
+    """Bounds take the most room."""
     counts = accumulate(len(load.bounds) for load in reversed(loads.values()))
     for load, count in list(zip(reversed(loads.values()), counts, strict=True))[1:]:
-        if count > KEPT_BOUNDS and whole:
-            del loads[load.id]
-        elif count > KEPT_BOUNDS and load.bounds and not load.progress.unsent:
+        if count > KEPT_BOUNDS and load.bounds and not load.progress.unsent:
             loads[load.id] = replace(load, bounds=[])
     for name in list(islice(loads, max(0, len(loads) - KEPT_LOADS))):
         del loads[name]
