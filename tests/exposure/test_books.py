@@ -10,7 +10,7 @@ from farspan.config import EXPOSURE_LIMIT
 from farspan.errors import Refused
 from farspan.exposure.api import Renewal
 from farspan.exposure.books import NO_DAY, Bill, Books, Purpose, Window
-from farspan.exposure.pacing import covers, least, offer, standing
+from farspan.exposure.pacing import kept_for_nights, least, offer, repeated, standing
 from farspan.specs import Allowance, ModelSpec, SolverSettings
 
 LIMIT, NIGHTS = EXPOSURE_LIMIT, 5.5
@@ -96,7 +96,7 @@ def test_a_repeat_has_the_same_allowance_and_is_free_when_nothing_is_left():
     books.pay(bill, b"pass", 3.0, LIMIT)  # a replay
     books.pay(Bill("other", purpose(False), Allowance(7, 7)), b"other", 7.0, LIMIT)
     repeat = Purpose.of(spec, SolverSettings(max_privacy_cost=1), None, "rows")
-    assert offer(books, LIMIT, repeat) == bill.allowance
+    assert repeated(books, repeat) == bill.allowance
     books.pay(Bill("repeat", repeat, bill.allowance), b"pass", 3.0, LIMIT)
     assert books.spent(None) == LIMIT
     with pytest.raises(Refused, match="10 of 10"):
@@ -135,6 +135,27 @@ def test_an_open_witness_gives_a_restored_site_its_books_back():
 
 def test_a_job_gets_what_the_strictest_site_allows():
     assert least([Allowance(1, 5), Allowance(2, 3)]) == Allowance(1, 3)
-    rich, poor = (standing(Books(), "d", limit, None) for limit in (18, 9))
-    assert covers(poor, [rich, poor, None]) and covers(None, [None])
-    assert not covers(rich, [poor]) and not covers(None, [poor])
+
+
+def test_no_allowance_lets_a_cold_job_take_the_nights():
+    books, bill = Books(), Bill("j", purpose(False), Allowance(LIMIT, LIMIT))
+    with pytest.raises(Refused, match="kept for warm nights"):
+        for number in range(100):
+            kept = kept_for_nights(books, LIMIT, None)
+            books.pay(bill, bytes([number]), LIMIT / 100, LIMIT, kept=kept)
+    assert standing(books, "d", LIMIT, None).nights_left >= 365
+
+
+def test_cold_jobs_that_start_together_leave_the_nights():
+    most = sum(offer(Books(), 2 * LIMIT, purpose(False), ahead=ahead).most for ahead in range(8))
+    assert most <= 2 * LIMIT - kept_for_nights(Books(), 2 * LIMIT, None)
+
+
+def test_a_site_that_joined_later_testifies_to_all_jobs():
+    old, late, bill = Books(), Books(), Bill("j", purpose(False), Allowance(9, 9))
+    old.pay(bill, b"before", 2.0, LIMIT)
+    for _ in range(2):
+        late.hear(old.testify())
+    late.pay(bill, b"after the backup", 1.0, LIMIT)
+    old.recover(late.testify())
+    assert (old.spent(None), late.spent(None)) == (3, 1)

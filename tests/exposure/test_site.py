@@ -101,3 +101,30 @@ async def test_a_window_paces_the_nights_and_a_load_dated_ahead_keeps_its_exposu
     seen = (await stage.services("a").jobs.site.engine.budget.testify())["w"]
     assert seen.exposure == {today + timedelta(1): pytest.approx(3 + 5.5 / 90)}
     assert stage.spent("a", "w") == pytest.approx(3 + 5.5 / 90)
+
+
+@on_stage()
+@pytest.mark.parametrize("change", ["rows", "quarantine"])
+async def test_a_job_is_a_repeat_only_if_it_is_one_at_every_site(stage, change):
+    stage.script.pays = True
+    await stage.put("c", "bot")
+    await stage.commit("first")
+    await stage.commit("repeat", warm=False)
+    if change == "rows":
+        await stage.put("c", "more")
+    else:
+        await stage.rows["c"].quarantine("d", "bot")
+    await stage.submit("changed", warm=False)
+    assert (await stage.wait("changed")).plan.allowance.usual < 2
+
+
+@on_stage()
+async def test_a_wiped_site_does_not_pay_for_free_repeats(stage):
+    stage.script.pays = True
+    for job in "first", "second", "third":
+        await stage.commit(job, warm=False)
+    await eventually(lambda: not any(stage.table(site).open for site in SITES))
+    await stage.lose("c")
+    await eventually(lambda: stage.table("c").history.open_loss())
+    await stage.operator["c"].resume(Resume(rows="lost"))
+    await spent(stage, 3, 3, 3)

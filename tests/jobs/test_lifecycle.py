@@ -182,22 +182,9 @@ async def test_a_change_of_speed_reaches_the_next_plan_and_is_no_restart(stage):
         log.declare_speed(0.3)
     await eventually(lambda: {log.node_info(n).speed for log in logs for n in log.live()} == {0.3})
     assert not any(down.done() for down in downs)
-    assert (await stage.submit()).plan.shares["c"] == 1  # from a report that is still recent
-    await stage.wait()
-    plan = (await stage.submit("k")).plan
-    assert plan.shares["c"] == 0 and plan.coordinator != "c"
-
-
-@on_stage()
-async def test_a_long_job_does_not_plan_from_old_reports(stage, monkeypatch):
-    monkeypatch.setattr(admission, "REPORTS_LAST_US", 0)
-    monkeypatch.setattr(admission, "worth_asking", lambda *job: True)
-    logs = [host.log for host in stage.cluster["c"].hosts.values()]
-    for log in logs:
-        log.declare_speed(0.3)
-    await eventually(lambda: {log.node_info(n).speed for log in logs for n in log.live()} == {0.3})
     await stage.submit()
-    assert (await stage.wait()).plan.shares["c"] == 0
+    plan = (await stage.wait()).plan
+    assert plan.shares["c"] == 0 and plan.coordinator != "c"
 
 
 def step_clocks(offset_s):
@@ -329,17 +316,18 @@ async def test_rival_declarations_are_reported_and_never_mixed(stage):
 
 
 @on_stage()
-async def test_new_columns_reach_a_late_site_only_after_it_has_joined_a_narrower_plan(stage):
+async def test_new_columns_reach_a_late_site_only_after_it_has_joined_a_narrower_job(stage):
     await stage.stop("c")
-    assert (await stage.submit()).plan.columns == COLUMNS
+    await stage.submit()
     await stage.rows["a"].widen("d", 2 * COLUMNS)
     await stage.start("c")
     for host in stage.cluster["c"].hosts.values():
         here = stage.cluster["c"].services[host.config.node]
         await host.log.until(lambda: here.rows.dataset("d").columns > COLUMNS)  # noqa: B023
         assert [status.job for status in await here.jobs.statuses()] == ["j"]
-    await stage.wait()
-    assert stage.manifest("a").solution.columns == COLUMNS
+    plan, manifest = (await stage.wait()).plan, stage.manifest("a")
+    widths = [cut.columns for cut in manifest.cuts.values()]
+    assert widths[:2] == [COLUMNS] * 2 and manifest.solution.columns == plan.columns == max(widths)
 
 
 @pytest.fixture

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from farspan.jobs import planning
 from farspan.jobs.api import JobRequest
 from farspan.jobs.cost import CostModel
-from farspan.jobs.planning import Precedent, parts_of, predict, worth_asking
+from farspan.jobs.planning import Precedent, parts_of, predict
 from farspan.sitelog.api import Hardware
 from farspan.specs import SolverSettings
 from tests.jobs.builders import capacity
@@ -165,8 +165,3 @@ def test_a_precedent_gives_its_time_again_and_slower_links_add_to_it():
         return predict(JobRequest(model="m"), 200, 10**6, sites, 10**12, last).seconds
 
     assert seconds(RATE) == pytest.approx(100, abs=1) and seconds(RATE / 10) > 150
-
-
-def test_only_a_long_job_is_worth_a_round_trip_for_fresh_reports():
-    request, sites = JobRequest(model="m"), federation(entries=10**4)
-    assert worth_asking(request, 200, 200_000, sites) and not worth_asking(request, 8, 2000, sites)

@@ -57,7 +57,7 @@ class Bill(Struct):
 
 
 class Witnessed(Struct, frozen=True):
-    """All that jobs on a dataset have ever added, free repeats too. Every site sees every job."""
+    """All that jobs on a dataset may have added at any site. Every site sees every job."""
 
     exposure: ByDay
     window_days: int
@@ -65,11 +65,12 @@ class Witnessed(Struct, frozen=True):
 
 
 class Books(Struct):
-    """They go by the dataset's name, and outlive the dataset. The three sums only ever grow."""
+    """They go by the dataset's name, and outlive the dataset. The first three sums only grow."""
 
     paid: ByDay = {}
     forgiven: ByDay = {}  # by renewals
     witnessed: ByDay = {}
+    unseen: ByDay = {}  # that others had witnessed beyond this site, as before it joined
     window_days: int = 0  # the longest that the dataset has had
     nights: float = 0.0  # that were paid for since the latest renewal
     bills: list[Bill] = []  # oldest first
@@ -108,10 +109,13 @@ class Books(Struct):
         limit: float | None,
         window: Window | None = None,
         last_day: date = NO_DAY,
+        kept: float = 0.0,
+        repeat: bool = False,
     ) -> None:
         """Add a pass to a job's bill, or raise `Refused` and change nothing.
 
-        A site whose policy is open has no `limit`, and only witnesses the pass.
+        A site whose policy is open has no `limit`, and only witnesses the pass. It may not take
+        what is `kept` of the limit. `repeat` says that every site has had the same job before.
         """
         same = (b for b in self.bills if (b.job, b.purpose) == (bill.job, bill.purpose))
         known, digest = next(same, None), digest[:DIGEST_BYTES]
@@ -120,25 +124,28 @@ class Books(Struct):
             return
         free = any(other.passes.get(digest) == exposure for other in self.bills)
         if limit is not None:
-            self._check(bill, exposure, math.inf if free else limit, window)
+            self._check(bill, exposure, math.inf if free else limit, kept, window)
         if not free and not bill.charged:
             self.nights += bill.purpose.warm / (1 + self.models_beside(bill.purpose.model))
             bill.charged = True
         if not free and limit is not None:
             _add(self.paid, last_day, exposure)
-        _add(self.witnessed, last_day, exposure)
+        if not (free and repeat):
+            _add(self.witnessed, last_day, exposure)
         bill.passes[digest] = exposure
         self.window_days = max(self.window_days, window.days if window else 0)
         if known is None:
             self.bills = [*self.bills[1 - KEPT_BILLS :], bill]
 
-    def _check(self, bill: Bill, exposure: float, limit: float, window: Window | None) -> None:
+    def _check(
+        self, bill: Bill, exposure: float, limit: float, kept: float, window: Window | None
+    ) -> None:
         if not 0 <= exposure <= bill.allowance.most * SLACK - math.fsum(bill.passes.values()):
             raise Refused(
                 f"a pass of exposure {exposure:.3g} would take the job over the "
                 f"{bill.allowance.most:.3g} that it may spend of the exposure budget"
             )
-        if (spent := self.spent(window)) + exposure > limit * SLACK:
+        if (spent := self.spent(window)) + exposure > limit * SLACK - kept:
             raise used_up(bill.purpose.warm, spent, limit, window)
 
     def renew(self, paid: ByDay, renewal: Renewal) -> None:
@@ -148,7 +155,15 @@ class Books(Struct):
         self.nights, self.renewal = 0.0, renewal
 
     def testify(self) -> Witnessed:
-        return Witnessed(self.witnessed, self.window_days, self.nights)
+        days = self.witnessed | self.unseen
+        exposure = {day: self.witnessed.get(day, 0.0) + self.unseen.get(day, 0.0) for day in days}
+        return Witnessed(exposure, self.window_days, self.nights)
+
+    def hear(self, seen: Witnessed) -> None:
+        """So that this site can testify to jobs from before its time. It pays nothing."""
+        for day, amount in seen.exposure.items():
+            if (more := amount - self.witnessed.get(day, 0.0)) > self.unseen.get(day, 0.0):
+                self.unseen[day] = more
 
     def recover(self, seen: Witnessed) -> None:
         """After a loss: pay for whatever another site has witnessed and this one has forgotten."""
@@ -156,6 +171,8 @@ class Books(Struct):
             if (forgotten := amount - self.witnessed.get(day, 0.0)) > 0:
                 _add(self.paid, day, forgotten)
                 self.witnessed[day] = amount
+                if day in self.unseen:
+                    self.unseen[day] = max(self.unseen[day] - forgotten, 0.0)
                 self.nights = max(self.nights, seen.nights)
         self.window_days = max(self.window_days, seen.window_days)
 

@@ -17,18 +17,21 @@ THINNEST_NIGHT = 1 / 4  # of the full pace, however much other jobs take; it dou
 THINNEST_COLD = 1 / 16  # of a night at the full pace
 
 
+def repeated(books: Books, purpose: Purpose) -> Allowance | None:
+    """What the same job last had. With that, its repeat has the same bits, and is free."""
+    same = (b for b in reversed(books.bills) if b.purpose.identity == purpose.identity)
+    return next((bill.allowance for bill in same), None)
+
+
 def offer(
     books: Books, limit: float, purpose: Purpose, window: Window | None = None, ahead: int = 0
 ) -> Allowance:
-    """What this site lets a job spend. Raises `Refused` if that is too little to be of use.
+    """What this site lets a new job spend. Raises `Refused` if that is too little to be of use.
 
     `ahead` counts the unfinished cold jobs, which take their shares first.
     """
-    for bill in books.bills:
-        if bill.purpose.identity == purpose.identity:
-            return bill.allowance  # so that a repeat has the same bits, and is free
     full, left = _full_pace(limit, window), limit - books.spent(window)
-    share = SPARE_SHARE * (1 - SPARE_SHARE) ** ahead
+    share = SPARE_SHARE * (1 - COLD_MARGIN * SPARE_SHARE) ** ahead
     if purpose.warm:
         pace = _pace(books, limit, window)
         usual = pace / (1 + books.models_beside(purpose.model))
@@ -49,13 +52,10 @@ def least(offers: Iterable[Allowance]) -> Allowance:
     return Allowance(*map(min, zip(*pairs, strict=True)))
 
 
-def covers(own: Standing | None, others: Iterable[Standing | None]) -> bool:
-    """Whether other sites would offer as much as this one. A site whose policy is open has None."""
-    return all(
-        other is None
-        or (own is not None and other.dataset == own.dataset and other.left * SLACK >= own.left)
-        for other in others
-    )
+def kept_for_nights(books: Books, limit: float, window: Window | None) -> float:
+    """The part of what is left that no cold job may take, whatever its allowance."""
+    spare = _spare(books, limit, window, THINNEST_NIGHT * _full_pace(limit, window))
+    return limit - books.spent(window) - spare
 
 
 def standing(books: Books, dataset: str, limit: float, window: Window | None) -> Standing:

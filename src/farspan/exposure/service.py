@@ -3,6 +3,7 @@
 from collections.abc import Awaitable, Callable
 from datetime import date, timedelta
 from functools import partial
+from typing import NamedTuple
 
 from aiohttp import web
 from msgspec import Struct
@@ -23,6 +24,13 @@ Payer = Callable[[bytes, float], Awaitable[None]]
 """Takes a pass's digest and its exposure."""
 
 
+class Offer(NamedTuple):
+    """A site's terms for a job."""
+
+    allowance: Allowance | None  # None if the site is open
+    repeated: Allowance | None  # what the same job had before, as far as this site can tell
+
+
 class Pay(Struct, tag=True):
     """Pay for one pass."""
 
@@ -33,6 +41,8 @@ class Pay(Struct, tag=True):
     limit: float | None
     window: Window | None
     last_day: date
+    kept: float = 0.0
+    repeat: bool = False
 
 
 class Renew(Struct, tag=True):
@@ -44,17 +54,18 @@ class Renew(Struct, tag=True):
 class Recover(Struct, tag=True):
     dataset: str
     seen: Witnessed
+    lost: bool = True  # whether this site has lost its past, and so must pay
 
 
 def _apply(state: dict[str, Books], command: Pay | Renew | Recover, entry: Entry) -> None:
     books = state.get(command.dataset, Books())
     match command:
-        case Pay(_, bill, digest, exposure, limit, window, last_day):
-            books.pay(bill, digest, exposure, limit, window, last_day)
+        case Pay(_, bill, digest, exposure, limit, window, last_day, kept, repeat):
+            books.pay(bill, digest, exposure, limit, window, last_day, kept, repeat)
         case Renew(_, paid, by):
             books.renew(paid, Renewal(by, entry.time_us))
-        case Recover(_, seen):
-            books.recover(seen)
+        case Recover(_, seen, lost):
+            (books.recover if lost else books.hear)(seen)
     state[command.dataset] = books
 
 
@@ -82,20 +93,23 @@ class Budget:
         model: ModelSpec,
         settings: SolverSettings,
         start: int | None,
-        cut: Cut | None,
+        cut: Cut,
         ahead: int = 0,
-    ) -> Allowance:
-        """What a job may spend, by this site's books. Without a cut, it takes all rows so far.
+    ) -> Offer:
+        """What a job may spend, by this site's books.
 
-        `start` is the version that a warm job starts from. Raises `Refused` if there is no room.
+        `start` is the version that a warm job starts from. Raises `Refused` if there is no room,
+        unless the job may be a free repeat.
         """
-        purpose, window = (
-            self._purpose(model, settings, start, cut),
-            self._window(model.dataset, cut),
-        )
+        books, purpose = self._books(model.dataset), self._purpose(model, settings, start, cut)
+        repeated, window = pacing.repeated(books, purpose), self._window(model.dataset, cut)
+        if not self.enforced:
+            return Offer(None, repeated)
         try:
-            return pacing.offer(self._books(model.dataset), self._limit, purpose, window, ahead)
+            return Offer(pacing.offer(books, self._limit, purpose, window, ahead), repeated)
         except Refused as error:
+            if repeated:  # if it is none, its first new pass is refused
+                return Offer(repeated, repeated)
             raise self._named(model.dataset, error) from None
 
     def payer(
@@ -106,20 +120,41 @@ class Budget:
         start: int | None,
         cut: Cut,
         allowance: Allowance,
+        repeat: bool = False,
     ) -> Payer:
         """Returns once a pass is paid for in the site log. Raises `Refused` if it may not be."""
+        if self.enforced and not allowance.usual:
+            raise Refused(
+                f"site {self._host.config.site} has become private since the job was planned, so "
+                "the job has no part of its exposure budget; submit it again"
+            )
         bill = Bill(job, self._purpose(model, settings, start, cut), allowance)
-        return partial(self._pay, bill, cut)
+        return partial(self._pay, bill, cut, repeat)
 
-    async def _pay(self, bill: Bill, cut: Cut, digest: bytes, exposure: float) -> None:
+    async def _pay(
+        self, bill: Bill, cut: Cut, repeat: bool, digest: bytes, exposure: float
+    ) -> None:
         window, last_day = self._window(cut.dataset, cut), NO_DAY
         if window:  # a load may be dated ahead
             last_day = max([window.today, *self._rows.holdings(cut.dataset).days])
         limit = self._limit if self.enforced else None
+        kept = 0.0
+        if limit is not None and not bill.purpose.warm:
+            kept = pacing.kept_for_nights(self._books(cut.dataset), limit, window)
         failpoint("exposure.before_pay")
         try:
             await self._table.propose(
-                Pay(cut.dataset, bill, digest, float(exposure), limit, window, last_day)
+                Pay(
+                    cut.dataset,
+                    bill,
+                    digest,
+                    float(exposure),
+                    limit,
+                    window,
+                    last_day,
+                    kept,
+                    repeat,
+                )
             )
         except Refused as error:
             raise self._named(cut.dataset, error) from None
@@ -130,10 +165,10 @@ class Budget:
         await self._host.log.sync()
         return {dataset: books.testify() for dataset, books in self._table.state.items()}
 
-    async def recover(self, witnessed: dict[str, Witnessed]) -> None:
-        """After a loss, take in what another site has witnessed."""
+    async def recover(self, witnessed: dict[str, Witnessed], lost: bool = True) -> None:
+        """Take in what another site has witnessed. After a loss, pay for what is new."""
         for dataset, seen in witnessed.items():
-            await self._table.propose(Recover(dataset, seen))
+            await self._table.propose(Recover(dataset, seen, lost))
 
     def _books(self, dataset: str) -> Books:
         return self._table.state.get(dataset, Books())
@@ -146,13 +181,16 @@ class Budget:
         return Window(cut.first_day + timedelta(days), days) if days and cut.first_day else None
 
     def _purpose(
-        self, model: ModelSpec, settings: SolverSettings, start: int | None, cut: Cut | None
+        self, model: ModelSpec, settings: SolverSettings, start: int | None, cut: Cut
     ) -> Purpose:
         """A renewal or another limit may allow more, so the next job is then no repeat."""
-        name = model.dataset
-        index = cut.index if cut else self._rows.holdings(name).last_receipt_index
-        snapshot = index, self._window(name, cut), self._limit, self._books(name).renewal
-        return Purpose.of(model, settings, start, snapshot)
+        name, config = model.dataset, self._host.config
+        without = self._rows.store.state.ledger(name).quarantined(cut.cutoff_us)
+        rows = cut.index, cut.columns, self._window(name, cut), sorted(without)
+        site = config.policy, sorted(config.sites), self._host.log.arithmetic()
+        return Purpose.of(
+            model, settings, start, (rows, site, self._limit, self._books(name).renewal)
+        )
 
     def _named(self, dataset: str, error: Refused) -> Refused:
         return Refused(f"site {self._host.config.site}, dataset {dataset}: {error}")

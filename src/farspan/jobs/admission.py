@@ -2,25 +2,18 @@
 
 import math
 
-from msgspec.structs import replace
-
 from farspan.errors import BadInput, Conflict, NotFound, Refused, Unavailable
-from farspan.exposure.pacing import covers
 from farspan.failpoints import failpoint
-from farspan.jobs import allowance, byte_cap
-from farspan.jobs.api import JobRequest, Model, Plan, Prediction
+from farspan.jobs import byte_cap
+from farspan.jobs.api import JobRequest, Prediction
 from farspan.jobs.commands import Accept, Decide, Withdraw
-from farspan.jobs.planning import make_plan, worth_asking, worth_measuring
 from farspan.jobs.protocol import CANCEL, SUBMIT, Outcome, Submission
 from farspan.jobs.runner import JobRunner
 from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
 from farspan.jobs.sizing import Sizing
-from farspan.rows.api import Dataset
 
 JOIN_WAIT_S = 2.5
 """How long a submission waits for the sites to join. Those that do cut before it returns."""
-
-REPORTS_LAST_US = 600_000_000  # after that, a site or link may well have another speed
 
 
 class Admission:
@@ -111,44 +104,13 @@ class Admission:
             columns=dataset.columns,
             arithmetic=site.host.log.arithmetic(),
             allowances=byte_cap.first_allowances(cap_bytes, sites),
-            plan=self._early_plan(submission, model, dataset, estimate_bytes),
+            plan=None,
             queue_limit=site.host.config.limits.max_queued_jobs,
             now_us=now_us,
             accepted=site.host.steady(),
             windowed=bool(dataset.window_days),
             meant=dataset.meant,
         )
-
-    def _early_plan(
-        self, submission: Submission, model: Model, dataset: Dataset, estimate_bytes: int
-    ) -> Plan | None:
-        """A plan from the sites' last reports, which saves a small job a round trip.
-
-        It needs the job's width, which only the dataset's owner knows before the sites have cut,
-        and only if they cut at once. And no site may have less of its exposure budget left.
-        """
-        site, known, request = self._site, self._site.state.capacities, submission.request
-        if (
-            dataset.owner != site.name
-            or dataset.window_days
-            or request.allowance
-            or request.wait_for_seal
-            or request.cutoff_us is not None
-            or worth_measuring(estimate_bytes, len(site.sites))
-            or any(peer not in known for peer in site.peers)
-            or any(job.plan is None for job in site.state.undecided(site.name))
-        ):
-            return None
-        capacities = {peer: known[peer] for peer in site.peers}
-        capacities[site.name] = site.capacity(dataset.name)
-        job = (request, model.spec.k, dataset.columns, capacities)
-        stale = site.host.now_us() - site.state.reported_us > REPORTS_LAST_US
-        alike = covers(capacities[site.name].exposure, (c.exposure for c in capacities.values()))
-        if not alike or (stale and worth_asking(*job)):
-            return None
-        parent = self._parent(request)
-        own = allowance.offer(site, submission.job, model.spec, request, parent, None)
-        return replace(make_plan(*job), allowance=own)
 
     def _check_request(self, request: JobRequest) -> None:
         sites = self._site.sites

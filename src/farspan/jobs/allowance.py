@@ -2,9 +2,10 @@
 
 from itertools import takewhile
 
+from farspan.exposure.service import Offer
 from farspan.jobs.api import JobRequest
 from farspan.jobs.site import SiteServices
-from farspan.specs import Allowance, Cut, ModelSpec
+from farspan.specs import Cut, ModelSpec
 
 
 def offer(
@@ -13,8 +14,8 @@ def offer(
     model: ModelSpec,
     request: JobRequest,
     parent: int | None,
-    cut: Cut | None,
-) -> Allowance:
+    cut: Cut,
+) -> Offer:
     """Cold jobs that are ahead of it may not have paid yet, so it leaves room for them."""
     others = (each.definition for each in site.state.undecided())
     ahead = sum(

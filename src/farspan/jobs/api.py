@@ -83,6 +83,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     shares: dict[Name, Annotated[int, Meta(ge=0)]]  # each site's weight in the ownership of strips
     columns: int
     allowance: Allowance = Allowance(0.0, 0.0)  # of the exposure budget; open sites need none
+    repeat: bool = False  # every site has had the same job, under that allowance
     all_decide: bool = False  # every site solves the rounds' small matrices for itself
 
 

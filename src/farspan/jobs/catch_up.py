@@ -70,8 +70,8 @@ class CatchingUp:
                     await self._copy_dataset(peer, dataset)
             except (Conflict, Forbidden) as error:  # its owner's next declaration reports this
                 logger.warning("site %s has another dataset %s: %s", peer, dataset.name, error)
-        if site.state.history.open_loss():
-            await site.engine.budget.recover(await site.border.call(peer, EXPOSURE, None))
+        witnessed = await site.border.call(peer, EXPOSURE, None)
+        await site.engine.budget.recover(witnessed, bool(site.state.history.open_loss()))
         known = site.state.open.keys() | site.state.closed.keys()
         finished = await site.border.call(peer, FINISHED, known, timeout_s=PIECE_TIMEOUT_S)
         failpoint("jobs.before_catch_up")

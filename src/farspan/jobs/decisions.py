@@ -138,9 +138,10 @@ def _fix(job: Job, reports: dict[str, Report]) -> FixPlan:
         estimate_bytes = min(estimate_bytes, anew)
     byte_cap.admit(definition.cap_bytes, estimate_bytes, len(reports))
     plan = make_plan(definition.request, k, columns, _capacities(reports))
-    offers = [definition.request.allowance, *(report.allowance for report in reports.values())]
-    allowance = least(filter(None, offers))
-    return FixPlan(definition.job, replace(plan, allowance=allowance))
+    repeat = all(report.repeated for report in reports.values())
+    offers = [each.repeated if repeat else each.allowance for each in reports.values()]
+    allowance = least(filter(None, [definition.request.allowance, *offers] * any(offers)))
+    return FixPlan(definition.job, replace(plan, allowance=allowance, repeat=repeat))
 
 
 def _cuts(reports: dict[str, Report]) -> dict[str, Cut]:

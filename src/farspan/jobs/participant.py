@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from farspan.border.exchange import Exchange
 from farspan.concurrency import Backoff, race
 from farspan.errors import FarspanError, NotFound, NotReady, Refused, Unavailable
+from farspan.exposure.service import Offer
 from farspan.failpoints import failpoint
 from farspan.jobs import agreement, allowance, byte_cap, repair
 from farspan.jobs.api import Finding, Plan
@@ -27,7 +28,7 @@ from farspan.jobs.protocol import RECALL, REPORT, Capacity, Outcome, Report, Sta
 from farspan.jobs.site import RETRY_S, SiteServices
 from farspan.jobs.state import Job
 from farspan.runtime.order import Order, Progress
-from farspan.specs import Allowance, Cut
+from farspan.specs import Cut
 from farspan.versions.api import Loss, Manifest
 
 MAX_INTERNAL_ERRORS = 3  # unexpected errors on one leader before the job fails
@@ -50,7 +51,7 @@ class Participant:
         self._cut: Cut | None = None
         self._losses: tuple[Loss, ...] = ()
         self._capacity: Capacity | None = None
-        self._allowance: Allowance | None = None
+        self._offer = Offer(None, None)
         self._digest: str | None = None
         self._wanted_outcome: Outcome | None = None
         self._internal_errors = 0
@@ -80,7 +81,8 @@ class Participant:
             cut=self._cut,
             losses=self._losses,
             capacity=self._capacity,
-            allowance=self._allowance,
+            allowance=self._offer.allowance,
+            repeated=self._offer.repeated,
             digest=self._digest,
             outcome=self._job.outcome or self._wanted_outcome,
             needs_bytes=self.needs_bytes,
@@ -246,9 +248,9 @@ class Participant:
         cut = self._cut = await make_cut(site, self._job, self._note_step)
         if self._job.plan is None:
             await self._measure_links()
-        if self._job.plan is None and site.engine.budget.enforced:
+        if self._job.plan is None:
             asked = self._job.definition
-            self._allowance = allowance.offer(
+            self._offer = allowance.offer(
                 site, self._name, asked.model.spec, asked.request, asked.parent, cut
             )
         self._capacity = site.capacity(cut)
@@ -373,6 +375,7 @@ class Participant:
             parent=definition.parent,
             warm=self._site.starts_from(definition.request, definition.parent),
             allowance=plan.allowance,
+            repeat=plan.repeat,
             all_decide=plan.all_decide,
         )
 

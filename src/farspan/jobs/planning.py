@@ -21,7 +21,6 @@ MEASURE_ABOVE_BYTES = 150 * 10**6  # for each other site
 UNITS_PER_SITE = 8  # shares are dealt out in units
 LEAST_GAIN = 0.2  # over equal shares, which do not rest on any measurement
 SLOW_SITE = 0.5  # of the usual speed
-NEGLIGIBLE = 0.03  # of a job's time
 SLOW_SITE_RISK = 0.1  # a slow site also answers late, which the model does not count
 COLUMNS_PER_GRAM_ROW = 192  # with fewer, sending those to all adds a tenth or more to the bytes
 COMMIT_TRIPS = 2  # that no site's timeline shows
@@ -126,14 +125,6 @@ def _all_decide(model: CostModel) -> bool:
 def worth_measuring(estimate_bytes: int, sites: int) -> bool:
     """Whether a job is large enough to repay a round trip and a probe of its links."""
     return estimate_bytes > MEASURE_ABOVE_BYTES * (sites - 1)
-
-
-def worth_asking(request: JobRequest, k: int, columns: int, old: dict[str, Capacity]) -> bool:
-    """Whether a job is so long that a round trip for fresh reports is lost in it."""
-    model = CostModel(old, columns, k, request.settings)
-    anyone, equal = model.sites[0], parts_of(dict.fromkeys(model.sites, 1))
-    seconds = model.compute_s(anyone, equal) + model.waits_s(anyone, equal)
-    return model.network.longest_trip_s() < NEGLIGIBLE * seconds
 
 
 def _scratch_bytes(site: Capacity, columns: int, width: int) -> int:

@@ -135,6 +135,7 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
     losses: tuple[Loss, ...] = ()
     capacity: Capacity | None = None
     allowance: Allowance | None = None  # that its exposure budget offers the job
+    repeated: Allowance | None = None  # that the same job had before, if its rows here are the same
     digest: str | None = None  # of the version that it holds
     outcome: Outcome | None = None  # the one in its log, or the one that it asks for
     needs_bytes: Count = 0  # the allowance that its next send needs

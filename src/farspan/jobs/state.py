@@ -72,7 +72,6 @@ class Jobs(Struct):
     numbers: dict[str, int] = field(default_factory=dict)  # each model's highest job number
     deliveries: dict[str, dict[str, Delivery]] = field(default_factory=dict)  # by topic and site
     capacities: dict[str, Capacity] = field(default_factory=dict)  # as sites last reported them
-    reported_us: int = 0  # when the last of those came
     open: dict[str, Job] = field(default_factory=dict)
     closed: dict[str, Job] = field(default_factory=dict)  # oldest first
     history: History = field(default_factory=History)

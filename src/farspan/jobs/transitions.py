@@ -44,7 +44,6 @@ from farspan.jobs.commands import (
     WithdrawConsent,
 )
 from farspan.jobs.protocol import (
-    Capacity,
     Definition,
     Directive,
     Outcome,
@@ -85,10 +84,10 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
         case Ask(peers):
             state.ask(peers)
         case Measured(capacities):
-            _remember(state, capacities, entry)
+            state.capacities.update(capacities)
         case RecordAccount(name, account, capacities) if job := state.open.get(name):
             job.account = job.account or account
-            _remember(state, capacities, entry)
+            state.capacities.update(capacities)
         case FixPlan(name, plan) if job := state.open.get(name):
             if job.outcome is None and state.may_start(job.definition.home):
                 job.plan = job.plan or plan
@@ -144,12 +143,6 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
                 del state.closed[next(iter(state.closed))]
         case _ if job := state.open.get(command.job):
             _advance(job, command)
-
-
-def _remember(state: Jobs, capacities: dict[str, Capacity], entry: Entry) -> None:
-    if capacities:
-        state.capacities.update(capacities)
-        state.reported_us = entry.time_us
 
 
 def _follow_loss(state: Jobs, peers: list[str], backup_us: int, entry: Entry) -> None:

@@ -19,6 +19,7 @@ class Order(Struct, frozen=True, kw_only=True):
     parent: int | None = None  # the version that signs and drift refer to
     warm: bool = False  # start from the parent
     allowance: Allowance = COLD_ALLOWANCE
+    repeat: bool = False  # as in `Plan`
     all_decide: bool = False  # as in `Job`
 
     @property

@@ -134,7 +134,13 @@ class Engine:
         source = NodeSource(assignment, self._rows, self._versions, arithmetic, timeline)
         if exchange is not None:
             source.payer = self.budget.payer(
-                order.job, order.model, order.settings, order.start, order.cut, order.allowance
+                order.job,
+                order.model,
+                order.settings,
+                order.start,
+                order.cut,
+                order.allowance,
+                order.repeat,
             )
         if order.job in self._sites:
             self._sites[order.job].close()
