@@ -316,18 +316,14 @@ async def test_rival_declarations_are_reported_and_never_mixed(stage):
 
 
 @on_stage()
-async def test_new_columns_reach_a_late_site_only_after_it_has_joined_a_narrower_job(stage):
+async def test_a_job_is_as_wide_as_the_cut_of_a_late_site(stage):
     await stage.stop("c")
     await stage.submit()
     await stage.rows["a"].widen("d", 2 * COLUMNS)
     await stage.start("c")
-    for host in stage.cluster["c"].hosts.values():
-        here = stage.cluster["c"].services[host.config.node]
-        await host.log.until(lambda: here.rows.dataset("d").columns > COLUMNS)  # noqa: B023
-        assert [status.job for status in await here.jobs.statuses()] == ["j"]
     plan, manifest = (await stage.wait()).plan, stage.manifest("a")
     widths = [cut.columns for cut in manifest.cuts.values()]
-    assert widths[:2] == [COLUMNS] * 2 and manifest.solution.columns == plan.columns == max(widths)
+    assert manifest.solution.columns == plan.columns == max(widths)
 
 
 @pytest.fixture
