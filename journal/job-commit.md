@@ -108,7 +108,7 @@ Missing proof moves a cut later, never earlier, and at most to when the site hea
 | --- | --- |
 | All machines of the home, or of the late site, booted again | the time until the home's new leader, or the site's next batch |
 | A node took batches after a boot, and failed before the leader read its clock | those batches |
-| A slow link, or a delay that a difference of wall clocks hides within 1.5 s | that delay |
+| A link that is always slow | its delay |
 | Over 32,768 batches came before the site heard | the gap between two kept stamps |
 | The site hears hours late | 0.02% of that time |
 | A later erasure fell due before the site heard | the time until that erasure |

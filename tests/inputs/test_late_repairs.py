@@ -1,7 +1,11 @@
 """Corrections and repairs that come after the site has folded or lost something."""
 
+import os
+import time
+
 import pytest
 
+from farspan.client.loading import ingest
 from farspan.errors import Unavailable
 from farspan.rows.batch import Batch
 from farspan.rows.commands.upkeep import Forget
@@ -105,3 +109,14 @@ def test_entries_under_an_old_and_a_new_number_of_an_item_are_summed(names_lost)
         site.client.await_items("d", ["x", "y"])
         site.client.add_items("d", ["y"])
         site.check([("u", "y", 7)])
+
+
+def test_a_file_from_before_an_erasure_brings_no_user_back(at_a_site, tmp_path):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", items=["a", "b"])
+        site.client.erase("d", ["ann"])
+        for item, age_s, erased_rows in ("a", 3600, 1), ("b", -1, 0):
+            (path := tmp_path / "export.csv").write_text(f"user,item\nann,{item}\n")
+            os.utime(path, (time.time() - age_s,) * 2)
+            assert ingest(site.connection, "d", path).erased_rows == erased_rows

@@ -24,7 +24,7 @@ def test_calls_that_were_held_up_do_not_move_the_submission(delays_s, late_s):
     async def call(peer, method, request, name, backoff):
         world.us += delays_us.pop(0)
         heard = Instant(2, 700 * SECOND_US + world.us)
-        placed.append(_placed(request[1], heard, request[1].sent_us))
+        placed.append(_placed(request[1], heard))
         return Answer(heard, placed[-1] and report(Stage.CUT))
 
     host = SimpleNamespace(now_us=lambda: 60 * SECOND_US, steady=lambda: Instant(1, world.us))

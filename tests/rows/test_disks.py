@@ -139,3 +139,20 @@ def test_a_site_that_restarts_on_full_disks_takes_an_erasure(at_a_site):
         with pytest.raises(Unavailable, match="No space left"):
             await rows.put("d", "more", one("u"))
         await rows.put("d", "erasure", Batch.erasing(["user-1"]))
+
+
+def test_a_disk_that_is_put_back_has_no_erased_row_once_its_node_is_ready(at_a_site):
+    async def story(site, rows):
+        await rows.catalogues.set_width("d", 3)
+        await rows.put("d", "b", one("forget-me"))
+        file, (path, _) = only_file(site, rows)
+        node, content = next(iter(file.copies)), path.read_bytes()
+        await rows.put("d", "erasure", Batch.erasing(["forget-me"]), 0)
+        await eventually(lambda: rows.holdings("d").erasures[0].done)
+        await site.stop(node)
+        path.write_bytes(content)
+        await site.restart(node)
+        await eventually(lambda: not site.services[node].sweeper.chore())
+        assert not path.exists()
+
+    at_a_site(story, epoch_s=3600)

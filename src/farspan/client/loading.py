@@ -24,6 +24,7 @@ from farspan.inputs.partitions import check_day
 from farspan.inputs.pool import Pool
 from farspan.inputs.sources import check_row_order, open_sources, readings
 from farspan.inputs.staging import Staged
+from farspan.inputs.threads import map_ahead
 from farspan.rows.api import (
     FULL,
     LOAD_NAME,
@@ -38,6 +39,7 @@ from farspan.rows.api import (
 from farspan.rows.batch import WAITING, Batch, Op
 
 SENDERS = 6
+EARLIEST_FILE_NS = 10**18  # 2001; archives and builds give files earlier times that mean nothing
 
 OnProgress: TypeAlias = Callable[[Literal["reading", "saving"], float], None]
 """Is told the stage, and the share of it that is done."""
@@ -144,7 +146,9 @@ def ingest(
         return Staged(sources, columns, op, key_prefix, partial(on_progress, "reading"))
 
     staged = stage(sources)
-    run = Run(load_id, day, as_of, any_day, correct, Intent(full=full, seal=seal))
+    written_us = None if day or as_of or op == "erase" else _written_us(sources)
+    intent = Intent(full=full, seal=seal, written_us=written_us)
+    run = Run(load_id, day, as_of, any_day, correct, intent)
     earlier = client.additions(dataset) if op == "add" else Additions([], [])
     if earlier.unrecorded and staged.is_chunked and not (load_id or day):
         former = stage(open_sources(data, options, as_in_0_1=True))
@@ -183,6 +187,12 @@ def _with_content(content: str, candidates: Iterable[Staged]) -> Staged | None:
 def _former_id(staged: Staged, day: date | None) -> str | None:
     """What releases before 0.2.0 called an addition."""
     return staged.digest and f"{staged.digest[:32]}{f'.{day}' if day else ''}.0"
+
+
+def _written_us(sources: Sequence[Source]) -> int | None:
+    """When the last of them was, if all are files. No line can be newer."""
+    times_ns = list(map_ahead(lambda source: source.written_ns(), sources))
+    return max(times_ns) // 1000 if times_ns and min(times_ns) >= EARLIEST_FILE_NS else None
 
 
 def _day(day: date | str | None) -> date | None:

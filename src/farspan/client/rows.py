@@ -2,15 +2,17 @@
 
 import itertools
 import secrets
+import time
 from collections.abc import Iterator, Sequence
-from datetime import date
+from datetime import UTC, date, datetime, timedelta
+from functools import partial
 from typing import Any, TypeVar, overload
 
 import numpy as np
 from msgspec.structs import asdict
 
 from farspan.client.connection import HEDGED_ITEMS, Connection, url
-from farspan.errors import BadInput, Conflict, Forbidden
+from farspan.errors import BadInput, Conflict, Forbidden, NotReady
 from farspan.rows.api import (
     ERASE_WITHIN_S,
     MAX_ITEM_BYTES,
@@ -138,7 +140,8 @@ class RowsClient:
 
     def begin_load(self, dataset: str, request: LoadRequest, intent: Intent | None = None) -> Load:
         """Find the load that some content is, or record a new one."""
-        path, query = url("datasets", dataset, "loads"), asdict(intent) if intent else None
+        path = url("datasets", dataset, "loads")
+        query = asdict(intent) | {"now_us": time.time_ns() // 1000} if intent else None
         return self._call("POST", path, Load, json=request, query=query)
 
     def additions(self, dataset: str) -> Additions:
@@ -182,7 +185,8 @@ class RowsClient:
         `as_of` is the day of an erasure.
         """
         body = batch.encode()
-        return self._call(
+        call = partial(
+            self._call,
             "PUT",
             url("datasets", dataset, "batches", batch_id),
             Receipt,
@@ -197,6 +201,13 @@ class RowsClient:
             timeout_s=self._connection.timeout_s + len(body) / SLOW_BYTES_PER_S,
             spread=next(self._turns) if batch.entries > 2**16 else 0,
         )
+        try:
+            receipt: Receipt = call()
+        except NotReady:  # the day lies ahead by the site's clocks
+            if day and str(day) > str((today := datetime.now(UTC).date()) + timedelta(1)):
+                raise BadInput(f"the load's day is {day}, but today is {today} (UTC)") from None
+            raise
+        return receipt
 
     def receipt(self, dataset: str, batch_id: str) -> Receipt | None:
         """The batch's receipt, if it is saved."""

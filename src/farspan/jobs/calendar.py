@@ -1,6 +1,6 @@
 """The time by most sites: which day a job is of, and what may be deleted as old."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
 from msgspec import Struct
@@ -25,6 +25,7 @@ class SiteTime(Struct, frozen=True, array_like=True):
     least_us: Count
     most_us: Count
     needed_from_us: Count  # the earliest time that its clocks or its unfinished jobs stand at
+    leap_us: int = 0  # by which its time was last set
 
 
 TIME: Method[None, SiteTime] = Method("jobs.time", None, SiteTime)
@@ -40,6 +41,38 @@ def submitted_at(logged_us: int, age_us: int, home: Span, sites: Span) -> int | 
         return None
     behind = home.most_us < sites.most_us - TOLERANCE_US
     return most_us if behind else min(logged_us, most_us)
+
+
+def break_tie(found: Span, readings: Sequence[Span], leaps_us: Sequence[int]) -> Span:
+    """If half of the sites differ from the others only by a leap, the others are right."""
+    if found.width_us <= TOLERANCE_US:
+        return found
+    before = [
+        reading.most_us - leap_us
+        for reading, leap_us in zip(readings, leaps_us, strict=True)
+        if abs(leap_us) > TOLERANCE_US
+    ]
+    ends = [end for end in found if any(abs(end - us) <= TOLERANCE_US for us in before)]
+    if len(ends) != 1:
+        return found
+    return min(readings, key=lambda reading: abs(reading.most_us - ends[0]))
+
+
+class _SitePoll(Poll):
+    def __init__(self, steady: Callable[[], Instant], voters: int) -> None:
+        super().__init__(steady)
+        self._voters = voters
+        self.answers: list[SiteTime] = []  # in the order of the readings
+
+    def note(self, time: SiteTime) -> Span:
+        self.answers.append(time)
+        return Span(time.least_us, time.most_us)
+
+    def median(self) -> Span:
+        found = median(readings := self.readings(), self._voters)
+        if len(readings) < self._voters or self._voters % 2:
+            return found
+        return break_tie(found, readings, [each.leap_us for each in self.answers])
 
 
 def _needed_from_us(job: Job) -> int:
@@ -58,13 +91,13 @@ class Calendar:
     async def date(self, job: Job, accepted: Instant, backoff: Backoff) -> int | None:
         """The time of a job's submission, if most sites agree on it."""
         host = self._site.host
-        poll, home = Poll(host.steady), await host.clock.read()
+        poll, home = self._poll(), await host.clock.read()
 
         def verdict() -> int | None:
             age_us = host.steady().us - accepted.us
-            return submitted_at(job.submitted_us, age_us, home, self._median(poll))
+            return submitted_at(job.submitted_us, age_us, home, poll.median())
 
-        await poll.ask(self._clocks(job, backoff), lambda: verdict() is not None)
+        await poll.ask(self._clocks(poll, job, backoff), lambda: verdict() is not None)
         return verdict()
 
     async def has_come(self, time_us: int, job: Job, backoff: Backoff) -> bool:
@@ -72,36 +105,32 @@ class Calendar:
         host = self._site.host
         if (await host.clock.read()).least_us < time_us:
             return False
-        poll = Poll(host.steady)
-        await poll.ask(self._clocks(job, backoff), lambda: self._median(poll).least_us >= time_us)
-        return self._median(poll).least_us >= time_us
+        poll = self._poll()
+        await poll.ask(self._clocks(poll, job, backoff), lambda: poll.median().least_us >= time_us)
+        return poll.median().least_us >= time_us
 
-    def _median(self, poll: Poll) -> Span:
-        return median(poll.readings(), len(self._voters()))
+    def _poll(self) -> _SitePoll:
+        return _SitePoll(self._site.host.steady, len(self._voters()))
 
     def _voters(self) -> list[str]:
         """A site that is not a member has only itself to ask."""
         site = self._site
         return site.sites if site.name in site.sites else [site.name]
 
-    def _clocks(self, job: Job, backoff: Backoff) -> list[Callable[[], Awaitable[Span]]]:
+    def _clocks(
+        self, poll: _SitePoll, job: Job | None = None, backoff: Backoff | None = None
+    ) -> list[Callable[[], Awaitable[Span]]]:
         async def read(where: str) -> Span:
-            time = await self._ask(where, job.definition.job, backoff)
-            return Span(time.least_us, time.most_us)
+            return poll.note(await self._ask(where, job.definition.job if job else None, backoff))
 
         return [partial(read, where) for where in self._voters()]
 
     async def _ask_before_deleting(self) -> OtherSites:
-        poll, voters, needed_us = Poll(self._site.host.steady), self._voters(), []
-
-        async def read(where: str) -> Span:
-            time = await self._ask(where)
-            needed_us.append(time.needed_from_us)
-            return Span(time.least_us, time.most_us)
-
-        await poll.ask([partial(read, where) for where in voters], lambda: False)
-        silent = len(needed_us) < len(voters)
-        return OtherSites(self._median(poll).most_us, 0 if silent else min(needed_us))
+        clocks = self._clocks(poll := self._poll())
+        await poll.ask(clocks, lambda: False)
+        needed_us = [each.needed_from_us for each in poll.answers]
+        silent = len(needed_us) < len(clocks)
+        return OtherSites(poll.median().most_us, 0 if silent else min(needed_us))
 
     async def _ask(
         self, where: str, job: str | None = None, backoff: Backoff | None = None
@@ -120,6 +149,7 @@ class Calendar:
         site = self._site
         if site.host.log.trouble():  # on full disks, the log could not pay for the answer
             await site.rows.store.reserves.release_where_full()
+        await site.host.clock.refresh()
         now = await site.host.clock.read()
         own = map(_needed_from_us, site.state.undecided(site.name))
-        return SiteTime(*now, min([now.least_us, *own]))
+        return SiteTime(*now, min([now.least_us, *own]), site.host.clock.last_leap_us)

@@ -13,7 +13,6 @@ from farspan.jobs.decider import Decider
 from farspan.jobs.history_sync import HistorySync
 from farspan.jobs.participant import Participant
 from farspan.jobs.protocol import (
-    DELAY_US,
     DIRECT,
     RECALL,
     REPORT,
@@ -92,7 +91,7 @@ class JobRunner:
         self.start_new_jobs()
         job, age_us, cutoff_us = site.state.find(name), timing.age_us, None
         if job is None and directive.outcome is None:
-            if (submitted := _placed(timing, heard, now_us)) is None:
+            if (submitted := _placed(timing, heard)) is None:
                 return Answer(heard, None)
             age_us = heard.us - submitted.us
             dataset = directive.definition.dataset
@@ -135,16 +134,13 @@ class JobRunner:
         return site.state.job(definition.job).directive(peer)
 
 
-def _placed(timing: Timing, heard: Instant, now_us: int) -> Instant | None:
+def _placed(timing: Timing, heard: Instant) -> Instant | None:
     """The submission on this node's clock, at the latest. None asks the home to work that out.
 
-    That costs a round trip, which a new job is spared if wall clocks say that it came quickly.
+    That costs a round trip, but wall clocks cannot show whether a directive was held up.
     """
-    if timing.submitted and timing.submitted.clock == heard.clock:
-        return timing.submitted
-    if timing.age_us < PROMPT_US and abs(now_us - timing.sent_us) <= DELAY_US:
-        return heard.before(timing.age_us)
-    return None
+    submitted = timing.submitted
+    return submitted if submitted and submitted.clock == heard.clock else None
 
 
 async def _persist(job: str, step: Callable[[], Awaitable[None]]) -> None:

@@ -129,6 +129,8 @@ class Intent(Spec, frozen=True, kw_only=True):
 
     full: bool | None = None  # None: it does not say
     seal: Name | None = None
+    written_us: int | None = None  # when the last of its files was, if it has no date
+    now_us: int | None = None  # by the loader's clock
     trial: bool = False  # only find out whether the load would be refused
 
 
@@ -181,6 +183,7 @@ class Load(Struct, frozen=True, kw_only=True):
     dated: bool = False  # `as_of` was plausible when it was given
     any_day: bool = False
     exported: date | None = None  # the earliest `as_of` of its content, or of what it corrects
+    written_us: int | None = None  # when its files were last changed, by the site's clocks
     alone_from_us: int = 0  # a correction would undo any other load's batch from this stamp on
     full: bool | None = None
     seal: str | None = None  # which does not count while this load is half done

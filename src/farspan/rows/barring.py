@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from farspan.errors import BadInput, Refused, Unavailable
 from farspan.rows import erasures, segment
-from farspan.rows.expiry import day_of
+from farspan.rows.expiry import day_of, start_us
 from farspan.rows.records import SLOTS, longs
 from farspan.rows.segment import Runs
 from farspan.rows.shards import Shards, overlapping, split, stored_bytes
@@ -44,7 +44,7 @@ class Barring:
                 f"the clocks of site {self._store.host.config.site} differ on the day, which an "
                 "erasure needs; set them, start the nodes that are down, or pass --as-of"
             )
-        day = day or today
+        asked_us, day = start_us(day) if day else now.least_us, day or today
         backdated = day < day_of(now.least_us)
         stored = filter(None, self._store.state.ledger(dataset).days())
         later = [d for d in stored if d > day and (not backdated or d == day + timedelta(1))]
@@ -54,7 +54,9 @@ class Barring:
         bars = []
         for last in sorted({day.toordinal(), *np.unique(last_days).tolist()}):
             marks = await self._store.host.io(erasures.marks_of, hashes[last_days == last])
-            bars.append(Erased(0, date.fromordinal(last), marks, batch_id, backdated))
+            bars.append(
+                Erased(0, date.fromordinal(last), marks, batch_id, backdated, asked_us=asked_us)
+            )
         return bars
 
     async def _have_rows(self, dataset: str, hashes: Hashes, day: date) -> NDArray[np.bool_]:

@@ -30,7 +30,8 @@ def remember(ledger: Ledger, new: Erased) -> None:
         places = [
             at
             for at, old in enumerate(ledger.erased)
-            if old.marks and old.day and old.day <= new.day and (old.backdated or not new.backdated)
+            if old.marks and old.day and old.day <= new.day and old.asked_us <= new.asked_us
+            if old.backdated or not new.backdated
         ]
         olds = [ledger.erased[at] for at in places]
         marks, own = _unpacked(olds), _unpacked([new])
@@ -91,6 +92,8 @@ def later_than(
     def covers(each: Erased) -> bool:
         if dated and each.day and (day or each.backdated or dated <= each.day):
             return dated <= each.day
+        if load and load.written_us is not None and load.written_us < each.asked_us:
+            return True
         return first_us < (each.first_us or each.time_us)
 
     until_us = saved.time_us if saved else FOREVER_US

@@ -6,7 +6,7 @@ from datetime import date, timedelta
 
 from msgspec.structs import replace
 
-from farspan.errors import BadInput, Unavailable
+from farspan.errors import BadInput, NotReady, Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows import barring, erasures, losses, pages, progress, segment
 from farspan.rows.api import Dataset, Receipt
@@ -22,6 +22,7 @@ from farspan.sitelog.clock import DATING_US, UNKNOWN
 from farspan.specs import MAX_COLUMNS
 
 BATCHES_IN_MEMORY_BUDGET = 8  # a batch needs up to four times its size while it is stored
+LARGEST_LAG_DAYS = 366  # that a site's clocks are believed to have
 ROW_IN_MEMORY_BUDGET = 4  # for one very long row
 
 
@@ -200,7 +201,10 @@ class Intake:
         if day and day > (today := day_of((await host.clock.exact(DATING_US)).most_us)) + timedelta(
             1
         ):
-            raise BadInput(f"the load's day is {day}, but today is {today} (UTC)")
+            cause = f"the load's day is {day}, but today is {today} (UTC)"
+            if day > today + timedelta(LARGEST_LAG_DAYS):
+                raise BadInput(cause)
+            raise NotReady(f"{cause} by the clocks of site {host.config.site}; are they behind?")
         if full_from and batch.op == "erase":
             raise BadInput("an erasure cannot end a full load")
         return ledger.dataset

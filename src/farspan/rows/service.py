@@ -39,7 +39,7 @@ from farspan.rows.intake import Intake
 from farspan.rows.repair import Repairer
 from farspan.rows.routes import add_routes
 from farspan.rows.shards import Only, Shards
-from farspan.rows.state import FOREVER_US, Ledger
+from farspan.rows.state import CLOSE_US, FOREVER_US, Ledger
 from farspan.rows.store import Store
 from farspan.rows.stubs import Listing, Stubs
 from farspan.rows.sweeper import Sweeper
@@ -161,8 +161,10 @@ class RowService:
         """The load that this content is, which may be new."""
         if request.op == "erase":
             await self.store.reserves.release_where_full()
-        today = day_of((await self.host.clock.exact()).most_us)
-        begin = Begin(dataset, request, generation, intent or Intent(), today)
+        now_us, intent = (await self.host.clock.exact()).most_us, intent or Intent()
+        if intent.written_us and intent.now_us and abs(now_us - intent.now_us) > CLOSE_US:
+            intent = replace(intent, written_us=intent.written_us + now_us - intent.now_us)
+        begin = Begin(dataset, request, generation, intent, day_of(now_us))
         return await self.store.table.propose(begin, Load)
 
     async def undo(self, dataset: str, load_id: str, start: int) -> int | None:

@@ -78,6 +78,11 @@ class Sweeper:
         await self._host.io(self._delete, garbage, bool(unconfirmed))
         self._named = set(mine)
         waiting = unnamed - garbage
+        erased_epoch = max((purge.rewritten_epoch for purge in self._rewritten()), default=-1)
+        if self._lost_at_start is None and any(epoch_of(c) <= erased_epoch for c in waiting):
+            await store.table.propose(EndEpoch(erased_epoch + 1))  # it may be an old disk
+            await self._sweep()
+            return
         suspects, store.suspects = store.suspects, set()
         trusted = {copy: name for copy, name in mine.items() if not self._marked(name)}
         if lost := {name: copy for copy, name in trusted.items() if copy not in copies}:

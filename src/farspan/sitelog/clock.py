@@ -17,6 +17,7 @@ AGREE_US = 1_000_000  # a site's clocks that are this close need no further witn
 CONFIRMED_US = 10_000_000  # how long a node then goes by its own, unless that is set
 EXACT_US = 20_000  # for dating a change, which a cutoff may follow closely
 DATING_US = 1_000_000  # how long one such reading serves
+LEAP_US = 60_000_000
 LEAST_VOTERS = 3  # so that a node that nobody answers knows nothing
 TIMEOUT_S = 1.0
 
@@ -103,6 +104,8 @@ class SiteClock:
         self._steady = steady
         self._confirmed = -math.inf, 0  # this node's steady and wall clock, when the site agreed
         self._agreed: _Agreed | None = None
+        self.last_leap_us = 0
+        """By how much the site's time was last set, as far as this node has seen."""
         self.ask_other_sites: Callable[[], Awaitable[OtherSites]] = _alone
         """Works on the leader. The service that talks to them sets it."""
         rpc.serve(READ, self._tell)
@@ -130,7 +133,10 @@ class SiteClock:
             if found.width_us >= AGREE_US:
                 self._confirmed = -math.inf, 0
                 return Span(*[_within(found, self.now_us())] * 2) if self._agreed else found
-            self._agreed = _Agreed(_within(found, wall_us), wall_us, self._steady().us)
+            site_us = _within(found, wall_us)
+            if self._agreed and abs(leap_us := site_us - self.now_us()) > LEAP_US:
+                self.last_leap_us = leap_us
+            self._agreed = _Agreed(site_us, wall_us, self._steady().us)
             if abs(self._agreed.site_us - wall_us) >= AGREE_US:
                 self._confirmed = -math.inf, 0
         return Span(*[self.now_us()] * 2)

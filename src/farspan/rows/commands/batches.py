@@ -12,6 +12,7 @@ from farspan.rows.api import Load, Receipt
 from farspan.rows.batch import Op
 from farspan.rows.commands.base import Change, add_file, check_fresh
 from farspan.rows.commands.upkeep import Drop, Forget
+from farspan.rows.expiry import start_us
 from farspan.rows.records import SLOTS
 from farspan.rows.state import (
     FOREVER_US,
@@ -208,6 +209,7 @@ class Remember(Change):
         if self.as_of and self.as_of != own[0].day:
             for each in own:
                 dated = replace(each, day=self.as_of, batch_id=self.batch_id, backdated=True)
+                dated = replace(dated, asked_us=start_us(self.as_of))
                 ledger.erased[ledger.erased.index(each)] = dated
 
 

@@ -67,6 +67,7 @@ class Begin(Change):
             index=entry.index,
             first_us=ledger.clock_us,
             as_of=request.as_of,
+            written_us=None if request.as_of or request.day else self.intent.written_us,
             progress=Progress(unsent=len(request.bounds) - 1),
         )
 
