@@ -25,3 +25,11 @@ so the site only waits up to 5 s for that check.
 **Left.** A retired site that has not heard so can still pass a rollback or a new declaration to a member that was restored from before the retirement.
 
 **Tests.** `tests/jobs/test_pasts.py`, and `test_a_model_that_only_some_sites_took_can_be_withdrawn`.
+
+**What the fix caused**, found by an independent, model-run test of it (`tests/jobs/test_disputes.py`):
+
+| how it showed | fix |
+| --- | --- |
+| A site that was still waiting to obey a deletion acknowledged loads, and then dropped them. | It refuses them, and `status` says why. |
+| A rebuilt site's dataset gave way to the older, deleted one of its name, and was deleted with it. | A site keeps what each declaration says that it follows, and never gives way to those. |
+| A restored home took its first model back, and a site that had its second kept that for good. | The home deletes the second. |

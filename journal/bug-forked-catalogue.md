@@ -18,3 +18,11 @@ it had taken the dataset over skipped the copy, and never tried again.
 **Cost.** A site waits for the whole catalogue of a job's width before it computes. The first piece of each catalogue is sent again to a site that catches up.
 
 **Tests.** `test_forked_items_stop_jobs_until_the_owner_takes_the_others` and `test_a_site_with_forked_items_does_not_lend_their_names_to_a_version`.
+
+**What the fix missed**, found by an independent, model-run test of it (`tests/jobs/test_disputes.py` and `test_without_ids.py`):
+
+| how it showed | fix |
+| --- | --- |
+| If one other site had taken the fork, the advised `dataset delete` removed every site's rows. | During a fork it drops only the site's own, and a site that differs from the owner may run it too. |
+| That remedy forgot erasures and quarantines, and jobs committed before the reload. | They are kept, with the age of each load, and the site records a loss. |
+| Versions of earlier releases have no digest, so the owner still served them under other names. | The site that hands one out adds its own digest. |

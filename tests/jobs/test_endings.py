@@ -166,8 +166,8 @@ async def test_a_site_that_comes_back_never_serves_a_version_that_was_rolled_bac
     await commit_unheard_by_c(stage, monkeypatch, "j2")
     await stage.versions["a"].roll_back("m", 1)
     await eventually(lambda: stage.services("b").versions.latest("m") == 1)
-    monkeypatch.setattr(Choices, "_shared", lambda *_: {})  # the usual trade is late
-    await stage.start("c")
+    monkeypatch.setattr(Choices, "_keep_trading", lambda *_: asyncio.Event().wait())
+    await asyncio.gather(*map(stage.start, SITES))  # from now on, the usual trade is late
     await eventually(lambda: stage.services("c").versions.published("m", 2))
     assert stage.latest() == [1, 1, 1]
 

@@ -3,12 +3,15 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
-from farspan.errors import Refused
+from farspan.errors import Conflict, Refused
 from farspan.jobs import models
 from farspan.jobs.api import Resume
 from farspan.rows import catalogue
+from farspan.versions.service import VersionService
 from tests.jobs.stage import SITES, on_stage
+from tests.jobs.test_identity import client, fork
 from tests.jobs.test_pasts import add_c, apart, clean_up, commit_and_close, declare, owners, run
 from tests.support.site import eventually
 
@@ -76,3 +79,19 @@ async def test_an_added_site_s_own_do_not_act_on_the_federation(stage, upgrade, 
     assert stage.manifest("c", 1).digests == first.digests
     manifest = await stage.commit("j2")
     assert (manifest.parent, manifest.solution.rows) == (1, 2)
+
+
+@on_stage()
+async def test_an_old_version_is_not_read_under_a_forked_site_s_names(stage, upgrade, monkeypatch):
+    hold = VersionService.hold
+
+    async def as_before(versions, manifest, blocks):
+        digest = manifest.catalogue_digest if manifest.cuts else None  # only a copy has its cuts
+        await hold(versions, replace(manifest, catalogue_digest=digest), blocks)
+
+    monkeypatch.setattr(VersionService, "hold", as_before)
+    await fork(stage)
+    assert stage.services("b").versions.manifest("n", 1).catalogue_digest is None
+    model = await asyncio.to_thread(client(stage, "a").model, "n", 1, wait_s=30)
+    with pytest.raises(Conflict, match="other columns"):
+        await asyncio.to_thread(model.names.all)

@@ -2,15 +2,16 @@
 
 from collections.abc import Iterator
 
-from farspan.errors import Conflict, Refused
+from farspan.errors import Conflict, NotReady, Refused
 from farspan.jobs import model_rules
 from farspan.jobs.api import Finding
 from farspan.jobs.commands import Ask
+from farspan.jobs.membership import View
 from farspan.jobs.protocol import Definition
 from farspan.jobs.site import SiteServices
-from farspan.rows.api import Meant
-from farspan.rows.commands.datasets import apart_words
-from farspan.rows.state import Ledger
+from farspan.rows.api import Dataset, Meant
+from farspan.rows.commands.datasets import FORKED, apart_words
+from farspan.rows.state import Deletion, Ledger
 from farspan.versions.api import Manifest
 
 
@@ -71,6 +72,29 @@ def check_parent(ledger: Ledger, parent: Manifest) -> None:
         ) from None
 
 
+def forked_sites(site: SiteServices, dataset: str) -> list[str]:
+    """At the owner: the sites that have given some of the columns to other items."""
+    answers = site.deliveries("dataset", dataset).items()
+    return [p for p, each in answers if p in site.peers and (each.conflict or "").endswith(FORKED)]
+
+
+def check_wanted(site: SiteServices, dataset: Dataset) -> None:
+    for finding in _pending_deletion(site, dataset):
+        raise NotReady(f"{finding.cause}. {finding.advice}")
+
+
+def _pending_deletion(site: SiteServices, dataset: Dataset) -> Iterator[Finding]:
+    name, heard = dataset.name, site.state.membership.heard
+    for peer in site.peers if name not in site.rows.apart() else ():
+        view = heard.get(peer, View(sites=()))
+        ids = view.deleted_datasets.get(name, ())
+        if Deletion(view.first_generations.get(name, 0), ids=ids).covers(dataset):
+            cause = f"site {peer} has deleted dataset {name}, so this site takes no rows for it"
+            advice = "It drops the dataset once it has heard from most sites since it restarted."
+            yield Finding("site", f"dataset {name}", cause, advice)
+            return
+
+
 def disputes(site: SiteServices) -> Iterator[Finding]:
     """What keeps this site's datasets and models from being every site's."""
     cause = f"site {site.name} shares no {{}} with the others"
@@ -86,6 +110,7 @@ def disputes(site: SiteServices) -> Iterator[Finding]:
             _sentence(model_rules.apart_words(name)),
         )
     for dataset in site.rows.datasets():
+        yield from _pending_deletion(site, dataset)
         yield from _rejections(site, "dataset", dataset.name)
     for name in site.state.models:
         yield from _rejections(site, "model", name)
@@ -99,11 +124,14 @@ def _rejections(site: SiteServices, kind: str, name: str) -> Iterator[Finding]:
     answers = {p: each for p, each in site.deliveries(kind, name).items() if p in site.peers}
     rejecting = {peer: each.conflict for peer, each in answers.items() if each.conflict}
     advice = f"Delete the {kind} at the site that declared the wrong one."
-    if len(rejecting) == len(site.peers):
-        advice += (
-            f" At site {site.name}, `farspan {kind} delete {name}` drops only its own copy, and "
-            "fetches the others'." + " Then load its rows again." * (kind == "dataset")
+    if kind == "dataset" and forked_sites(site, name):
+        advice = (
+            "At the site with the wrong items, usually a restored one, `farspan dataset "
+            f"delete {name}` drops only its own rows, and fetches the others' catalogue. Then load "
+            "those rows again, and run `farspan site resume --reloaded` there."
         )
+    elif len(rejecting) == len(site.peers):
+        advice += f" At site {site.name}, `farspan {kind} delete {name}` drops only its own."
     for peer, conflict in rejecting.items():
         cause = f"site {peer} rejects site {site.name}'s declaration of {kind} {name} ({conflict})"
         yield Finding("site", f"{kind} {name}", cause, advice)

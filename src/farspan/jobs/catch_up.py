@@ -77,7 +77,7 @@ class CatchingUp:
         failpoint("jobs.before_catch_up")
         for first in range(0, len(finished), JOBS_A_COMMAND):
             await site.propose(Recollect(finished[first : first + JOBS_A_COMMAND]))
-        await site.propose(CatchUp(peer, inventory, askings))
+        await site.propose(CatchUp(peer, inventory, askings, site.name))
         failpoint("jobs.after_catch_up")
 
     async def _copy_dataset(self, peer: str, dataset: Dataset) -> None:

@@ -36,6 +36,7 @@ class Choices:
         self._site = site
         site.versions.reads.peers = lambda: site.peers
         site.versions.reads.committed = self._committed
+        site.trade_choices = self._trade
         site.serve(TRADE, self._hear)
         site.host.log.while_leader("jobs.choices", self._run)
 
@@ -55,17 +56,20 @@ class Choices:
 
         while True:
             await site.host.log.until(lambda: site.agrees(peer) and to_trade() != traded)  # noqa: B023
-            own, trading = self._standing(), to_trade()
+            trading = to_trade()
             try:
-                theirs = await site.border.call(
-                    peer, TRADE, own, timeout_s=CALL_TIMEOUT_S, backoff=backoff
-                )
-                await self._hear(peer, theirs)
+                await self._trade(peer, backoff)
             except FarspanError as error:
                 logger.debug("site %s has not traded its choices of versions: %s", peer, error)
                 await backoff.wait(RETRY_S)
             else:
                 traded, backoff = trading, Backoff(RETRY_S, LONGEST_PAUSE_S)
+
+    async def _trade(self, peer: str, backoff: Backoff | None = None) -> None:
+        call, own = self._site.border.call, self._standing()
+        await self._hear(
+            peer, await call(peer, TRADE, own, timeout_s=CALL_TIMEOUT_S, backoff=backoff)
+        )
 
     async def _hear(self, peer: str, theirs: Standing) -> Standing:
         if current := self._shared(theirs.choices):

@@ -165,6 +165,12 @@ class Restored(Struct, tag=True):
     backup_us: int  # the time of a copy's last entry
 
 
+class Forfeit(Struct, tag=True):
+    """This site is about to drop its rows of a dataset that the others keep."""
+
+    site: str
+
+
 class Settle(Struct, tag=True):
     """Record the admin's word on this site's losses, so that it takes part in jobs again."""
 
@@ -201,6 +207,7 @@ class CatchUp(Struct, tag=True):
     peer: str
     inventory: Inventory
     askings: int | None = None  # as in the table when this site began to ask
+    site: str = ""  # this one
 
 
 class Recollect(Struct, tag=True):
@@ -304,6 +311,7 @@ Command = (
     | HearMark
     | CheckMark
     | Restored
+    | Forfeit
     | Settle
     | CatchUp
     | Fetched

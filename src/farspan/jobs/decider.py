@@ -15,7 +15,6 @@ from farspan.jobs.protocol import DELAY_US, DIRECT, Directive, Outcome, Report, 
 from farspan.jobs.site import RETRY_S, SiteServices
 from farspan.jobs.state import Job
 from farspan.steady import Instant
-from farspan.versions.api import Choice
 
 FIRST_REMINDER_S = 5.0
 LONGEST_REMINDER_S = 1800.0  # each costs the job a kilobyte or two
@@ -126,14 +125,6 @@ class Decider:
             if not await self._site.until(lambda: self._job.directive(peer) != told, reminder_s):
                 reminder_s = min(2 * reminder_s, LONGEST_REMINDER_S)
 
-    def _later_choice(self) -> Choice | None:
-        if not self._job.committed:
-            return None
-        versions, definition = self._site.versions, self._job.definition
-        choice = versions.choices().get(model := definition.model_name)
-        later = choice and choice.through >= definition.version
-        return choice if later and model not in versions.awaited() else None
-
     async def _tell(self, peer: str, accepted: Instant) -> Directive | None:
         """Deliver the current directive. None means that the site has no part in the job.
 
@@ -145,8 +136,7 @@ class Decider:
             directive, asked_us = self._job.directive(peer), site.host.steady().us
             timing = Timing(max(0, asked_us - accepted.us), site.host.now_us(), submitted)
             try:
-                direction = directive, timing, self._later_choice()
-                answer = await site.call(peer, DIRECT, direction, self._name, backoff)
+                answer = await site.call(peer, DIRECT, (directive, timing), self._name, backoff)
             except (Unavailable, NotReady):
                 await backoff.wait(RETRY_S)
             except Refused as error:

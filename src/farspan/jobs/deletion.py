@@ -1,16 +1,24 @@
 """Deletes a model or dataset here, and obeys the deletions that other sites' views show."""
 
+import contextlib
+
 from farspan.concurrency import wait_at_most
-from farspan.errors import Conflict, Forbidden, NotReady
+from farspan.errors import Conflict, Forbidden, NotReady, Unavailable
 from farspan.jobs import model_rules
-from farspan.jobs.commands import Delete, Disown, DropDataset, Obey
+from farspan.jobs.agreement import check_wanted, forked_sites
+from farspan.jobs.commands import Ask, Delete, Disown, DropDataset, Forfeit, Obey
 from farspan.jobs.membership import View
-from farspan.jobs.site import SiteServices
+from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
 from farspan.jobs.state import dataset_key
 from farspan.rows.api import Dataset
+from farspan.specs import Name
+from farspan.transport.api import Method
 
 CLOSING_WAIT_S = 5.0  # a job stays open for a round trip after its submitter has its last status
 ANSWER_WAIT_S = 3.0  # a declaration is sent again whenever a site catches up
+
+FORK: Method[str, bool] = Method("jobs.fork", Name, bool)
+"""Whether the asking site has given a dataset's columns to other items than its owner has."""
 
 
 async def delete_model(site: SiteServices, name: str) -> None:
@@ -22,7 +30,10 @@ async def delete_model(site: SiteServices, name: str) -> None:
             raise Forbidden(f"only its home, site {model.home}, can delete model {name}")
         await wait_at_most(site.host.log.until(lambda: not _is_closing(site, name)), CLOSING_WAIT_S)
         if not apart and await _is_shared(site, "model", name, model.id):
+            disputed = _rejecting(site, "model", name)
             await site.propose(Delete(model))
+            if disputed:  # they have another, which this site should now take
+                await site.propose(Ask(site.peers))
         else:
             model_rules.check_idle(site.state, name)
             await site.versions.drop_model(name, model.id)  # before another can have the name
@@ -33,18 +44,48 @@ async def delete_model(site: SiteServices, name: str) -> None:
 async def delete_dataset(site: SiteServices, name: str) -> Dataset:
     await site.host.log.sync()
     await site.settle()
-    dataset, apart = site.rows.dataset(name), name in site.rows.apart()
-    if not apart:
-        site.state.check_caught_up()
-        if dataset.owner != site.name:
+    dataset = site.rows.dataset(name)
+    if name in site.rows.apart():
+        await _drop_own(site, dataset, _to_ask(site))
+        return dataset
+    site.state.check_caught_up()
+    if dataset.owner != site.name:
+        if not await _owner_sees_a_fork(site, dataset):
             raise Forbidden(f"only its owner, site {dataset.owner}, can delete dataset {name}")
-    everywhere = not apart and await _is_shared(site, "dataset", name, dataset.id)
+        sources, everywhere = [dataset.owner], False
+    else:
+        shared = await _is_shared(site, "dataset", name, dataset.id)
+        sources = forked_sites(site, name) or _to_ask(site)
+        everywhere = shared and not forked_sites(site, name)
     if everywhere:
+        disputed = _rejecting(site, "dataset", name)
         await site.propose(DropDataset(name, dataset_key(dataset)))
-    await site.rows.delete(name, dataset.generation + 1, everywhere, dataset.id)
-    if not everywhere:
-        await site.propose(Disown("dataset", name, _to_ask(site)))
+        await site.rows.delete(name, dataset.generation + 1, id=dataset.id)
+        if disputed:
+            await site.propose(Ask(site.peers))
+    else:
+        if site.rows.last_change_us(name) and site.name in site.sites:
+            await site.propose(Forfeit(site.name))
+        await _drop_own(site, dataset, sources)
     return dataset
+
+
+async def _drop_own(site: SiteServices, dataset: Dataset, sources: list[str]) -> None:
+    await site.rows.delete(dataset.name, dataset.generation + 1, False, dataset.id)
+    await site.propose(Disown("dataset", dataset.name, sources))
+
+
+async def _owner_sees_a_fork(site: SiteServices, dataset: Dataset) -> bool:
+    """Then this site may drop its own copy, and take the owner's."""
+    if dataset.catalogue_digest and (leader := site.host.log.leader):
+        with contextlib.suppress(Unavailable):
+            return await site.host.rpc.call(leader, FORK, dataset.name, CALL_TIMEOUT_S)
+    return False
+
+
+def _rejecting(site: SiteServices, kind: str, name: str) -> list[str]:
+    answers = site.deliveries(kind, name)
+    return [peer for peer in site.peers if peer in answers and answers[peer].conflict]
 
 
 def _to_ask(site: SiteServices) -> list[str]:
@@ -70,8 +111,8 @@ async def _is_shared(site: SiteServices, kind: str, name: str, own_id: str) -> b
     await wait_at_most(site.host.log.until(lambda: not silent()), ANSWER_WAIT_S)
     if silent():
         raise NotReady(f"site {', '.join(silent())} has yet to answer the declaration of {name}")
-    rejecting = [peer for peer in site.peers if site.deliveries(kind, name)[peer].conflict]
-    if rejecting and rejecting != site.peers and not own_id:  # its deletion would go by name
+    rejecting, forked = _rejecting(site, kind, name), kind == "dataset" and forked_sites(site, name)
+    if rejecting and rejecting != site.peers and not (own_id or forked):  # it would go by name
         raise Conflict(
             f"site {', '.join(rejecting)} has another {kind} named {name}; delete it there, and "
             "run `farspan model create` here again"
@@ -105,6 +146,16 @@ class Deletions:
     def __init__(self, site: SiteServices) -> None:
         self._site = site
         site.host.log.while_leader("jobs.drop_deleted", self._run)
+        site.rows.check_wanted = lambda dataset: check_wanted(site, dataset)
+        site.host.rpc.serve(FORK, self._ask_owner)
+        site.serve(FORK, self._has_forked)
+
+    async def _ask_owner(self, name: str) -> bool:
+        owner = self._site.rows.dataset(name).owner
+        return await self._site.border.call(owner, FORK, name, timeout_s=CALL_TIMEOUT_S)
+
+    async def _has_forked(self, peer: str, name: str) -> bool:
+        return peer in forked_sites(self._site, name)
 
     async def drop_versions(self) -> None:
         await _drop_versions(self._site)

@@ -73,6 +73,10 @@ class History(Struct):
         self.restored_us = time_us
         return True
 
+    def forfeit(self, site: str, time_us: int) -> None:
+        if not (loss := self.open_loss()) or loss.since_us:
+            self.losses += (Loss(site=site, witness=site, since_us=0, found_us=time_us),)
+
     def offer(self, peer: str, time_us: int) -> None:
         told = self.told_to(peer)
         if told.offered == told.confirmed:

@@ -158,7 +158,7 @@ def set_apart(state: Jobs, homes: tuple[str, ...]) -> None:
     state.closed = {}
 
 
-def catch_up(state: Jobs, inventory: Inventory) -> None:
+def catch_up(state: Jobs, inventory: Inventory, site: str) -> None:
     for model in inventory.models:
         _check_deletion_heard(state, model)
     for name, number in inventory.numbers.items():
@@ -166,6 +166,8 @@ def catch_up(state: Jobs, inventory: Inventory) -> None:
     for model in inventory.models:
         name = model.spec.name
         if _was_declared_again(state, model):
+            if (known := state.models[name]).home == site:  # other sites may have taken it
+                forget(state, name, (known.id,))
             _drop(state, name)
         with contextlib.suppress(Conflict, TooLarge):  # the home's next declaration reports this
             declare(state, model)

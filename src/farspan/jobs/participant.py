@@ -34,6 +34,7 @@ from farspan.versions.api import Loss, Manifest
 MAX_INTERNAL_ERRORS = 3  # unexpected errors on one leader before the job fails
 DEADLINE_GRACE_S = 2.0  # lets the home's own refusal, which knows more, arrive first
 MEASURE_TIMEOUT_S = 3.0
+LATE_S = 2.0  # a commit that comes so long after the hold may have been held up
 RECALL_S = 30.0  # for the home's word on a job from a backup, whose deadline may be long past
 
 logger = logging.getLogger(__name__)
@@ -425,6 +426,9 @@ class Participant:
             cutoff_us = min(cutoff_us, max(earliest_us, self._job.cutoff_us))
         cutoff_us = min(cutoff_us, (await site.host.clock.read()).most_us)  # a log may be ahead
         await self._amend(cuts=outcome.cuts, cutoff_us=cutoff_us, losses=list(outcome.losses))
+        if not self._at_home and (self.stage < Stage.HELD or self.idle_s() > LATE_S):
+            with contextlib.suppress(FarspanError):  # an admin may have rolled it back since
+                await site.trade_choices(definition.home)
         failpoint("jobs.before_publish")
         await site.versions.publish(definition.model_name, definition.version)
         failpoint("jobs.after_publish")

@@ -17,7 +17,7 @@ from farspan.sitelog.api import Hardware
 from farspan.specs import Allowance, Cut, Name
 from farspan.steady import Instant
 from farspan.transport.api import Method
-from farspan.versions.api import Choice, Loss
+from farspan.versions.api import Loss
 
 Count = Annotated[int, Meta(ge=0, lt=2**62)]
 Positive = Annotated[float, Meta(gt=0, le=1e15)]
@@ -194,9 +194,9 @@ class Inspection(Struct, frozen=True, kw_only=True):
     took_s: float = 0.0  # to make this account
 
 
-Direction = tuple[Directive, Timing, Choice | None]
-"""With an admin's later word on the job's version, which a site must have before it publishes."""
-DIRECT: Method[Direction, Answer] = Method("jobs.direct", Direction, Answer)
+DIRECT: Method[tuple[Directive, Timing], Answer] = Method(
+    "jobs.direct", tuple[Directive, Timing], Answer
+)
 REPORT: Method[Report, bool] = Method("jobs.report", Report, bool)
 """The answer is False if the home does not have the job open."""
 RECALL: Method[Directive, Directive] = Method("jobs.recall", Directive, Directive)

@@ -10,6 +10,8 @@ from collections.abc import Awaitable, Callable
 from time import monotonic
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from farspan.border.api import Purpose
 from farspan.concurrency import Backoff, first_of
 from farspan.errors import FarspanError, NotFound, NotReady, Refused, Unavailable
@@ -60,6 +62,10 @@ def serve(site: SiteServices) -> None:
         model, number, model_id = request
         if (found := published(model, number)).model_id != model_id:
             raise NotFound(f"site {site.name} has the versions of another model {model}")
+        ledger = site.rows.store.state.ledgers.get(found.model.dataset)
+        if ledger and not (found.dataset_id or found.catalogue_digest or ledger.dataset.id):
+            # An earlier release made it, and the site that copies it may have other items by now.
+            return replace(found, catalogue_digest=ledger.digest_at(found.solution.columns))
         return found
 
     async def block(_peer: str, request: tuple[str, int, int]) -> bytes:

@@ -17,7 +17,6 @@ from farspan.jobs.protocol import (
     RECALL,
     REPORT,
     Answer,
-    Direction,
     Directive,
     Report,
     Stage,
@@ -82,9 +81,9 @@ class JobRunner:
         del self.participants[name]
         self.deciders.pop(name, None)
 
-    async def _follow(self, home: str, request: Direction) -> Answer:
+    async def _follow(self, home: str, request: tuple[Directive, Timing]) -> Answer:
         site = self._site
-        directive, timing, choice = request
+        directive, timing = request
         name, heard, now_us = directive.definition.job, site.host.steady(), site.host.now_us()
         if directive.definition.home != home:
             raise Forbidden(f"site {home} is not the home of job {name}")
@@ -96,8 +95,6 @@ class JobRunner:
             age_us = heard.us - submitted.us
             dataset = directive.definition.dataset
             cutoff_us = await self._cutoff_us(dataset, submitted, now_us - age_us)
-        if choice and site.state.shares(model := directive.definition.model_name, choice.model_id):
-            await site.versions.hear_choices(home, {model: choice}, [])
         if job is None or job.directive(site.name) != directive:
             failpoint("jobs.before_follow")
             accepted = heard.before(age_us)

@@ -78,6 +78,7 @@ class SiteServices:
         host.keep_running("jobs.note_start", self._note_start)
         border.members = lambda: self.sites
         self.clocks = Clocks(host)
+        self.trade_choices: Callable[[str], Awaitable[None]] = lambda _peer: asyncio.sleep(0)
         self.copying: defaultdict[tuple[str, int], Copying] = defaultdict(Copying)
         self.changed = Wakeup()
         """Fired on the leader for each change of its log, or of what it keeps in memory."""

@@ -23,6 +23,7 @@ from farspan.jobs.commands import (
     Fetched,
     FixPlan,
     Follow,
+    Forfeit,
     GiveConsent,
     Grant,
     HearMark,
@@ -109,13 +110,16 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             if state.history.note_restore(site, backup_us, entry.time_us):
                 _follow_loss(state, peers, backup_us, entry)
                 _refuse_after_loss(state, backup_us)
+        case Forfeit(site):
+            state.history.forfeit(site, entry.time_us)
+            _refuse_after_loss(state, 0)
         case Settle(settlement, last_changes_us, unwitnessed):
             state.check_caught_up()
             if unwitnessed:
                 state.history.losses += (replace(unwitnessed, found_us=entry.time_us),)
             state.history.settle(replace(settlement, time_us=entry.time_us), last_changes_us)
-        case CatchUp(peer, inventory, askings):
-            model_rules.catch_up(state, inventory)
+        case CatchUp(peer, inventory, askings, site):
+            model_rules.catch_up(state, inventory, site)
             if askings in (None, state.askings):
                 state.unasked = [other for other in state.unasked if other != peer]
         case Recollect(directives):

@@ -14,7 +14,7 @@ from farspan.codec import exact
 from farspan.errors import BadInput, Conflict, Forbidden, NotFound, TooLarge
 from farspan.rows import losses
 from farspan.rows.api import MAX_ITEM_BYTES, MAX_ITEMS, Dataset, Items
-from farspan.rows.commands.datasets import Declare, Merge, SetApart, check_window
+from farspan.rows.commands.datasets import FORKED, Declare, Merge, SetApart, check_window
 from farspan.rows.commands.loads import Await
 from farspan.rows.pages import Bytes
 from farspan.rows.resending import restore
@@ -122,8 +122,9 @@ class Catalogues:
     async def export(self, name: str, known_columns: int) -> bytes:
         """The next step of the declaration, for a site that has this many columns of it."""
         ledger = self._store.state.ledger(name)
-        whole = ledger.dataset
-        step = Declaration(_VERSION, whole, 0, b"", whole, self._store.state.deletion(name))
+        whole, state = ledger.dataset, self._store.state
+        deleted = state.superseded.get(name, Deletion()).joined(state.deletion(name))
+        step = Declaration(_VERSION, whole, 0, b"", whole, deleted)
         if ledger.pieces:
             piece = ledger.pieces[_piece_at(ledger.pieces, known_columns)]
             step.dataset = replace(whole, columns=piece.stop, catalogue_digest=piece.digest)
@@ -159,7 +160,7 @@ class Catalogues:
         texts = await self._host.compute(_unpack, step.names)
         digest = _chain(old.catalogue_digest or "", texts)
         if (new.columns, new.catalogue_digest) != (old.columns + len(texts), digest):
-            raise Conflict(f"site {old.owner} declared dataset {new.name} with other items")
+            raise Conflict(f"site {old.owner} declared dataset {new.name} {FORKED}")
         return await self._append(new, old, step.names)
 
     async def meet(self, other: Dataset, deleted: Deletion = Deletion()) -> Dataset | None:  # noqa: B008

@@ -87,6 +87,12 @@ def add_routes(rows: "RowService") -> None:
         meant = _meant(request)
         return await rows.confirm(dataset, meant) if meant else None
 
+    async def loadable(request: web.Request, dataset: str) -> int | None:
+        """As `generation`, for a request that adds to the dataset."""
+        if rows.has_dataset(dataset):
+            rows.check_wanted(rows.dataset(dataset))
+        return await generation(request, dataset)
+
     def route(
         verb: str, path: str, role: Role | tuple[Role, ...]
     ) -> Callable[[Endpoint], Endpoint]:
@@ -168,7 +174,7 @@ def add_routes(rows: "RowService") -> None:
     async def begin_load(request: web.Request, dataset: str) -> object:
         load = await read_json(request, LoadRequest, 20 * BUCKETS)
         intent = query(request, Intent)
-        return await rows.begin(dataset, load, await generation(request, dataset), intent)
+        return await rows.begin(dataset, load, await loadable(request, dataset), intent)
 
     @route("POST", "/loads/{load}/undo", "loader")
     async def undo(request: web.Request, dataset: str) -> object:
@@ -195,7 +201,7 @@ def add_routes(rows: "RowService") -> None:
             options.day,
             options.full_from,
             options.waiting,
-            generation=await generation(request, dataset),
+            generation=await (generation if batch.op == "erase" else loadable)(request, dataset),
             as_of=options.as_of,
         )
 
@@ -206,7 +212,7 @@ def add_routes(rows: "RowService") -> None:
     @route("PUT", "/seals/{label}", "loader")
     async def seal(request: web.Request, dataset: str) -> object:
         label, load_id = path_name(request, "label"), query(request, _SealQuery).load
-        return await rows.seal(dataset, label, await generation(request, dataset), load_id)
+        return await rows.seal(dataset, label, await loadable(request, dataset), load_id)
 
     @route("GET", "/holdings", ("loader", "submitter"))
     async def holdings(request: web.Request, dataset: str) -> object:

@@ -1,5 +1,6 @@
 """A site's rows, as the other services see them."""
 
+from collections.abc import Callable
 from contextlib import suppress
 from datetime import date
 
@@ -58,6 +59,8 @@ class RowService:
         self.host = host
         self.store = store = Store(host)
         self.catalogues = Catalogues(store)
+        self.check_wanted: Callable[[Dataset], None] = lambda dataset: None
+        """Raises while rows that are loaded into the dataset would be dropped."""
         self._shards = Shards(store)
         self._intake = Intake(store, self._shards)
         self.barring = self._intake.barring

@@ -4,6 +4,7 @@ from collections.abc import Collection
 from datetime import date, timedelta
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from farspan.errors import Conflict, NotFound, Refused
 from farspan.rows.api import BlockingRow, Dataset, Load, Meant, Quarantine, Receipt
@@ -144,6 +145,7 @@ class Ledger(Struct):
     waiting_width: int = 0  # one more than the highest number that an entry has waited for
     first_columns: int = 0  # its width when this site first had it; 0 if that is not known
     index_bases: list[int] = []  # from which the tables that were loaded number their items
+    first_seen: dict[str, int] = {}  # by content, of the loads of a copy that this site dropped
     former_ids: list[str] = []  # of equal declarations that gave way to this one
     apart: bool = False  # it is from before this site joined, and no part of the federation
     tracked: bool = False  # the loads' progress and the next two fields are kept up
@@ -253,6 +255,20 @@ class Deletion(Struct, frozen=True):
     def covers(self, dataset: Dataset) -> bool:
         return dataset.id in self.ids if dataset.id else dataset.generation < self.first_generation
 
+    def joined(self, other: "Deletion") -> "Deletion":
+        """With the datasets that the other covers too."""
+        first_generation = max(self.first_generation, other.first_generation)
+        ids = tuple(sorted({*self.ids, *other.ids}))
+        return replace(self, first_generation=first_generation, ids=ids)
+
+
+class Remains(Struct, frozen=True):
+    """What a site must remember when it drops its own copy of a dataset, to take another's."""
+
+    erased: list[Erased]
+    quarantines: list[Quarantine]
+    first_seen: dict[str, int]
+
 
 class State(Struct):
     """Copies are written before the log names them, each under the current `epoch`.
@@ -267,6 +283,8 @@ class State(Struct):
     blocking: list[BlockingRow] = []
     swept: dict[str, int] = {}  # node -> index of its last clean sweep
     deletions: dict[str, Deletion] = {}  # by dataset
+    superseded: dict[str, Deletion] = {}  # as declarations say; no dataset gives way to those
+    remains: dict[str, Remains] = {}
     kept: list[str] = []  # the jobs among the pins whose cuts have been made the previous one
 
     def deletion(self, dataset: str) -> Deletion:

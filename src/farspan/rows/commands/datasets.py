@@ -1,14 +1,15 @@
 """Declaring, handing on and deleting datasets."""
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from farspan.errors import Conflict, Forbidden, TooLarge, Unavailable
 from farspan.rows.api import Dataset
 from farspan.rows.commands.base import Change, add_file, check_fresh
-from farspan.rows.state import Deletion, File, Ledger, Piece, State
+from farspan.rows.state import Deletion, File, Ledger, Piece, Remains, State
 from farspan.sitelog.table import Entry
 
 MAX_DATASETS = 1000
+FORKED = "with other items"  # ends the error for a catalogue that has grown in two ways
 
 
 class Declare(Change):
@@ -41,6 +42,8 @@ class Declare(Change):
             ledger.pieces.append(Piece(file, self.first, new.columns, new.catalogue_digest))
         ledger.dataset = new
         state.ledgers[new.name] = ledger
+        if kept := state.remains.pop(new.name, None):
+            ledger.erased, ledger.quarantines, ledger.first_seen = astuple(kept)
         return new
 
     def _new_ledger(self, state: State) -> Ledger:
@@ -65,7 +68,7 @@ class Declare(Change):
                 raise Forbidden(f"only its owner, site {old.owner}, can widen dataset {old.name}")
             return True
         if new.catalogue_digest not in [None, *(piece.digest for piece in ledger.pieces)]:
-            raise Conflict(f"site {old.owner} declared dataset {old.name} with other items")
+            raise Conflict(f"site {old.owner} declared dataset {old.name} {FORKED}")
         return False
 
 
@@ -91,6 +94,12 @@ class Merge(Change):
     def apply(self, state: State, entry: Entry) -> Dataset | None:
         new, ledger = self.dataset, state.ledgers.get(self.dataset.name)
         _check_not_deleted(state, new)
+        superseded = state.superseded.get(new.name, Deletion())
+        if ledger and ledger.dataset.id != new.id and superseded.covers(new):
+            raise _deleted(new.name)
+        if ledger and not ledger.apart and self.deleted.covers(ledger.dataset):
+            raise _unheard(new.name)
+        state.superseded[new.name] = superseded.joined(self.deleted)
         if ledger is None:
             return None
         old = ledger.dataset
@@ -99,8 +108,6 @@ class Merge(Change):
                 raise Conflict(apart_words(old.name))
             _drop(state, ledger)
             return None
-        if self.deleted.covers(old):
-            raise _unheard(old.name)
         alike, partial = _alike(old, new), ledger.pieces and old.columns < new.columns
         if new.id < old.id and partial and not (alike or ledger.receipts or old.owner == self.site):
             _drop(state, ledger)  # its owner may give way before it has sent the rest
@@ -130,13 +137,14 @@ class Delete(Change):
         if ledger and self._covers(ledger.dataset) and not (ledger.apart and self.everywhere):
             ids.append(ledger.dataset.id)
             _drop(state, ledger)
+            if not self.everywhere:
+                seen = {load.content: load.first_us for load in reversed(ledger.loads.values())}
+                kept = Remains(ledger.erased, ledger.quarantines, seen | ledger.first_seen)
+                state.remains[name] = kept
         if self.everywhere:
-            old = state.deletion(name)
-            state.deletions[name] = replace(
-                old,
-                first_generation=max(old.first_generation, 0 if self.id else self.first_generation),
-                ids=tuple(sorted({*old.ids, *filter(None, ids)})),
-            )
+            first_generation = 0 if self.id else self.first_generation
+            deleted = Deletion(first_generation, ids=tuple(filter(None, ids)))
+            state.deletions[name] = state.deletion(name).joined(deleted)
 
     def _covers(self, held: Dataset) -> bool:
         if self.id:

@@ -65,7 +65,7 @@ class Begin(Change):
             parts=request.parts[:KEPT_PARTS],
             sample=request.sample[:KEPT_LINES],
             index=entry.index,
-            first_us=ledger.clock_us,
+            first_us=ledger.first_seen.get(request.content, ledger.clock_us),
             as_of=request.as_of,
             written_us=None if request.as_of or request.day else self.intent.written_us,
             progress=Progress(unsent=len(request.bounds) - 1),

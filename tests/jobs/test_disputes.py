@@ -1,0 +1,125 @@
+"""Sites that came to disagree on a dataset or model find back, and lose nothing in silence."""
+
+import asyncio
+
+import pyarrow as pa
+import pytest
+
+from farspan.errors import Conflict, Forbidden, NotReady, Refused
+from farspan.jobs.api import JobRequest, Resume
+from farspan.specs import ModelSpec
+from tests.jobs import test_pasts
+from tests.jobs.stage import SITES, on_stage
+from tests.jobs.test_identity import client, declare, fork, run
+from tests.support.site import eventually
+
+
+def disputes(stage, site):
+    return stage.services(site).jobs.sites.overview().disputes
+
+
+async def resume(stage, site):
+    await eventually(lambda: stage.table(site).history.open_loss())
+    await eventually(lambda: not stage.table(site).unasked)
+    await stage.operator[site].resume(Resume(rows="reloaded"))
+
+
+@on_stage()
+async def test_a_site_that_has_yet_to_obey_a_deletion_takes_no_rows(stage):
+    await stage.stop("c")
+    await stage.start("b")
+    await test_pasts.clean_up(stage, "a")
+    await eventually(lambda: stage.table("b").membership.heard["a"].deleted_datasets)
+    with pytest.raises(NotReady, match="has deleted dataset d"):
+        await stage.put("b", "doomed")
+    assert disputes(stage, "b")
+
+
+@on_stage()
+async def test_a_dataset_does_not_give_way_to_the_deleted_one_that_it_follows(stage):
+    rows = {site: stage.services(site).rows for site in SITES}
+    await stage.stop("b")
+    await rows["a"].catalogues.set_width("e", 2)
+    old = await rows["a"].export("e")
+    await rows["a"].delete("e", 1)
+    new = await rows["a"].catalogues.set_width("e", 3)
+    await stage.start("b")
+    await stage.stop("c")
+    step = await rows["a"].export("e")
+    await stage.stop("a")
+    await stage.lose("b")
+    wiped = stage.services("b").rows
+    await wiped.adopt("a", step)
+    with pytest.raises(Conflict, match="deleted"):
+        await wiped.adopt("a", old)
+    assert wiped.dataset("e").id == new.id
+
+
+@on_stage()
+async def test_a_fork_that_another_site_took_is_mended_without_the_sound_site_s_rows(stage):
+    await declare(stage, ["x", "y"])
+    await load(stage, "b", ["u"])
+    await stage.back_up("a")
+    await stage.stop("c")
+    await stage.rows["a"].add_items("named", ["lost"])
+    await eventually(lambda: stage.services("b").rows.dataset("named").columns == 3)
+    await stage.stop("b")
+    await stage.lose("a")
+    await stage.rows["a"].add_items("named", ["other"])
+    await stage.start("c")
+    await eventually(lambda: stage.services("c").rows.dataset("named").columns == 3)
+    await stage.start("b")
+    await resume(stage, "a")
+    with pytest.raises(Forbidden):
+        await stage.rows["c"].delete_dataset("named")
+    for site, rejecting in ("ab", "cc"):
+        await eventually(lambda: any(f"site {rejecting} " in d.cause for d in disputes(stage, "a")))  # noqa: B023
+        await stage.rows[site].delete_dataset("named")
+        await eventually(lambda: not stage.table(site).unasked)  # noqa: B023
+    await eventually(lambda: not disputes(stage, "a"))
+    assert (
+        stage.services("a").versions.manifest("n", (await run(stage, "j")).version).solution.rows
+        == 1
+    )
+    assert [await stage.rows[site].catalogue("named") for site in SITES] == [["x", "y", "lost"]] * 3
+
+
+async def load(stage, site, users):
+    table = pa.table({"user": users, "item": ["x"] * len(users)})
+    return await asyncio.to_thread(client(stage, site).ingest, "named", table)
+
+
+@on_stage()
+async def test_a_site_that_drops_its_forked_copy_stops_jobs_and_remembers_its_erasures(stage):
+    await fork(stage)
+    await load(stage, "a", ["stays", "erased", "held"])
+    await stage.rows["a"].erase("named", ["erased"])
+    await stage.rows["a"].quarantine("named", "held")
+    await eventually(lambda: disputes(stage, "a"))
+    await stage.rows["a"].delete_dataset("named")
+    await eventually(lambda: not stage.table("a").unasked)
+    with pytest.raises(Refused, match="has dropped its own rows"):
+        await run(stage, "j2")
+    assert (await load(stage, "a", ["stays", "erased", "held"])).erased_rows == 1
+    await resume(stage, "a")
+    number = (await run(stage, "j3")).version
+    assert stage.services("a").versions.manifest("n", number).solution.rows == 1
+
+
+@on_stage()
+async def test_a_model_that_a_restored_home_declared_again_goes_from_the_site_that_took_it(stage):
+    spec = ModelSpec(name="n", dataset="d", k=1)
+    await stage.back_up("a")
+    await stage.stop("c")
+    await stage.jobs["a"].create_model(spec)
+    await eventually(lambda: "n" in stage.table("b").models)
+    await stage.stop("b")
+    await stage.lose("a")
+    await stage.jobs["a"].create_model(spec)
+    await stage.start("c")
+    await eventually(lambda: "n" in stage.table("c").models)
+    await stage.start("b")
+    await resume(stage, "a")
+    await eventually(lambda: not disputes(stage, "a"))
+    await stage.jobs["a"].submit(JobRequest(model="n"), "j")
+    await stage.wait("j")
