@@ -9,8 +9,11 @@ Then the first copy arrived, and deleted the new rows at every site. The same br
 
 **Fix.** The client numbers its attempts at a request, and each log entry that a handler proposes carries that number. The log remembers the requests that were
 repeated, and skips an entry of an earlier attempt. That covers every route in one place. Naming the object in each request would have needed a guard for each route,
-and has nothing to name for a quarantine. A separate entry to fence the earlier attempts would have needed the log for requests that write nothing.
+and has nothing to name for a quarantine.
 
-**Cost and limits.** About 20 bytes in each such entry, and a table of at most 4,096 ids. Programs that speak HTTP themselves must send the header. A repeat that finds nothing to log fences nothing.
+That was not enough, as an independent, model-run test of the fix showed: a repeated `delete` that found nothing to delete logged nothing, and changes of nodes take another path. So an admin's or a submitter's
+request now also logs its attempt before it is served.
+
+**Cost and limits.** About 20 bytes in each such entry, one more entry for those requests, and a table of at most 4,096 ids. Programs that speak HTTP themselves must send the header.
 
 **Tests.** `tests/node/test_late_requests.py`.

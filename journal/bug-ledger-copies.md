@@ -12,8 +12,9 @@ and report the next as a success, while the retry found its lines "already there
 Lines whose sync failed are cut off, and written again. The sync now runs under the same lock as the write, or a second caller could take another's failure for its own success.
 
 Lines had no checksum, and of equally long copies the last node's always won. Now each line ends in a CRC-32. A copy that fails it on a read counts only up to that line, so the usual repair
-replaces the rest. Comparing copies by majority would have covered the lines of earlier releases too, but cannot decide between two.
+replaces the rest. That alone missed the lines of earlier releases, the header, and a flip in the checksum's own name, as an independent, model-run test of the fix showed. So a segment with
+checksums must have them throughout, and every read compares all copies. Most decide, and a tie is an error that names the nodes.
 
-**Cost.** 19 bytes a line. A drain, and a replaced node's readiness, wait for the copy.
+**Cost.** 19 bytes a line, and each read of a segment reads all its copies. A drain, and a replaced node's readiness, wait for the copy.
 
 **Tests.** `tests/node/test_ledger_copies.py`.

@@ -17,6 +17,8 @@
 nearest ancestor that the weightiest choice speaks of, so it needs no other version and no other choice. Sites tell each other which chosen versions they have yet to
 copy. One that no site has is given up, and the next job starts afresh. A default choice is refused if the site remembers a good version in between that it does not keep.
 
+An independent, model-run test of this fix found that `rollback` still said "every site" when another admin's weightier choice had replaced it at once. That is now a conflict.
+
 Storing each verdict when the version is published was the first plan. It fails at a restored site, which never had the versions between, and whose choice can
 reject an ancestor later. Applying the new rule to choices of earlier releases made "latest" depend on their order, so those keep the old rule.
 

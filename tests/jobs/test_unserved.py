@@ -4,9 +4,10 @@ import asyncio
 
 import pytest
 
-from farspan.errors import Refused, Unavailable
+from farspan.errors import Conflict, Refused, Unavailable
 from farspan.jobs.api import JobRequest, Resume
 from farspan.jobs.renewal import RENEW
+from farspan.versions.state import RollBack
 from tests.jobs.stage import SITES, on_stage
 from tests.jobs.test_choices import admin, readers_get
 from tests.support.site import eventually
@@ -111,6 +112,22 @@ async def test_a_restored_site_makes_no_default_choice_across_versions_that_it_l
     with pytest.raises(Refused, match="does not keep version 2"):
         await admin(stage, "c").roll_back("m")
     assert await admin(stage, "c").roll_back("m", 1) == 1
+
+
+@on_stage(keep_versions=10)
+async def test_an_admin_hears_that_another_s_choice_has_outweighed_theirs(stage, monkeypatch):
+    monkeypatch.setattr("farspan.versions.reads.SPREAD_WAIT_S", 60)
+    for job in "123":
+        await stage.commit(job)
+    await stage.stop("c")
+    choosing = asyncio.ensure_future(admin(stage, "a").roll_back("m", 2))
+    await eventually(lambda: stage.services("b").versions.latest("m") == 2)
+    versions = stage.services("b").versions
+    await versions._table.propose(RollBack("m", 1, 2, "other@b", restates=True))
+    await eventually(lambda: stage.services("a").versions.latest("m") == 1)
+    await stage.start("c")
+    with pytest.raises(Conflict, match="other@b chose version 1"):
+        await choosing
 
 
 @on_stage(keep_versions=10)

@@ -7,6 +7,7 @@ import pytest
 from farspan.client.connection import url
 from farspan.client.links import Exchange, Request
 from farspan.errors import BadInput, Unavailable
+from farspan.node.credentials import Credentials
 from farspan.transport.http import json_response, read_json
 from tests.support.site import Cluster, eventually
 
@@ -54,6 +55,34 @@ def test_an_attempt_that_arrives_after_its_repeat_changes_nothing(tmp_path, monk
             assert site.services["n0"].state == ["delete", "create"]
 
     asyncio.run(main())
+
+
+def test_a_repeat_that_finds_nothing_to_do_bars_the_earlier_attempt_too(tmp_path):
+    served = []
+
+    def build_idle(host):
+        async def serve(request):
+            served.append(request.headers["Farspan-Attempt"])
+            return json_response(None)
+
+        Credentials(host)
+        host.api.route("DELETE", "/v1/notes", "admin", serve)
+
+    async def main():
+        async with Cluster(tmp_path, build_idle) as cluster:
+            with cluster.site.connect() as connection:
+
+                def attempt(node, number):
+                    request = Request("DELETE", url("notes"), [], {"Farspan-Attempt": number}, 30)
+                    address = cluster.layout.address("a", node)
+                    return asyncio.to_thread(Exchange(connection._links, address, request).finish)
+
+                await attempt("n1", "request 1")
+                with pytest.raises(Unavailable, match="given this attempt up"):
+                    await attempt("n0", "request 0")
+
+    asyncio.run(main())
+    assert served == ["request 1"]
 
 
 def test_work_that_outlives_an_attempt_is_not_refused_with_it(tmp_path):

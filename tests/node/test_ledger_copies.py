@@ -40,7 +40,8 @@ def test_lines_whose_sync_failed_are_written_again(tmp_path):
     asyncio.run(scenario())
 
 
-def test_a_damaged_line_is_neither_read_nor_copied_and_is_replaced(tmp_path):
+@pytest.mark.parametrize("before", [b'"bytes":', b',"che', b'{"farspan'])
+def test_a_damaged_line_is_neither_read_nor_copied_and_is_replaced(tmp_path, before):
     async def scenario():
         async with world(tmp_path) as w:
             await (await w.border("a")).call("b", ECHO, b"")
@@ -52,13 +53,29 @@ def test_a_damaged_line_is_neither_read_nor_copied_and_is_replaced(tmp_path):
             (path,) = (site.data_dir("n2") / "audit").iterdir()
             sound = path.read_bytes()
             with path.open("r+b") as file:
-                file.seek(at := sound.index(b'"bytes":') + len(b'"bytes":'))
+                file.seek(at := sound.index(before) + len(before))
                 file.write(b"2" if sound[at : at + 1] == b"1" else b"1")
             with pytest.raises(Unavailable, match="damaged"):
                 await site.hosts["n0"].rpc.call("n2", segments.READ, segments.Piece(path.stem, 0))
             await keepers[2].repair()
             assert path.read_bytes().startswith(sound)
             await site.hosts["n0"].rpc.call("n2", segments.READ, segments.Piece(path.stem, 0))
+
+    asyncio.run(scenario())
+
+
+def test_lines_without_checksums_are_read_as_most_copies_have_them(tmp_path):
+    async def scenario():
+        async with world(tmp_path) as w:
+            site, sound = w.cluster["a"], b'{"bytes":1}\n{"bytes":2}\n'
+            for node in site.nodes:
+                lines = sound.replace(b"2", b"3") if node == "n2" else sound
+                await site.hosts[node].rpc.call(
+                    node, segments.APPEND, segments.Piece("s", 0, lines)
+                )
+            assert await site.services["n2"].segments.read("s") == sound
+            await site.services["n2"].segments.repair()
+            assert (site.data_dir("n2") / "audit" / "s.jsonl").read_bytes() == sound
 
     asyncio.run(scenario())
 

@@ -73,6 +73,13 @@ def test_an_old_disk_does_not_win_the_restart_of_a_whole_site(seed, wrong_s):
     assert states(simulation) == {state}
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_an_old_disk_does_not_win_a_restart_though_all_clocks_had_leapt(seed):
+    simulation, state, node, disk = restored(seed, (1e8,), (0,))
+    restart(simulation, {node.name: disk})
+    assert states(simulation) == {state}
+
+
 def test_a_site_elects_leaders_whatever_year_its_clocks_show():
     simulation, state, _, _ = restored(0, (0,), (1e11,))
     restart(simulation)

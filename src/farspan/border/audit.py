@@ -4,9 +4,8 @@ from aiohttp import web
 
 from farspan.border.api import TapSetting
 from farspan.border.ledger import Ledger
-from farspan.border.segments import READ, Piece, Segments
+from farspan.border.segments import Segments
 from farspan.border.tap import Sha256, Tap
-from farspan.errors import NotFound
 from farspan.sitelog.host import Host
 from farspan.transport.api import Method
 from farspan.transport.http import json_response, path_name, path_value, read_json
@@ -21,10 +20,7 @@ def add_audit_routes(host: Host, segments: Segments, ledger: Ledger, tap: Tap) -
         return json_response(list(await segments.longest()))
 
     async def read_segment(request: web.Request) -> web.Response:
-        segment = path_name(request, "segment")
-        if (best := (await segments.longest()).get(segment)) is None:
-            raise NotFound(f"site {host.config.site} has no ledger segment {segment}")
-        lines = await host.rpc.call(best[1], READ, Piece(segment, 0))
+        lines = await segments.read(path_name(request, "segment"))
         return web.Response(body=lines, content_type="application/jsonl")
 
     async def set_tap(request: web.Request) -> web.Response:

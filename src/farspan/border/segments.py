@@ -1,19 +1,21 @@
 """A node's copies of the audit ledger. Segments only grow, so the longest sound copy is best."""
 
 import asyncio
+import logging
 import os
 import threading
+from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
 
 from msgspec import Struct
 
-from farspan.border.lines import sound_length
+from farspan.border.lines import first_difference, sound_length
 from farspan.concurrency import wait_at_most
 from farspan.config import COPIES
 from farspan.disk import make_folder, sync_path, writing_to
-from farspan.errors import NotFound, Unavailable
+from farspan.errors import Conflict, NotFound, Unavailable
 from farspan.failpoints import failpoint
 from farspan.sitelog.host import Host
 from farspan.specs import Name
@@ -34,7 +36,10 @@ class Piece(Struct, frozen=True):
 
 APPEND = Method[Piece, int]("audit.append", Piece, int)  # answers with the copy's length
 READ = Method[Piece, bytes]("audit.read", Piece, bytes)
+DISTRUST = Method[Piece, None]("audit.distrust", Piece, None)  # the copy, from the offset on
 LENGTHS = Method[None, dict[str, int]]("audit.lengths", None, dict[Name, int])
+
+logger = logging.getLogger(__name__)
 
 
 class Segments:
@@ -50,6 +55,7 @@ class Segments:
         self._repaired = False  # since the process started
         host.rpc.serve(APPEND, self._append)
         host.rpc.serve(READ, lambda piece: host.io(self._read, piece))
+        host.rpc.serve(DISTRUST, lambda piece: host.io(self._distrust, piece.segment, piece.offset))
         host.rpc.serve(LENGTHS, lambda _: host.io(self._list))
         host.keep_running("border.repair_ledger", self._repair_for_ever)
 
@@ -87,12 +93,43 @@ class Segments:
 
     async def repair(self) -> None:
         """Bring this node's copies up to date."""
-        best = await self.longest()
+        heard = await self._survey()
         mine = await self._host.io(self._list)
-        for segment, (length, node) in best.items():
-            if (offset := mine.get(segment, 0)) < length:
-                lines = await self._host.rpc.call(node, READ, Piece(segment, offset))
-                await self._append(Piece(segment, offset, lines))
+        for segment, (length, _) in _longest(heard).items():
+            if mine.get(segment, 0) < length:
+                try:
+                    await self._append(Piece(segment, 0, await self._agreed(segment, heard)))
+                except Conflict as error:
+                    logger.error("%s", error)
+
+    async def read(self, segment: str) -> bytes:
+        return await self._agreed(segment, await self._survey())
+
+    async def _agreed(self, segment: str, heard: dict[str, dict[str, int]]) -> bytes:
+        """The longest sound copy. Where copies differ, most decide, and the others are replaced."""
+        call, copies, errors = self._host.rpc.call, {}, []
+        for node in (node for node, lengths in heard.items() if segment in lengths):
+            try:
+                copies[node] = await call(node, READ, Piece(segment, 0))
+            except Unavailable as error:
+                errors.append((heard[node][segment], error))
+        if not copies and not errors:
+            raise NotFound(f"site {self._host.config.site} has no ledger segment {segment}")
+        for length, cause in errors:
+            if length > max(map(len, copies.values()), default=0):
+                raise cause
+        while (at := first_difference(copies.values())) is not None:
+            read = {node: copy[at] for node, copy in copies.items() if len(copy) > at}
+            (byte, most), (_, next_most) = Counter(read.values()).most_common(2)
+            if most == next_most:
+                raise Conflict(
+                    f"nodes {', '.join(read)} have different copies of ledger segment {segment}, "
+                    f"from byte {at} on; remove the damaged one from its folder `audit`"
+                )
+            for node in (node for node in read if read[node] != byte):
+                start = copies.pop(node).rfind(b"\n", 0, at) + 1
+                await call(node, DISTRUST, Piece(segment, start))
+        return max(copies.values(), key=len)
 
     async def _append(self, piece: Piece) -> int:
         return await self._host.io(self._save, piece)
@@ -148,14 +185,17 @@ class Segments:
         if not length:
             raise NotFound(f"node {self._host.config.node} has no ledger segment {piece.segment}")
         lines = (path := self._path(piece.segment)).read_bytes()[:length]
-        sound = sound_length(lines)
-        with self._lock:
-            if sound < length:
-                self._lengths[piece.segment] = sound  # so that `repair` replaces the rest
-                self._damaged.add(piece.segment)
-            if piece.segment in self._damaged:
-                raise Unavailable(f"{path} of node {self._host.config.node} is damaged")
+        if (sound := sound_length(lines)) < length:
+            self._distrust(piece.segment, sound)
+        if piece.segment in self._damaged:
+            raise Unavailable(f"{path} of node {self._host.config.node} is damaged")
         return lines[piece.offset :]
+
+    def _distrust(self, segment: str, sound: int) -> None:
+        """The next `repair` replaces the rest."""
+        with self._lock:
+            self._lengths[segment] = min(sound, self._length(segment))
+            self._damaged.add(segment)
 
     def _list(self) -> dict[str, int]:
         lengths = {}

@@ -87,6 +87,8 @@ class Credentials:
         if route.path not in RESCUE_PATHS:
             if not log.caught_up or log.left_for_its_disk or log.differs:
                 raise Unavailable(log.trouble() or f"node {self._host.config.node} is catching up")
+            if route.roles <= {"admin", "submitter"}:  # which may log nothing, or not from here
+                await log.log_attempt()
             return
         others = [] if self._is_current() else log.members()
         if any(await asyncio.gather(*(self._ask(node, who) for node in others))):

@@ -73,6 +73,7 @@ class Core:
         self._vote_owed_to: str | None = None
         self._matched = self._acked = self._beat = 0
         self._diverged = False
+        self._outvoted = False  # its disk is from a history that the site has left
 
     @property
     def term(self) -> int:
@@ -127,7 +128,7 @@ class Core:
         if self._vote_owed_to and self.journal.saved_term == self.term:
             self._send(self._vote_owed_to, Vote(*self._header))
             self._vote_owed_to = None
-        if self.leadership is None and self._now_s >= self._stand_at_s:
+        if self.leadership is None and self._now_s >= self._stand_at_s and not self._outvoted:
             self._stand()
         if self.leadership:
             self._lead(self.leadership)
@@ -139,6 +140,11 @@ class Core:
     @property
     def _header(self) -> tuple[str, int, int]:
         return self.node, self.incarnation, self.term
+
+    @property
+    def _position(self) -> tuple[int, int]:
+        """What a candidate's log must match to get this node's vote."""
+        return (0, 0) if self._outvoted else self.journal.position
 
     @property
     def _forced(self) -> bool:
@@ -172,7 +178,7 @@ class Core:
 
     def _receive_in_term(self, message: AnyMessage) -> None:
         if isinstance(message, AskVote):
-            if message.position >= self.journal.position:
+            if message.position >= self._position:
                 self._vote_owed_to = message.sender
             elif self.leader is None:
                 self._stand_at_s = self._now_s
@@ -195,7 +201,7 @@ class Core:
             self._note_delay(self._now_s - self._heard_s)
         self.leader, self._heard_s = message.sender, self._now_s
         self.election = self._restartable_s = None
-        self._forced_until_s = 0.0
+        self._forced_until_s, self._outvoted = 0.0, False
         self._beat = max(self._beat, message.beat)
         self._wait_for_leader()
         if isinstance(message, Install):
@@ -255,14 +261,15 @@ class Core:
         lately = self._now_s - self._heard_s < MIN_PATIENCE_S - HEARTBEAT_S
         if self.leadership or (self.leader and lately):
             verdict = "have_leader"
-        elif poll.position < self.journal.position:
+        elif poll.position < self._position:
             verdict = "have_more"
             if poll.forced:
                 self.force()
         keepers = self.journal.roster.keepers
         kept = keepers if keepers.get(self.node) == self.incarnation else None
+        era = next(reversed(self.journal.open_rosters()[-1].eras), None)
         return PollReply(
-            *self._header, poll.nonce, verdict, self.journal.wiped, self._now_us(), kept
+            *self._header, poll.nonce, verdict, self.journal.wiped, self._now_us(), kept, era
         )
 
     def _new_election(self) -> Election:
@@ -277,6 +284,9 @@ class Core:
                 self.live = {n: i for n, i in self.live.items() if n != self.leader}
                 self.leader = None
         if not election.voting:
+            if election.is_outvoted(self.node):
+                self._outvoted, self.election = True, None
+                return
             self._weigh_poll(election)
         if election.voting and election.won():
             self.leader, self.election, self._restartable_s = self.node, None, None

@@ -8,8 +8,9 @@ There are three ways to win, tried in this order:
 3. Whoever answers, after an operator's recovery command.
 
 A site that is restored or rebuilt counts its terms again, so a disk from before that may hold a
-higher one. Two rules keep that disk from winning. Way 2 is closed while way 1 is open to any node.
-And ways 2 and 3 take their term from the time, so the history that began later has the higher one.
+higher one. Three rules keep it from winning. Way 2 is closed while way 1 is open to any node.
+Ways 2 and 3 take their term from the time, so the history that began later has the higher one. And
+each begins an era, so a lone disk can tell that the others have a history which it never had.
 """
 
 from statistics import median_low
@@ -19,6 +20,8 @@ from msgspec.structs import replace
 from farspan.sitelog.journal import Journal
 from farspan.sitelog.keepers import MIN_KEEPERS, keepers_wanted
 from farspan.sitelog.messages import PollReply, Roster
+
+KEPT_ERAS = 256
 
 
 class Election:
@@ -59,6 +62,18 @@ class Election:
         rosters = [reply.keepers for reply in self.replies.values() if reply.keepers]
         return any(rosters.count(keepers) > len(keepers) // 2 for keepers in rosters)
 
+    def is_outvoted(self, node: str) -> bool:
+        """Whether this log is alone in its history, though it looks more complete than another.
+
+        Within one history, the more complete log has every era that the other has committed.
+        """
+        own = self._journal.roster.eras
+        others = [reply for sender, reply in self.replies.items() if sender != node]
+        foreign = [r.era for r in others if r.verdict == "yes" and r.era and r.era not in own]
+        alone = not any(reply.era in own[-1:] for reply in others)
+        heard = self.needed() <= self.replies.keys()
+        return heard and alone and any(foreign.count(era) >= MIN_KEEPERS for era in foreign)
+
     def can_restart(self) -> bool:
         whole = self.needed() <= self.replies.keys() and not self.lost_disks()
         return whole and self.unopposed() and not self.keepers_survive()
@@ -77,12 +92,14 @@ class Election:
         self._electorate = {node: self.replies[node].incarnation for node in self.needed()}
         roster = self._journal.roster
         keepers = {node: self._electorate[node] for node in roster.keepers}
-        self.roster = replace(roster, keepers=keepers, forced=False)
+        self.roster = replace(roster, keepers=keepers, forced=False, eras=self._eras())
 
     def plan_force(self) -> None:
         self._electorate = self._members()
         keepers = sorted(self._electorate.items())[: keepers_wanted(len(self._electorate))]
-        self.roster = replace(self._journal.roster, keepers=dict(keepers), forced=True)
+        self.roster = replace(
+            self._journal.roster, keepers=dict(keepers), forced=True, eras=self._eras()
+        )
 
     def voters(self) -> set[str]:
         return set(self._electorate or self._journal.roster.keepers)
@@ -91,6 +108,9 @@ class Election:
         if self._electorate:
             return self._electorate.items() <= self.votes.items()
         return self.has_majority(self.votes)
+
+    def _eras(self) -> tuple[int, ...]:
+        return (*self._journal.roster.eras, self.nonce)[-KEPT_ERAS:]
 
     def _members(self) -> dict[str, int]:
         return {n: i for n, i in self.supporters().items() if n in self._journal.roster.addresses}

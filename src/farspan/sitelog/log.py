@@ -26,6 +26,7 @@ from farspan.transport import attempts
 from farspan.transport.rpc import Rpc
 
 HAND_OVER_TIMEOUT_S = 2.0
+ATTEMPT_TIMEOUT_S = 4.0  # outlasts an election
 
 
 def _register(nodes: dict[str, NodeInfo], command: tuple[str, NodeInfo], entry: Entry) -> None:
@@ -53,7 +54,7 @@ class SiteLog:
         self._requests = Requests(self._replica, rpc, now_us)
         self._quorum = QuorumReads(self._replica, rpc)
         self._nodes = self.table("nodes", dict[str, NodeInfo], tuple[str, NodeInfo], {}, _register)
-        self.table(ATTEMPTS, dict[str, int], attempts.Attempt, {}, attempts.admit)
+        self._attempts = self.table(ATTEMPTS, dict[str, int], attempts.Attempt, {}, attempts.admit)
         self._duties: list[tuple[str, Loop]] = []
         self._tasks: list[asyncio.Task[None]] = []
 
@@ -84,6 +85,11 @@ class SiteLog:
         if self.differs and table != self._nodes.name:
             raise Unavailable(self.trouble())
         return await self._requests.propose(table, command, timeout_s)
+
+    async def log_attempt(self) -> None:
+        """Raise if a later attempt at the client's request has come, and bar the earlier ones."""
+        if attempt := attempts.current():
+            await self._attempts.propose(attempt, timeout_s=ATTEMPT_TIMEOUT_S)
 
     def while_leader(self, name: str, duty: Loop) -> None:
         """Run `duty` whenever this node leads, with all earlier entries applied.

@@ -18,6 +18,7 @@ class Roster(Struct, frozen=True, array_like=True):
     keepers: dict[str, int]  # node -> incarnation
     draining: frozenset[str] = frozenset()
     forced: bool = False  # written by an operator's recovery, which overrides earlier rosters
+    eras: tuple[int, ...] = ()  # a random number for each of the site's last restarts
 
     @property
     def quorum(self) -> int:
@@ -63,6 +64,7 @@ class PollReply(LogMessage, frozen=True):
     empty: bool
     now_us: int = 0  # by its wall clock
     keepers: dict[str, int] | None = None  # of its roster, if this run of its process is one
+    era: int | None = None  # the last that it knows to be committed
 
 
 class AskVote(LogMessage, frozen=True):

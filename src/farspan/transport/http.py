@@ -91,9 +91,9 @@ class Api:
             status = 500
             try:
                 self._authorise(request, route)
-                if self.admit:
-                    await self.admit(route, request[_CALLER])
                 with attempts.serving(request.headers.get(ATTEMPT_HEADER)):
+                    if self.admit:
+                        await self.admit(route, request[_CALLER])
                     response = await self._within_limits(request, handler, pool)
                 status = response.status
                 return response

@@ -11,7 +11,7 @@ import numpy as np
 from aiohttp import web
 
 from farspan.concurrency import wait_at_most
-from farspan.errors import BadInput, FarspanError, NotReady, Unavailable
+from farspan.errors import BadInput, Conflict, FarspanError, NotReady, Unavailable
 from farspan.parameters import Parameters
 from farspan.sitelog.host import Host
 from farspan.sitelog.table import Table
@@ -219,6 +219,11 @@ class Reads:
                 lambda: not self._table.state.models[model].unaware(self.peers())
             )
             await wait_at_most(heard, SPREAD_WAIT_S)
+            if (choice := self._table.state.models[model].choice) and choice.to != rollback.to:
+                raise Conflict(
+                    f"{choice.by} chose version {choice.to} of {model} meanwhile, and that choice "
+                    "stands; choose again to overrule it"
+                )
         return json_response(self.summaries(model))
 
 
