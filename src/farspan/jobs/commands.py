@@ -177,6 +177,7 @@ class Settle(Struct, tag=True):
     settlement: Settlement
     last_changes_us: dict[str, int]  # by dataset
     unwitnessed: Loss | None = None  # one that no other site could show: days that expired early
+    once: bool = False  # a repeat, with no change of rows between, is not another loss
 
 
 class GiveConsent(Struct, tag=True):

@@ -98,7 +98,7 @@ class SiteRoutes:
         loss = (
             Loss(site=site.name, witness=site.name, since_us=0, found_us=0) if first_days else None
         )
-        await site.propose(Settle(settlement, last_changes_us, loss))
+        await site.propose(Settle(settlement, last_changes_us, loss, once=True))
         for dataset, first_day in first_days.items():
             await site.rows.store.table.propose(Revive(dataset, first_day - timedelta(1)))
         return json_response(site.state.history.losses)

@@ -52,6 +52,7 @@ from farspan.jobs.protocol import (
 from farspan.jobs.state import Job, Jobs, topic
 from farspan.rows.api import Meant
 from farspan.sitelog.table import Entry
+from farspan.versions.api import Loss
 
 MAX_OPEN = 256  # with ended jobs, which stay open until every site has heard
 KEPT_JOBS = 1000  # closed jobs that a site remembers
@@ -113,9 +114,9 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
         case Forfeit(site):
             state.history.forfeit(site, entry.time_us)
             _refuse_after_loss(state, 0)
-        case Settle(settlement, last_changes_us, unwitnessed):
+        case Settle(settlement, last_changes_us, unwitnessed, once):
             state.check_caught_up()
-            if unwitnessed:
+            if unwitnessed and not (once and _is_recorded(state, unwitnessed, last_changes_us)):
                 state.history.losses += (replace(unwitnessed, found_us=entry.time_us),)
             state.history.settle(replace(settlement, time_us=entry.time_us), last_changes_us)
         case CatchUp(peer, inventory, askings, site):
@@ -215,6 +216,16 @@ def _follow_change(state: Jobs, site: str, members: list[str], agreed: AgreedCha
         if homeless:
             job.account = job.account or Account(0.0, {})
         job.allowances = {s: n for s, n in job.allowances.items() if s in (site, *members)}
+
+
+def _is_recorded(state: Jobs, unwitnessed: Loss, last_changes_us: dict[str, int]) -> bool:
+    """Whether the last settlement was of such a loss, and of the same rows."""
+    history = state.history
+    same_kind = any(
+        (loss.witness, loss.since_us) == (unwitnessed.witness, 0) and loss.settlement
+        for loss in history.losses[-1:]
+    )
+    return same_kind and history.earliest_cutoffs_us == last_changes_us
 
 
 def _recollect(state: Jobs, directives: list[Directive]) -> None:

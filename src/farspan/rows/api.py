@@ -8,7 +8,7 @@ from msgspec import Meta, Struct, field
 from numpy.typing import NDArray
 
 from farspan.errors import BadInput
-from farspan.rows.batch import Op
+from farspan.rows.batch import COLUMN_LIMIT, Op
 from farspan.rows.samples import SENT_LINES
 from farspan.specs import MAX_COLUMNS, Name, Spec
 
@@ -308,7 +308,7 @@ class Names(Spec, frozen=True, kw_only=True):
 
 class JsonRow(Spec, frozen=True, kw_only=True):
     key: str | int
-    columns: list[Annotated[int, Meta(ge=0, lt=MAX_COLUMNS)]] = field(default_factory=list)
+    columns: list[Annotated[int, Meta(ge=0, lt=COLUMN_LIMIT)]] = field(default_factory=list)
     values: list[float] = field(default_factory=list)
 
 

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 from aiohttp import web
 from msgspec import Meta
 
-from farspan.errors import NotFound
+from farspan.errors import BadInput, NotFound
 from farspan.rows import json_batch
 from farspan.rows.additions import additions_of
 from farspan.rows.api import (
@@ -32,7 +32,7 @@ from farspan.rows.api import (
 from farspan.rows.batch import MAX_BATCH_BYTES, Batch
 from farspan.rows.records import SLOTS
 from farspan.rows.texts import MAX_TEXT_BYTES
-from farspan.specs import Spec
+from farspan.specs import MAX_COLUMNS, Spec
 from farspan.transport.api import ANY_CLIENT, Role
 from farspan.transport.http import (
     caller,
@@ -173,6 +173,8 @@ def add_routes(rows: "RowService") -> None:
     @route("POST", "/loads", "loader")
     async def begin_load(request: web.Request, dataset: str) -> object:
         load = await read_json(request, LoadRequest, 20 * BUCKETS)
+        if load.columns > MAX_COLUMNS:  # not in its type, which old log entries must still fit
+            raise BadInput(f"the load has {load.columns} columns; the limit is {MAX_COLUMNS}")
         intent = query(request, Intent)
         return await rows.begin(dataset, load, await loadable(request, dataset), intent)
 
