@@ -70,8 +70,10 @@ async def test_a_fork_that_another_site_took_is_mended_without_the_sound_site_s_
     await eventually(lambda: stage.services("c").rows.dataset("named").columns == 3)
     await stage.start("b")
     await resume(stage, "a")
-    with pytest.raises(Forbidden):
-        await stage.rows["c"].delete_dataset("named")
+    await eventually(lambda: disputes(stage, "a"))
+    for site in "bc":
+        with pytest.raises(Forbidden):
+            await stage.rows[site].delete_dataset("named")
     for site, rejecting in ("ab", "cc"):
         await eventually(lambda: any(f"site {rejecting} " in d.cause for d in disputes(stage, "a")))  # noqa: B023
         await stage.rows[site].delete_dataset("named")

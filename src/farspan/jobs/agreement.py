@@ -125,10 +125,11 @@ def _rejections(site: SiteServices, kind: str, name: str) -> Iterator[Finding]:
     rejecting = {peer: each.conflict for peer, each in answers.items() if each.conflict}
     advice = f"Delete the {kind} at the site that declared the wrong one."
     if kind == "dataset" and forked_sites(site, name):
+        wrong = ", ".join(forked_sites(site, name)) if name in site.state.retaken else site.name
         advice = (
-            "At the site with the wrong items, usually a restored one, `farspan dataset "
-            f"delete {name}` drops only its own rows, and fetches the others' catalogue. Then load "
-            "those rows again, and run `farspan site resume --reloaded` there."
+            f"At site {wrong}, `farspan dataset delete {name}` drops only that site's rows, and "
+            "fetches the right catalogue. Then load them again, and run "
+            "`farspan site resume --reloaded` there."
         )
     elif len(rejecting) == len(site.peers):
         advice += f" At site {site.name}, `farspan {kind} delete {name}` drops only its own."

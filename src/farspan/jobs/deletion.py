@@ -155,7 +155,8 @@ class Deletions:
         return await self._site.border.call(owner, FORK, name, timeout_s=CALL_TIMEOUT_S)
 
     async def _has_forked(self, peer: str, name: str) -> bool:
-        return peer in forked_sites(self._site, name)
+        """Only an owner forks a catalogue, so its own counts once it has taken another site's."""
+        return name in self._site.state.retaken and peer in forked_sites(self._site, name)
 
     async def drop_versions(self) -> None:
         await _drop_versions(self._site)

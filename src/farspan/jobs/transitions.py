@@ -139,6 +139,8 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             state.deliveries.pop(topic(kind, name), None)
             if kind == "model":
                 state.models.pop(name, None)
+            elif name not in state.retaken:
+                state.retaken.append(name)
         case Delete(model):
             model_rules.delete(state, model)
         case Close(name):
@@ -153,6 +155,7 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
 def _follow_loss(state: Jobs, peers: list[str], backup_us: int, entry: Entry) -> None:
     state.ask(peers)
     state.deliveries.clear()
+    state.retaken.clear()
     for consent in state.membership.consents:
         if consent.time_us <= backup_us:  # its admin may have withdrawn it since
             state.membership.withdraw(consent.change, entry.time_us)
