@@ -17,7 +17,8 @@
 nearest ancestor that the weightiest choice speaks of, so it needs no other version and no other choice. Sites tell each other which chosen versions they have yet to
 copy. One that no site has is given up, and the next job starts afresh. A default choice is refused if the site remembers a good version in between that it does not keep.
 
-An independent, model-run test of this fix found that `rollback` still said "every site" when another admin's weightier choice had replaced it at once. That is now a conflict.
+An independent, model-run test of this fix found that `rollback` still said "every site" when another admin's weightier choice had replaced it at once. That is now a conflict. It also found that copying an old version as a job's parent
+undid a `rollback --here`, or made that version's job look overtaken, and that a held-back version hid a lower one which a restored site lacked. A site now records its own rollback, and which versions are copies.
 
 Storing each verdict when the version is published was the first plan. It fails at a restored site, which never had the versions between, and whose choice can
 reject an ancestor later. Applying the new rule to choices of earlier releases made "latest" depend on their order, so those keep the old rule.

@@ -5,6 +5,7 @@ import shutil
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from farspan import cli
 from farspan.client.connection import url
@@ -82,6 +83,20 @@ def test_a_node_of_another_release_serves_no_client_and_logs_nothing(tmp_path):
             with pytest.raises(Unavailable, match="has arithmetic newer"):
                 await site.services["n2"].propose("unknown to the others")
             assert await ask(site, "n2", "recover", "POST") == "served"
+
+    asyncio.run(main())
+
+
+def test_most_nodes_of_a_new_release_log_nothing_that_most_keepers_could_not_read(tmp_path):
+    async def main():
+        async with Cluster(tmp_path, build, nodes=4) as cluster:
+            site, log = cluster.site, cluster.site.hosts["n0"].log
+            site.hosts["n0"].log.info = newer = replace(log.info, arithmetic="12-newer")
+            log._nodes.state = dict(log._nodes.state, n0=newer, n3=newer)
+            log._nodes.state = dict(sorted(log._nodes.state.items()))  # the tie goes to the newer
+            assert not log.differs
+            with pytest.raises(Unavailable, match="site restart"):
+                await site.services["n0"].propose("unknown to most keepers")
 
     asyncio.run(main())
 

@@ -101,6 +101,29 @@ def test_a_version_that_never_became_the_latest_says_so_even_once_it_is_gone():
     assert history.unserved(2) and history.unserved(4) and not history.unserved(3)
 
 
+def copy(state, manifest):
+    apply(state, Hold(Held(manifest, [], [], copied=True)))
+    apply(state, Publish("m", manifest.version))
+
+
+def test_copying_a_parent_neither_undoes_a_site_s_own_rollback_nor_holds_it_back():
+    one, two = family(None, 1)
+    state = state_with(one, two)
+    apply(state, Retire("m", 1, 0))
+    copy(state, one)
+    assert not state.models["m"].unserved(1)
+    choose(state, 1, by=None)
+    apply(state, Retire("m", 2, 0))
+    assert not state.models["m"].lacks(2)
+    copy(state, two)
+    assert state.models["m"].latest == 1
+
+
+def test_a_site_lacks_another_s_latest_though_it_has_a_higher_one_that_is_held_back():
+    history = state_with(version(1), version(3, 1, 0.9, max_drift=0.5)).models["m"]
+    assert history.lacks(2) and not history.lacks(1) and not history.lacks(3)
+
+
 @pytest.mark.parametrize("seed", range(40))
 def test_sites_agree_on_every_verdict_whatever_they_keep_or_miss(seed):
     rng = random.Random(seed)

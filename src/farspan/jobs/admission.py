@@ -136,7 +136,7 @@ class Admission:
     def _latest(self, model: str) -> int | None:
         """After a loss, the other sites may have a later version than this one."""
         versions, wanted = self._site.versions, self._site.state.wanted.get(model)
-        if wanted and wanted.number > versions.highest(model):
+        if wanted and versions.lacks(model, wanted.number):
             return wanted.number
         latest = versions.latest(model) or 0
         return latest if latest >= self._site.state.model(model).first_version else None

@@ -98,7 +98,7 @@ class CatchingUp:
         site = self._site
         ours = site.state.shares(model, site.versions.model_ids().get(model, ""))
         try:
-            if not ours or site.versions.highest(model) < version.number:
+            if not ours or site.versions.lacks(model, version.number):
                 await repair.copy_version(site, model, version.number, version.job)
         except repair.Nowhere:  # it was retired meanwhile, so a later one is the latest
             await site.propose(Ask(site.peers))

@@ -85,7 +85,7 @@ class Restores:
         wanted = state.wanted.get(model)
         unheard = site.peers and set(site.peers) <= set(state.unasked)
         if state.history.open_loss() and (
-            unheard or (wanted and wanted.number > site.versions.highest(model))
+            unheard or (wanted and site.versions.lacks(model, wanted.number))
         ):
             raise NotReady(
                 f"site {site.name} was restored, and has yet to get the latest version of model "

@@ -34,6 +34,12 @@ def _register(nodes: dict[str, NodeInfo], command: tuple[str, NodeInfo], entry: 
     nodes[node] = info
 
 
+def _release(info: NodeInfo) -> int:
+    """A fingerprint begins with a number that rises from release to release."""
+    number = info.arithmetic.partition("-")[0]
+    return int(number) if number.isdecimal() else 0
+
+
 class SiteLog:
     """One node's copy of the site's replicated state."""
 
@@ -82,7 +88,7 @@ class SiteLog:
 
     async def _propose(self, table: str, command: bytes, timeout_s: float) -> Outcome:
         """The other nodes might not understand what a node of another release would log."""
-        if self.differs and table != self._nodes.name:
+        if (self.differs or self.is_ahead) and table != self._nodes.name:
             raise Unavailable(self.trouble())
         return await self._requests.propose(table, command, timeout_s)
 
@@ -227,6 +233,13 @@ class SiteLog:
         """Whether this node has another arithmetic than its site, as during an upgrade."""
         return self.info.arithmetic != self.arithmetic()
 
+    @property
+    def is_ahead(self) -> bool:
+        """Whether the site needs a keeper whose earlier release might not read its entries."""
+        roster, own = self._replica.core.journal.roster, _release(self.info)
+        infos = (self._nodes.state.get(node, self.info) for node in roster.keepers)
+        return sum(_release(info) >= own for info in infos) < roster.quorum
+
     def trouble(self) -> str | None:
         """Why this node cannot serve the log now, and what to do about it."""
         if self._replica.unreadable:
@@ -236,6 +249,8 @@ class SiteLog:
                 f"node {self._node} has arithmetic {self.info.arithmetic} and the site has "
                 f"{self.arithmetic()}, so it gets no work; install the same release on it"
             )
+        if self.is_ahead:
+            return "most keepers run an earlier release; run `farspan site restart`"
         if self.info.disk_hangs:
             return f"node {self._node} has a disk that hangs; mend or replace it"
         return diagnose(self._replica.core, self._replica.disk_error)

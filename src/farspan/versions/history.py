@@ -27,6 +27,7 @@ class Held(Struct):
     has_reliability: bool = False
     chosen: bool = False  # by an admin, which lifts the model's limits
     rolled_back_by: str | None = None
+    copied: bool = False  # from another site, and maybe not for the first time
 
     @property
     def layout(self) -> Layout:
@@ -54,6 +55,7 @@ class History(Struct):
     awaited: bool = False  # the choice is of a version that has yet to be published here
     model_id: str | None = ""  # whose versions these are; None once that model is gone
     never_latest: dict[int, list[str]] = field(default_factory=dict)  # why not, when published
+    declined: int = -1  # this site alone has gone back from the versions up to here
 
     @property
     def through(self) -> int:
@@ -112,16 +114,23 @@ class History(Struct):
             return [f"version {self.latest} is the latest, and has older rows; {_ADVICE}"]
         return self.held_back(number)
 
+    def lacks(self, number: int) -> bool:
+        """Whether another site's latest version would be this site's too, if only it had it."""
+        held = self.versions.get(number)
+        known = number in self.never_latest or (held and held.published)
+        newer = number > max(self.latest or 0, self.through, self.declined)
+        return number > self.highest or (newer and not known)
+
     def publish(self, number: int) -> None:
         held = self.versions[number]
         if held.published:
             return
         held.published, self.highest = True, max(self.highest, number)
         self._mark([number])
-        if (due := self._due()) == number:
+        if (due := self._due()) == number and not (held.copied and number <= self.declined):
             self.awaited = False
             self.serve(number)
-        else:
+        elif not held.copied:
             reasons = self.held_back(number) or [f"version {due} overtook it; {_ADVICE}"]
             self.never_latest[number] = reasons
             if len(self.never_latest) > REMEMBERED:
@@ -135,7 +144,7 @@ class History(Struct):
         """Follow a choice, unless a weightier one is known. So their order does not matter."""
         if self.choice and choice.weight <= self.choice.weight:
             return
-        self.choice, self.aware = choice, []
+        self.choice, self.aware, self.declined = choice, [], -1
         self._mark(list(self.versions))
         held = self.versions.get(self._due() or 0)
         self.awaited = not (held and held.published)

@@ -93,6 +93,7 @@ class VersionService:
         shares = zip(*(block.mean_products for block in blocks), strict=True)
         products = [math.fsum(column) for column in shares]
         held = Held(manifest, holders, products, has_reliability=blocks[0].has_reliability)
+        held.copied = bool(manifest.cuts)  # a job adds those only after it has committed
         failpoint("versions.before_hold")
         await self._table.propose(Hold(held))
         failpoint("versions.after_hold")
@@ -166,6 +167,11 @@ class VersionService:
         failpoint("versions.before_hear_choices")
         await self._table.propose(HearChoices(peer, choices, awaited))
         failpoint("versions.after_hear_choices")
+
+    def lacks(self, model: str, number: int) -> bool:
+        """Whether another site's latest version would be this site's too, if only it had it."""
+        history = self._table.state.models.get(model)
+        return history is None or history.model_id is None or history.lacks(number)
 
     def highest(self, model: str) -> int:
         """The highest version ever published here, or 0."""

@@ -222,6 +222,8 @@ def _roll_back(state: Versions, command: RollBack) -> None:
             raise Conflict(
                 f"version {number} of {model} can only be promoted at every site: {reasons[0]}"
             )
+        if command.restates:
+            history.declined = history.highest
     elif command.restates or not old or (old.to, old.through) != (number, through):
         serial = old.serial + 1 if old else 0
         choice = Choice(to=number, job=job, through=through, serial=serial, by=command.by)
