@@ -28,11 +28,11 @@ from tests.engine.harness import Run
 PINNED = {  # cold, then warm
     "crowded": ["4e5cd2e4bf164090", "03702521f19e6b76"],
     "crowded binary": ["63a29b37079ab922", "f02054eff7fc5fe4"],
-    "crowded private": ["85301a96f65ec98a", "84d53e258e91cc3e"],
+    "crowded private": ["7c9f284d9d9010dc", "9a281913e67e3fc2"],
     "thin": ["af3d8d8b8501295d", "7b65c28de2edf0a1"],
-    "thin private": ["a46fdb831b950ba8", "174e25c0f9d022a3"],
+    "thin private": ["c48703200329b7dc", "293c846500e7713d"],
     "thin wide": ["69f5918423ff69e2", "cbe7fe1c07764deb"],
-    "thin wide private": ["acce78cc262408e6", "3d8259478179dca2"],
+    "thin wide private": ["3ab694d3f98dcc3c", "7c16c05c9d60cf75"],
 }
 NEW_ROWS = 60
 SETTINGS = SolverSettings(max_privacy_cost=1)

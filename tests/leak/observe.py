@@ -153,7 +153,8 @@ def check_taps(clients, job, result):
     for client in clients:
         lines = [line for line in client.audit.crossings(job) if line.direction == "out"]
         lines = {line.sha256: line for line in lines if line.kind in CROSSING_KINDS}
-        lines = [line for line in lines.values() if line.kind != "gram" or result.paid[0]]
+        private = result.solution.quality.exposure is not None
+        lines = [line for line in lines.values() if line.kind != "gram" or private]
         with ThreadPoolExecutor(4) as pool:
             payloads = pool.map(partial(payload_of, client), lines)
             for line, payload in zip(lines, payloads, strict=True):

@@ -69,14 +69,14 @@ class Sensed:
         """Sparse solves of the directions that a site's marks keep coming back to."""
         items = np.flatnonzero(counts)
         for mark in np.linalg.eigh(self._spiked[site])[1].T[-MARKS:]:
-            for shown in (*spikes._MARKS, len(mark)):
+            for shown in (*spikes._MARKS[1:], len(mark)):
                 for signed in mark[:shown], -mark[:shown]:
                     sets = pursued(self._probes[items, :shown], signed.astype("f4"))
                     yield from (items[each] for each in sets)
 
     def by_probes(self):
         """The items whose probes are most like a mark, or like the mean of the probed products."""
-        marks = np.unique(np.array(self._marks, "f4").reshape(len(self._marks), -1), axis=0)
+        marks = np.unique(np.array(self._marks, "f4"), axis=0)
         for each in [*marks[:: 1 + len(marks) // 500], *np.hstack(self._probed).T]:
             match = self._probes[:, : len(each)] @ each
             for signed in match, -match:

@@ -1,6 +1,6 @@
-"""The small messages that the budget does not book, as the first site reads them.
+"""The small messages, as the first site reads them.
 
-Each is a sketch of one site's scatter matrix, whose rows have no caps.
+Each is a sketch of one site's scatter matrix, whose rows have higher caps than in a pass.
 """
 
 from functools import partial
@@ -8,9 +8,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from farspan.algorithm.privacy import basis, davidson, lines, price, sizes, solve
-from farspan.codec.exact import describe
-from farspan.codec.multiples import INTEGERS
+from farspan.algorithm.privacy import davidson, gram, lines, report, sizes, solve
+from farspan.codec.exact import describe, unpack
 from farspan.dataflow.messages import Message
 from farspan.dataflow.site import Address
 from farspan.keystream import KEY_BYTES
@@ -20,7 +19,7 @@ BY_COMPONENT = "squares", "variances", "loud"
 # Numbers for a whole site, which name no item
 SINGLE = "misplaced", "spread", "scalars", "offset_variance"
 READ = {*BY_COMPONENT, *SINGLE, "sums", "offsets", "probed", "spikes", "marks"}
-assert set(price._Report._fields) == READ, "the search must read every field of `variance`"
+assert set(report.Report._fields) == READ, "the search must read every field of `variance`"
 
 
 class Gram(NamedTuple):
@@ -73,15 +72,11 @@ class Sketcher:
 
     def grams(self, result, items):
         for round, (rows, w, m) in self._grams.items():
-            rank, lower = w.shape[1], np.tri(w.shape[1], dtype=bool)
-            forms = (INTEGERS, int(lower.sum())), ("f8", rank), ("f4", rank), ("f8", 2)
-            values, deviations = np.zeros((2, len(rows.site.sites), rank, rank), np.float32)
-            squares, sums = np.zeros((2, len(rows.site.sites), rank))
-            for site, message in enumerate(sent(result, "gram", round, rows.site.sites)):
-                steps, squares[site], sums[site], (line, _) = message.arrays(*forms)
-                values[site][lower] = steps / basis._STEPS
-                deviations[site] = basis._deviations(squares[site], line, m) / rows.columns.scale**2
-                values[site] = (values[site] + np.tril(values[site], -1).T) * deviations[site]
+            messages, square = sent(result, "gram", round, rows.site.sites), rows.columns.scale**2
+            each = (gram.read(message, w.shape[1], m) for message in messages)
+            values, variances, sums, _ = map(np.array, zip(*each, strict=True))
+            values, deviations = ((a / square).astype("f4") for a in (values, np.sqrt(variances)))
+            squares = np.array([unpack(message.payload, 2**30)[1] for message in messages])
             w = widened(w, items, len(result.mean))
             self.fields += [("scores", Field(w, squares)), ("gram sums", Field(w, sums, True))]
             yield Gram(w, values, deviations)
@@ -98,9 +93,9 @@ class Sketcher:
         w = widened(w, items, len(result.mean))
         for message in sent(result, "variance", 0, rows.site.sites):
             forms = [(np.dtype(kind).str[1:], *shape) for kind, shape in describe(message.payload)]
-            reports.append(price._Report(*message.arrays(*forms)))
+            reports.append(report.Report(*message.arrays(*forms)))
         each, square = (
-            price._Report(*map(np.array, zip(*reports, strict=True))),
+            report.Report(*map(np.array, zip(*reports, strict=True))),
             rows.columns.scale**2,
         )
         self.fields += [(name, Field(w, getattr(each, name))) for name in BY_COMPONENT]

@@ -5,7 +5,7 @@ import pytest
 
 from farspan.algorithm.columns import Columns
 from farspan.algorithm.privacy import dose
-from farspan.algorithm.privacy.noise import Trail
+from farspan.algorithm.privacy.noise import Outlet
 from farspan.codec.exact import unpack
 from farspan.sim.inprocess import fit
 from tests.privacy.test_price import ANY_COST, MIDDLING, SMALL, assert_honest
@@ -25,7 +25,7 @@ def test_a_row_with_large_values_does_not_show_in_the_price(matrices, monkeypatc
     k, matrices, exact = 32, [rows.astype(np.float32) for rows in matrices], {}
     loud = matrices[2]
     loud.data[: loud.indptr[1]] *= 1e5
-    noised, implicit_mean = Trail.noised, Columns.implicit_mean
+    noised, implicit_mean = Outlet.noised, Columns.implicit_mean
 
     def spy(self, name, values, units):
         exact.setdefault(name, []).append((values, units))
@@ -35,7 +35,7 @@ def test_a_row_with_large_values_does_not_show_in_the_price(matrices, monkeypatc
         exact["scale"] = columns.scale
         return implicit_mean(columns)
 
-    monkeypatch.setattr(Trail, "noised", spy)
+    monkeypatch.setattr(Outlet, "noised", spy)
     monkeypatch.setattr(Columns, "implicit_mean", scale)
     result = fit(matrices, k, ANY_COST, policy="private")
     assert_honest(matrices, result)

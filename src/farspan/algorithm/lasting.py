@@ -19,14 +19,14 @@ from farspan.arrays import Array
 from farspan.dataflow.site import Arrays, Site
 from farspan.kernels import patch, runs
 from farspan.kernels.jit import frozen
-from farspan.kernels.lengths import squared_lengths
+from farspan.kernels.lengths import peaks, squared_lengths
 from farspan.kernels.patch import Fresh, Origin
 from farspan.kernels.runs import Crowded
 from farspan.kernels.values import shrink
 from farspan.specs import LONG_ROW
 
 _MOST_FRESH = 0.3  # of the rows; their entries take four bytes each on the way to the grid
-_FACTS = np.dtype([("square", "f8"), ("entries", "i8"), ("digest", "V32")])
+_FACTS = np.dtype([("square", "f8"), ("entries", "i8"), ("peak", "f8"), ("digest", "V32")])
 
 TileOrder = Literal["row", "column"]
 
@@ -124,7 +124,8 @@ class Long(NamedTuple):
     def sizes(self) -> RowSizes:
         """Their digest is made of each row's."""
         lengths, entries = np.sqrt(self.facts["square"]), self.facts["entries"].copy()
-        return RowSizes(lengths, entries, np.ones(len(lengths)), digest(self.facts["digest"]))
+        fields = lengths, entries, self.facts["peak"].copy(), np.ones(len(lengths))
+        return RowSizes(*fields, digest(self.facts["digest"]))
 
     def tally(self, layout: Layout) -> Arrays:
         """The shard's size, and `moments.shard_part`."""
@@ -216,6 +217,7 @@ class ByRow(NamedTuple):
     def _facts(self, indptr: Array, indices: Array, values: Array, multiples: Array) -> Array:
         facts, indices = np.zeros(len(indptr) - 1, _FACTS), frozen(indices, np.int32)
         facts["square"], facts["entries"] = squared_lengths(indptr, values), np.diff(indptr)
+        facts["peak"] = peaks(indptr, values)
         for row, (start, stop) in enumerate(pairwise(indptr.tolist() * self.digests)):
             hashed = hashlib.sha256(indices[start:stop].data)
             hashed.update(multiples[start:stop].data)

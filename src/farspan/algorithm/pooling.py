@@ -105,8 +105,8 @@ class Pooling:
         """Have each band's owner `combine` the sites' sizes and their joint tally."""
         site, layout = self._site, self._layout
         size = np.r_[size, job.policy != "open", job.policy == "masked"]
-        if job.policy != "open":
-            assert survey
+        assert survey or job.policy == "open"
+        if job.allowance.usual:  # some site is private, and an open one is its witness
             await noise.pay_for_tally(job, self._source, survey, kinds[0])
 
         def encode(band: int, parts: list[Arrays]) -> bytes:

@@ -80,7 +80,7 @@ class Snapshot:
         self.idf: Array | None = None
         self.recounted = 0.0  # the exposure of the moments, if they were sent a second time
         self._private = job.policy != "open"
-        self._most_amplitude: float | None = None
+        self._most_value: float | None = None
         self._sizes: Parts  # of the rows as last read
         self._patch_all: Callable[[], Awaitable[None]]
 
@@ -99,6 +99,10 @@ class Snapshot:
             self._lasting.note_shards(count)
         self._source.begin("moments")
         if not weighted:
+            if self._private and count != guess:  # the survey's digest, and so the noise, follow it
+                tallies.drop()
+                tiles.drop()
+                tallies, tiles = self._read(count, weighted)
             self.idf = await self._pooling.idf(tallies, size, await self._survey(0))
         if count != guess or not weighted:
             tallies.drop()
@@ -106,10 +110,10 @@ class Snapshot:
             tallies, tiles = self._read(count, weighted=True)
 
         survey = await self._survey(1)
-        if survey and survey.amplitude_bound:
+        if survey and survey.value_bound:
             tallies.drop()
             tiles.drop()
-            self._most_amplitude = survey.amplitude_bound
+            self._most_value = survey.value_bound
             tallies, tiles = self._read(count, weighted=True)
 
         if self._lasting and 2 * size[1] < LONG_ROW * size[0]:  # which saves a call for each shard
@@ -154,7 +158,7 @@ class Snapshot:
         async def make(shard: int) -> Arrays:
             own = RowSizes(*await self._sizes(shard))
             if not len(columns.full):
-                return own._replace(lengths=own.lengths * columns.scale)
+                return own.scaled(columns.scale)
             entries = await self.weighted(shard, count)
             return await site.compute(lambda: RowSizes.of(*centred(entries, columns), own.factors))
 
@@ -164,7 +168,7 @@ class Snapshot:
     async def weighted(self, shard: int, count: int) -> Shard:
         """A shard's matrix entries."""
         rows = await self._weigh(await self._source.shard(shard, count))
-        return (await self._site.compute(sizes.bounded, rows, self._most_amplitude))[0]
+        return (await self._site.compute(sizes.bounded, rows, self._most_value))[0]
 
     async def _survey(self, number: int) -> Survey | None:
         return await sizes.survey(self._site, number, self._sizes) if self._private else None
@@ -185,7 +189,7 @@ class Snapshot:
     def _read(self, count: int, weighted: bool) -> tuple[Parts, Parts]:
         """Each shard's size and `moments.shard_part`, and its tiles. Making one makes both."""
         site, layout = self._site, self._layout
-        most = self._most_amplitude  # as it is now, even for a part that is made again later
+        most = self._most_value  # as it is now, even for a part that is made again later
         name = f"{count} {weighted} {most}"
         by_row = ByRow(site, layout, self._lasting, f"tiles {name}", count, self._private)
 

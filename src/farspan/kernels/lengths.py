@@ -1,4 +1,4 @@
-"""Each row's sum of squares."""
+"""Each row's sum of squares, and its largest value."""
 
 import numpy as np
 
@@ -12,6 +12,18 @@ def squared_lengths(indptr: Array, values: Array) -> Array:
     squares = np.empty(len(indptr) - 1)
     _add_squares(frozen(indptr, np.int64), frozen(values, np.result_type(values, "f4")), squares)
     return squares
+
+
+def peaks(indptr: Array, values: Array) -> Array:
+    """The largest magnitude in each CSR row, in float64."""
+    found, some = np.zeros(len(indptr) - 1), np.flatnonzero(np.diff(indptr))
+    if values.strides == (0,):
+        found[some] = abs(values[:1].astype(np.float64))
+    elif len(some):
+        own, starts = values[: indptr[-1]], indptr[some]
+        high, low = (each.reduceat(own, starts).astype("f8") for each in (np.maximum, np.minimum))
+        found[some] = np.maximum(high, -low)
+    return found
 
 
 @kernel

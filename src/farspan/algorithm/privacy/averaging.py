@@ -15,7 +15,7 @@ import numpy as np
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.privacy import dose, passes, shrink
 from farspan.algorithm.privacy.lines import Inherited, State, first_block, measured, noted
-from farspan.algorithm.privacy.noise import LEAST_SIGMA
+from farspan.algorithm.privacy.noise import LEAST_SIGMA, with_sketches
 from farspan.algorithm.privacy.pace import Pace
 from farspan.algorithm.privacy.sizes import Guard
 from farspan.algorithm.rows import Rows
@@ -118,11 +118,12 @@ async def refine(
 
 
 def _passes(exposure: float) -> int:
-    return int(min(exposure * LEAST_SIGMA**2, _MOST_PASSES))
+    """How many it pays for at the least noise, or a part of one more."""
+    return math.ceil(min(exposure * LEAST_SIGMA**2 / with_sketches(1, 0), _MOST_PASSES))
 
 
 def _sigma(exposure: float, passes: int) -> float:
-    return max(math.sqrt(passes / exposure) * 1.0001, LEAST_SIGMA)
+    return max(math.sqrt(with_sketches(passes, 2) / exposure) * 1.0001, LEAST_SIGMA)
 
 
 def _constant(rows: Rows, value: float) -> Block:

@@ -1,4 +1,4 @@
-"""Rayleigh-Ritz on noised Gram matrices of the rows as they are, with no caps.
+"""Rayleigh-Ritz on noised Gram matrices, whose caps are higher than a pass's.
 
 The basis is made orthonormal before the noise is added, so no mix can cancel and magnify it.
 """
@@ -9,8 +9,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from farspan.algorithm.privacy import gram as grams
 from farspan.algorithm.privacy import shrink, sizes
-from farspan.algorithm.privacy.noise import Trail
+from farspan.algorithm.privacy.noise import GRAM_SHARE, Trail
 from farspan.algorithm.privacy.scores import Scores
 from farspan.algorithm.privacy.sizes import Guard
 from farspan.algorithm.ritz import orthonormal
@@ -18,18 +19,15 @@ from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array, reciprocal
 from farspan.codec import matrices
 from farspan.codec.exact import pack
-from farspan.codec.multiples import INTEGERS, narrowest
 from farspan.concurrency import together
 from farspan.dataflow.blocks import Block, Deferred, cached, gram_rows, mixed, parts_of, stored
 from farspan.dataflow.messages import Message, note, pooled
 from farspan.dataflow.parts import Parts, total
 from farspan.dataflow.site import Arrays
 
-_STEPS = 4  # of rounding, in one deviation of the noise
 _SURE = 3.5  # deviations
+_NIGHTLY = 1.2  # times the noise's variance, for which a night allows: its directions are good
 _DRIFT = 0.005  # of eigenvalue k: about how far a night moves a direction's value
-_FEW_ROWS = 64  # whose own squares would show in the noise's level
-_DILUTION = 2  # an average item shows this many times less in a Gram matrix than in a pass
 _NEGLIGIBLE = 1e-6  # in a mix; a diagonal one needs no product
 _FLOAT32_RANGE = 1e3  # of eigenvalues
 
@@ -134,18 +132,8 @@ async def extended(
     forms = ("f8", width, size + 1), ("f8", width * size + sizes.DIGEST_WORDS), ("f8", 1)
     scatter_rows, flat, rider = (await note(site, "pass", round, make)).arrays(*forms)
     overlap_rows, digest = flat[: width * size].reshape(width, size), flat[width * size :]
-    grams = grown(basis.overlap, overlap_rows), grown(basis.scatter, scatter_rows)
-    return Basis([*basis.blocks, new], *grams), digest, rider
-
-
-def _deviations(squares: Array, line: float, m: int) -> Array:
-    """Of a Gram matrix's noise, from the mean squared scores and a product's own noise.
-
-    That is what the product would have on these directions, and enough to cover one row's part.
-    """
-    variances = line * line * (squares + squares[:, None]) / 2
-    deviations: Array = np.sqrt(variances + 2 * np.sqrt(m) * squares * squares[:, None])
-    return deviations
+    both = grown(basis.overlap, overlap_rows), grown(basis.scatter, scatter_rows)
+    return Basis([*basis.blocks, new], *both), digest, rider
 
 
 async def best(
@@ -158,43 +146,33 @@ async def best(
     before: Array,
     sigma: float,
     turning: bool = True,
+    known: Array = np.zeros(0),  # noqa: B008
 ) -> Ritz:
     """The best directions in the basis. Only what stands above the noise moves them from `guess`.
 
     They are never measurably worse than those `before`. Without `turning`, they are only sorted.
+    `known` are the last values of those directions, if they have any.
     """
-    site, k, m, count = rows.site, rows.layout.k, guess.shape[1], max(rows.count, 1)
+    site, k, m = rows.site, rows.layout.k, guess.shape[1]
     axes = await site.compute(basis.axes, np.hstack([guess, before]))
-    rank, lower = axes.shape[1], np.tri(axes.shape[1], dtype=bool)
-
-    def report() -> bytes:
-        gram, sums = axes.T @ basis.scatter[1:, 1:] @ axes, basis.scatter[0, 1:] @ axes
-        squares = abs(np.diag(gram)) / count
-        squares = sizes.rounded_up(squares + squares.sum() / max(rank, 1) * (count < _FEW_ROWS))
-        share = min(1, _DILUTION * rank / rows.columns.used_count)
-        line = sigma * guard.survey.uncapped_amplitude * np.sqrt(m * share)
-        units = (gram * reciprocal(_deviations(squares, line, m)))[lower]
-        steps = np.rint(_STEPS * trail.noised("gram", units, 1)).astype(np.int64)
-        sums = trail.noised("sums", sums, sigma * np.sqrt(m * squares)).astype(np.float32)
-        return pack(narrowest(steps), squares, sums, np.array([line, trail.private]))
+    rank, own = axes.shape[1], basis.scatter[0, 1:] @ axes
+    outlet = await trail.outlet("gram", GRAM_SHARE / (sigma * sigma), round, axes, known)
+    asked = grams.Asked(basis.strips(axes), basis.scores(axes, np.zeros(rank)), own, known, m)
+    report = await grams.reporter(rows, guard, outlet, round, asked)
 
     def decide(messages: list[Message]) -> bytes:
-        (gram, variances), (sums, doubts) = np.zeros((2, rank, rank)), np.zeros((2, rank))
-        for message in messages:
-            forms = (INTEGERS, int(lower.sum())), ("f8", rank), ("f4", rank), ("f8", 2)
-            steps, squares, own, (line, private) = message.arrays(*forms)
-            deviations = _deviations(squares, line, m)
-            gram[lower] += steps * deviations[lower] / _STEPS
-            variances += np.square(deviations) * (private + 1 / (12 * _STEPS**2))
-            sums += own * rows.layout.settings.centre
-            doubts += sigma * sigma * m * squares * private
-        gram += np.tril(gram, -1).T - np.outer(sums, sums) / rows.columns.rows
+        each = (grams.read(message, rank, m) for message in messages)
+        gram, variances, sums, doubt = (np.sum(field, axis=0) for field in zip(*each, strict=True))
+        sums *= rows.layout.settings.centre
+        gram -= np.outer(sums, sums) / rows.columns.rows
         # Along the means' noise, the mean score dwarfs the rest, and so does its own noise's part.
-        centring = np.outer(np.square(sums / rows.columns.rows), doubts)
-        variances += (centring + centring.T) * (1 + np.eye(rank))
+        centring = np.square(sums / rows.columns.rows) * doubt
+        variances += (centring + centring[:, None]) * (1 + np.eye(rank))
         gram = gram if turning else np.diag(np.diag(gram))
-        values, turn, gain = _decide(gram, variances, axes.T @ basis.overlap @ before, k)
-        centre = sums @ turn / rows.columns.rows
+        caution = _NIGHTLY if rows.layout.inherited else 1
+        values, turn, gain = _decide(gram, variances, axes.T @ basis.overlap @ before, k, caution)
+        centre = sums @ turn
+        centre *= (abs(centre) > _SURE * np.sqrt(doubt)) / rows.columns.rows  # or it is noise
         return pack(values, turn.astype(np.float32), centre, gain)
 
     owner = None if rows.layout.small else rows.decider
@@ -202,7 +180,7 @@ async def best(
         site,
         ("gram", "ritz"),
         round,
-        lambda: site.compute(report),
+        report,
         lambda m: site.compute(decide, m),
         owner,
     )
@@ -211,7 +189,9 @@ async def best(
     return Ritz(values, await site.compute(np.matmul, axes, turn), centre, *numbers.tolist())
 
 
-def _decide(gram: Array, variances: Array, before: Array, k: int) -> tuple[Array, Array, Array]:
+def _decide(
+    gram: Array, variances: Array, before: Array, k: int, caution: float
+) -> tuple[Array, Array, Array]:
     """The values, their axes, and the gain with its deviation. All axes are orthonormal.
 
     The first k axes have won all earlier comparisons. So the noisier this one is, the more another
@@ -221,7 +201,7 @@ def _decide(gram: Array, variances: Array, before: Array, k: int) -> tuple[Array
     if not variances.any():
         return np.ones(m), np.eye(rank, m), np.zeros(3)
     variances = np.maximum(variances, 1e-24 * variances.max())
-    shrunk, weakest = shrink.symmetric(gram, variances, m), np.diag(gram)[:k].argmin()
+    shrunk, weakest = shrink.symmetric(gram, caution * variances, m), np.diag(gram)[:k].argmin()
     doubts = np.sqrt(np.diag(variances) + variances[weakest, weakest]) * (np.arange(rank) >= k)
     margins = _SURE * doubts**2 * reciprocal(doubts + _SURE * _DRIFT * abs(gram[weakest, weakest]))
     values, turn = (a[..., ::-1][..., :m] for a in np.linalg.eigh(shrunk - np.diag(margins)))

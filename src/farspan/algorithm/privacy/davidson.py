@@ -21,6 +21,7 @@ from farspan.arrays import Array
 from farspan.dataflow.blocks import Block, cached
 
 _DEPTHS = 3, 5  # blocks that the basis may reach, in a large job and a small one
+_UNSTIRRED = 0.8  # of what a first job's passes teach faint lines: noised Gram matrices stir them
 _STEEP = 0.85  # the last spare's value over the kth, below which earlier steps are of no use
 
 
@@ -68,12 +69,15 @@ async def refine(
         before = np.pad(ritz.mix, ((0, len(values)), (0, 0)))
         guess, trail, old = before.copy(), trail.after(digest), ritz
         guess[len(ritz.mix) :, turn.wanted] = np.diag(1 / np.sqrt(rows.columns.rows * values))
-        ritz = await best(rows, guard, trail, number, basis, guess, before, pace.sigma)
+        ritz = await best(
+            rows, guard, trail, number, basis, guess, before, pace.sigma, True, old.values
+        )
         overlap = np.square(before.T @ basis.overlap @ ritz.mix)
         moved = 1 - overlap.sum(axis=0)
         history.append(float(ritz.values[:k].sum()))
         pace.note(old, ritz, float(blurred[0]) * k / rows.columns.rows / history[-1])
         source.converging(pace.missed, [each / rows.columns.trace for each in history])
+    precision *= 1 if parent else _UNSTIRRED
     rest = history[pace.opening :], pace.missed, pace.sigma, number, None, precision
     return State(basis, ritz, errors, trail, *rest)
 

@@ -12,7 +12,8 @@ from msgspec import msgpack, structs
 
 from farspan.algorithm import moments
 from farspan.algorithm.job import Job, Source
-from farspan.algorithm.privacy.sizes import Survey
+from farspan.algorithm.privacy import sizes
+from farspan.algorithm.privacy.sizes import COMPANY, Survey
 from farspan.arrays import Array
 from farspan.kernels.gaussian import add_gaussian
 from farspan.kernels.tally import Tally
@@ -21,6 +22,9 @@ from farspan.keystream import Key, Label
 LEAST_SIGMA = 1.5  # the deviation on each value of a product, over the most that one row may add
 _MOMENTS_SHARE = 1 / 12  # of a job's usual exposure, and as much again for IDF
 _TALLY_WEIGHT = 2.25  # an entry shows in a count, a sum and, under twice the noise, a square
+GRAM_SHARE, CAPS_SHARE = 1 / 16, 1 / 50  # of a pass's exposure
+_PRICE_SHARE = 0.05  # of a job's usual exposure
+_SURE = 3  # deviations
 
 
 def _normal(key: Key, shape: tuple[int, ...], first: int = 0) -> Array:
@@ -41,20 +45,20 @@ def tally_exposure(job: Job, kind: str) -> float:
     return (1 if kind == "fill" else _TALLY_WEIGHT) / count_noise(job) ** 2
 
 
-def _tally_key(job: Job, survey: Survey, kind: str) -> Key:
+def _tally_key(job: Job, survey: Survey | None, kind: str) -> Key:
     """Nights average their means, so a site whose rows stand still must draw anew too."""
     night = job.parent_version if job.layout.inherited else 0
-    return job.secret.derive(kind, survey.digest, count_noise(job), night)
+    return job.secret.derive(kind, survey.digest if survey else "open", count_noise(job), night)
 
 
-async def pay_for_tally(job: Job, source: Source, survey: Survey, kind: str) -> None:
-    """Before `pack_tally`."""
+async def pay_for_tally(job: Job, source: Source, survey: Survey | None, kind: str) -> None:
+    """Before `pack_tally`. An open site, which has no survey, books it as a witness."""
     await source.pay(_tally_key(job, survey, kind).derive("paid").secret, tally_exposure(job, kind))
 
 
 def pack_tally(job: Job, survey: Survey, kind: str, own: Tally, span: slice, size: Array) -> bytes:
     """A private site's moments of one band."""
-    key, value = _tally_key(job, survey, kind), survey.usual_amplitude or 1.0
+    key, unit = _tally_key(job, survey, kind), survey.unit or 1.0
     deviation = count_noise(job) * bool(size[0])
 
     def noised(field: str, values: Array, times: int = 1) -> Array:
@@ -62,12 +66,70 @@ def pack_tally(job: Job, survey: Survey, kind: str, own: Tally, span: slice, siz
         draws = _normal(key.derive(field), values.shape, span.start)
         return np.rint(values + times * deviation * draws)
 
-    unit = float(np.ldexp(1.0, np.frexp(value)[1]))
-    unit /= 1 + (unit == 2 * value)
     count = noised("count", own.entries).astype(np.int64)
     total = noised("sum", own.total / unit) * unit
     squares = noised("squares", moments.squares_of(own) / unit**2, 2) * unit**2
     return moments.pack_tally(Tally(count, total, squares), size, kind == "fill", unit, deviation)
+
+
+def price_exposure(job: Job) -> float:
+    """Of the "variance" message."""
+    return _PRICE_SHARE * job.allowance.usual
+
+
+def overhead(job: Job) -> float:
+    """What a job spends beside its passes and their Gram matrices."""
+    idf = job.model.weighting.idf * tally_exposure(job, "fill")
+    return tally_exposure(job, "moments") + idf + price_exposure(job)
+
+
+def with_sketches(passes: int, grams: int = 1) -> float:
+    """The exposure of passes with their caps and Gram matrices, and `grams` more, at sigma = 1."""
+    return passes * (1 + CAPS_SHARE + GRAM_SHARE) + grams * GRAM_SHARE
+
+
+@dataclass(frozen=True)
+class Outlet:
+    """The only way out for a small message's figures. `Trail.outlet` has paid for it.
+
+    The message's fields take shares of that exposure, which add up to 1 or less.
+    """
+
+    key: Key
+    private: bool
+    sigma: float
+
+    def deviation(self, share: float) -> float:
+        """Of a field's noise, over the most that one row may add to it."""
+        return self.sigma / math.sqrt(share)
+
+    def noised(self, name: str, values: Array, deviations: Array | float) -> Array:
+        """A small array with noise, if the site is private."""
+        draws = _normal(self.key.derive(name, values, np.asarray(deviations)), values.shape)
+        noised: Array = values + draws * deviations * self.private
+        return noised
+
+    def company(self, share: float) -> float:
+        """The fewest rows that a count with that share can vouch for."""
+        return COMPANY + _SURE * self.deviation(share) * self.private
+
+    def quantile(self, name: str, share: float, counts: Array, covered: float) -> float:
+        """`sizes.quantile` at a noised rank, never among the top rows. Too few rows give 0."""
+        rows, company = float(counts.sum()), self.company(share)
+        own = replace(self, key=self.key.derive(counts, covered))
+        above = own.noised(
+            name,
+            np.array([max((1 - covered) * rows, COMPANY + self.deviation(share))]),
+            self.deviation(share),
+        )
+        rank = rows - max(above[0], COMPANY)
+        return sizes.quantile(counts, rank / rows) if rank >= company else 0.0
+
+    def amplitude(self, share: float, survey: Survey) -> float:
+        """`Survey.usual_amplitude`, as far as it may leave."""
+        return (
+            self.quantile("amplitude", share, survey.amplitudes, sizes.USUAL_VALUES) or survey.unit
+        )
 
 
 @dataclass(frozen=True)
@@ -76,16 +138,22 @@ class Trail:
 
     key: Key
     private: bool
-    spent: float
+    source: Source
+    booked: dict[bytes | str, float]  # all of a job's trails share it; names are kinds of message
 
     @staticmethod
-    def of(job: Job, survey: Survey, *public: Label) -> "Trail":
+    def of(job: Job, source: Source, survey: Survey, recounted: float, *public: Label) -> "Trail":
         """At the start of the passes. They ignore the seed, so another seed shows nothing new."""
         settings = msgpack.encode(structs.replace(job.settings, seed=0, max_privacy_cost=None))
         key = job.secret.derive("passes", survey.digest, settings, job.model.k, *public)
-        spent = tally_exposure(job, "moments")
-        spent += tally_exposure(job, "fill") * job.model.weighting.idf
-        return Trail(key, job.policy != "open", spent)
+        tallies = overhead(job) - price_exposure(job) + recounted
+        booked: dict[bytes | str, float] = {"moments": tallies, "variance": price_exposure(job)}
+        return Trail(key, job.policy != "open", source, booked)
+
+    @property
+    def spent(self) -> float:
+        """With what is kept for the price."""
+        return math.fsum(self.booked.values())
 
     def after(self, *labels: Label) -> "Trail":
         """With more that the values depend on."""
@@ -94,11 +162,13 @@ class Trail:
     async def paid(self, source: Source, sigma: float) -> "Trail":
         """With a pass at that noise. Open sites book it too, as witnesses."""
         key, exposure = self.key.derive("sigma", sigma), 1 / (sigma * sigma)
-        await source.pay(key.derive("paid").secret, exposure)
-        return Trail(key, self.private, self.spent + exposure)
+        await source.pay(digest := key.derive("paid").secret, exposure)
+        self.booked[digest] = exposure
+        return replace(self, key=key)
 
-    def noised(self, name: str, values: Array, deviations: Array | float) -> Array:
-        """A small array with noise, if the site is private."""
-        draws = _normal(self.key.derive(name, values, np.asarray(deviations)), values.shape)
-        noised: Array = values + draws * deviations * self.private
-        return noised
+    async def outlet(self, kind: str, exposure: float, *labels: Label) -> Outlet:
+        """Pays for a small message. `labels` are what else its figures depend on."""
+        sigma = max(1 / math.sqrt(exposure), LEAST_SIGMA)
+        paid = await self.after(kind, *labels).paid(self.source, sigma)
+        self.booked.pop(kind, None)
+        return Outlet(paid.key, self.private, sigma)

@@ -13,12 +13,13 @@ from farspan.algorithm.columns import Columns
 from farspan.algorithm.job import Job
 from farspan.algorithm.privacy import dose
 from farspan.algorithm.privacy.basis import Ritz
-from farspan.algorithm.privacy.noise import tally_exposure
+from farspan.algorithm.privacy.noise import GRAM_SHARE, overhead, with_sketches
 from farspan.arrays import Array
 from farspan.specs import MAX_PRIVACY_COST
 
 _COLD_PASSES, _OPENING = 8, 2  # that a first job plans for, and of those, before round 0
 _SEARCH_SHARE = 0.1  # of a night's exposure, for each search
+_SEARCH_COST = _SEARCH_SHARE + GRAM_SHARE  # with its Gram matrix
 _TOO_LOUD = 3  # noise before shrinking, at which a search would find nothing
 _LOUD_SEARCH = 0.5  # and from which a large job's search is worth the bytes of masks
 _FURTHER_SHARE = 0.15  # of what is left, for a pass beyond the usual exposure
@@ -51,13 +52,10 @@ class Pace:
         self._job, self._columns, self._warm = job, columns, job.layout.inherited > 0
         self._least = dose.least_sigma(columns, job)
         self.opening = 1 if self._warm else _OPENING
-        fixed, idf = job.settings.rounds, job.model.weighting.idf
-        left = (
-            job.allowance.usual - tally_exposure(job, "moments") - idf * tally_exposure(job, "fill")
-        )
+        fixed, left = job.settings.rounds, job.allowance.usual - overhead(job)
         planned = (1 if self._warm else _COLD_PASSES) if fixed is None else self.opening + fixed
         self.passes = planned
-        self._exposure = 0.999 * left / planned
+        self._exposure = 0.999 * left / with_sketches(planned, 2)
         self.sigma = max(1 / math.sqrt(self._exposure), self._least)
         self.missed: float | None = None
         self._gains: list[float] = []  # of the passes but for searches, as if over all components
@@ -98,7 +96,7 @@ class Pace:
         everything, spares = np.arange(m), np.arange(m)[max(k - 2, 0) :]
         spares = np.union1d(spares[: self.SEARCHED - 4], spares[-4:])
         searching = self._warm and fixed is None and m > k and self._audible(ritz.values[spares])
-        planned = self._exposure * (1 - self.SEARCHES * _SEARCH_SHARE * searching)
+        planned = self._exposure * (1 - self.SEARCHES * _SEARCH_COST * searching)
         if self.quiet and searching and not self._passes:
             others = np.split(np.setdiff1d(everything, spares), [k - 2])
             night = job.parent_version % self.TURNS
@@ -111,7 +109,7 @@ class Pace:
             done = fixed is not None and self._passes == self.opening + fixed
             return None if done else self._turn(ritz, everything, planned)
 
-        within = spent + planned <= job.allowance.usual
+        within = spent + planned * with_sketches(1) <= job.allowance.usual
         further = (job.allowance.most - spent) * _FURTHER_SHARE
         exposure = planned if within else min(further, max(planned, further * self._surprised()))
         thorough = within and (job.layout.small or self._blur > _NEAR_THE_LIMIT)

@@ -12,18 +12,18 @@ from typing import NamedTuple
 
 import numpy as np
 
-from farspan.algorithm.privacy import dose, sizes
-from farspan.algorithm.privacy.noise import Trail
+from farspan.algorithm.privacy import caps, dose, sizes
+from farspan.algorithm.privacy.noise import CAPS_SHARE, Trail
 from farspan.algorithm.privacy.scores import Chunks, Scores
-from farspan.algorithm.privacy.sizes import Guard, RowSizes
+from farspan.algorithm.privacy.sizes import Guard
 from farspan.algorithm.rounding import COARSE, EXACT, Precision
 from farspan.algorithm.rows import Rows
-from farspan.arrays import Array, reciprocal
+from farspan.arrays import Array
 from farspan.codec import lossy
 from farspan.codec.exact import pack
 from farspan.codec.matrices import mirrored
 from farspan.dataflow.blocks import Block, Deferred, inner, mixed
-from farspan.dataflow.messages import Channel, Message, exchange, expect, note, pooled
+from farspan.dataflow.messages import Channel, Message, exchange, expect, pooled
 from farspan.dataflow.parts import total
 from farspan.kernels.dense import column_squares
 from farspan.kernels.gaussian import add_gaussian
@@ -92,9 +92,10 @@ async def summed(rows: Rows, guard: Guard, trail: Trail, plan: Plan, refine: Ref
     chance = columns.trace / columns.rows / plan.values.min()
     coarse = _COARSE_COST * chance < rows.layout.settings.loss and not rows.layout.small
     precision = EXACT if rows.layout.textbook else COARSE if coarse else _FINE
-    white = plan.scores.over(deviations)
-    agreed = await _agree(rows, guard, trail, plan, white)
-    scores = white.over(agreed.caps)._replace(arithmetic="int16" if coarse else "plain")
+    agreed = await _agree(rows, guard, trail, plan, deviations)
+    scores = plan.scores.over(deviations * agreed.caps)._replace(
+        arithmetic="int16" if coarse else "plain"
+    )
     longest, grams = float(np.sqrt(scores.squares.max())) or 1.0, dict[int, Array]()
     noise_key = trail.key.derive("lines", scores.mix, scores.centre, *map(np.asarray, agreed))
     own_noise = plan.sigma * np.sqrt(dose.own_share(columns, plan.masked))
@@ -103,7 +104,7 @@ async def summed(rows: Rows, guard: Guard, trail: Trail, plan: Plan, refine: Ref
         """In the same sweep, the capped rows' Gram matrix."""
         whole, gram = np.empty((count, width), rows.float_type), np.zeros((width, width))
         for span, own, z in chunks():
-            weights = sizes.weights(_exposures(guard, own, z), 1)
+            weights = sizes.weights(guard.exposures(own, z), 1)
             roots, over = np.sqrt(weights).astype(z.dtype)[:, None], np.flatnonzero(weights < 1)
             z[over] *= roots[over]
             if plan.residual:
@@ -180,12 +181,6 @@ async def summed(rows: Rows, guard: Guard, trail: Trail, plan: Plan, refine: Ref
     return Total(Block(width, lines, drop), Block(1, errors), deviation * units)
 
 
-def _exposures(guard: Guard, own: RowSizes, scores: Array) -> Array:
-    """The length of the line that each row would add to an item. Long rows count more."""
-    entries = (own.entries / guard.long).clip(1)
-    return np.asarray(sizes.row_lengths(scores) * own.amplitudes * np.sqrt(entries))
-
-
 def _is_wide(rows: Rows, plan: Plan) -> bool:
     """Whether it is a residual of many directions. Narrow passes follow up any large lines."""
     return plan.residual and plan.w.width > max(rows.layout.k, _NARROW)
@@ -200,62 +195,36 @@ def _encode(lines: Array, usual: Array, errors: Array) -> bytes:
     return pack(sizes.rung(errors).astype(np.int16) & -2, octaves, coded)
 
 
-async def _agree(
-    rows: Rows,
-    guard: Guard,
-    trail: Trail,
-    plan: Plan,
-    white: Scores,
-) -> Caps:
+async def _agree(rows: Rows, guard: Guard, trail: Trail, plan: Plan, deviations: Array) -> Caps:
     """The caps, which all sites need alike as each relies on the others' noise."""
     site, columns, width = rows.site, rows.columns, plan.w.width
     sites = columns.private_sites * dose.own_share(columns, plan.masked)
     ample = columns.rows * plan.values / (columns.used_count * sites * plan.sigma**2)
     share = plan.components / rows.layout.k or 1  # a turn must make up for the nights between
-
-    def cap_for(counts: Array) -> float:
-        bounds = (sizes.quantile(counts, _UNCAPPED[end]) for end in (plan.residual, -1))
-        return float(np.sqrt(_AFFORDABLE[0] * share * ample.mean()).clip(*bounds))
-
-    def term(own: RowSizes, scores: Array) -> Array:
-        squares = np.square(scores)
-        lengths = _exposures(guard, own, scores)
-        counts, whole = sizes.histogram(lengths), squares.sum(axis=0, dtype=np.float64)
-        kept = column_squares(scores, np.sqrt(sizes.weights(lengths, cap_for(counts))))
-        return np.concatenate([counts, whole, kept, sizes.octaves(squares).ravel()])
-
-    def propose(sums: Array) -> bytes:
-        counts, squares, left, octaves = np.split(sums, sizes.RUNGS + width * np.arange(3))
-        cap = cap_for(counts)
-        tails = sizes.tails(octaves.reshape(width, -1)) * guard.survey.usual_amplitude
-        caps = np.minimum(tails, np.sqrt(_AFFORDABLE[1] * ample)).clip(cap)
-        kept = (left * reciprocal(squares) * caps / (cap or 1)).clip(1e-3, 1)
-        reach = np.quantile(tails * reciprocal(caps), 0.5 if _is_wide(rows, plan) else 1)
-        numbers = np.r_[caps, kept, min(1, reach)]
-        return pack(sizes.rung(numbers), np.array(float(rows.count * counts.any())))
-
-    async def make() -> bytes:
-        return await site.compute(propose, await measured())
+    wish = caps.Wish(
+        deviations,
+        float(np.sqrt(_AFFORDABLE[0] * share * ample.mean())),
+        (_UNCAPPED[plan.residual], _UNCAPPED[-1]),
+        np.sqrt(_AFFORDABLE[1] * ample),
+    )
+    labels = plan.scores.mix, plan.scores.centre, plan.values, plan.masked
+    outlet = await trail.outlet("caps", CAPS_SHARE / plan.sigma**2, *labels)
+    proposal = await caps.proposal(rows, guard, outlet, plan.number, plan.scores, wish)
 
     async def send() -> bytes:
         key = np.frombuffer(public_key(trail.key.derive("masks")), np.uint8)
-        return pack(rungs, count, key)
+        return pack(*proposal, key)
 
     async def answer(messages: list[Message]) -> bytes:
         forms = ("i8", 2 * width + 1), ("f8",), ("u1", KEY_BYTES)
         each, counts, keys = map(np.array, zip(*(m.arrays(*forms) for m in messages), strict=True))
-        if not counts.sum() > 0:
-            return pack(np.ones(2 * width + 1), keys)
-        median = np.quantile(each, 0.5, axis=0, weights=counts.clip(0), method="inverted_cdf")
-        return pack(sizes.height(median.clip(0, sizes.RUNGS - 1)), keys)
+        return pack(caps.agreed(each, counts), keys)
 
-    measured = white.sample(site, f"exposures {plan.number}", guard, term)
-    proposal = await note(site, "sizes", plan.number, make)
-    rungs, count = proposal.arrays(("i8", 2 * width + 1), ("f8",))
     agreed = await pooled(site, ("caps", "bound"), plan.number, send, answer)
     forms = ("f8", 2 * width + 1), ("u1", len(site.sites), KEY_BYTES)
     numbers, keys = agreed.arrays(*forms)
-    return Caps(numbers[:width], numbers[width:-1], numbers[-1], keys)
+    reach = numbers[-1] if _is_wide(rows, plan) else 1.0
+    return Caps(numbers[:width], numbers[width:-1], reach, keys)
 
 
 Answer = Callable[[int, Array], Awaitable[bytes]]

@@ -1,7 +1,6 @@
 """How large a site's rows are. Bounds are quantiles on a ladder, which one row seldom moves."""
 
 import hashlib
-import math
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NamedTuple
@@ -15,19 +14,19 @@ from farspan.dataflow.blocks import Deferred
 from farspan.dataflow.messages import note
 from farspan.dataflow.parts import Parts, total
 from farspan.dataflow.site import Site
-from farspan.kernels.lengths import squared_lengths
+from farspan.kernels.lengths import peaks, squared_lengths
 
 _STEPS, _OCTAVES = 8, 512  # of the ladder: in each octave, and in all
 RUNGS = _STEPS * _OCTAVES
 _ROOTS = np.cumprod(np.r_[0.5, np.full(_STEPS - 1, np.sqrt(np.sqrt(np.sqrt(2.0))))])
 
-_USUAL_VALUES = 0.99  # the quantile of the rows' amplitudes that the moments' noise covers
-_MOST_AMPLITUDE = 2  # times that; a row above it is scaled down
+USUAL_VALUES = 0.99  # the quantile of the rows' amplitudes that the moments' noise covers
+_WHOLE = 0.999  # of the rows
+COMPANY = 8  # the fewest rows above a bound
+_MOST_VALUE = 2  # times the unit of that noise; a row with a larger value is scaled down
+_PEAK = 3  # times a row's amplitude: the most that one of its values may be
 _LONG = 0.99
-_UNKNOWN_SCORES = 2  # times less noise hides a row whose scores must be guessed with its items
 DIGEST_WORDS = 16
-_TAIL_OCTAVES = 24  # of squared scores, from 1 up
-_TAIL_SHARE, _TAIL_ROWS = 0.3, 8  # of a direction's variance, and the fewest rows that may hold it
 
 
 def rung(size: Array | float) -> Array:
@@ -60,23 +59,9 @@ def quantile(counts: Array, share: float) -> float:
     return float(height(int(np.searchsorted(below, share * below[-1])))) if below[-1] else 0.0
 
 
-def octaves(squares: Array) -> Array:
-    """For each column of a shard's squared scores, how many lie in each octave."""
-    flat, width = squares.ravel(), squares.shape[1]
-    large = np.flatnonzero(flat >= 2)
-    places = large % width * _TAIL_OCTAVES + np.frexp(flat[large])[1].clip(0, _TAIL_OCTAVES - 1)
-    counts = np.bincount(places, minlength=width * _TAIL_OCTAVES).reshape(width, -1)
-    counts[:, 0] = len(flat) // width - counts.sum(axis=1)
-    return counts
-
-
-def tails(counts: Array) -> Array:
-    """From `octaves`: the score that is needed to cover most of each direction's variance."""
-    tops = np.ldexp(1.0, np.arange(_TAIL_OCTAVES))
-    above, held = (np.cumsum(a[:, ::-1], axis=1)[:, ::-1] for a in (counts, counts * tops))
-    enough = (above >= _TAIL_ROWS) & (held >= _TAIL_SHARE * held[:, :1])
-    scores: Array = np.sqrt(np.ldexp(1.0, enough.sum(axis=1)))
-    return scores
+def accompanied(counts: Array, share: float) -> float:
+    """`quantile`, but below the `COMPANY` of the largest."""
+    return quantile(counts, min(share, 1 - COMPANY / max(counts.sum(), COMPANY + 1)))
 
 
 def digest(*arrays: Array) -> Array:
@@ -114,18 +99,23 @@ class RowSizes(NamedTuple):
 
     lengths: Array
     entries: Array
+    peaks: Array  # the largest magnitudes
     factors: Array  # by which its values were scaled down
     digest: Array  # of the whole shard
 
     @property
     def amplitudes(self) -> Array:
-        """The root mean square of each row's entries."""
-        amplitudes: Array = self.lengths * reciprocal(np.sqrt(self.entries.astype(np.float64)))
-        return amplitudes
+        """The root mean square of each row's entries, or more if one of them stands out."""
+        means = self.lengths * reciprocal(np.sqrt(self.entries.astype(np.float64)))
+        return np.asarray(np.maximum(means, self.peaks / _PEAK))
 
     def of_rows(self, span: slice) -> "RowSizes":
         """Those of some rows."""
-        return RowSizes(self.lengths[span], self.entries[span], self.factors[span], self.digest)
+        return RowSizes(*(each[span] for each in self[:-1]), self.digest)  # type: ignore[call-arg]
+
+    def scaled(self, scale: float) -> "RowSizes":
+        """With all values multiplied."""
+        return self._replace(lengths=self.lengths * scale, peaks=self.peaks * scale)
 
     @staticmethod
     def of(indptr: Array, indices: Array, values: Array, factors: Array | None) -> "RowSizes":
@@ -134,17 +124,15 @@ class RowSizes(NamedTuple):
         factors = np.ones(len(lengths)) if factors is None else factors
         entries = np.diff(indptr).astype(np.int64)
         fields = entries, indices.astype(np.int32, copy=False), _shortest(values), factors
-        return RowSizes(lengths, entries, factors, digest(*fields))
+        return RowSizes(lengths, entries, peaks(indptr, values), factors, digest(*fields))
 
 
-def bounded(rows: Shard, most_amplitude: float | None) -> tuple[Shard, Array | None]:
-    """The rows with none above that amplitude, and their factors."""
-    if most_amplitude is None:
+def bounded(rows: Shard, most_value: float | None) -> tuple[Shard, Array | None]:
+    """The rows, scaled down so that none has a larger value, and their factors."""
+    if most_value is None:
         return rows, None
-    entries = np.diff(rows.indptr)
-    amplitudes = np.sqrt(squared_lengths(rows.indptr, rows.values) / entries.clip(1))
-    factors = weights(amplitudes, most_amplitude)
-    return rows._replace(values=rows.values * np.repeat(factors, entries)), factors
+    factors = weights(peaks(rows.indptr, rows.values), most_value)
+    return rows._replace(values=rows.values * np.repeat(factors, np.diff(rows.indptr))), factors
 
 
 class Survey(NamedTuple):
@@ -153,29 +141,26 @@ class Survey(NamedTuple):
     amplitudes: Array
     lengths: Array
     entries: Array
+    peaks: Array
     digest: Array
 
     @property
     def usual_amplitude(self) -> float:
-        """What the moments' noise must cover."""
-        return quantile(self.amplitudes, _USUAL_VALUES)
+        """What the moments' noise must cover. It is up to doubled, to leave more rows whole."""
+        usual = quantile(self.amplitudes, USUAL_VALUES)
+        return min(max(accompanied(self.peaks, _WHOLE) / _MOST_VALUE, usual), 2 * usual)
 
     @property
-    def uncapped_amplitude(self) -> float:
-        """What the noise must cover where rows have no caps, if it follows their mean scores.
-
-        A long row's scores on new directions are as far above those as its length is. Nights of
-        Gram matrices would add up to that row.
-        """
-        squares = self.lengths @ np.square(height(np.arange(RUNGS))) / max(self.lengths.sum(), 1)
-        longest = quantile(self.lengths, 1) / (math.sqrt(squares) or 1)
-        return max(self.usual_amplitude, quantile(self.amplitudes, 1) * longest / _UNKNOWN_SCORES)
+    def unit(self) -> float:
+        """That as a power of two, or 0. The noise of the moments shows it."""
+        fraction, exponent = np.frexp(self.usual_amplitude)
+        return float(np.ldexp(np.sign(fraction), exponent - (fraction == 0.5)))
 
     @property
-    def amplitude_bound(self) -> float | None:
+    def value_bound(self) -> float | None:
         """What to scale rows down to, if any need it. No noise that fits the others hides them."""
-        most = _MOST_AMPLITUDE * self.usual_amplitude
-        return most if quantile(self.amplitudes, 1) > most else None
+        most = _MOST_VALUE * self.unit
+        return most if quantile(self.peaks, 1) > most else None
 
 
 class Guard(NamedTuple):
@@ -190,6 +175,14 @@ class Guard(NamedTuple):
         """The entries in a row, above which more count as more exposure."""
         return quantile(self.survey.entries, _LONG) or 1
 
+    def exposures(self, own: RowSizes, scores: Array, longer: float = 1) -> Array:
+        """The length of the line that each row would add to an item. Long rows count more.
+
+        They do so from `longer` times the entries of a `long` one.
+        """
+        entries = (own.entries / (longer * self.long)).clip(1)
+        return np.asarray(row_lengths(scores) * own.amplitudes * np.sqrt(entries))
+
 
 async def survey(site: Site, number: int, sizes: Parts) -> Survey:
     """The job's survey of that number."""
@@ -199,12 +192,12 @@ async def survey(site: Site, number: int, sizes: Parts) -> Survey:
 
     sums = total(site, f"survey {number}", sizes.units, term)
     message = await note(site, "survey", number, partial(_packed, sums))
-    (numbers,) = message.arrays(("f8", 3 * RUNGS + DIGEST_WORDS))
-    return Survey(*np.split(numbers, [RUNGS, 2 * RUNGS, 3 * RUNGS]))
+    (numbers,) = message.arrays(("f8", 4 * RUNGS + DIGEST_WORDS))
+    return Survey(*np.split(numbers, RUNGS * np.arange(1, 5)))
 
 
 def _surveyed(sizes: RowSizes) -> Array:
-    counts = map(histogram, (sizes.amplitudes, sizes.lengths, sizes.entries))
+    counts = map(histogram, (sizes.amplitudes, sizes.lengths, sizes.entries, sizes.peaks))
     return np.concatenate([*counts, sizes.digest])
 
 

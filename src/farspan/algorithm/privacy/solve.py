@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Awaitable
-from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -60,8 +59,8 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
     parents = Parts(site, "parent", rows.split.holders, inherited)
     items = [chosen.items] if chosen else []
     known = await site.compute(sizes.digest, whole.columns.level, whole.columns.counts, *items)
-    trail = Trail.of(job, guard.survey, source.arithmetic.partition("-")[0], known, *site.sites)
-    trail, warm = replace(trail, spent=trail.spent + spent), job.layout.inherited > 0
+    arithmetic, warm = source.arithmetic.partition("-")[0], job.layout.inherited > 0
+    trail = Trail.of(job, source, guard.survey, spent, arithmetic, known, *site.sites)
     state, left = await _refine(rows, guard, own_job, source, trail, parent if warm else None)
 
     source.begin("price")

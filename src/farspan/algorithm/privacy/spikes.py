@@ -2,16 +2,18 @@
 
 The long rows' probes hint at such directions, but get their variances wrong by a tenth or more. So
 a site that sees a strong hint makes the directions from its own rows, and measures all its rows
-along them. Only those variances leave, with rough probes that match them to other sites'.
+along them. Only those variances leave, with rough probes that match them to other sites'. Those
+get noise as large as any one row's part, and what may be one row's shows none.
 """
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from farspan.algorithm.privacy import lines, sizes
+from farspan.algorithm.privacy.noise import LEAST_SIGMA, Outlet
 from farspan.algorithm.privacy.scores import Chunks, Scores
 from farspan.algorithm.privacy.sizes import Guard, RowSizes
 from farspan.algorithm.publish import Places
@@ -27,14 +29,16 @@ SPIKES = 32  # that a site reports
 _HINTS = 20  # for each tier
 _STRONG = 0.25, 0.6  # of the site's share of eigenvalue k: for several rows, and for one
 _GROUPS = 1.5, 4  # times the longest row's square: the variance of a few rows, and of many
-_MARKS = 32, 120  # signs, of what may be one row and of a few. Many rows show all probes, rounded.
-_ALIKE = 3.4, 2.4, 2.0  # deviations by which marks must agree, if none, one or both are a group's
+_MARKS = 0, 120  # signs, of what may be one row and of a few. Many rows show all probes, rounded.
+_ALONE = 0.1  # of eigenvalue k: the variance from which a spike without marks may matter
+_UNMARKED = 0.25  # of it, which is taken to be the strongest trend's
+_BLUR = 0.1, 0.004  # the noise on a variance, relative to it: without marks, and with them
+_ALIKE = 2.0  # deviations by which marks must agree
 _MOST_RAISED, _SLIGHT = 0.3, 0.15  # of a joint variance, and of a site's even part in it
 _SUMMED, _LEANING = 0.75, 1.5  # of the way to the sites' sum, and mean rows too many at each
 _SURE = 1.03  # nearly the error of a variance, as understating is the worse fault
 _SPARED = 0.6  # of a direction in the spares, from which it is no trend but one of the usual ones
-_BESIDE = 0.22  # a trend that lies partly there gains from them what no one site finds
-_BITS = 7  # of a variance
+_BESIDE = 0.32  # a trend that lies partly there gains from them what no one site finds
 
 
 class Search(NamedTuple):
@@ -61,9 +65,12 @@ class Search(NamedTuple):
         return tiers, np.c_[outside, np.ones(len(some))].astype(z.dtype)
 
     def measured(
-        self, hints: Callable[[], Awaitable[Array]]
-    ) -> Callable[[float], Awaitable[tuple[Array, Array]]]:
-        """From the longest row's length: the variances and their marks. Call it at all nodes."""
+        self, hints: Callable[[], Awaitable[Array]], outlet: Outlet
+    ) -> Callable[[float, float], Awaitable[tuple[Array, Array]]]:
+        """The variances and their marks, from the longest row's length and eigenvalue k.
+
+        Call it at all nodes.
+        """
         rows, guard, w, places, scores, probes, along = self
         site, k, width = rows.site, w.width, _HINTS * len(TIERS)
 
@@ -84,28 +91,57 @@ class Search(NamedTuple):
             make, own = await w.part(strip), await found.strips.part(strip)
             return lambda: np.vstack([inner(make(), (y := own())[places(strip)]), inner(y, y)])
 
-        def sums(inside: Array, chunks: Callable[[], Chunks], *parts: Deferred) -> Array:
-            (probed, scored), terms = (part() for part in parts), []
+        def scored(
+            inside: Array, chunks: Callable[[], Chunks], probe: Deferred, score: Deferred
+        ) -> Iterator[tuple[Array, ...]]:
+            """Which rows are long, and their scores on the components, probes and directions."""
+            probed, hinted = probe(), score()
             for span, own, z in chunks():
-                t = (scored[span] - combine([partial(np.asarray, z)], inside)) / own.factors[
-                    :, None
-                ]
-                t = np.c_[t, np.ones(len(t))]
-                long = t * self.tiers(own)[:, :1]
-                outer = np.hstack([z, probed[span]]) / own.factors[:, None]
-                terms.append(inner(np.hstack([outer, long[:, :-1], t]), t))
-            return sum(terms, np.zeros((k + probes.width + 2 * width + 1, width + 1)))
+                t = hinted[span] - combine([partial(np.asarray, z)], inside)
+                yield (
+                    self.tiers(own)[:, :1],
+                    *(a / own.factors[:, None] for a in (z, probed[span], t)),
+                )
+
+        def sums(*parts: Any) -> Array:
+            summed = np.zeros((k + probes.width + 2 * width + 1, width + 1))
+            for long, z, probed, t in scored(*parts):
+                ones = np.ones((len(t), 1))
+                summed += inner(np.hstack([z, probed, t * long, t, ones]), np.hstack([t, ones]))
+            return summed
+
+        def row_parts(mix: Array, along: Array, *parts: Any) -> Array:
+            """For each spike, a histogram of the rows' parts of its probes."""
+            counts = np.zeros((SPIKES, sizes.RUNGS), np.int64)
+            for _, z, probed, t in scored(*parts):
+                outside = sizes.row_lengths(probed - combine([partial(np.asarray, z)], along.T))
+                each = abs(combine([partial(np.asarray, t)], mix)) * outside[:, None]
+                counts += [sizes.histogram(own / np.sqrt(len(along))) for own in each.T]
+            return counts
+
+        async def inputs(shard: int) -> tuple[Any, ...]:
+            parts = await probes.part(shard), await found.scores.part(shard)
+            return (await overlap())[:k], await scores.chunks(guard, shard), *parts
 
         async def sums_term(shard: int) -> Deferred:
-            parts = await probes.part(shard), await found.scores.part(shard)
-            return partial(sums, (await overlap())[:k], await scores.chunks(guard, shard), *parts)
+            return partial(sums, *await inputs(shard))
 
-        async def spikes(longest: float) -> tuple[Array, Array]:
+        async def strongest() -> _Found:
+            return await site.compute(_spikes, await summed(), await overlap(), await along())
+
+        async def parts_term(shard: int) -> Deferred:
+            mix = (await site.shared.run("spikes", strongest)).mix
+            return partial(row_parts, mix, await along(), *await inputs(shard))
+
+        async def spikes(longest: float, weakest: float) -> tuple[Array, Array]:
             if not (await hints()).any():
                 return np.zeros(SPIKES), np.zeros((SPIKES, probes.width), np.int8)
-            return await site.compute(
-                _spikes, await summed(), await overlap(), await along(), usual, longest
-            )
+            values, long, _, seen = await site.shared.run("spikes", strongest)
+            largest = np.array([sizes.quantile(counts, 1) for counts in await parted()])
+            # A site's direction leans to its own rows, so all sites' fall short by a row each.
+            values = (values + usual * usual) * (values > 0)
+            size = np.searchsorted(np.multiply(_GROUPS, longest * longest), long)
+            return _shown(outlet, values, size, seen, largest, weakest)
 
         usual = sizes.quantile(guard.survey.lengths, TIERS[0])
         precision = EXACT if rows.layout.textbook else Precision("int8", 12)
@@ -113,6 +149,7 @@ class Search(NamedTuple):
         found = lines.spread_out(rows, "hinted", product.strips)
         overlap = total(site, "overlap of hints", rows.own_strips, overlap_term)
         summed = total(site, "along hints", guard.sizes.units, sums_term)
+        parted = total(site, "parts of spikes", guard.sizes.units, parts_term)
         return spikes
 
 
@@ -135,13 +172,17 @@ def hinted(grams: Array, means: Array, weakest: float, longest: float) -> Array:
     return np.hstack(centring @ vectors * reciprocal(lengths)[:, None])
 
 
-def _spikes(
-    sums: Array, overlap: Array, along: Array, usual: float, longest: float
-) -> tuple[Array, Array]:
-    """Rayleigh-Ritz on the hinted directions, less their parts in the components.
+class _Found(NamedTuple):
+    """For each of a site's spikes."""
 
-    A site's direction leans to its own rows, so all sites' fall short by about a `usual` row each.
-    """
+    variances: Array
+    long: Array  # the long rows' part of them
+    mix: Array
+    probes: Array
+
+
+def _spikes(sums: Array, overlap: Array, along: Array) -> _Found:
+    """Rayleigh-Ritz on the hinted directions, less their parts in the components."""
     (p, k), width = along.shape, overlap.shape[1]
     centred = sums[:-1, :-1] - np.outer(sums[:-1, -1], sums[-1, :-1]) / max(sums[-1, -1], 1)
     scores, probed, long, scatter = np.split(centred, np.cumsum([k, p, width]))
@@ -152,14 +193,21 @@ def _spikes(
     unit = scale[:, None] * axes * reciprocal(np.sqrt(lengths * (lengths > 1e-3)))
     values, turn = (a[..., ::-1][..., :SPIKES] for a in np.linalg.eigh(unit.T @ scatter @ unit))
     mix = unit @ turn
-    size = np.searchsorted(np.multiply(_GROUPS, longest * longest), (long @ mix * mix).sum(axis=0))
-    seen = ((probed - along @ scores) @ mix).T
+    return _Found(values, (long @ mix * mix).sum(axis=0), mix, ((probed - along @ scores) @ mix).T)
+
+
+def _shown(
+    outlet: Outlet, values: Array, size: Array, seen: Array, largest: Array, weakest: float
+) -> tuple[Array, Array]:
+    """The variances and marks that may leave. `largest` is any row's part of each one's probes."""
+    seen = outlet.noised("marks", seen, largest[:, None] * outlet.sigma / LEAST_SIGMA)
     seen *= reciprocal(np.sqrt(np.square(seen).mean(axis=1, keepdims=True)))
     # Odd numbers, which are two for each deviation. Zeros are not shown.
     marks = np.where(size[:, None] < len(_MARKS), np.sign(seen), 2 * np.floor(seen) + 1)
-    marks *= np.arange(p) < np.r_[_MARKS, p][size, None]
-    fraction, exponent = np.frexp((values + usual * usual) * (values > 0))
-    return np.ldexp(np.rint(fraction * 2**_BITS), exponent - _BITS), marks.astype(np.int8)
+    marks *= np.arange(seen.shape[1]) < np.r_[_MARKS, seen.shape[1]][size, None]
+    matters = (size == 0) & (values > _ALONE * weakest)
+    values = outlet.noised("spikes", values, np.where(size > 0, *_BLUR[::-1]) * values)
+    return values * ((size > 0) | (matters & (matters.cumsum() == 1))), marks.astype(np.int8)
 
 
 def joined(
@@ -175,10 +223,9 @@ def joined(
     some = np.flatnonzero(spikes > 0)
     lengths, marks, site = np.sqrt(spikes[some]), marks[some].astype(np.float64), some // SPIKES
     signs, fine = np.sign(marks), marks[:, -1] != 0
-    group = (marks[:, _MARKS[0]] != 0).astype(int)
     common = (abs(signs) @ abs(signs).T).clip(1)
     agreement = signs @ signs.T / common
-    alike = np.square(agreement) * common > np.square(np.take(_ALIKE, group + group[:, None]))
+    alike = np.square(agreement) * common > _ALIKE * _ALIKE
     units = marks * reciprocal(np.sqrt(np.square(marks).sum(axis=1, keepdims=True) * 12 / 13))
     cosines = np.where(
         fine & fine[:, None], units @ units.T, agreement * (3 - np.square(agreement)) / 2
@@ -200,7 +247,11 @@ def joined(
         beyond - _LEANING * row * (shares / least).sum(axis=0), _MOST_RAISED * joint
     )
     joint += chances.sum() - chances[np.unique(site)] @ (shares / least)
-    joint *= _SURE + _BESIDE * spared * (1 - spared)
+    # Nothing shows whether a site's spike without marks is the strongest one's like.
+    top, unmarked = joint.argmax(), own @ (spikes[some] * ~marks.any(axis=1))
+    unmarked = (unmarked - chances[np.unique(site)]).clip(0) * (1 - shares / least)[:, top]
+    joint[top] += _UNMARKED * unmarked.sum()
+    joint *= _SURE + _BESIDE * spared * (1 - spared) * (spared < _SPARED)
     return joint, ways[:, joint.argmax()] * np.sqrt(len(ways))
 
 

@@ -1,0 +1,40 @@
+# Whole rows could be read off the small messages
+
+**Found by** an independent, model-run test of the border. The large value and the long row's signs were in the project's own records.
+
+| how it showed | cause |
+| --- | --- |
+| One `gram` message gave 7 of 7 items of a one-row site, with their ratings, and 8 of 8 of a row among 5,000 under `--no-centre`. Two jobs around an erasure gave the erased row. Jobs with an allowance of 1e-6 gave 20 of 20 items. | The message told its noise's level by the site's own mean square on each direction, without noise, and a first job's directions are single items. |
+| The noised matrix alone gave most of a row whose items no other row of its site had. | The noise followed the site's mean squares, and rows had no cap. |
+| A published component had a cosine of 0.99 with one user's row. A large value showed in its item's moments. | Rows were bounded by their average value, which many ones keep low. |
+| By reading: `caps` and `variance` had such un-noised levels for each direction too, and 32 signs of a long row. | Each field had a protection of its own, and none was paid for. |
+
+## Fix
+
+Small messages leave through `noise.Outlet`, which exists only once its exposure is booked. Whatever has one number for a direction is either made from pooled
+figures or is a sum of capped parts with noise. Levels are single noised quantiles with eight rows above them, and a site without those uses its unit.
+Rows are bounded by their largest value. [The manual](../docs/privacy.md#what-crosses) lists every field.
+
+## What was tried
+
+True costs of a first job, on the demo's rows / on 20,000 x 1,500 Zipf rows at k = 8. They were 0.27% / 0.39%.
+
+| Gram matrix | cost |
+| --- | --- |
+| Noise at which the most exposed item bears only the 1/16 of a pass that is booked, and a cap at the 90th percentile | 0.96% / not run |
+| The same for an average item, and a cap at the 98th | 0.50% / 1.2% |
+| A pass's noise for that item, and a cap at the 98th | 0.36% / 1.07% |
+| Almost no noise, and that cap | 0.43% / 0.81% |
+| A pass's noise for rows up to the 90th percentile, and a cap of up to four times those | 0.29% / 0.55% |
+
+The product takes 0.7 of that noise: with all of it, a flat spectrum cost 0.06 to 0.14% for 0.04 to 0.08%.
+
+Exact PCA follows the longest rows, so their cap costs more than the noise. A cap at a noised rank cut too many of them on nights, whose ranks are off by a hundred rows,
+and doubled a night's reported cost. Only the noise's level leaves, so the cap itself now uses the exact rank.
+Without any marks for single rows, a trend in very few rows was priced at half. A quarter of each site's unmarked variance now counts towards the strongest trend.
+
+## Not solved
+
+`gram` and `variance` are booked at less than they can show of the most popular items and the longest rows. In full, a night's price could not be measured below millions of rows.
+
+**Tests.** `tests/leak/test_single_rows.py`. On the code before, all of its cases fail but two: the erasure among 1,000 rows, and the nights.

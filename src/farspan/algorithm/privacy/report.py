@@ -1,0 +1,220 @@
+"""The "variance" message: what a site tells of its rows along the components and the probes.
+
+A row counts in full unless it is far beyond the site's eighth largest. Of what lies beyond, only
+sums over all components leave, as k numbers could name a row's items. A site of a few rows has no
+such bound, so all of its rows lie beyond. Each component's noise follows the pooled values.
+"""
+
+import math
+from collections.abc import Awaitable, Callable
+from dataclasses import replace
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.algorithm.privacy import sizes, spikes, trace
+from farspan.algorithm.privacy.noise import LEAST_SIGMA, Outlet
+from farspan.algorithm.privacy.scores import Chunks
+from farspan.algorithm.privacy.sizes import RowSizes
+from farspan.arrays import Array
+from farspan.dataflow.blocks import Deferred, combine, inner
+from farspan.dataflow.parts import total
+from farspan.kernels.dense import column_squares, weighted_sum
+
+SLIGHT = 1 / 16  # a relative error
+_OFFSETS = 0.75  # their share of the exposure
+# The other fields have no line for an item, and would drown in a pass's noise. Theirs covers a
+# whole usual row, and grows with the paid noise once that is this many times as large.
+_DILUTION = 20
+_USUAL = 0.9  # the quantile of the rows whose parts the noise covers
+_BEYOND, _MOST_PART = 2, 4  # the longest row that counts: times the company's, and the covered one
+_BLUR = 0.03  # the noise on a sum of what lies beyond, relative to it
+_FAR = 5  # deviations
+
+
+class Asked(NamedTuple):
+    """What a site reports on, beside the components."""
+
+    values: Array  # their pooled sums of squares
+    shown: int  # how many of the probes may leave
+    checked: int  # and along how many the rows' sums do
+    sums: trace.OwnSums
+    resolved_entries: float  # this site's, exactly
+
+
+class Report(NamedTuple):
+    """What one site tells."""
+
+    squares: Array
+    sums: Array
+    probed: Array  # (probes, k)
+    variances: Array  # of the noise on each column of that
+    loud: Array  # the squared residuals of the loud rows' own parts
+    misplaced: Array  # as in `price.Price`
+    spread: Array  # the fields of `trace.Spread`, and the variance of the noise on each
+    scalars: Array  # the rows' squares outside the components or more, the variance of the noise
+    # on the sum of `squares`, and the entries of published items
+    spikes: Array
+    marks: Array
+    offsets: Array  # the rows' sums along a few probes, if the mean is to be checked
+    offset_variance: Array
+
+
+class _Bounds(NamedTuple):
+    """For a row's length, for its scores' in their deviations, and for the product of the two."""
+
+    covered: Array
+    caps: Array
+
+
+class _Sweep(NamedTuple):
+    """Sums over a site's rows. The first three are within the caps."""
+
+    squares: Array
+    sums: Array
+    probed: Array
+    excess: Array  # the squared scores beyond
+    scalars: Array  # the squares, those beyond, those outside, those beyond, and the parts beyond
+    outside: Array  # a histogram of the lengths outside the components
+    offsets: Array
+    scores: Array  # the plain sums
+    tiers: Array  # the Gram matrices of `Search.long`
+
+
+def _measures(scales: Array, own: RowSizes, z: Array) -> Array:
+    """As in `_Bounds`, of each row as it was loaded."""
+    length, white = own.lengths / own.factors, sizes.row_lengths(z / scales.astype(z.dtype))
+    return np.array([length, white / own.factors, length * white / own.factors])
+
+
+def _bounds(outlet: Outlet, counts: Array, usual_length: float) -> _Bounds:
+    """From histograms of the `_measures`."""
+    usual, top = (
+        np.array([outlet.quantile("bound", 1, each, share) for each in counts])
+        for share in (_USUAL, 1)
+    )
+    powers = np.array([1, 1, 2])
+    caps = top * _BEYOND**powers
+    covered = np.maximum(usual, caps / _MOST_PART**powers)
+    covered[0] = usual[0] or usual_length  # a length names no item, and the entries' count shows it
+    return _Bounds(covered, caps) if outlet.private else _Bounds(0 * caps, np.full(3, np.inf))
+
+
+def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], Awaitable[Report]]:
+    """Call it at all nodes."""
+    rows, guard, _, _, scores, probes, along = search
+    site, survey, k, p = rows.site, guard.survey, len(scores.centre), probes.width
+    outlet = replace(paid, sigma=max(LEAST_SIGMA, paid.sigma / _DILUTION))
+    scales, tiers = np.sqrt(asked.values / rows.columns.rows), (len(spikes.TIERS), p + 1, p + 1)
+    shapes = (k,), (k,), (p, k), (k,), (5,), (sizes.RUNGS,), (p,), (k,), tiers
+
+    def histograms(own: RowSizes, z: Array) -> Array:
+        return np.array([sizes.histogram(each) for each in _measures(scales, own, z)])
+
+    async def bounds() -> _Bounds:
+        entries = survey.entries @ sizes.height(np.arange(sizes.RUNGS)) / max(rows.count, 1)
+        return _bounds(outlet, await counted(), survey.unit * math.sqrt(entries))
+
+    def of_chunk(caps: Array, along: Array, own: RowSizes, z: Array, probed: Array) -> _Sweep:
+        factors, measures = own.factors, _measures(scales, own, z)
+        short, kept, parts = map(sizes.weights, measures, caps)
+        out = sizes.row_lengths(probed - combine([lambda: z], along.T)) / np.sqrt(p) / factors
+        squares, beyond = np.square([measures[0], out]), 1 - np.square(short)
+        lost = (1 - parts) * out * sizes.row_lengths(z) / factors
+        tiers, long = search.long(along, own, z, probed)
+        return _Sweep(
+            column_squares(z, kept / factors),
+            weighted_sum(z, (kept / factors).clip(0, 1)),
+            inner(probed, z * (parts / np.square(factors)).astype(z.dtype)[:, None]),
+            column_squares(z, np.sqrt(1 - np.square(kept)) / factors),
+            np.r_[np.c_[squares.sum(axis=1), (squares * beyond).sum(axis=1)].ravel(), lost.sum()],
+            sizes.histogram(out),
+            weighted_sum(probed, np.ones(len(z))),
+            weighted_sum(z, np.ones(len(z))),
+            np.array([inner(a := long[each], a) for each in tiers[tiers[:, 0]].T]),
+        )
+
+    def term(caps: Array, along: Array, chunks: Callable[[], Chunks], probe: Deferred) -> Array:
+        probed, flat = probe(), np.zeros(sum(map(math.prod, shapes)))
+        for span, own, z in chunks():
+            flat += np.concatenate([a.ravel() for a in of_chunk(caps, along, own, z, probed[span])])
+        return flat
+
+    async def of_shard(shard: int) -> Deferred:
+        caps, chunks = (await bounds()).caps, await scores.chunks(guard, shard)
+        return partial(term, caps, await along(), chunks, await probes.part(shard))
+
+    async def swept() -> _Sweep:
+        parts = np.split(await summed(), np.cumsum([math.prod(shape) for shape in shapes[:-1]]))
+        return _Sweep(*(a.reshape(shape) for a, shape in zip(parts, shapes, strict=True)))
+
+    def weakest(sweep: _Sweep) -> float:
+        """Eigenvalue k or less. A pooled value may be mostly noise."""
+        own = (sweep.squares + sweep.excess).min() * rows.columns.rows / max(rows.count, 1)
+        return float(min(own, asked.values.min()))
+
+    async def make_hints() -> Array:
+        sweep = await swept()
+        means = (sweep.offsets - await along() @ sweep.scores) / max(rows.count, 1)
+        share = weakest(sweep) * rows.count / rows.columns.rows
+        share *= not rows.layout.small  # a site's few rows may hide their part of a trend
+        longest = sizes.quantile(sweep.outside, 1)
+        return await site.compute(spikes.hinted, sweep.tiers, means, share, longest)
+
+    def blurred(name: str, value: float) -> float:
+        return float(outlet.noised(name, np.array([value]), _BLUR * value)[0])
+
+    def summarise(sweep: _Sweep, covered: Array, found: tuple[Array, Array]) -> Report:
+        (length, white, part), sigma = covered, outlet.sigma
+        whole, longer, outside, further, lost = sweep.scalars
+        noise, units = (
+            sigma * white * white / math.sqrt(k) * np.square(scales),
+            sigma * part * scales,
+        )
+        excess = sweep.excess
+        if outlet.private and not white and rows.layout.settings.centre:  # it tells no `sums`
+            excess = (excess - np.square(sweep.scores) / max(rows.count, 1)).clip(0)
+        squares = outlet.noised("squares", sweep.squares, noise)
+        shares = asked.values / asked.values.sum()
+        misplaced = (abs(excess - excess.sum() * shares) / asked.values).max()
+        misplaced = blurred("misplaced", misplaced)
+        square = sigma * length * length
+        out = (
+            sigma * outlet.quantile("outside", 1, sweep.outside, _USUAL) ** 2 * outlet.private
+            or square
+        )
+        outside += blurred("further", further) - further + _FAR * out
+        spread = np.array(asked.sums.spread(whole - longer + blurred("longer", longer)))
+        # All probes together show an entry as one count does.
+        cover = paid.deviation(_OFFSETS) * outlet.amplitude(1, survey) * math.sqrt(asked.checked)
+        return Report(
+            squares + blurred("excess", excess.sum()) * shares,
+            outlet.noised("sums", sweep.sums, sigma * white * scales),
+            (
+                outlet.noised("probed", sweep.probed[: asked.shown], units) / rows.columns.rows
+            ).astype("f4"),
+            np.square(units),
+            np.square(blurred("lost", lost)) * shares,
+            sizes.rounded_up(np.array([misplaced * (misplaced > SLIGHT)])),
+            np.r_[outlet.noised("trace", spread, square), square * square],
+            np.r_[
+                outlet.noised("outside", np.array([outside]), out),
+                np.square(noise).sum(),
+                outlet.noised("entries", np.array([asked.resolved_entries]), sigma * guard.long),
+            ],
+            *found,
+            outlet.noised("offsets", sweep.offsets[: asked.checked], cover),
+            np.array([cover * cover * outlet.private]),
+        )
+
+    async def report() -> Report:
+        sweep = await swept()
+        found = await measure(sizes.quantile(sweep.outside, 1), weakest(sweep))
+        return await site.compute(summarise, sweep, (await bounds()).covered, found)
+
+    counted = scores.sample(site, "final lengths", guard, histograms)
+    summed = total(site, "appraisal", guard.sizes.units, of_shard)
+    hints = partial(site.shared.run, "hints", make_hints)
+    measure = search.measured(hints, outlet)
+    return report
