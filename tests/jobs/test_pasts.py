@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from farspan.errors import Forbidden, Refused
+from farspan.errors import Conflict, Forbidden, Refused
 from farspan.jobs.api import Resume, SiteChange
 from farspan.specs import ModelSpec
 from tests.jobs.stage import COLUMNS, SITES, on_stage
@@ -118,6 +118,8 @@ async def test_a_trial_s_model_versions_and_choices_stay_apart_until_deleted(sta
     assert stage.latest()[:2] == [1, 1]
     disputes = (await stage.operator["c"].sites()).disputes
     assert {each.subject for each in disputes} == {"dataset trial", "model m"}
+    with pytest.raises(Conflict, match="model m uses"):
+        await stage.rows["c"].delete_dataset("trial")
 
     await stage.jobs["c"].delete_model("m")
     await eventually(lambda: stage.latest() == [1, 1, 1])

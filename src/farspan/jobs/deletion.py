@@ -46,6 +46,9 @@ async def delete_dataset(site: SiteServices, name: str) -> Dataset:
     await site.settle()
     dataset = site.rows.dataset(name)
     if name in site.rows.apart():
+        for model in site.state.apart:  # its versions would be read under the next one's names
+            if site.state.model(model).spec.dataset == name:
+                raise Conflict(f"model {model} uses dataset {name}; delete that first")
         await _drop_own(site, dataset, _to_ask(site))
         return dataset
     site.state.check_caught_up()
