@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | A job stayed `committing` for good, and kept its cut, after a restore or a short retention. | It copied its version before it ended, and every site had retired that. | It ends without a version that no site has. A site that has yet to publish one now says so, in place of denying it. |
 | A job retried until its deadline for a parent that was lost. | The same retry. | It is refused, with the cause. |
-| A job retried until its deadline on a row that was too wide. | Its plan was made before the entry that accepted it, and the dataset grew in between. | The entry drops such a plan. |
+| A job retried until its deadline on a row that was too wide. | Its plan was made before the entry that accepted it, and the dataset grew in between. | Every plan now waits for the sites' cuts. |
 | The last site of two could neither retire the other nor add one. | Each change waited for the other. | Its consents to both take effect together. |
 | A site called a job refused, and then served its version. | A site that had lost its past refused the job before it had asked who knew of a commit. | The refusal is only presumed until the home has every site's report. |
 | A site that came back served a rolled-back version for a second. | The commit overtook the choice. | A site that hears of a commit late first asks the home for its choices. Sending them with the commit failed, since that may itself wait in a cut link. |

@@ -59,7 +59,6 @@ async def test_a_job_is_as_wide_as_the_rows_that_came_while_it_was_being_accepte
 
     async def late(site, command):
         if isinstance(command, Accept):
-            assert command.plan
             await stage.rows["a"].widen("d", COLUMNS + 1)
             await stage.rows["a"].put("d", "wide", Batch(["wide"], [0, 1], [COLUMNS], [1.0]))
         await propose(site, command)

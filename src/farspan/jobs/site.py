@@ -9,8 +9,6 @@ from functools import partial
 from time import monotonic
 from typing import Protocol
 
-from msgspec.structs import replace
-
 from farspan.border.api import LinkState, Purpose
 from farspan.border.exchange import Exchange
 from farspan.border.service import Border
@@ -19,7 +17,7 @@ from farspan.errors import Forbidden, Refused, Unavailable
 from farspan.exposure.service import Budget
 from farspan.jobs.api import JobRequest
 from farspan.jobs.clocks import Clocks
-from farspan.jobs.commands import Accept, Command
+from farspan.jobs.commands import Command
 from farspan.jobs.protocol import Capacity, Link
 from farspan.jobs.state import Delivery, Jobs, topic
 from farspan.jobs.transitions import apply
@@ -27,7 +25,6 @@ from farspan.rows.service import RowService
 from farspan.runtime.order import Order, Progress
 from farspan.sitelog.api import Hardware
 from farspan.sitelog.host import Host
-from farspan.sitelog.table import Entry
 from farspan.specs import Cut, Solution
 from farspan.transport.api import Answer, Method, Request
 from farspan.versions.api import StagedBlock
@@ -72,7 +69,7 @@ class SiteServices:
         self.border = border
         self.engine = engine
         self.name = host.config.site
-        self._table = host.log.table("jobs", Jobs, Command, Jobs(), self._apply)
+        self._table = host.log.table("jobs", Jobs, Command, Jobs(), apply)
         rows.catalogues.before_declaring = self.settle
         self._started: tuple[int, float] | None = None
         host.keep_running("jobs.note_start", self._note_start)
@@ -82,15 +79,6 @@ class SiteServices:
         self.copying: defaultdict[tuple[str, int], Copying] = defaultdict(Copying)
         self.changed = Wakeup()
         """Fired on the leader for each change of its log, or of what it keeps in memory."""
-
-    def _apply(self, state: Jobs, command: Command, entry: Entry) -> None:
-        """All tables change in one order, so every node sees the same dataset here."""
-        if isinstance(command, Accept) and command.meant and command.plan:
-            model = state.model(command.submission.request.model)
-            ledger = self.rows.store.state.ledgers.get(model.spec.dataset)
-            if not ledger or ledger.dataset.columns != command.plan.columns:
-                command = replace(command, plan=None)  # rows may have the new columns by now
-        apply(state, command, entry)
 
     async def _note_start(self) -> None:
         await self.host.log.until(lambda: self.host.log.caught_up)
