@@ -329,3 +329,33 @@ def test_a_correction_unseals_the_label_that_first_followed_its_load(at_a_site, 
         site.load(LINES, day=YESTERDAY, load_id="a", correct=True)
         die_at(":2", site.load, LINES, day=TODAY, load_id="b", correct=True)
         assert sealed(site, "first") and not sealed(site, "second")
+
+
+def test_an_undoing_puts_back_no_row_that_is_erased_meanwhile(at_a_site, monkeypatch):
+    put = Intake.put
+
+    async def overtaken(self, dataset, batch_id, *arguments, **options):
+        if "undo-" in batch_id:
+            await put(self, dataset, "erasure", Batch.erasing(["ann"]), 9999, as_of=YESTERDAY)
+        return await put(self, dataset, batch_id, *arguments, **options)
+
+    monkeypatch.setattr(Intake, "put", overtaken)
+
+    @at_a_site
+    def story(site):
+        declare(site)
+        night = {"load_id": "night", "as_of": TODAY, "correct": True}
+        site.load([("ann", "a", 1)]), site.load([("ann", "b", 1)], **night)
+        site.load([("bo", "b", 1)], **night)
+        site.check([("bo", "b", 1)])
+
+
+def test_a_load_that_becomes_a_full_one_stops_an_earlier_load(at_a_site, die_at):
+    @at_a_site
+    def story(site):
+        declare(site)
+        die_at(":2", site.load, LINES, load_id="earlier")
+        die_at(":1", site.load, OTHER, load_id="later")
+        die_at(":1", site.load, OTHER, load_id="later", full=True)
+        with pytest.raises(Conflict, match="a full load of dataset d began after"):
+            site.load(LINES, load_id="earlier")

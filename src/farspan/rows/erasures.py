@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from farspan.rows import forgotten
-from farspan.rows.api import Receipt
+from farspan.rows.api import UNDO, Receipt
 from farspan.rows.batch import Batch
 from farspan.rows.expiry import day_of
 from farspan.rows.segment import hash_keys
@@ -90,6 +90,8 @@ def later_than(
     dated = day or (load and load.exported)
 
     def covers(each: Erased) -> bool:
+        if load and load.alone_from_us and batch_id.startswith(f"{load.id}:{UNDO}"):
+            return load.alone_from_us < (each.first_us or each.time_us)  # its rows are that old
         if dated and each.day and (day or each.backdated or dated <= each.day):
             return dated <= each.day
         if load and load.written_us is not None and load.written_us < each.asked_us:

@@ -103,6 +103,9 @@ class Begin(Change):
         ledger.loads[load.id] = load
         if (base := self.request.index_base) is not None:
             ledger.index_bases = sorted({*ledger.index_bases, base})
+        if load.full and load.progress.first_us:  # it may have begun as a plain one
+            day = progress.written(ledger, load.day)
+            day.full_from_us = max(day.full_from_us, load.progress.first_us)
         progress.note_export(ledger, load)
         _forget_oldest(ledger.loads)
 
