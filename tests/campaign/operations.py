@@ -2,7 +2,8 @@
 
 It checks what the campaign's own workload never asks for: files and seals, versions that are held
 back and promoted, readers during rollbacks, erasures that must leave the disks, quarantines, kept
-cuts and accuracy. Many steps are followed at once by a crash of their site, or of every site.
+cuts, corrections and accuracy. Many steps are followed at once by a crash of their site, or of
+every site.
 """
 
 import argparse
@@ -31,7 +32,8 @@ from farspan.client.audit import AuditClient
 from farspan.client.connection import Connection
 from farspan.client.loading import Loaded
 from farspan.client.operator import OperatorClient
-from farspan.errors import BadInput, NotReady
+from farspan.errors import Conflict
+from farspan.inputs import staging
 from farspan.jobs.api import JobRequest, JobStatus
 from farspan.sim.federation import Federation
 from farspan.specs import ModelSpec, Policy
@@ -48,7 +50,9 @@ NAME = "nightly"  # of the dataset and the model
 FIRST_ROWS, NIGHT_ROWS, SURGE_ROWS = 3000, 40, 800
 MAX_ROW_CHANGE = 0.1
 CRASH_SHARE = 0.25  # of the acknowledged steps
-STEPS = ("plain", "surge", "erasure", "rollback", "quarantine", "kept cut")
+STEPS = ("plain", "surge", "erasure", "rollback", "quarantine", "kept cut", "correction")
+BATCH_BYTES = 2**11  # so that a night's load has several
+LAST_DAYS_BACK = 20
 
 Rows = dict[tuple[str, date | None], sparse.csr_array]  # by key and day
 T = TypeVar("T")
@@ -190,6 +194,37 @@ class Operator:
         self._ingest(site, path, rows)
         self._night()
 
+    def _correction(self, site: str) -> None:
+        """A wrong export's loader dies. Its rerun is overtaken by a correction, which dies too."""
+        days_back = 4 + self.tally["correction steps"]  # a correction takes a whole day
+        if self._window and days_back > LAST_DAYS_BACK:
+            return
+        wrong, _ = self._export(site, NIGHT_ROWS, NIGHT_ROWS, days_back)
+        right, rows = self._export(site, NIGHT_ROWS // 4, NIGHT_ROWS, days_back)
+        self._exports[site].append((right, rows))
+        load = partial(self._load, site, load_id=secrets.token_hex(8), day=next(iter(rows))[1])
+        corrected = []
+
+        def die(stage: str, _share: float) -> None:
+            if stage == "saving":
+                raise InterruptedError
+
+        def correct(stage: str = "saving", _share: float = 1) -> None:
+            if stage == "saving" and not corrected:
+                with suppress(InterruptedError):
+                    load(right, correct=True, on_progress=die)
+                corrected.append(load(right, correct=True))
+
+        with suppress(InterruptedError):
+            load(wrong, on_progress=die)
+        try:
+            load(wrong, on_progress=correct)
+        except Conflict:
+            self.tally["overtaken exports"] += 1
+        correct()
+        self._rows[site] |= rows
+        self._night()
+
     def _quarantine(self, site: str) -> None:
         held = self._quarantined[site]
         lift = bool(held) and self._chance.random() < 0.5
@@ -244,34 +279,31 @@ class Operator:
     # Loads
 
     def _load_new(self, site: str, count: int, replaced: int = 0) -> list[str]:
+        path, rows = self._export(site, count, replaced, self._chance.randint(1, 4))
+        self._exports[site].append((path, rows))
+        self._ingest(site, path, rows)
+        return [key for key, _ in rows]
+
+    def _export(self, site: str, count: int, replaced: int, days_back: int) -> tuple[Path, Rows]:
         old = self._chance.sample(sorted({key for key, _ in self._rows[site]}), replaced)
         keys = [*old, *(secrets.token_urlsafe(12) for _ in range(count))]
         matrix = draw(self._numbers, self.members.index(site), len(keys))
-        day = datetime.now(UTC).date() - timedelta(self._chance.randint(1, 4))
+        day = datetime.now(UTC).date() - timedelta(days_back)
         rows = {(key, day if self._window else None): matrix[[i]] for i, key in enumerate(keys)}
-        path = self._federation.folder.parent / f"{site}-{len(self._exports[site])}.csv"
+        path = self._federation.folder.parent / f"{site}-{secrets.token_hex(8)}.csv"
         with path.open("w") as file:
             lines = csv.writer(file)
             lines.writerow(["user", "item", "value"])
             for (key, _), row in rows.items():
                 lines.writerows((key, *entry) for entry in zip(row.indices, row.data, strict=True))
-        self._exports[site].append((path, rows))
-        self._ingest(site, path, rows)
-        return keys
+        return path, rows
+
+    def _load(self, site: str, path: Path, **options: object) -> Loaded:
+        self.tally["loads"] += 1
+        return self._ask(site, "a load", partial(self.clients[site].ingest, NAME, path, **options))
 
     def _ingest(self, site: str, path: Path, rows: Rows) -> None:
-        self.tally["loads"] += 1
-        options = {"load_id": secrets.token_hex(8), "day": next(iter(rows))[1]}
-
-        def load() -> Loaded:
-            try:
-                return self.clients[site].ingest(NAME, path, **options)
-            except BadInput as error:
-                if "but today is" in str(error):  # by all of the site's clocks, which have leapt
-                    raise NotReady(str(error)) from error
-                raise
-
-        loaded = self._ask(site, "a load", load)
+        loaded = self._load(site, path, load_id=secrets.token_hex(8), day=next(iter(rows))[1])
         kept = {at: row for at, row in rows.items() if at[0] not in self._erased[site]}
         if len(kept) < len(rows) or loaded.erased_rows:
             self._expect("old lines bring no user back", len(rows) - len(kept) - loaded.erased_rows)
@@ -414,6 +446,7 @@ def main() -> int:
     parser.add_argument("--window", action="store_true", help="give the dataset one")
     parser.add_argument("--power-loss", action="store_true", help="kills drop unsynced writes")
     options = parser.parse_args()
+    staging.BATCH_BYTES = BATCH_BYTES
     record, kind = Record(options.folder), PowerlessFederation if options.power_loss else Federation
     sites = ["site0", "site1", "site2"]
     with kind(options.folder / "federation", sites, policy=options.policy, threads=2) as federation:
