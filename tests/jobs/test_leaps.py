@@ -47,5 +47,5 @@ async def test_a_site_that_lags_asks_for_a_valid_load_again(stage):
 
 
 def test_no_directive_is_taken_for_prompt_on_the_word_of_wall_clocks():
-    timing = Timing(age_us=0, sent_us=failpoints.now_us(), submitted=None)
+    timing = Timing(age_us=0, submitted=None)
     assert _placed(timing, Instant(1, 0)) is None

@@ -134,7 +134,7 @@ class Decider:
         submitted, doubts, internal_errors = None, 0, 0
         while True:
             directive, asked_us = self._job.directive(peer), site.host.steady().us
-            timing = Timing(max(0, asked_us - accepted.us), site.host.now_us(), submitted)
+            timing = Timing(max(0, asked_us - accepted.us), submitted)
             try:
                 answer = await site.call(peer, DIRECT, (directive, timing), self._name, backoff)
             except (Unavailable, NotReady):

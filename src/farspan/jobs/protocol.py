@@ -90,7 +90,6 @@ class Timing(Struct, frozen=True, array_like=True):
     """Lets a site place the submission on its own steady clock."""
 
     age_us: Count  # of the job, at least, when the directive was sent
-    sent_us: Count  # by the home's wall clock, which may show that the directive was held up
     submitted: Instant | None  # on the site's clock, at the latest, worked out from an `Answer`
 
 
