@@ -100,10 +100,10 @@ def _run_bad_nights(federation: Federation, workload: Workload, saboteur: Sabote
         [
             ("next", saboteur.leap(first, federation.leader(first), 5 * DAY_S)),
             ("again", nullcontext()),
-            ("corrected", saboteur.leap_of_a_site(first, 30 * DAY_S)),
+            ("corrected", saboteur.leap(first, None, 30 * DAY_S)),
             ("rolled back", saboteur.cut_off(last)),
-            ("next", saboteur.leap_of_a_site(last, -5 * DAY_S)),
-            ("made anew", saboteur.leap_of_a_site(first, 2 * DAY_S)),
+            ("next", saboteur.leap(last, None, -5 * DAY_S)),
+            ("made anew", saboteur.leap(first, None, 2 * DAY_S)),
         ]
     )
 

@@ -102,18 +102,6 @@ class Saboteur:
         kind = "leap" if node else "leap of the site"
         return self._fault(kind, site, node or "", lambda: skew(offset_s), skew, str(offset_s))
 
-    @contextmanager
-    def leap_of_a_site(self, site: str, offset_s: float) -> Iterator[None]:
-        """Two sites cannot outvote it, so their nights wait. Then it must end by itself."""
-        with ExitStack() as leap:
-            leap.enter_context(self.leap(site, None, offset_s))
-            timer = threading.Timer(LONGEST_HOLD_S, leap.close)
-            if len(self._workload.members) == 2:
-                timer.start()
-            yield
-            if timer.ident:
-                timer.join()
-
     def restart(self, sites: list[str]) -> None:
         """Kill every node of these sites, and start them again."""
         self._restart("restart site" if len(sites) == 1 else "restart all", sites, 0)

@@ -8,13 +8,14 @@ import random
 import threading
 from contextlib import AbstractContextManager, nullcontext, suppress
 from datetime import UTC, date, datetime, timedelta
+from functools import partial
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from farspan import Client
 from farspan.client.connection import Connection
-from farspan.errors import BadInput, NotFound
+from farspan.errors import NotFound
 from farspan.jobs.api import JobRequest
 from farspan.specs import ModelSpec
 from tests.campaign.data import COLUMNS, make_day
@@ -54,13 +55,9 @@ class Nights:
         rows, index = self._workload.clients[site].rows, self._workload.sites.index(site)
         for number, day in list(enumerate(self._days[site]))[first:]:
             batch = make_day(self._workload.setup.seed, index, number).batch(site)
-
-            def attempt(number=number, day=day, batch=batch) -> object:
-                with suppress(BadInput):  # the day is yet to come, by all of the site's clocks
-                    return rows.put(self._name, f"b{number}", batch, day=day)
-
+            put = partial(rows.put, self._name, f"b{number}", batch, day=day)
             with self._record.during(DayPut(site=site, number=number, day=day)):
-                insist(f"batch {number} of the window", attempt)
+                insist(f"batch {number} of the window", put)
 
     def step(self, kind: str | None = None, fault: AbstractContextManager = nullcontext()) -> None:  # noqa: B008
         """Does nothing while a site is being lost or changed."""
