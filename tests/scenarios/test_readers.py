@@ -59,9 +59,12 @@ class Month:
         assert ended.value.code == 0
 
 
-def test_a_classifier_keeps_its_auc_for_a_month(tmp_path):
+@pytest.mark.parametrize(("policy", "followed"), [("open", 0.9), ("private", 0.85)])
+def test_a_classifier_keeps_its_auc_for_a_month(tmp_path, policy, followed):
     settings = {"threads": 1, "rehearsal_seed": 0, "keep_versions": 1, "version_lease_s": 1}
-    with Federation(tmp_path / "sim", ["a", "b"], wan=None, **settings) as federation:
+    with Federation(
+        tmp_path / "sim", ["a", "b"], wan=None, policy=policy, **settings
+    ) as federation:
         month = Month(federation, max_privacy_cost=1)
         month.commit()
         with month.far.model("m") as first:
@@ -82,6 +85,7 @@ def test_a_classifier_keeps_its_auc_for_a_month(tmp_path):
                 with month.far.model("m") as model:
                     aucs.append(auc(model.aligned_to(tmp_path / "axes.npz"), rows, labels))
                     latest = model.download()
+                    cost = model.manifest.solution.quality.privacy_cost or 0
         with pytest.raises(NotFound):
             month.far.model("m", 1)
     frozen.ignore_unknown = True
@@ -90,10 +94,10 @@ def test_a_classifier_keeps_its_auc_for_a_month(tmp_path):
     unaligned, stale = auc(latest, rows, labels), auc(frozen, rows, labels)
     print(f"AUC {at_first:.3f}, then {np.round(aucs, 3)}; unaligned {unaligned:.3f}")
     print(f"the first version has {stale:.3f}, and {then / best:.0%} of the best variance")
-    print(f"the last has {tonight / best:.0%}")
+    print(f"the last has {tonight / best:.1%}, and reports a cost of {cost:.1%}")
     assert min(aucs) > at_first - 0.02 and at_first > 0.8
     assert max(unaligned, stale) < at_first - 0.05
-    assert tonight > 0.85 * best and then < 0.5 * best  # privacy takes about a tenth
+    assert tonight > max(followed, 0.9 - cost) * best and then < 0.5 * best
 
 
 def test_bad_nights_are_held_back_or_warned_of_and_a_rollback_crosses_a_cut(tmp_path, capsys):
