@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from farspan.exposure.api import Standing
 from farspan.exposure.books import used_up
+from farspan.specs import COLD_ALLOWANCE
 from tests.campaign import broken, validators
 from tests.campaign.campaign import describe, judge, simulate
 from tests.campaign.facts import Facts
@@ -211,6 +212,8 @@ def test_only_a_budget_that_jobs_have_used_up_excuses_a_refusal(
     facts = Facts(Record(folder))
     facts.setup = replace(facts.setup, policy=policy)
     job = max((c.manifest.job for c in facts.versions.values()), key=facts.job_spans.get)
+    for name, plan in facts.plans.items():  # the recorded sites were open, and offered none
+        facts.plans[name] = replace(plan, allowance=COLD_ALLOWANCE)
     reason = str(used_up(False, spent, limit, None))
     facts.endings[job] = replace(facts.endings[job], state="refused", reason=reason)
     assert excused != any("ended as refused" in finding for finding in validators.resumed(facts))
