@@ -11,7 +11,7 @@ from farspan.specs import ModelSpec
 from tests.jobs.builders import CAP_BYTES, home_with_job, report
 from tests.jobs.stage import SITES, on_stage
 from tests.jobs.test_decisions import everyone, rule
-from tests.jobs.test_pasts import commit_and_close
+from tests.jobs.test_pasts import clean_up, commit_and_close, declare
 from tests.jobs.test_site_changes import retire
 from tests.support.site import eventually
 
@@ -67,3 +67,17 @@ def test_a_job_is_not_refused_for_bytes_that_no_site_has_sent():
     log.run(rule(job, everyone(Stage.CUT)))
     needy = report(Stage.CUT, needs_bytes=int(0.8 * CAP_BYTES))
     assert isinstance(rule(job, everyone(Stage.CUT) | {"c": needy}), Grant)
+
+
+@known("a site cannot tell which of its rows came after a deletion that it had not heard of")
+@on_stage()
+async def test_rows_that_a_cut_off_site_takes_after_a_deletion_are_not_dropped_in_silence(stage):
+    await stage.stop("c")
+    await clean_up(stage, "a")
+    await declare(stage, "a", wait=False)
+    await asyncio.gather(stage.stop("a"), stage.stop("b"))
+    await stage.start("c")
+    await stage.put("c", "new")
+    await asyncio.gather(stage.start("a"), stage.start("b"))
+    manifest = await stage.commit("j")
+    assert manifest.losses or manifest.solution.rows == 1
