@@ -9,7 +9,8 @@
   The other sites remember each erasure's day under a keyed hash of its id, and a site with an unsettled loss asks them. The key is in the site's log, so after emptied folders the day must be given.
   From half of the deadline on, the log bars earlier cuts; the rewrite still waits until three quarters, so that it serves several erasures.
 - **A list that is erased every night** added 7 MB a million keys each time, which another such test found. An erasure of 1,000 keys or more now takes its keys from the earlier ones that it covers.
-  A receipt keeps the digest of the batch as it was sent, so a retry still finds it.
+  A receipt keeps the digest of the batch as it was sent, so a retry still finds it. Such an erasure cannot be mended to a day before those whose keys it took.
+- **A correction** puts back no row that has been erased since its load began, and removes the withdrawn row instead.
 - **The same mistake elsewhere.** An earlier release's loader, which announces no load, brought erased users back with an old file. Its batches are now compared with those from before the erasure (tests/inputs/test_late_repairs.py).
 - **Weighed and dropped.** Guessing a repeated erasure's day from the loads before it: a day too early brings an erased user back.
 - **Test.** The tests of erasures in tests/rows/test_dates.py, and tests/jobs/test_erasure_days.py.

@@ -2,6 +2,7 @@
 
 import os
 import time
+from datetime import timedelta
 
 import pytest
 
@@ -120,3 +121,15 @@ def test_a_file_from_before_an_erasure_brings_no_user_back(at_a_site, tmp_path):
             (path := tmp_path / "export.csv").write_text(f"user,item\nann,{item}\n")
             os.utime(path, (time.time() - age_s,) * 2)
             assert ingest(site.connection, "d", path).erased_rows == erased_rows
+
+
+def test_a_correction_removes_a_row_whose_earlier_version_was_erased(at_a_site):
+    @at_a_site
+    def story(site):
+        night = {"load_id": "night", "as_of": YESTERDAY, "correct": True}
+        site.client.create_dataset("d", items=["a", "b"])
+        site.load([("ann", "a", 1)]), site.load([("bo", "a", 1)], **night)
+        site.client.erase("d", ["ann"], as_of=YESTERDAY - timedelta(1))
+        site.load([("ann", "b", 2), ("bo", "a", 2)], **night)
+        site.load([("bo", "a", 3)], **night)
+        site.check([("bo", "a", 3)])

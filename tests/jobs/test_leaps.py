@@ -43,7 +43,10 @@ async def test_a_site_that_lags_asks_for_a_valid_load_again(stage):
         await rows.put("w", "mistyped", batch, day=today + timedelta(30))
     clock = stage.cluster["b"].hosts["n0"].clock
     await clock.refresh()
-    assert round(clock.last_leap_us / DAY_US) == -4
+    assert round(clock.leapt_us() / DAY_US) == -4
+    skew(stage, "b", stage.cluster["b"].nodes, 0)
+    await clock.refresh()
+    assert round(clock.leapt_us() / DAY_US) == 0  # or setting it right would count against it
 
 
 def test_no_directive_is_taken_for_prompt_on_the_word_of_wall_clocks():

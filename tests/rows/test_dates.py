@@ -207,3 +207,17 @@ def test_a_list_that_is_erased_every_night_is_kept_once(at_a_site):
             assert (await put).erased_rows == erased_rows
 
     at_a_site(story, window_days=30)
+
+
+def test_mending_an_erasure_does_not_move_an_earlier_one_of_the_same_keys(at_a_site):
+    async def story(site):
+        keys, day = Batch.erasing(range(1000)), today() - timedelta(5)
+        for name in "first", "second":
+            await site.rows.put("d", name, keys)
+        with pytest.raises(Conflict, match="mend that one first"):
+            await site.rows.put("d", "second", keys, as_of=day)
+        for name in "first", "second":
+            await site.rows.put("d", name, keys, as_of=day)
+        assert not (await site.rows.put("d", "new", one("7"), day=today())).erased_rows
+
+    at_a_site(story, window_days=30)

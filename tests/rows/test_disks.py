@@ -141,7 +141,8 @@ def test_a_site_that_restarts_on_full_disks_takes_an_erasure(at_a_site):
         await rows.put("d", "erasure", Batch.erasing(["user-1"]))
 
 
-def test_a_disk_that_is_put_back_has_no_erased_row_once_its_node_is_ready(at_a_site):
+@pytest.mark.parametrize("epoch", [0, 700], ids=["old disk", "lost past"])
+def test_a_disk_that_is_put_back_has_no_erased_row_once_its_node_is_ready(at_a_site, epoch):
     async def story(site, rows):
         await rows.catalogues.set_width("d", 3)
         await rows.put("d", "b", one("forget-me"))
@@ -150,7 +151,7 @@ def test_a_disk_that_is_put_back_has_no_erased_row_once_its_node_is_ready(at_a_s
         await rows.put("d", "erasure", Batch.erasing(["forget-me"]), 0)
         await eventually(lambda: rows.holdings("d").erasures[0].done)
         await site.stop(node)
-        path.write_bytes(content)
+        (path := path.with_name(f"{epoch}{path.name[1:]}")).write_bytes(content)
         await site.restart(node)
         await eventually(lambda: not site.services[node].sweeper.chore())
         assert not path.exists()

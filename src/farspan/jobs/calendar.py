@@ -25,7 +25,7 @@ class SiteTime(Struct, frozen=True, array_like=True):
     least_us: Count
     most_us: Count
     needed_from_us: Count  # the earliest time that its clocks or its unfinished jobs stand at
-    leap_us: int = 0  # by which its time was last set
+    leap_us: int = 0  # by which its time has lately been set
 
 
 TIME: Method[None, SiteTime] = Method("jobs.time", None, SiteTime)
@@ -152,4 +152,4 @@ class Calendar:
         await site.host.clock.refresh()
         now = await site.host.clock.read()
         own = map(_needed_from_us, site.state.undecided(site.name))
-        return SiteTime(*now, min([now.least_us, *own]), site.host.clock.last_leap_us)
+        return SiteTime(*now, min([now.least_us, *own]), site.host.clock.leapt_us())

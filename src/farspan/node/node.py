@@ -47,7 +47,7 @@ class Node:
         Credentials(host)
         Members(host, self._needed_for, self.rows.outdate_copies)
         self.process.chores.append(self._copying_ledger)
-        self.process.chores.append(self.rows.sweeper.chore)
+        self.process.chores += [self.rows.sweeper.chore, self.versions.chore]
 
     async def start(self, listener: socket.socket | None = None) -> None:
         await self.host.start()

@@ -6,6 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from farspan.errors import Conflict
 from farspan.rows import forgotten
 from farspan.rows.api import UNDO, Receipt
 from farspan.rows.batch import Batch
@@ -26,6 +27,7 @@ def marks_of(hashes: NDArray[np.uint64]) -> bytes:
 
 def remember(ledger: Ledger, new: Erased) -> None:
     """It takes its keys from the erasures that it covers, so a nightly list is kept once."""
+    sources: list[int] = []
     if len(new.marks) >= MANY_KEYS * MARK_BYTES and new.day:
         places = [
             at
@@ -41,7 +43,19 @@ def remember(ledger: Ledger, new: Erased) -> None:
             part = slice(*bounds[each : each + 2])
             rest = _packed(marks[part][~again[part]])
             ledger.erased[places[each]] = replace(olds[each], marks=rest)
-    ledger.erased.append(new)
+            sources.append(olds[each].time_us)
+    ledger.erased.append(replace(new, took_from=tuple(sources)))
+
+
+def check_may_move(ledger: Ledger, own: list[Erased], day: date) -> None:
+    """An erasure cannot go back before one whose keys it has taken over."""
+    stamps = {time_us for each in own for time_us in each.took_from}
+    for other in ledger.erased:
+        if other.time_us in stamps and other.day and other.day > day:
+            raise Conflict(
+                f"erasure {other.batch_id or 'of an earlier release'} covers some of the same keys "
+                f"up to {other.day}; if its day is wrong too, mend that one first"
+            )
 
 
 def records_of(ledger: Ledger, receipt: Receipt) -> list[Erased]:

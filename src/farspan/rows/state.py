@@ -88,6 +88,7 @@ class Erased(Struct, frozen=True, array_like=True):
     backdated: bool = False  # so exports after `day` are new, even if the site has seen them
     first_us: int = 0  # its receipt's stamp, if the marks came later
     asked_us: int = 0  # by the site's clocks; the start of `day` if only that is known
+    took_from: tuple[int, ...] = ()  # the stamps of earlier ones whose marks it now holds
 
 
 class Write(Struct, frozen=True, array_like=True):

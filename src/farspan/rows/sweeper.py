@@ -33,6 +33,7 @@ class Sweeper:
         self._named: set[str] = set()  # copies that the log named at the last sweep
         self._epoch_seen = (-1, 0.0)  # the epoch, and since when
         self._lost_at_start: list[str] | None = None  # files; None until the log knows of them
+        self._inherited: set[str] | None = None  # unnamed copies that the first sweep found
         self._rejected: dict[str, object] = {}  # damaged copies, as they were when last read
 
     def chore(self) -> str | None:
@@ -78,9 +79,10 @@ class Sweeper:
         await self._host.io(self._delete, garbage, bool(unconfirmed))
         self._named = set(mine)
         waiting = unnamed - garbage
-        erased_epoch = max((purge.rewritten_epoch for purge in self._rewritten()), default=-1)
-        if self._lost_at_start is None and any(epoch_of(c) <= erased_epoch for c in waiting):
-            await store.table.propose(EndEpoch(erased_epoch + 1))  # it may be an old disk
+        # Those from before the start may be of an old disk, or of a past that a restore has ended.
+        self._inherited = waiting if self._inherited is None else waiting & self._inherited
+        if self._inherited and self._rewritten():
+            await store.table.propose(EndEpoch(max(map(epoch_of, self._inherited)) + 1))
             await self._sweep()
             return
         suspects, store.suspects = store.suspects, set()

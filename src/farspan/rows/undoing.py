@@ -6,7 +6,7 @@ from functools import partial
 import numpy as np
 
 from farspan.errors import Conflict, NotFound
-from farspan.rows import guards, progress, retention, segment
+from farspan.rows import erasures, guards, progress, retention, segment
 from farspan.rows.api import MAX_ERASE_WITHIN_S, UNDO, Load
 from farspan.rows.batch import COLUMN_LIMIT, Batch
 from farspan.rows.commands.loads import EndUndo
@@ -16,7 +16,7 @@ from farspan.rows.records import SLOTS, longs
 from farspan.rows.retention import Period
 from farspan.rows.segment import Runs, Slice
 from farspan.rows.shards import Shards, overlapping, split, stored_bytes
-from farspan.rows.state import FOREVER_US, Ledger
+from farspan.rows.state import FOREVER_US, Erased, Ledger
 from farspan.rows.store import Store
 from farspan.rows.texts import Texts
 from farspan.specs import Cut
@@ -47,7 +47,8 @@ async def undo(
         files = retention.segments_of(ledger, Cut(dataset, 0, FOREVER_US, 0))
         size_bytes = stored_bytes(store.state, overlapping(files, start, SLOTS), start, SLOTS)
         stop = split(start, SLOTS, size_bytes, PART_BYTES)[0][1]
-        before_us, work = exports[0][0] - 1, partial(_batches, exports)
+        erased = erasures.later_than(ledger, f"{load_id}:{UNDO}", None)
+        before_us, work = exports[0][0] - 1, partial(_batches, exports, erased)
         known = before_us >= ledger.horizon_us or ledger.correctable == (load.name, before_us)
         files = overlapping(files, start, stop)
         put = partial(intake.put, waiting=True, bars=False, generation=generation)
@@ -77,7 +78,7 @@ def _exports(ledger: Ledger, correction: Load) -> list[Period]:
     return sorted([*periods, (unrecorded[0], unrecorded[-1])] if unrecorded else periods)
 
 
-def _batches(exports: list[Period], runs: Runs) -> list[Batch]:
+def _batches(exports: list[Period], erased: list[Erased], runs: Runs) -> list[Batch]:
     stale: dict[int, str] = {}
     for words, starts in segment.rows_at(runs, FOREVER_US):
         starts = starts[segment.stamped_in(words, starts, exports)]
@@ -92,6 +93,7 @@ def _batches(exports: list[Period], runs: Runs) -> list[Batch]:
         for words, starts in segment.rows_at(runs, exports[0][0] - 1)
     ]
     segment.unpack(parts, before := segment.shard_for(parts), 0, COLUMN_LIMIT)
-    keys = Texts.of([stale.pop(each) for each in before.key_hashes.tolist()])
-    batches = Batch(keys, *before[1:]), Batch.erasing(list(stale.values()))
+    keys = Texts.of([stale[each] for each in before.key_hashes.tolist()])
+    restored, _ = erasures.without(Batch(keys, *before[1:]), erased)
+    batches = restored, Batch.erasing(sorted({*stale.values()} - {*restored.keys}))
     return [batch for batch in batches if batch.rows]

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import NamedTuple
@@ -18,6 +19,7 @@ CONFIRMED_US = 10_000_000  # how long a node then goes by its own, unless that i
 EXACT_US = 20_000  # for dating a change, which a cutoff may follow closely
 DATING_US = 1_000_000  # how long one such reading serves
 LEAP_US = 60_000_000
+LEAPS_LAST_US = 3600 * 10**6  # a time that has stood for longer may well have been set right
 LEAST_VOTERS = 3  # so that a node that nobody answers knows nothing
 TIMEOUT_S = 1.0
 
@@ -104,8 +106,7 @@ class SiteClock:
         self._steady = steady
         self._confirmed = -math.inf, 0  # this node's steady and wall clock, when the site agreed
         self._agreed: _Agreed | None = None
-        self.last_leap_us = 0
-        """By how much the site's time was last set, as far as this node has seen."""
+        self._leaps: deque[tuple[int, int]] = deque(maxlen=64)  # when by the steady clock; how far
         self.ask_other_sites: Callable[[], Awaitable[OtherSites]] = _alone
         """Works on the leader. The service that talks to them sets it."""
         rpc.serve(READ, self._tell)
@@ -135,7 +136,7 @@ class SiteClock:
                 return Span(*[_within(found, self.now_us())] * 2) if self._agreed else found
             site_us = _within(found, wall_us)
             if self._agreed and abs(leap_us := site_us - self.now_us()) > LEAP_US:
-                self.last_leap_us = leap_us
+                self._leaps.append((self._steady().us, leap_us))
             self._agreed = _Agreed(site_us, wall_us, self._steady().us)
             if abs(self._agreed.site_us - wall_us) >= AGREE_US:
                 self._confirmed = -math.inf, 0
@@ -148,6 +149,11 @@ class SiteClock:
         elapsed_us, by_wall_us = self._since(self._agreed)
         stepped = abs(by_wall_us - elapsed_us) >= EXACT_US
         return self._agreed.site_us + (elapsed_us if stepped else by_wall_us)
+
+    def leapt_us(self) -> int:
+        """How far the site's time has lately been set in all, as far as this node has seen."""
+        since_us = self._steady().us - LEAPS_LAST_US
+        return sum(leap_us for at_us, leap_us in self._leaps if at_us > since_us)
 
     async def refresh(self) -> None:
         """Bring `now_us` up to date, if other nodes answer."""

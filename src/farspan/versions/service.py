@@ -245,6 +245,10 @@ class VersionService:
                 await self._upkeep.add_holders(held, index, nodes)
         return StagedBlock(index, found, nodes, products, header.layout.has_reliability)
 
+    def chore(self) -> str | None:
+        """What keeps this node from being ready."""
+        return self._upkeep.chore()
+
     def blocks_needing(self, node: str) -> int:
         """How many blocks would be short of copies without `node`. A drain waits for 0."""
         others = set(self._copies.lasting(self._host.log.live())) - {node}

@@ -44,12 +44,25 @@ class Upkeep:
         self._store = store
         self._copies = copies
         self._renewed_s: dict[str, float] = {}  # by job, on this node's monotonic clock
+        self._reported = self._made_good = False  # what this node had lost at its start
         self.unfinished_jobs: UnfinishedJobs = dict
         host.log.while_leader("versions.repair", self._repair)
         host.log.while_leader("versions.retire", self._retire)
         host.keep_running("versions.tidy", self._tidy)
         host.keep_running("versions.preload", self._preload)
         host.keep_running("versions.scrub", self._scrub)
+
+    def chore(self) -> str | None:
+        """What must still happen before the site can do without another node's disk."""
+        if self._made_good:
+            return None
+        if not self._reported:
+            return "it is comparing its versions with the site log"
+        live = set(self._host.log.live())
+        blocks = (nodes for held in self._table.state.every() for nodes in held.holders)
+        count = sum(len(nodes) < COPIES and not live.isdisjoint(nodes) for nodes in blocks)
+        self._made_good = not count
+        return f"{count} blocks of versions are being copied again" if count else None
 
     def needs_renewal(self, held: Held) -> bool:
         """Whether a read must be logged. Of the others, only the leader knows which it keeps."""
@@ -139,6 +152,7 @@ class Upkeep:
             if situation != done or time.monotonic() - done_s > SURVEY_EVERY_S:
                 with contextlib.suppress(Unavailable, OSError):
                     await self._tidy_once()
+                    self._reported = True
                     done, done_s = situation, time.monotonic()
             await asyncio.sleep(TICK_S)
 

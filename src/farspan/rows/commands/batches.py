@@ -207,6 +207,7 @@ class Remember(Change):
             own = [Erased(stamp, day, self.marks, self.batch_id, first_us=receipt.time_us)]
             ledger.erased += own
         if self.as_of and self.as_of != own[0].day:
+            erasures.check_may_move(ledger, own, self.as_of)
             for each in own:
                 dated = replace(each, day=self.as_of, batch_id=self.batch_id, backdated=True)
                 dated = replace(dated, asked_us=start_us(self.as_of))
