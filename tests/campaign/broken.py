@@ -34,6 +34,12 @@ MISTAKES = {
         "self._shards.shard(cut, index, count, only)",
         "self._shards.shard(replace(cut, cutoff_us=cut.cutoff_us + 10**6), index, count, only)",
     ),
+    "rounds-end-too-soon": Mistake(
+        "accurate",
+        "algorithm/coordinator.py",
+        "    return not unmet\n",
+        "    return True\n",
+    ),
     "a-restored-site-goes-unnoticed": Mistake(
         "losses_are_declared",
         "jobs/history.py",

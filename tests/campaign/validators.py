@@ -11,6 +11,7 @@ from farspan.jobs.api import DAY_S
 from farspan.jobs.protocol import DELAY_US
 from farspan.specs import COLD_ALLOWANCE
 from farspan.versions.api import Manifest
+from tests.campaign.accuracy import broken_terms
 from tests.campaign.facts import Facts, Life
 from tests.campaign.night_validators import (
     Findings,
@@ -68,6 +69,14 @@ def saved(facts: Facts) -> Findings:
         elif not _has_mean(facts, content, pooled.mean(axis=0)):
             yield f"the mean of {manifest.job} is not that of the rows in its cuts"
     yield from _cuts_are_at_submission(facts)
+
+
+def accurate(facts: Facts) -> Findings:
+    """Every version keeps the accuracy contract, or the bound on privacy's cost."""
+    for content in facts.all_versions.values():
+        pooled = facts.pooled(content.manifest)
+        if content.manifest.solution.rows == pooled.shape[0]:  # or `saved` says so
+            yield from broken_terms(content.manifest, content.array(), pooled)
 
 
 def _has_mean(facts: Facts, content: Content, true: np.ndarray) -> bool:
@@ -436,6 +445,7 @@ def heals(facts: Facts) -> Findings:
 
 VALIDATORS: list[Callable[[Facts], Findings]] = [
     saved,
+    accurate,
     losses_are_declared,
     whole,
     resumed,

@@ -124,7 +124,7 @@ def test_a_hopeless_bulky_job_is_refused_before_its_passes_with_a_figure_that_wo
     matrices = generated(4000, 2000, 40, "equal", values="binary")
     with monkeypatch.context() as patch, pytest.raises(Refused, match="% to ") as refusal:
         patch.delattr(solve, "_refine")
-        fit(matrices, 8, policy="private")
+        fit(matrices, 8, SolverSettings(max_privacy_cost=0.002), policy="private")
     figure = float(str(refusal.value).split("--max-privacy-cost ")[1].split()[0])
     result = fit(matrices, 8, SolverSettings(max_privacy_cost=figure), policy="private")
     assert trials.outcome("", matrices, result).true > 0.02 and figure < 1

@@ -4,10 +4,11 @@ import numpy as np
 import pytest
 import scipy.sparse as sp
 
+from farspan.algorithm.privacy import dose, solve
 from farspan.errors import Refused
 from farspan.inputs.generate import Recipe, matrix
 from farspan.sim.inprocess import fit
-from farspan.specs import Allowance
+from farspan.specs import Allowance, SolverSettings
 from tests.algorithm import sweep, tables
 from tests.privacy.test_price import ANY_COST
 
@@ -71,3 +72,29 @@ def test_a_huge_allowance_makes_a_bounded_number_of_passes():
     x = tables.ones(np.random.default_rng(0), 300, 2000)
     solution = private(thirds(x), 8, allowance=Allowance(60, 60)).solution
     assert solution.quality.missed_estimate is None and solution.rounds <= 40
+
+
+def test_a_chain_that_once_averaged_by_mistake_gives_up_its_noise_items(monkeypatch):
+    recipe = Recipe(60_000, 5000, 20, sites=3, tastes=10, values="binary")
+    sites = [matrix(recipe, site) for site in range(3)]
+    for x in sites:
+        x.resize((x.shape[0], 20_000))
+    first = private(sites, 4)
+    with monkeypatch.context() as patch:
+        patch.setattr(solve, "_averages", lambda *_: True)
+        spoilt = private(sites, 4, first)
+    spoilt.reliability[5000:] = 0.7
+    spoilt.components[:, 5000:] = np.random.default_rng(0).normal(0, 1e-4, (4, 15_000))
+    night = private(sites, 4, spoilt)
+    assert night.solution.quality.missed_estimate is not None
+    assert np.count_nonzero(night.reliability[5000:]) < 150
+
+
+def test_the_forecast_refuses_no_job_that_would_commit(monkeypatch):
+    """Each user has a tenth of their group's items, so eigenvalues are far above the spreads."""
+    monkeypatch.setattr(dose, "_BULKY", 0)
+    rng, rows = np.random.default_rng(0), np.arange(3000).repeat(150)
+    items = rows % 10 * 1500 + np.tile(np.arange(150) * 10, 3000) + rng.integers(10, size=len(rows))
+    sites = thirds(sp.csr_array((np.ones(len(rows)), (rows, items))))
+    limit = SolverSettings(max_privacy_cost=private(sites, 9).solution.quality.privacy_cost)
+    assert fit(sites, 9, limit, policy="private").solution.quality.privacy_cost < 0.2

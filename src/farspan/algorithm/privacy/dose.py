@@ -67,15 +67,17 @@ def least_spread(columns: Columns, job: Job) -> float:
 def foreseen_cost(columns: Columns, job: Job) -> tuple[float, float]:
     """About the least and the most that a first job's noise will cost, if its passes are bulky.
 
-    The moments do not show how well the items go together. So the least is for eigenvalues far
-    above the items' spreads, and the most for none above them.
+    The moments do not show how well the items go together. So the least is for eigenvalues as
+    far above the items' spreads as rows of the mean length allow, and the most for none above them.
     """
     if job.layout.inherited or not _is_bulky(columns, job):
         return 0.0, 1.0
     noise, (spreads, counts) = _line_noise(columns, width(job), True), columns.spreads()
     lines = columns.rows * columns.kth_spread()
-    strongest = max(_COHERENCE / 2, columns.entries / (_LONG_ROW * columns.rows))
-    least = 2 * np.minimum(spreads, noise / job.allowance.most) @ counts / (lines * strongest)
+    length = max(_COHERENCE / 2, columns.entries / columns.rows)
+    widest = sum(columns.kth_spread(place + 1) for place in range(job.model.k))
+    strongest = columns.rows * min(length * widest, columns.trace) / job.model.k
+    least = np.minimum(spreads, noise / job.allowance.most) @ counts / strongest
     most = 6 * np.minimum(_COHERENCE * spreads, noise / job.allowance.usual) @ counts / lines
     return min(float(least), 1), min(float(most), 1)
 

@@ -9,7 +9,7 @@ import numpy as np
 from farspan.algorithm.parent import Packed, Parent
 from farspan.algorithm.privacy import dose, mean
 from farspan.algorithm.privacy.basis import Basis, Ritz, best, extended
-from farspan.algorithm.privacy.noise import Trail
+from farspan.algorithm.privacy.noise import LEAST_SIGMA, Trail
 from farspan.algorithm.privacy.sizes import Guard
 from farspan.algorithm.probes import random_bytes
 from farspan.algorithm.rows import Directions, Rows
@@ -33,6 +33,7 @@ _JUST_RESOLVED = MIN_RELIABILITY * 1.01
 _DROWNED = 2  # times its noise: a value whose direction is arbitrary, and so is not rated
 _MOSTLY, _MANY_EMPTY, _FEW_ROWS_COSINE = 0.9, 8, 0.55
 _COHERENT = 2  # times what usual items of its spread have: the most that a line holds
+_LEAST_AVERAGED = 0.1 / 256  # as `averaging` stores it
 _HOPEFUL = 0.05  # a cosine
 _LOW_CAPS = 0.72  # the cosine that the averaging loop's caps leave to a line without noise
 
@@ -88,7 +89,7 @@ async def resolve(
 
     def rate(strip: int, make: Deferred, error: Deferred, old: Parent | None) -> Array:
         """The cosines, and the part of each line to keep."""
-        lines, known = make()[:, :live], _known(old) if old else np.zeros((1, 1))
+        lines, known = make()[:, :live], _known(rows, strip, old) if old else np.zeros((1, 1))
         power, doubt = power_of(rows, lines, values if state.spares else _even(values)), error()
         share = shares(strip, lines, power, doubt, known)
         if (stray := _stray_errors(rows, strip, power, share, known)).any():
@@ -192,6 +193,11 @@ def is_averaged(old: Parent) -> bool:
     """Whether the parent's spares are an average of products, beside a column of its variance."""
     k = old.components.shape[1]
     return old.spares.shape[1] == k + 1 and bool((old.spares[:, k] >= 0).all())
+
+
+def began_exact(old: Parent) -> bool:
+    """Whether its average has less variance than passes can reach."""
+    return bool(old.spares[:, -1].max(initial=0) < _LEAST_AVERAGED)
 
 
 def hopeful(old: Packed, m: int) -> Array:
@@ -299,9 +305,20 @@ def _even(values: Array) -> Array:
     return np.full(len(values), 1 / (1 / values).mean())
 
 
-def _known(old: Parent) -> Array:
-    """The share of each line that is signal."""
-    return np.asarray(old.reliability * old.components.any(axis=1), np.float64)[:, None]
+def _known(rows: Rows, strip: int, old: Parent) -> Array:
+    """The share of each line that is signal.
+
+    An average's ratings do not show errors that it has inherited, so rows must vouch for them.
+    """
+    known = np.asarray(old.reliability * old.components.any(axis=1), np.float64)[:, None]
+    if not is_averaged(old):
+        return known
+    columns = rows.columns
+    first = (
+        2 * LEAST_SIGMA * np.sqrt(columns.private_sites) * columns.sum_noise / columns.count_noise
+    )
+    counted = columns.counts[rows.layout.span(strip)] > (_EMPTY + 1) * columns.count_noise
+    return np.asarray(known * (counted | (abs(old.mean) * columns.rows > _EMPTY * first))[:, None])
 
 
 def inherited_errors(rows: Rows, basis: Basis, ritz: Ritz, parent: Inherited | None) -> Block:
@@ -309,7 +326,7 @@ def inherited_errors(rows: Rows, basis: Basis, ritz: Ritz, parent: Inherited | N
     w, values = basis.strips(ritz.mix[:, : rows.layout.k]), _even(ritz.values[: rows.layout.k])
 
     def implied(strip: int, make: Deferred, old: Parent) -> Array:
-        power, share = power_of(rows, make(), values), _known(old)
+        power, share = power_of(rows, make(), values), _known(rows, strip, old)
         chance = np.square(rows.columns.length(strip))[:, None]
         known = power * (reciprocal(share) - 1) + _CHURN * np.minimum(
             power, _sure_spread(rows, strip)
