@@ -4,7 +4,7 @@
 
 | how it showed | cause | fix |
 | --- | --- | --- |
-| With one site in other units, items that no row had were rated 0.9997. | Capped scores do not sum to zero, so the mean's noise got into every line. So did the start and Rayleigh-Ritz, and the errors knew of none of it. | Products are centred on the shrunk mean. Where a tenth of the items without a sign of rows rate over 0.55, their lines set the errors of all. |
+| With one site in other units, items that no row had were rated 0.9997. | Capped scores do not sum to zero, so the mean's noise got into every line. So did the start and Rayleigh-Ritz, and the errors knew of none of it. | Products are centred on the shrunk mean. Where a tenth of the items without a sign of rows rate over 0.68, their lines set the errors of all. |
 | The column with 99.99% of the variance was published as zero. | All components counted alike, also those that were only noise. | Those are not rated, and a line whose loadings stand far out of their errors is kept. |
 | One large count left variances at 0.2 to 1.2 times the truth. | A loud row's variance is spread over all components, to hide its items. | Sites report how far that misplaces a variance, as `quality.variance_error`. Beyond 25% it raises the cost to 1% or more. |
 | Residuals were several times off beside such a row. | The variances had the row in full, and the probes did not. | The probes' own variance is taken out. Residuals are empty where loud rows' parts matter. |
@@ -12,7 +12,7 @@
 | Rows that do not vary ended in `LinAlgError`, and a huge limit made passes without end. | A ridge below the rounding of a sum, and no bound. | A larger ridge, and at most 40 passes. |
 | The forecast refused "18.57% or more" for a true 1.31%. | It took eigenvalues of a tenth of what the rows' length allows. | It takes all of that, on the k widest items' spreads. |
 
-True variances beside a loud row would name that row's items, so they cannot be served. Setting the errors from the empty items in every job rated true cosines of 0.80 as 0.47.
+True variances beside a loud row would name that row's items, so they cannot be served. Setting the errors from the empty items in every job rated true cosines of 0.80 as 0.47, and doing so from 0.55 left CiteULike-a with 35% of its items for 61%.
 
 **Cost.** A job whose variances a few rows falsify is refused by default. The forecast refuses far fewer jobs, so a hopeless one may spend its allowance first. Counting entries reads the tiles once more.
 

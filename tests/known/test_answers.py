@@ -1,0 +1,86 @@
+"""Known issues of private answers and of drift. The README lists each."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+import scipy.sparse as sp
+from msgspec.structs import replace
+
+from farspan.inputs.generate import Recipe, matrix
+from farspan.report.accuracy import check
+from farspan.sim.inprocess import fit
+from farspan.specs import Allowance
+from farspan.versions import gate
+from tests.privacy.test_answers import median_cosines
+from tests.privacy.test_figures import private
+from tests.privacy.test_price import generated
+from tests.versions.test_latest import version
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def excess(sites, result):
+    """Of the true miss over its bound."""
+    solution = result.solution
+    missed = check(sites, result.components, solution.explained_variance, result.mean).missed
+    return missed - 1.25 * solution.quality.privacy_cost - 2e-3
+
+
+@cache
+def night_with_a_trend():
+    """Some new rows of usual length vary along 200 items, twice as much as the last component."""
+    sites, rng = generated(24_000, 4000, 100, sites=6), np.random.default_rng(0)
+    parent, trend = private(sites, 16), np.zeros(4000)
+    trend[rng.choice(4000, 200, replace=False)] = 200**-0.5
+    size = np.sqrt(2 * parent.solution.explained_variance[-1] * 24_000 / 240)
+    fans = sp.csr_array(np.outer([size, -size] * 20, trend))
+    sites = [sp.vstack([x, fans], "csr") for x in sites]
+    return sites, private(sites, 16, parent), trend
+
+
+@known("no residual shows it, and the search for spikes reads only long rows")
+def test_a_night_prices_a_trend_whose_signs_cancel():
+    assert excess(*night_with_a_trend()[:2]) <= 0
+
+
+@known("a night's noise hides it")
+def test_a_night_finds_a_trend_near_its_last_component():
+    _, night, trend = night_with_a_trend()
+    assert np.square(night.components @ trend).sum() > 0.5
+
+
+@cache
+def nights_without_some_items():
+    sites = generated(30_000, 3000, 30, sites=3, values="binary")
+    counts, result = sp.vstack(sites).sum(axis=0), private(sites, 8)
+    gone = np.flatnonzero((counts > 50) & (counts < 100))[:30]
+    sites = [sp.csr_array(x * ~np.isin(np.arange(3000), gone)) for x in sites]
+    for _ in range(2):
+        result = private(sites, 8, result)
+    return result, gone
+
+
+@known("a night's noise is larger than what they had")
+def test_items_that_have_left_every_row_are_not_rated_reliable():
+    result, gone = nights_without_some_items()
+    assert (result.reliability[gone] > 0.5).mean() < 0.1
+
+
+@known("a night's mean rests on its parent's")
+def test_a_warm_mean_keeps_no_trace_of_entries_that_are_gone():
+    result, gone = nights_without_some_items()
+    assert result.mean[gone].mean() * result.solution.rows < 10
+
+
+@known("a version keeps nothing of the variance outside its span")
+def test_drift_shows_a_newcomer_that_just_tops_a_flat_spectrum():
+    rows = np.random.default_rng(0).normal(size=(4000, 12))
+    rows = np.linalg.qr(rows - rows.mean(axis=0))[0]
+    old, new = (sp.csr_array(rows * np.r_[1.02, np.ones(10), last]) for last in (0.01, 1.04))
+    parent = fit([old[::2], old[1::2]], 2)
+    night = fit([new[::2], new[1::2]], 2, parent=parent, warm=True)
+    manifests = (replace(version(1), solution=each.solution) for each in (night, parent))
+    assert gate.measured(*manifests).drift > 0.5
