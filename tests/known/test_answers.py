@@ -7,11 +7,12 @@ import pytest
 import scipy.sparse as sp
 from msgspec.structs import replace
 
-from farspan.inputs.generate import Recipe, matrix
+from farspan.algorithm import pooling
 from farspan.report.accuracy import check
 from farspan.sim.inprocess import fit
-from farspan.specs import Allowance
+from farspan.specs import Weighting
 from farspan.versions import gate
+from tests.algorithm import sweep
 from tests.privacy.test_answers import median_cosines
 from tests.privacy.test_figures import private
 from tests.privacy.test_price import generated
@@ -84,3 +85,27 @@ def test_drift_shows_a_newcomer_that_just_tops_a_flat_spectrum():
     night = fit([new[::2], new[1::2]], 2, parent=parent, warm=True)
     manifests = (replace(version(1), solution=each.solution) for each in (night, parent))
     assert gate.measured(*manifests).drift > 0.5
+
+
+@known("the passes see such rows scaled down, and a lone row's direction may not leave")
+def test_an_item_whose_variance_lies_in_a_few_large_values_is_priced():
+    _, (sites, *_), k, *_ = sweep.case("private", 50)
+    assert excess(sites, private(sites, k, secret=50)) <= 0
+
+
+@known("one curve serves all data under the averaging loop's caps")
+def test_short_rows_are_rated_truly():
+    sites = generated(6000, 8000, 8, "equal", sites=6, values="binary", tastes=100)
+    true, rated = median_cosines(sites, private(sites, 16))
+    assert np.max(np.subtract(rated, true)) < 0.15
+
+
+@known("no count is taken to be under the night's noise")
+def test_a_night_gives_rare_items_their_idf(monkeypatch):
+    weights, sites = [], generated(12_000, 2000, 10, sites=3, values="binary")
+    exact = pooling.inverse_frequency(counts := sp.vstack(sites).sum(axis=0), 12_000)
+    idf = pooling.inverse_frequency
+    monkeypatch.setattr(pooling, "inverse_frequency", lambda *a: weights.append(idf(*a)) or idf(*a))
+    how = {"weighting": Weighting(idf=True)}
+    private(sites, 4, private(sites, 4, **how), **how)
+    assert np.median((weights[-1] / exact)[(counts > 10) & (counts < 30)]) > 0.95

@@ -10,10 +10,11 @@ from farspan.inputs.generate import Recipe, matrix
 from farspan.sim.inprocess import fit
 from farspan.specs import Allowance, SolverSettings
 from tests.algorithm import sweep, tables
-from tests.privacy.test_price import ANY_COST
+from tests.privacy.test_price import ANY_COST, generated
 
 ONCE_WRONG = {3: "ages", 25: "years", 8: "a survey's nights", 19: "other units", 13: "money"}
 ONCE_WRONG |= {5: "large counts", 10: "rows that do not vary"}
+ONCE_WRONG |= {40: "a lone row among few items", 62: "a scaled row's total", 95: "its variance"}
 
 
 def thirds(x):
@@ -98,3 +99,10 @@ def test_the_forecast_refuses_no_job_that_would_commit(monkeypatch):
     sites = thirds(sp.csr_array((np.ones(len(rows)), (rows, items))))
     limit = SolverSettings(max_privacy_cost=private(sites, 9).solution.quality.privacy_cost)
     assert fit(sites, 9, limit, policy="private").solution.quality.privacy_cost < 0.2
+
+
+def test_components_that_hardly_top_chance_are_priced_in_full():
+    sites = generated(6000, 8000, 8, "equal", sites=6, values="binary", tastes=100)
+    for allowance in Allowance(0.12, 0.18), None:
+        result = private(sites, 16, allowance=allowance)
+        assert not [each for each in sweep.faults(sites, result, ANY_COST) if "misses" in each]

@@ -15,7 +15,7 @@ import numpy as np
 
 from farspan.algorithm.columns import Columns
 from farspan.algorithm.job import Job
-from farspan.algorithm.privacy import spikes, trace
+from farspan.algorithm.privacy import loaded, spikes, trace
 from farspan.algorithm.privacy.lines import State
 from farspan.algorithm.privacy.noise import count_noise, price_exposure
 from farspan.algorithm.privacy.report import SLIGHT, Asked, Report, reporter
@@ -38,9 +38,10 @@ _MEAN_PROBES = 32  # the mean's squared error comes out within a quarter
 _NEAREST = 32  # spares, with which spikes are compared
 _SURE = 1.5  # times the probes' error, which is added, as understating is the worse fault
 _MOST_PROBED = 2  # a square over what the probes show of it
-_NEGLIGIBLE = 0.003  # a residual
+_NEGLIGIBLE, _ROUGH = 0.003, 0.25  # residuals
 # Variances that are further off than this make a job as dear as the default limit, or dearer.
 _MOST_MISPLACED, _MISPLACED_COST = 0.25, 0.04
+_MOST_ERROR = 1000  # relative, of a value that may be all noise
 _MOST_NOISE = 0.5  # on the probes, over a residual's square
 # A residual is taken to lie some way from eigenvalue k down to chance: less far, the more evenly
 # the items share the variance, unless many passes have drawn out what lies near that eigenvalue.
@@ -57,7 +58,7 @@ class Price(NamedTuple):
     residuals: Array  # relative to those; none if too few rows are there to hide among
     trace: float
     cost: float  # the share of exact PCA's variance that is missed
-    misplaced: float  # the largest relative error that hiding loud rows leaves in a value
+    misplaced: float  # the largest relative error that noise and hiding loud rows leave in a value
     resolved_entries: float  # their share
 
 
@@ -127,7 +128,9 @@ async def price(
     nearest = partial(along_term, spares or w, min(len(state.ritz.values) - k, _NEAREST))
     beside = total(site, "probes along the spares", rows.own_strips, nearest)
     outlet = await state.trail.outlet("variance", price_exposure(job), scores.mix, shown, checked)
-    search = spikes.Search(rows, guard, w, places, scores, probes.scores, along)
+    scores = await loaded.on_components(rows, guard, w, places, scores)
+    probed = loaded.on_directions(rows, guard, "probes", probes)
+    search = spikes.Search(rows, guard, w, places, scores, probed, along)
     asked = Asked(state.ritz.values[:k], shown, checked, origin.sums, origin.resolved_entries)
     report = reporter(search, outlet, asked)
     answered = await pooled(site, ("variance", "price"), 0, send, answer)
@@ -191,6 +194,9 @@ def _appraised(
     slopes = 2 * reciprocal(gaps + np.sqrt(gaps * gaps + 4 * squares))
     errors = slopes * (squares + joint.variances) * math.sqrt(2 / len(along))
     gain = slopes @ (squares - np.square(couplings)) + _SURE * np.sqrt(errors @ errors)
+    # Rough components that hardly top chance touch the true ones too little to show how strong.
+    rough = min(squares.sum() / (_ROUGH**2 * (values @ values) or 1), 1)
+    gain *= 1 + rough * min(chance / (values.mean() or 1), 1)
     gain += spikes.gain(values, others, couplings)
     gain += _UNSETTLED_SHARE * missed * missed / (missed + _UNSETTLED) * values.sum()
     doubt = 2 * np.sqrt(joint.scalars[1])
@@ -206,6 +212,8 @@ def _appraised(
     clear &= (values >= 2 * doubt * noised / np.linalg.norm(noised))[along.any(axis=0)].all()
     misplaced = float(joint.misplaced[0])
     cost = max(cost, min(misplaced * _MISPLACED_COST, 1) * (misplaced > _MOST_MISPLACED))
+    blur = 1.5 * doubt * noised / np.linalg.norm(noised) * along.any(axis=0)  # three deviations
+    misplaced += float((blur * reciprocal(np.maximum(values - blur, blur / _MOST_ERROR))).max())
     entries = float(np.clip(joint.scalars[2] / max(columns.entries, 1), 0, 1))
     residuals = (np.sqrt(squares) * reciprocal(values))[: len(values) * clear]
     return values, residuals, whole, cost, misplaced, entries

@@ -118,8 +118,10 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
 
     def of_chunk(caps: Array, along: Array, own: RowSizes, z: Array, probed: Array) -> _Sweep:
         factors, measures = own.factors, _measures(scales, own, z)
-        short, kept, parts = map(sizes.weights, measures, caps)
         out = sizes.row_lengths(probed - combine([lambda: z], along.T)) / np.sqrt(p) / factors
+        if len(rows.columns.full):  # whose means were taken from the scaled values
+            measures[0, factors < 1] = np.hypot(sizes.row_lengths(z) / factors, out)[factors < 1]
+        short, kept, parts = map(sizes.weights, measures, caps)
         squares, beyond = np.square([measures[0], out]), 1 - np.square(short)
         lost = (1 - parts) * out * sizes.row_lengths(z) / factors
         tiers, long = search.long(along, own, z, probed)

@@ -53,7 +53,7 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
         expect_pooled(site, kind, round)
     guard = guard._replace(idle=partial(site.shared.start, "probing", probe))
     _check(job, *dose.foreseen_cost(whole.columns, job))
-    sums = await trace.own_sums(whole)
+    sums = await trace.own_sums(whole, guard)
     chosen = await _choose(whole, job, source, probes)
     rows, own_job = (chosen.rows, chosen.job) if chosen else (whole, job)
     parents = Parts(site, "parent", rows.split.holders, inherited)

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from farspan.algorithm.privacy import lines, sizes
+from farspan.algorithm.privacy import lines, loaded, sizes
 from farspan.algorithm.privacy.noise import LEAST_SIGMA, Outlet
 from farspan.algorithm.privacy.scores import Chunks, Scores
 from farspan.algorithm.privacy.sizes import Guard, RowSizes
@@ -32,6 +32,7 @@ _GROUPS = 1.5, 4  # times the longest row's square: the variance of a few rows, 
 _MARKS = 0, 120  # signs, of what may be one row and of a few. Many rows show all probes, rounded.
 _ALONE = 0.1  # of eigenvalue k: the variance from which a spike without marks may matter
 _UNMARKED = 0.25  # of it, which is taken to be the strongest trend's
+_CROWDING = 4  # times the mean direction's share of that trend, if that is more
 _BLUR = 0.1, 0.004  # the noise on a variance, relative to it: without marks, and with them
 _ALIKE = 2.0  # deviations by which marks must agree
 _MOST_RAISED, _SLIGHT = 0.3, 0.15  # of a joint variance, and of a site's even part in it
@@ -120,7 +121,7 @@ class Search(NamedTuple):
             return counts
 
         async def inputs(shard: int) -> tuple[Any, ...]:
-            parts = await probes.part(shard), await found.scores.part(shard)
+            parts = await probes.part(shard), await on_hints.part(shard)
             return (await overlap())[:k], await scores.chunks(guard, shard), *parts
 
         async def sums_term(shard: int) -> Deferred:
@@ -147,6 +148,7 @@ class Search(NamedTuple):
         precision = EXACT if rows.layout.textbook else Precision("int8", 12)
         product = rows.loadings("hints", Block(width, weights), max(rows.count, 1), precision)
         found = lines.spread_out(rows, "hinted", product.strips)
+        on_hints = loaded.on_directions(rows, guard, "hints", found)
         overlap = total(site, "overlap of hints", rows.own_strips, overlap_term)
         summed = total(site, "along hints", guard.sizes.units, sums_term)
         parted = total(site, "parts of spikes", guard.sizes.units, parts_term)
@@ -250,7 +252,12 @@ def joined(
     # Nothing shows whether a site's spike without marks is the strongest one's like.
     top, unmarked = joint.argmax(), own @ (spikes[some] * ~marks.any(axis=1))
     unmarked = (unmarked - chances[np.unique(site)]).clip(0) * (1 - shares / least)[:, top]
-    joint[top] += _UNMARKED * unmarked.sum()
+    # The fewer directions share the variance, the more of a lone row lies along the strongest.
+    crowding = min(_CROWDING * chances.sum() / (joint[top] or 1), 1)
+    joint[top] += max(crowding, _UNMARKED) * unmarked.sum()
+    if not marks[abs(axes[:, top]).argmax()].any():  # the strongest is such a row
+        beside = (own * spikes[some] * marks.any(axis=1)).max(axis=1) - chances[np.unique(site)]
+        joint[top] += crowding * beside.clip(0) @ (1 - shares / least)[:, top]
     joint *= _SURE + _BESIDE * spared * (1 - spared) * (spared < _SPARED)
     return joint, ways[:, joint.argmax()] * np.sqrt(len(ways))
 

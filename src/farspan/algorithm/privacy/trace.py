@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.algorithm.columns import Columns
+from farspan.algorithm.privacy.sizes import Guard, RowSizes
 from farspan.algorithm.rounding import EXACT
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array
@@ -19,10 +20,10 @@ from farspan.codec.exact import pack
 from farspan.dataflow.blocks import Block, Deferred
 from farspan.dataflow.messages import note
 from farspan.dataflow.parts import total
-from farspan.kernels.products import rows_of
 
 _SURE = 4.5  # deviations
-_SMALL = 2.0**-8  # keeps the sums in range, however far the noise has lowered a column's length
+_MOST_RESTORED = 64  # of a row that was scaled down; few are further, and so hardly move the mean
+_SMALL = 2.0**-14  # keeps the sums in range, however far the noise has lowered a column's length
 
 
 class Spread(NamedTuple):
@@ -43,31 +44,37 @@ class OwnSums(NamedTuple):
         return Spread(squares - self.stored, self.apart)
 
 
-async def own_sums(rows: Rows) -> OwnSums:
-    """It takes a product with all items, of width 1."""
+async def own_sums(rows: Rows, guard: Guard) -> OwnSums:
+    """It takes a product with all items, for the rows as loaded and as bounded."""
     site, columns, count = rows.site, rows.columns, max(rows.count, 1)
     if not rows.layout.settings.centre:
         return OwnSums(0, 0)
 
-    async def ones(shard: int) -> Deferred:
-        shape = rows_of(await rows.tiles(shard)), 1
-        return partial(np.full, shape, unit, rows.float_type)
+    async def weights(shard: int) -> Deferred:
+        factors = RowSizes(*await guard.sizes(shard)).factors
+        both = np.c_[1 / factors.clip(1 / _MOST_RESTORED), np.ones(len(factors))]
+        return lambda: (both * unit).astype(rows.float_type)
 
-    def squares(strip: int, make: Deferred) -> Array:
-        own = make()[:, 0].astype(np.float64) / (unit * count) * bool(rows.count)
-        span = rows.layout.span(strip)
-        seen = (columns.noised_mean[span] - columns.mean[span]) * columns.scale
-        both = np.array([own + columns.centre(strip), own - seen])
-        return np.asarray(np.square(both).sum(axis=1) * rows.count)
+    async def restored_term(shard: int) -> Deferred:
+        make = await weights(shard)
+        return lambda: make().sum(axis=0, dtype=np.float64) / unit
+
+    def squares(strip: int, make: Deferred, restored: Array) -> Array:
+        span, (loaded, bounded) = rows.layout.span(strip), make().T.astype(np.float64) / unit
+        mean = columns.mean[span] * columns.scale
+        loaded += columns.centre(strip) * rows.count + mean * (restored[0] - restored[1])
+        bounded -= (columns.noised_mean[span] * columns.scale - mean) * rows.count
+        return np.asarray(np.square([loaded, bounded]).sum(axis=1) / count)
 
     async def term(strip: int) -> Deferred:
-        return partial(squares, strip, await product.strips.part(strip))
+        return partial(squares, strip, await product.strips.part(strip), await restored())
 
     async def make() -> bytes:
         return pack(await summed(), compress=False)
 
     unit = _SMALL / 2 ** (count.bit_length() // 2)
-    product = rows.loadings("own sums", Block(1, ones), count, EXACT)
+    product = rows.loadings("own sums", Block(2, weights), count, EXACT)
+    restored = total(site, "restored rows", guard.sizes.units, restored_term)
     summed = total(site, "squares of own sums", rows.own_strips, term)
     (sums,) = (await note(site, "own sums", 0, make)).arrays(("f8", 2))
     product.scores.drop()

@@ -1,0 +1,26 @@
+# Privacy's cost was understated
+
+**Found by** the project's own records (the fault campaign and the nightly benchmark), and by the seeded sweep.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| On a nearly spent budget or flat data, 11 of 82 dear jobs broke the bound, the worst with 40% missed for 24%. | Components that hardly top chance touch the true ones too little for their residuals to show how strong those are. | The residuals' gain is raised by the ratio of chance to the mean variance, up to twice, once the residuals are rough. |
+| One huge row among 37 items: 28% missed for 6%. | A lone row's direction may not leave, and other sites were taken to have only an average direction's variance along it. | The fewer directions share the variance, the more of their strongest spike counts. |
+| The campaign did not flag a broken bound. | Only its operations checked that. | The validator `accurate` checks every version. |
+
+**Cost.** Dear jobs report more: 59% for 42% on the flattest case tried, where the truth is 55%.
+
+**Tests.** `test_components_that_hardly_top_chance_are_priced_in_full`, and seed 40 of the sweep.
+
+## Still open
+
+`tests/known/test_answers.py` shows each.
+
+- **A trend in rows of usual length whose signs cancel** is neither found nor priced. We tried a local search outside the span, with rows weighed down by their length, found on half
+  of a site's rows and measured on the rest. Without a trend it gave 1.0 to 1.25 times eigenvalue k at each site; ten nights after a trend of 1.5 it gave 1.1. It cannot price that, or trigger a search.
+- **An item whose variance lies in a few large values** at several sites is scaled out of the passes. Searching every such site's long rows found each row alone, but lone rows have no marks to be matched by.
+  Measuring the true rows along the spares should see it, and is untried.
+- **Items that have left every row**, by withdrawal or erasure, keep their lines and means for many nights. An item of 80 rows is 1.5 deviations of a night's moments, so no rule on what crosses can
+  tell it within a few nights. A site cannot tell either, as an item may live at other sites alone.
+- **Ratings of the averaging loop** are too high for short rows. One curve serves all data.
+- **A night's IDF** is low for items with fewer rows than its noise. Blending in the parent's is untried.
