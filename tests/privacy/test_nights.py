@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import scipy.sparse as sp
 
 from farspan.algorithm.privacy import dose
 from farspan.inputs.generate import Recipe, matrix
@@ -45,4 +46,5 @@ def test_the_means_noise_does_not_pass_for_a_component(secret):
     night = fit(sites, K, settings, policy="private", secret=secret, parent=first, warm=True)
     before, after = first.solution, night.solution
     assert after.quality.resolved_items > 0.9 * before.quality.resolved_items
-    assert sum(after.explained_variance) > 0.98 * sum(before.explained_variance)
+    old, new = ((sp.vstack(sites) @ each.components.T).var(axis=0).sum() for each in (first, night))
+    assert new > 0.98 * old

@@ -208,6 +208,9 @@ def _appraised(
     )
     clear = (joint.variances <= _MOST_NOISE * squares).all() and len(along) >= _PROBES[0]
     clear &= joint.loud.sum() <= SLIGHT * squares.min() + _NEGLIGIBLE**2 * least * least
+    # The mean's error shows in the probes as far as the scores do not sum to zero.
+    astray_rows = max(joint.scalars[0] - (whole - values.sum()), 0) / n
+    clear &= (centre * np.square(joint.sums) * astray_rows <= _MOST_NOISE * squares).all()
     noised = state.ritz.values[: len(values)]  # each value's noise follows that
     clear &= (values >= 2 * doubt * noised / np.linalg.norm(noised))[along.any(axis=0)].all()
     misplaced = float(joint.misplaced[0])
