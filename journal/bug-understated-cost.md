@@ -5,7 +5,7 @@
 | how it showed | cause | fix |
 | --- | --- | --- |
 | On a nearly spent budget or flat data, 11 of 82 dear jobs broke the bound, the worst with 40% missed for 24%. | Components that hardly top chance touch the true ones too little for their residuals to show how strong those are. | The residuals' gain is raised by the ratio of chance to the mean variance, up to twice, once the residuals are rough. |
-| One huge row among 37 items: 28% missed for 6%. | A lone row's direction may not leave, and other sites were taken to have only an average direction's variance along it. | The fewer directions share the variance, the more of their strongest spike counts. |
+| One huge row among 37 items: 28% missed for 6%. | A lone row's direction may not leave, and other sites were taken to have only an average direction's variance along it. | Under 300 items, their strongest spike counts too. Going by the flatness of the spectrum instead priced 0.35% as 5%. |
 | The campaign did not flag a broken bound. | Only its operations checked that. | The validator `accurate` checks every version. |
 
 **Cost.** Dear jobs report more: 59% for 42% on the flattest case tried, where the truth is 55%.

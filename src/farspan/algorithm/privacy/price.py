@@ -182,7 +182,9 @@ def _appraised(
         marks = np.concatenate([r.marks for r in reports])
         own = np.array([r.spread[:2].sum() for r in reports]).clip(0)
         chances = (whole - values.sum()) / columns.used_count * own / (own.sum() or 1)
-        others, strongest = spikes.joined(found, marks, beside, whole / n, chances)
+        others, strongest = spikes.joined(
+            found, marks, beside, whole / n, chances, columns.used_count
+        )
         couplings = np.minimum(abs(strongest[: len(along)] @ probed) / len(along), np.sqrt(squares))
     least = max(values.min(), 1e-6 * values.max())
     effective = max(columns.effective_count(len(values)), 1)

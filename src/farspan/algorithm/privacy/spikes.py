@@ -32,7 +32,7 @@ _GROUPS = 1.5, 4  # times the longest row's square: the variance of a few rows, 
 _MARKS = 0, 120  # signs, of what may be one row and of a few. Many rows show all probes, rounded.
 _ALONE = 0.1  # of eigenvalue k: the variance from which a spike without marks may matter
 _UNMARKED = 0.25  # of it, which is taken to be the strongest trend's
-_CROWDING = 4  # times the mean direction's share of that trend, if that is more
+_FEW_ITEMS = 50, 300  # among which all of it is, and from which no more than that is
 _BLUR = 0.1, 0.004  # the noise on a variance, relative to it: without marks, and with them
 _ALIKE = 2.0  # deviations by which marks must agree
 _MOST_RAISED, _SLIGHT = 0.3, 0.15  # of a joint variance, and of a site's even part in it
@@ -213,7 +213,7 @@ def _shown(
 
 
 def joined(
-    spikes: Array, marks: Array, spares: Array, row: float, chances: Array
+    spikes: Array, marks: Array, spares: Array, row: float, chances: Array, items: int
 ) -> tuple[Array, Array]:
     """All sites' spikes, of which like ones add up: the variances, and the strongest one's probes.
 
@@ -252,8 +252,8 @@ def joined(
     # Nothing shows whether a site's spike without marks is the strongest one's like.
     top, unmarked = joint.argmax(), own @ (spikes[some] * ~marks.any(axis=1))
     unmarked = (unmarked - chances[np.unique(site)]).clip(0) * (1 - shares / least)[:, top]
-    # The fewer directions share the variance, the more of a lone row lies along the strongest.
-    crowding = min(_CROWDING * chances.sum() / (joint[top] or 1), 1)
+    # The fewer items there are, the more of a lone row lies along the strongest.
+    crowding = np.clip((_FEW_ITEMS[1] / items - 1) / (_FEW_ITEMS[1] / _FEW_ITEMS[0] - 1), 0, 1)
     joint[top] += max(crowding, _UNMARKED) * unmarked.sum()
     if not marks[abs(axes[:, top]).argmax()].any():  # the strongest is such a row
         beside = (own * spikes[some] * marks.any(axis=1)).max(axis=1) - chances[np.unique(site)]
