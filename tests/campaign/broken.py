@@ -116,8 +116,8 @@ MISTAKES = {
     "a-lost-site-forgets-its-exposure": Mistake(
         "exposure_is_kept",
         "jobs/catch_up.py",
-        "if site.state.history.open_loss():",
-        "if False:",
+        "bool(site.state.history.open_loss()))",
+        "False)",
         "private",
     ),
 }
