@@ -40,8 +40,9 @@ def test_a_hidden_trend_just_above_the_weakest_component_is_priced_closely(name)
 @pytest.mark.parametrize("first", [None, Allowance(1, 1)], ids=["usual parent", "weak parent"])
 def test_many_noisy_rounds_leave_no_false_component(first):
     matrices = generated(40_000, 800, 40, values="binary", planted=4)
-    c, settings = trials.covariance(matrices), SolverSettings(rounds=9, max_privacy_cost=1)
-    parent = fit(matrices, 40, ANY_COST, policy="private", allowance=first)
+    c, settings = trials.covariance(matrices), SolverSettings(rounds=9)
+    limits = ANY_COST if first else SolverSettings()
+    parent = fit(matrices, 40, limits, policy="private", allowance=first)
     night = fit(matrices, 40, settings, policy="private", parent=parent, warm=True)
     before, after = (np.diag(each.components @ c @ each.components.T) for each in (parent, night))
     np.testing.assert_allclose([before, after], [trials.top(c, 40)[::-1]] * 2, rtol=0.025)
@@ -116,7 +117,7 @@ def test_items_that_no_row_has_are_not_published():
     for _ in range(3):
         result = fit(matrices, 16, ANY_COST, policy="private", parent=result, warm=bool(result))
         published = result.components.any(axis=0)
-        assert published[3000:].mean() < 0.02 and published[:3000].mean() > 0.8
+        assert published[3000:].mean() < 0.02 and published[:3000].mean() > 0.88
 
 
 def test_a_hopeless_bulky_job_is_refused_before_its_passes_with_a_figure_that_works(monkeypatch):
