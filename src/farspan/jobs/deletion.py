@@ -42,6 +42,7 @@ async def delete_model(site: SiteServices, name: str) -> None:
 
 
 async def delete_dataset(site: SiteServices, name: str) -> Dataset:
+    await site.rows.store.reserves.release_where_full()  # its first entries need room too
     await site.host.log.sync()
     await site.settle()
     dataset = site.rows.dataset(name)
