@@ -8,7 +8,7 @@
 | A flipped bit in a file's format was never repaired. | It passed for a later release's file. | Only a file that matches its digest does. |
 | Good copies were marked damaged. | A lack of file descriptors counted as damage. | A shortage is a reason to try again. |
 | A copy that was put back stayed unreadable for up to a minute for each file on the node. | Only the scrub lifted a mark. | The sweep reads a marked copy whenever its file has changed, and once after a start. |
-| Nodes took over each other's folders, and deleted the rows in them. | A damaged label counted as none. | A folder has a spare label. One with data and neither is refused. |
+| Nodes took over each other's folders, and deleted the rows in them. | A damaged label counted as none. | A folder has a spare label, which also mends one flipped bit. One with data and neither is refused. |
 | No way on repaired a lost file of awaited names. | Every load and job had to read all such files. | A rerun's names restore it by digest. Otherwise they get new numbers, only rows with the old ones wait, and a full load retires the file. |
 | Receipts named only nodes that had been drained and removed. | A node that was cut off placed copies by its old view, and the log checked only their age. | A removal ends two epochs first, which outdates those copies, and then counts again. |
 

@@ -28,3 +28,13 @@ def test_data_without_a_label_is_left_alone(tmp_path):
     (tmp_path / LABEL_FILE).write_bytes(b"\xff"), (tmp_path / SPARE_LABEL_FILE).unlink()
     with pytest.raises(BadInput, match="to say whose it is"):
         start(tmp_path, "n0")
+
+
+@pytest.mark.parametrize("name", [LABEL_FILE, SPARE_LABEL_FILE])
+def test_no_flipped_bit_keeps_a_node_down(tmp_path, name):
+    start(tmp_path, "n0")
+    label = (tmp_path / name).read_bytes()
+    for at in range(len(label)):
+        (tmp_path / name).write_bytes(label[:at] + bytes([label[at] ^ 2]) + label[at + 1 :])
+        start(tmp_path, "n0")
+        assert (tmp_path / name).read_bytes() == label

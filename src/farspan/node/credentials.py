@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
@@ -50,8 +51,9 @@ def _apply(revoked: dict[str, Revocation], revocation: Revocation, entry: Entry)
 class Credentials:
     """Revocations live in the site log, so they reach every node, and open connections too."""
 
-    def __init__(self, host: Host) -> None:
+    def __init__(self, host: Host, make_room: Callable[[], Awaitable[None]] | None = None) -> None:
         self._host = host
+        self._make_room = make_room  # on full disks, for a deletion's first entry
         self._identity = host.rpc.identity
         self._table = host.log.table("revoked", dict[str, Revocation], Revocation, {}, _apply)
         self._identity.is_revoked = self._is_revoked
@@ -88,6 +90,8 @@ class Credentials:
             if not log.caught_up or log.left_for_its_disk or log.differs:
                 raise Unavailable(log.trouble() or f"node {self._host.config.node} is catching up")
             if route.roles <= {"admin", "submitter"}:  # which may log nothing, or not from here
+                if self._make_room and route.verb == "DELETE":
+                    await self._make_room()
                 await log.log_attempt()
             return
         others = [] if self._is_current() else log.members()

@@ -38,7 +38,7 @@ def check_label(config: NodeConfig) -> bool:
     So is none, if there is data: the node would delete what its own log does not name.
     """
     folder = config.data_dir
-    own = _read_label(folder / LABEL_FILE)
+    own = None if _has_flipped_bit(config) else _read_label(folder / LABEL_FILE)
     if not (label := own or _read_label(folder / SPARE_LABEL_FILE)):
         if found := [name for name in OWN_FOLDERS if (folder / name).exists()]:
             text = msgspec.json.encode(Label(1, config.site, config.node)).decode()
@@ -53,6 +53,21 @@ def check_label(config: NodeConfig) -> bool:
             f"not of node {config.node} of site {config.site}"
         )
     return own is not None and own.version == FORMAT_VERSION
+
+
+def _has_flipped_bit(config: NodeConfig) -> bool:
+    """Whether the spare is this node's, and the label is but for one bit. It may still parse."""
+    folder = config.data_dir
+    try:
+        own, spare = ((folder / name).read_bytes() for name in (LABEL_FILE, SPARE_LABEL_FILE))
+    except FileNotFoundError:
+        return False
+    flips = (int.from_bytes(own) ^ int.from_bytes(spare)).bit_count()
+    return flips == 1 and spare == _label_text(config)
+
+
+def _label_text(config: NodeConfig) -> bytes:
+    return msgspec.json.encode(Label(FORMAT_VERSION, config.site, config.node))
 
 
 def _read_label(path: Path) -> Label | None:
@@ -83,7 +98,7 @@ def claimed(config: NodeConfig) -> Iterator[None]:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise Unavailable(f"another node is running in {folder}") from None
-        text = msgspec.json.encode(Label(FORMAT_VERSION, config.site, config.node))
+        text = _label_text(config)
         spare = folder / SPARE_LABEL_FILE
         if not check_label(config):
             write_durably(folder / LABEL_FILE, text)

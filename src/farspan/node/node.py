@@ -44,7 +44,7 @@ class Node:
         self.jobs = JobService(host, self.rows, self.versions, self.border, self.engine)
         status = Status(host, self.process, self.rows, self.versions, self.border, self.jobs)
         Metrics(host, self.process, status, self.engine)
-        Credentials(host)
+        Credentials(host, self.rows.store.reserves.release_where_full)
         Members(host, self._needed_for, self.rows.outdate_copies)
         self.process.chores.append(self._copying_ledger)
         self.process.chores += [self.rows.sweeper.chore, self.versions.chore]

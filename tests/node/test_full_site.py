@@ -1,0 +1,21 @@
+"""A real node on a full disk lets its admin delete."""
+
+from farspan import Client
+from farspan.client.connection import Connection
+from farspan.rows.batch import Batch
+from farspan.sim.federation import Federation
+from tests.campaign.patience import insist
+
+
+def test_a_full_site_takes_a_deletion_without_waiting_to_be_stuck(tmp_path):
+    with Federation(tmp_path, ["a"], wan=None, threads=1) as federation:
+        rows = Client(Connection(federation.profile("a"), retry_s=30)).rows
+        rows.create_dataset("d", 1)
+        rows.put("d", "b", Batch(["u"], [0, 1], [0], [1]))
+        reserves = [federation.data_dir("a", node) / "reserve" for node in federation.nodes("a")]
+        insist(
+            "the reserves", lambda: all(each.exists() and each.stat().st_size for each in reserves)
+        )
+        federation.fill_disk("a")
+        rows.delete_dataset("d")
+        assert not rows.datasets()
