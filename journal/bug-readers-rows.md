@@ -20,3 +20,10 @@
 **Cost.** In a dataset with names, each integer that is new to a model is looked up once. A manifest grows by 4 k² bytes.
 
 **Not covered.** Sites have no Gram matrix of older versions, no bases of older loads, and no first width of an older dataset without names.
+
+## What a test of these fixes found
+
+It was independent and model-run. The tests are in `tests/client/test_readings.py`.
+
+- Integer ids were read as columns if a batch had every id from 0 up, since ids at their own column counted as no item's. Now only all of the columns pass, and only if under half are names.
+- A dataset that was declared with 4 columns and widened refused its first matrices. The guess that they are tables now applies only if the first width is unknown.

@@ -97,3 +97,16 @@ threading.Thread(target=serve).start()
 def test_a_model_works_on_when_the_main_thread_has_ended():
     command = [sys.executable, "-c", AFTER_THE_MAIN_THREAD]
     assert subprocess.check_output(command, input=pickle.dumps(model())) == b"True\n"
+
+
+@pytest.mark.parametrize("count", [18, 20])
+def test_every_id_from_0_up_is_still_no_list_of_columns(count):
+    late = model([*(str(n) for n in range(20) if n != 15), "15"])
+    late.transform([{n: 1} for n in range(15)])
+    with pytest.raises(BadInput, match="pass ids as text"):
+        late.transform([{n: 1} for n in range(count)])
+
+
+def test_a_matrix_may_be_as_narrow_as_the_dataset_was():
+    (widened := model()).names.first_width = 4
+    close(widened.transform(X[:, :4]), widened.transform(X * (np.arange(20) < 4)))

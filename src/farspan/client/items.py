@@ -150,14 +150,20 @@ class ItemNames:
         if not others:
             if len(self._only_columns) < _MAX_KNOWN_NAMES:
                 self._only_columns.update(map(int, found))
-        # A count from 0, as `enumerate` gives it, is no list of ids if most are no item's.
-        elif indices != set(range(len(indices))) or 2 * len(others) >= len(indices):
+        elif not self._count_the_columns(indices):
             name, column = next(iter(others.items()))
             raise BadInput(
                 f"the integer {name} could be column {name}, or the item {name!r}, which is "
                 f"column {column}; pass ids as text, and columns in a matrix or to "
                 "`lookup_columns`"
             )
+
+    def _count_the_columns(self, indices: set[int]) -> bool:
+        """All columns, as `enumerate` gives them, are no list of ids if most are no item's."""
+        if len(indices) != self.width or indices != set(range(self.width)):
+            return False
+        found = self._find(list(map(str, indices)))
+        return 2 * sum(column >= 0 for column in found.values()) < self.width
 
     def _find(self, names: list[str]) -> dict[str, int]:
         if not names:

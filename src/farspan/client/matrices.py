@@ -50,10 +50,8 @@ def as_matrix(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
 
 def _check_wide_enough(width: int, names: ItemNames) -> None:
     """No matrix is from before the dataset was declared, and a very narrow one is a table."""
-    if (
-        width < min(names.first_width, names.width)
-        or width <= _LONG_WIDTH < names.width // _LONG_WIDTH
-    ):
+    is_table = not names.first_width and width <= _LONG_WIDTH < names.width // _LONG_WIDTH
+    if is_table or width < min(names.first_width, names.width):
         raise BadInput(
             f"the rows have {width} columns, but the version has {names.width}, and a matrix needs "
             "one for each item; pass lists of items as {item: 1}, and a table of users and items "
