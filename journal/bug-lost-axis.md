@@ -18,3 +18,12 @@ On Gowalla at k = 32, without the users of one component's 60 top places, the le
 
 **Cost.** An axis whose few heavy items were all merely renamed now fades too, since no item shows where it went, and `kept_` says so. With 30% of Gowalla's places renamed, the median `kept_` is 0.96 and the least 0.38,
 where both were 1. With 55% of a generated shop's items replaced, a classifier's AUC is 0.824 for 0.830. With 120% more items it is 0.865 for 0.859, but `kept_` is about 0.4 for 0.85.
+
+## What a test of these fixes found
+
+It was independent and model-run. Items that fade, without leaving, counted as fully there until they were down to a quarter. With 30% of the picks on old items, `kept_` was 0.15 and a classifier found 6% of its group.
+
+An item has now gone by the smaller of the declines of its mean and of its loadings. Only loadings are evidence for scaling up, so stray picks hand no axis over.
+The mean's movement counts fully until an item has gone by a quarter, so a small loss of loadings shifts no score. The tests are in `tests/client/test_lost_axes.py`.
+
+One group that alone replaces three quarters of its items at once still loses its axis. It looks like a new group with a few items in common.

@@ -13,11 +13,15 @@ def groups(*spans, columns=480):
     rows = np.zeros((len(spans), columns))
     for row, span in zip(rows, spans, strict=True):
         row[span] = 1
-    shares = np.linspace(2, 1, len(spans))
+    return pca(rows), rows
+
+
+def pca(rows):
+    shares = np.linspace(2, 1, len(rows))
     shares /= shares.sum()
     mean = shares @ rows
     _, spread, axes = np.linalg.svd((rows - mean) * np.sqrt(shares)[:, None], full_matrices=False)
-    return model_of(axes[:-1].T, mean, spread[:-1] ** 2), rows
+    return model_of(axes[:-1].T, mean, spread[:-1] ** 2)
 
 
 def span(group):
@@ -68,3 +72,24 @@ def test_a_falling_mean_is_no_departure(level):
     new = model_of(axes[:, ::-1], np.full(WIDTH, level), variance)
     rows = level + rng.normal(size=(5, WIDTH))
     np.testing.assert_allclose(new.aligned_to(old).transform(rows), old.transform(rows), atol=1e-4)
+
+
+@pytest.mark.parametrize("share", [0.8, 0.5, 0.3, 0.2])
+def test_a_group_keeps_its_axis_while_its_items_fade(share):
+    old, before = groups(*map(span, range(5)))
+    after = share * before + (1 - share) * np.roll(before, 5 * WIDTH, axis=1)
+    new = pca(after)
+    aligned = new.aligned_to(old)
+    assert aligned.kept_.min() > 0.85
+    assert (
+        np.square(aligned.transform(after)[:, None] - old.transform(before)).sum(axis=2).argmin(1)
+        == range(5)
+    ).all()
+
+
+@pytest.mark.parametrize("strays", [0.2, 0.5])
+def test_stray_picks_of_a_lost_group_s_items_hand_no_axis_over(strays):
+    old, _ = groups(*map(span, range(7)))
+    _, after = groups(*map(span, range(6)), span(7))
+    after[:, span(6)] = strays * old.mean_[span(6)]
+    assert pca(after).aligned_to(old).kept_.sum() < 5.15

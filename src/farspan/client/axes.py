@@ -20,7 +20,7 @@ from farspan.client.estimator import Doubles, FittedTransformer
 from farspan.client.matrices import Rows
 from farspan.disk import write_durably
 from farspan.errors import BadInput, Conflict
-from farspan.parameters import Floats, Mask, Parameters
+from farspan.parameters import Floats
 from farspan.specs import Weighting
 
 if TYPE_CHECKING:
@@ -28,7 +28,7 @@ if TYPE_CHECKING:
 
 SAMPLE_ITEMS = 2**15
 LEAST_SHARE_IN_USE = 0.15  # of the axes' variance; below it, the rotation is mostly chance
-_GONE_BELOW = 0.25  # of an item's old mean, and of the old length of its loadings
+_LEAVING = 0.25, 0.75  # how far an item has gone: its mean counts fully, and then not at all
 _LEAST_EVIDENCE = 0.25  # a direction's share in use, over the mean share; twice this is full proof
 _RANK_TOLERANCE = 1e-6
 
@@ -94,8 +94,11 @@ class Aligned(FittedTransformer):
         # Corrected so that the sample's sums are exact for whatever lies in the old span.
         weighted = old * axes.weights[:, None]
         duals = weighted @ np.linalg.pinv(old.T @ weighted, _RANK_TOLERANCE, True) @ axes.gram
-        gone = np.ones(len(old))
-        gone[known] = ~new.resolved | _have_left(axes.mean[known], axes.loadings[known], new)
+        faded, fallen = np.ones((2, len(old)))
+        faded[known] = _decline(_squares(old[known]) ** 0.5, _squares(new.components) ** 0.5)
+        fallen[known] = np.where(new.resolved, _decline(axes.mean[known], new.mean), 1)
+        # A mean alone also falls with the weather, and loadings alone with the loss of a component.
+        gone = np.minimum(faded, fallen)
         left = old.T @ (duals * gone[:, None])
         if axes.variance @ left.diagonal() > (1 - LEAST_SHARE_IN_USE) * axes.variance.sum():
             raise Conflict(
@@ -103,12 +106,12 @@ class Aligned(FittedTransformer):
                 f"version {origin.version}. Train again, and where items last only weeks, renew "
                 "the saved axes each week with `aligned.axes().save(path)`"
             )
-        directions, scales = _directions(axes, left, gone)
+        directions, scales = _directions(axes, left, faded)
         overlap = new.components.T @ duals[known] @ directions
         u, gains, vt = np.linalg.svd(overlap * scales, full_matrices=False)
         self.rotation_: Doubles = u * gains.clip(max=1) @ vt @ directions.T @ axes.gram
         """(the model's k, k): the scores are `model.transform(rows) @ rotation_ + offset_`."""
-        moved = (new.mean - axes.mean[known]) * (1 - gone[known])
+        moved = (new.mean - axes.mean[known]) * np.interp(gone[known], _LEAVING, (1, 0))
         self.offset_: Doubles = axes.offset + moved @ duals[known]
         self.kept_: Doubles = np.square(self.rotation_).sum(axis=0)
         """(k,): from 1 if the model still has an axis, down to 0 if its scores are now constant."""
@@ -163,29 +166,31 @@ def sample(model: "Model", rotation: Doubles | None = None) -> Axes:
     return Axes(origin, loadings, mean, weights, gram, model.explained_variance_, np.zeros(k))
 
 
-def _squares(rows: Floats) -> Doubles:
+def _squares(rows: Floats | Doubles) -> Doubles:
     squares: Doubles = np.einsum("ij,ij->i", rows, rows, dtype=np.float64)
     return squares
 
 
-def _have_left(mean: Floats, loadings: Floats, new: Parameters) -> Mask:
-    """A mean alone also falls with the weather, and loadings alone with the loss of a component."""
-    faded = _squares(new.components) <= _GONE_BELOW**2 * _squares(loadings)
-    return faded & (np.abs(new.mean) <= _GONE_BELOW * np.abs(mean))
+def _decline(old: Floats | Doubles, new: Floats | Doubles) -> Doubles:
+    """The share of its size that each has lost. What is zero now has lost all."""
+    ratio = np.divide(new, old, (new != 0).astype(np.float64), where=old != 0)
+    decline: Doubles = 1 - np.abs(ratio).clip(max=1)
+    return decline
 
 
-def _directions(axes: Axes, left: Doubles, gone: Doubles) -> tuple[Doubles, Doubles]:
+def _directions(axes: Axes, left: Doubles, faded: Doubles) -> tuple[Doubles, Doubles]:
     """An orthonormal basis of the old span, in terms of its axes, and how far to scale each up.
 
     Centring sets every group of items against all others. Those others stay when the group leaves,
-    and stand against any new group just so. So only the side that has lost items is evidence.
+    and stand against any new group just so. So only the side that has lost items is evidence,
+    and only as far as its loadings have not `faded`.
     """
     lengths, basis = np.linalg.eigh(axes.gram)
     real = lengths > _RANK_TOLERANCE * lengths.max(initial=0)
     basis = basis[:, real] / np.sqrt(lengths[real])
     shares, turn = np.linalg.eigh(basis.T @ (left + left.T) @ basis / 2)
     along = axes.loadings @ (directions := basis @ turn)
-    counts = np.array([axes.weights, axes.weights * gone])
+    counts = np.array([axes.weights, axes.weights * faded])
     had, lost = np.stack([counts @ np.square((s * along).clip(min=0)) for s in (1, -1)], axis=1)
     tiny = np.finfo(float).tiny
     stayed = 1 - (lost * lost / had.clip(min=tiny)).sum(axis=0) / lost.sum(axis=0).clip(min=tiny)
