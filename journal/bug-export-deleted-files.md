@@ -14,3 +14,10 @@ Manifests up to 0.2.0 have no list, so there a file counts as written if its sha
 **Test.** `tests/client/test_own_files.py`.
 
 **Cost.** The old and the new files are read once more, to hash them. An export that has been edited or damaged must be removed by hand.
+
+## What a test of these fixes found
+
+It was independent and model-run. The tests are in `tests/client/test_own_files.py`.
+
+- Two exports to one folder failed with "No such file", since each moved the other's files aside. They now take turns, by a lock on the folder.
+- Beside a Parquet export of 0.2.0, a user's `items.json` with the same names was removed, since it fitted the manifest. Only the files of one format now count as written.

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from itertools import count
 from pathlib import Path
 
@@ -107,3 +108,17 @@ def test_fit_refuses_to_replace_a_list_of_items(tmp_path):
     command = [sys.executable, "-m", "farspan.cli", "fit", "-k", "1", "--out", ".", "a.csv"]
     done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     assert done.returncode == 2 and "items.json" in done.stderr and contents(tmp_path) == before
+
+
+def test_a_list_of_the_same_items_beside_an_unlisted_parquet_export_stays(tmp_path):
+    NAMED.save(tmp_path, "parquet")
+    as_0_2_0_wrote_it(tmp_path)
+    (tmp_path / "items.json").write_text(mine := '["a", "b", "c"]')
+    NAMED.save(tmp_path, "parquet")
+    assert (tmp_path / "items.json").read_text() == mine
+
+
+def test_exports_to_one_folder_take_turns(tmp_path):
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda model: model.save(tmp_path), [NAMED] * 24))
+    assert sorted(contents(tmp_path)) == WRITTEN

@@ -1,6 +1,7 @@
 """Which files in a folder an export wrote. It replaces or removes those, and no others."""
 
 import hashlib
+import os
 from collections.abc import Collection, Mapping
 from contextlib import ExitStack, suppress
 from os.path import lexists
@@ -40,8 +41,19 @@ def check_replaceable(folder: Path, names: Collection[str]) -> dict[str, str]:
 def move_in(draft: Path, digests: Mapping[str, str], folder: Path) -> None:
     """Even after a power cut, a manifest stands only beside its own whole files.
 
-    After an error or a signal, the earlier export is put back.
+    After an error or a signal, the earlier export is put back. Exports to one folder take turns.
     """
+    import fcntl  # readers that never export need no POSIX system
+
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        _move_in(draft, digests, folder)
+    finally:
+        os.close(descriptor)
+
+
+def _move_in(draft: Path, digests: Mapping[str, str], folder: Path) -> None:
     new = {**digests, MANIFEST: file_digest(draft / MANIFEST)}
     for name in new:
         sync_path(draft / name)
@@ -88,10 +100,18 @@ def _own_files(folder: Path) -> dict[str, str]:
         if FILES in fields:
             listed += msgspec.convert(fields[FILES], dict[str, str]).items()
         else:
-            known.update(name for name in present if _fits(folder / name, manifest, fields))
+            known |= _of_one_format({n for n in present if _fits(folder / n, manifest, fields)})
     claimed = known | {name for name, _ in listed}
     digests = {name: file_digest(folder / name) for name in present if name in claimed}
     return {name: own for name, own in digests.items() if name in known or (name, own) in listed}
+
+
+def _of_one_format(fitting: set[str]) -> set[str]:
+    """An export has only one. If the files of both fit, either may be the user's."""
+    if "items.parquet" not in fitting:
+        return fitting
+    own = fitting & {"explained_variance.npy", "rotation.npy"}
+    return own if "components.npy" in fitting else own | {"items.parquet"}
 
 
 def _fits(path: Path, manifest: Manifest, fields: Mapping[str, Any]) -> bool:
