@@ -21,3 +21,15 @@ An interrupted load whose file was rewritten in another order needs the old file
 **Test.** `tests/inputs/test_grown.py`.
 
 **Cost.** One more hash of each line of an addition, up to 37 kB in its log entry and about 220 bytes in its record. A load that truly repeats nearly all lines of an earlier one needs an `--id`.
+
+## What a test of these fixes found
+
+It was independent and model-run. The tests are in `tests/inputs/test_added_before.py`.
+
+- A file that 0.2.0 had added counted twice if it is now read otherwise: a quoted `# ...` at its top, the header `0,1,2,3`, or a matrix's parts in order of number. An interrupted addition of such parts could not be finished.
+  The site now lists the additions without a sample, and the loader also reads its input as 0.2.0 did. If the fingerprint matches, it is that load. Otherwise those parts and heads are sent along, which finds a file that has grown.
+- A Delta table whose nights overwrite partitions counted once more after the upgrade. The loader looks for the version that was added, and refuses if the table still has its lines.
+- An svmlight file that grew a thousandfold was beyond the sample. Its first entries are now hashed, like a table's.
+
+A file of 0.2.0's that was rewritten in another order stays open: its record has only sums of hashes. Refusing every longer load would stop sound nightly runs, so the first addition after the upgrade warns.
+The cost, while a site remembers such additions: those files are read up to three times, and a Delta table's log is searched for up to 1,000 versions.

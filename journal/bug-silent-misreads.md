@@ -21,3 +21,8 @@
 
 **Cost.** Such loads need an option. In one run each on 3M lines, checking took 3.4 s of CPU for 2.3 with CSV pairs of text ids, and 1.4 for 1.2 with Parquet.
 With 600,000 lines of which a third have a quoted line break, it took 1.5 s for 0.5.
+
+## What a test of these fixes found
+
+It was independent and model-run. A tab-separated export with `1.500` in one part and `12` in another summed to 22.5 for 3,519, since a fixed format was judged by one block.
+Whole numbers are now noted across the load, and refuse the assumed point. The test is in `tests/inputs/test_sound_exports.py`.

@@ -1,7 +1,7 @@
 """Loads files, matrices and tables into a dataset, so that a rerun loads nothing twice."""
 
 import re
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from datetime import date
 from functools import partial
@@ -16,7 +16,7 @@ from farspan.client.connection import Connection
 from farspan.client.rows import RowsClient
 from farspan.errors import BadInput, Conflict
 from farspan.inputs.columns import Columns
-from farspan.inputs.earlier import earlier_states
+from farspan.inputs.earlier import earlier_states, former_readings, older_versions
 from farspan.inputs.entries import Source
 from farspan.inputs.fingerprint import lines_in
 from farspan.inputs.options import ReadOptions, UnknownItems
@@ -37,9 +37,14 @@ from farspan.rows.api import (
     Receipt,
 )
 from farspan.rows.batch import WAITING, Batch, Op
+from farspan.rows.samples import KEPT_LINES, Sample
 
 SENDERS = 6
 EARLIEST_FILE_NS = 10**18  # 2001; archives and builds give files earlier times that mean nothing
+UNCOMPARED = (
+    "warning: the site has no sample of the lines that 0.2.0 added, so if these files were written "
+    "anew and hold those lines too, they count again"
+)
 
 OnProgress: TypeAlias = Callable[[Literal["reading", "saving"], float], None]
 """Is told the stage, and the share of it that is done."""
@@ -126,7 +131,11 @@ def ingest(
     client = RowsClient(connection, declared.meant)
     declared.check_day(day, op)
     sources = open_sources(data, options)
-    check_row_order(sources)
+    earlier = client.additions(dataset) if op == "add" else Additions([], [])
+    unsampled = {content for _, its_day, content in earlier.unsampled if its_day == day}
+    own = {content for *named, content in earlier.unsampled if named == [load_id, day]}
+    if not own:
+        check_row_order(sources)
     if day and not any_day:
         for source in sources:
             for values in source.partitions:
@@ -149,19 +158,35 @@ def ingest(
     written_us = None if day or as_of or op == "erase" else _written_us(sources)
     intent = Intent(full=full, seal=seal, written_us=written_us)
     run = Run(load_id, day, as_of, any_day, correct, intent)
-    earlier = client.additions(dataset) if op == "add" else Additions([], [])
     if earlier.unrecorded and staged.is_chunked and not (load_id or day):
         former = stage(open_sources(data, options, as_in_0_1=True))
         staged = former if _former_id(former, None) in earlier.unrecorded else staged
+    ways = [(sources, staged.lines)]
+    if unsampled and staged.content not in own:
+        with suppress(BadInput):  # then 0.2.0 did not read it so either
+            for other in former_readings(sources):
+                ways.append((other, (former := stage(other)).lines))
+                if former.content in own:
+                    staged = former
+                    break
+                staged.heads = sorted({*staged.heads, *former.parts, *former.heads})
+    if staged.content not in own:
+        check_row_order(sources)
     columns = staged.columns
     unfinished = [each for each in earlier.unfinished if (each.name, each.day) == (load_id, day)]
+    if unsampled and load_id is None and staged.content not in own:
+        _add_older_versions(sources, staged, unsampled, stage)
+        if not earlier.any_sampled and min(map(lines_in, unsampled)) < sum(staged.lines):
+            on_reading(UNCOMPARED)
+            chosen.append(UNCOMPARED)
     # Unknown items would stay for good, though the load were refused.
     if unfinished or (staged.width > columns.count and unknown_items != "refuse"):
         try:
             _begin(client, dataset, staged, replace(run, intent=replace(run.intent, trial=True)))
         except Conflict as refusal:
             for load in unfinished:
-                states = earlier_states(sources, staged.lines, lines_in(load.content))
+                wanted = lines_in(load.content)
+                states = (state for way in ways for state in earlier_states(*way, wanted))
                 if as_then := _with_content(load.content, map(stage, states)):
                     save(client, dataset, as_then, replace(run, intent=Intent()), on_progress)
                     raise Conflict(
@@ -176,6 +201,21 @@ def ingest(
     entries = max(0, loaded.entries - staged.count_unknown()) if skipped else loaded.entries
     left_out = {names.get(number, str(number)): lines for number, lines in skipped}
     return replace(loaded, entries=entries, readings=chosen, left_out=left_out, columns_added=added)
+
+
+def _add_older_versions(
+    sources: Sequence[Source],
+    staged: Staged,
+    contents: Collection[str],
+    stage: Callable[[Sequence[Source]], Staged],
+) -> None:
+    """Let the site know a Delta version that was added without a sample, if its lines remain."""
+    versions = older_versions(sources, staged.lines, set(map(lines_in, contents)))
+    with suppress(BadInput):  # an old version's files or log may be gone
+        for then in map(stage, versions):
+            if then.content in contents and Sample(staged.sample).holds(then.sample[:KEPT_LINES]):
+                staged.heads = sorted({*staged.heads, *then.parts, *then.heads})
+                return
 
 
 def _with_content(content: str, candidates: Iterable[Staged]) -> Staged | None:

@@ -12,6 +12,7 @@ from farspan.inputs.entries import Where, convert
 SPACED_GROUP = "(\\d)[ '\xa0\u202f](\\d{3})\\b"
 HINT = "name the decimal mark with --decimal . or --decimal ,"
 ASSUMED = "a point, by custom"
+WHOLE = "no mark"
 PERHAPS_THOUSANDS = r"^[+-]?[1-9]\d{0,2}[.,]\d{3}$"
 
 
@@ -25,8 +26,14 @@ class Numbers:
         self._decimal = decimal
         self._delimiter = delimiter
         self._marks = marks
+        self._in_doubt = decimal is None and delimiter != ","
 
     def parse(self, texts: pa.Array, where: Where) -> pa.Array:
+        """Integers stay as they are."""
+        if self._in_doubt and len(texts):
+            self._note_whole(texts, where)
+        if texts.type == pa.int64():
+            return texts
         if self._decimal == "." or not (self._decimal or _any(pc.match_substring(texts, "."))):
             with suppress(pa.ArrowInvalid):
                 return texts.cast(pa.float64())
@@ -35,6 +42,17 @@ class Numbers:
                 texts = pc.replace_substring_regex(texts, SPACED_GROUP, r"\1\2")
         self._decimal = self._decimal or self._decide(texts, where)
         return convert(self._standardise(texts, where), pa.float64(), where, "value")
+
+    def _note_whole(self, texts: pa.Array, where: Where) -> None:
+        """A fixed format has no whole numbers, in any block or file of the load."""
+        first = 0
+        if texts.type != pa.int64():
+            marked = pc.match_substring_regex(texts, "[.,]")
+            unclear = pc.match_substring_regex(texts, PERHAPS_THOUSANDS)
+            self._in_doubt = marked.true_count == unclear.true_count
+            first = pc.index(marked, False).as_py()
+        if self._in_doubt and first >= 0 and WHOLE not in self._marks:
+            self._note(WHOLE, where(first))
 
     def _decide(self, texts: pa.Array, where: Where) -> str | None:
         marked = pc.match_substring_regex(texts, "[.,]")
@@ -63,6 +81,8 @@ class Numbers:
         marks.setdefault(way, place)
         if {ASSUMED, ","} <= marks.keys():
             raise BadInput(f"{marks[ASSUMED]}, since {marks[',']} has a decimal comma; {HINT}")
+        if {ASSUMED, WHOLE} <= marks.keys():
+            raise BadInput(f"{marks[ASSUMED]}, since {marks[WHOLE]} has a whole number; {HINT}")
 
     def _standardise(self, texts: pa.Array, where: Where) -> pa.Array:
         decimal = self._decimal or "."

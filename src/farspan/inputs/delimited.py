@@ -4,17 +4,18 @@ import re
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import partial, reduce
-from itertools import islice
+from itertools import islice, takewhile
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
+from msgspec import structs
 
 from farspan.errors import BadInput
 from farspan.inputs.choice import Choice, choose
 from farspan.inputs.decimals import Numbers
-from farspan.inputs.dialect import Dialect, is_number, known_names, sniff
+from farspan.inputs.dialect import COMMENT, Dialect, is_number, known_names, sniff
 from farspan.inputs.entries import Entries, Source, Where
 from farspan.inputs.files import File
 from farspan.inputs.ids import as_texts
@@ -56,7 +57,7 @@ def open_delimited(file: File, options: ReadOptions) -> Source:
         for columns, where, done in map_ahead(
             parse, bodies, alone=len(head.text) < HEAD_CHARACTERS
         ):
-            if len(columns) > 2 and columns[2].type != pa.int64():
+            if len(columns) > 2:
                 columns[2] = numbers.parse(columns[2], where)
             yield table_entries(columns, where, done)
 
@@ -66,6 +67,7 @@ def open_delimited(file: File, options: ReadOptions) -> Source:
         heading = heading._replace(header="none")
     elif known_names(dialect.names, options) < 2:
         heading = heading._replace(header="unproven")
+    former = _options_of_0_2(dialect, choice, options)
     return Source(
         file.name,
         "table",
@@ -74,7 +76,23 @@ def open_delimited(file: File, options: ReadOptions) -> Source:
         roles=choice.names,
         heading=heading,
         skips_lines=dialect.skipped_lines > 0,
+        as_in_0_2=partial(open_delimited, file, former) if former else None,
     )
+
+
+def _options_of_0_2(dialect: Dialect, choice: Choice, options: ReadOptions) -> ReadOptions | None:
+    """It took a quoted `# ...` at the top for a comment, and the header 0,1,2,3 for data."""
+    if not dialect.has_header:
+        comments = len(
+            [*takewhile(lambda fields: re.fullmatch(COMMENT, fields[0]), dialect.sample)]
+        )
+        skip_lines = dialect.skipped_lines + comments
+        return structs.replace(options, skip_lines=skip_lines) if comments else None
+    if dialect.names != [*map(str, range(max(4, len(dialect.names))))]:
+        return None
+    places = zip(ROLES, choice.positions, strict=False)
+    columns = {f"{role}_column": f"position:{at + 1}" for role, at in places if at in choice.stored}
+    return structs.replace(options, header=False, **columns)
 
 
 def _choose(file: File, dialect: Dialect, options: ReadOptions) -> Choice:

@@ -1,9 +1,10 @@
-"""What a load's files and tables may have held when an interrupted run read them.
+"""What a load's files and tables may have held when an earlier run read them.
 
 These are only candidates. The fingerprint that the site has kept tells which one it was.
 """
 
-from collections.abc import Iterator, Sequence
+import re
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -14,7 +15,7 @@ def earlier_states(
     sources: Sequence[Source], lines: Sequence[int], wanted: int
 ) -> Iterator[list[Source]]:
     """Those with `wanted` lines in all, if each source has so many `lines` now."""
-    yield from _older_versions(sources, lines, wanted)
+    yield from older_versions(sources, lines, [wanted])
     if wanted < sum(lines):
         by_name = list(range(len(sources)))
         by_age = sorted(by_name, key=lambda at: sources[at].written_ns())
@@ -22,8 +23,23 @@ def earlier_states(
             yield _first_lines(sources, lines, order, wanted)
 
 
-def _older_versions(
-    sources: Sequence[Source], lines: Sequence[int], wanted: int
+def former_readings(sources: Sequence[Source]) -> Iterator[list[Source]]:
+    """How 0.2.0 may have read the same input, if otherwise.
+
+    It took a matrix's parts in the order of their names, which may have been padded since.
+    """
+    if any(source.as_in_0_2 for source in sources):
+        yield [source.as_in_0_2() if source.as_in_0_2 else source for source in sources]
+    if any(source.kind != "table" for source in sources):
+        names = [source.name for source in sources]
+        unpadded = [re.sub(r"(?<!\d)0+(?=\d)", "", name) for name in names]
+        given = tuple(range(len(sources)))
+        orders = {tuple(sorted(given, key=each.__getitem__)) for each in (names, unpadded)}
+        yield from ([sources[at] for at in order] for order in sorted(orders - {given}))
+
+
+def older_versions(
+    sources: Sequence[Source], lines: Sequence[int], wanted: Collection[int]
 ) -> Iterator[list[Source]]:
     """One Delta table at a time goes back, with all of its partitions that are named."""
     for table in {source.versions.table for source in sources if source.versions}:
@@ -34,7 +50,7 @@ def _older_versions(
         }
         others = sum(count for at, count in enumerate(lines) if at not in own)
         for past in zip(*(versions.earlier() for versions in own.values()), strict=False):
-            if others + sum(count for count, _ in past) == wanted:
+            if others + sum(count for count, _ in past) in wanted:
                 older = {
                     at: open_it for at, (count, open_it) in zip(own, past, strict=True) if count
                 }

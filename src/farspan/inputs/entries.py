@@ -66,6 +66,7 @@ class Source:
     lineage: str = ""  # the same for versions of a table that may share lines
     versions: Versions | None = None
     written_ns: Callable[[], int] = lambda: 0
+    as_in_0_2: "Callable[[], Source] | None" = None  # if that release read other lines from it
     skips_lines: bool = False  # it is text, with a header or title
     identity: object = None  # of its file or table, and of the ids or value that folders add
     small: bool = False  # it has a few chunks at most, and is worth a thread of its own

@@ -68,7 +68,10 @@ class Lowest:
 def heads(first: Entries) -> list[int]:
     """Hashes of a file's first 1, 2, 4 ... lines. If it grows, the last one is still among them."""
     lines = scramble(first.values[:HEAD_LINES].astype(np.float64).view(np.uint64))
-    for ids in first.keys, first.items:
+    keys = first.keys
+    if first.indptr is not None:
+        keys = keys.take(first.indptr.searchsorted(np.arange(len(lines)), "right") - 1)
+    for ids in keys, first.items:
         lines = scramble(lines ^ hash_texts(as_texts(ids[:HEAD_LINES])))
     sums = np.cumsum(lines)
     return [int(sums[2**power - 1]) for power in range(len(lines).bit_length())]

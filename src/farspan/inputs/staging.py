@@ -317,9 +317,9 @@ def _hashed(key_prefix: str, marks: Iterable[object]) -> list[int]:
 def _even(
     chunks: Iterable[tuple[Source, Entries]], starts: dict[int, list[int]]
 ) -> Iterator[tuple[Source, Entries]]:
-    """The chunks that an addition's digest is made of. `starts` gets each table's `heads`."""
+    """The chunks that an addition's digest is made of. `starts` gets each source's `heads`."""
     for source, entries in chunks:
-        if source.kind == "table" and id(source) not in starts:
+        if source.kind != "matrix" and id(source) not in starts and len(entries.values):
             starts[id(source)] = heads(entries)
         is_large = source.kind == "matrix" and len(entries.values) > CHUNK_ENTRIES
         yield from ((source, part) for part in (split(entries) if is_large else [entries]))

@@ -22,4 +22,6 @@ def additions_of(ledger: Ledger) -> Additions:
     return Additions(
         [load for load in loads if load.progress.unsent and not load.progress.stopped],
         sorted(filter(_FROM_DIGEST.fullmatch, unrecorded)),
+        [(load.name, load.day, load.content) for load in loads if load.parts and not load.sample],
+        any(load.sample for load in loads),
     )

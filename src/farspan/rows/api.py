@@ -201,6 +201,9 @@ class Additions(Struct, frozen=True):
 
     unfinished: list[Load]
     unrecorded: list[str]  # the ids that releases before 0.2.0 made from their digests
+    # The name, day and content of those that 0.2.0 recorded, which have no sample.
+    unsampled: list[tuple[str | None, date | None, str]] = field(default_factory=list)
+    any_sampled: bool = False
 
 
 class Seal(Struct, frozen=True):
