@@ -13,3 +13,15 @@
 **Test.** `tests/inputs/test_whole_files.py`, and for the script `tests/scenarios/test_withdrawn_night.py`.
 
 **Cost.** Two more requests for each object, a listing of each named file's folder, and a second read of a Feather file. A file that never stops growing must be copied first.
+
+## What a test of these fixes found
+
+It was independent and model-run. The tests are in `tests/inputs/test_sound_exports.py`.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| After a night with only `_SUCCESS` and another feed's load, the late export was refused for good. | It corrected the empty load, and a correction takes the whole day. | After a finished load without lines, it is a plain load of that day. |
+| Shards that each end in a hash, and `week-1-of-2027.csv`, were "unfinished". | Shards were grouped by their whole ending, and any total counted. | They go by start, total and extension. A year after a shorter number is no total. |
+| A finished partition was refused while another was written. | Only the table's folder was asked. | The partition's own `_SUCCESS` counts. |
+| Parts headed `who,what` and `Who,What` were refused. | Any difference suggested a line of data. | Case does not count. Other differences still do, since `--header` would drop a split file's lines. |
+| A folder with `_SUCCESS` and only hidden data loaded as no rows. | Hidden files were not looked at. | It is refused unless all are known markers. |

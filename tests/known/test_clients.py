@@ -3,13 +3,18 @@
 from contextlib import suppress
 
 import numpy as np
+import pandas as pd
+import pyarrow as pa
 import pytest
 
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.inputs import staging
 from tests.client.support import model_of
+from tests.client.test_lost_axes import groups, span
 from tests.inputs import test_reruns
-from tests.inputs.test_grown import NEW, OLD, add, crash, write_csv
+from tests.inputs.support import read
+from tests.inputs.test_added_before import add_as_0_2_0
+from tests.inputs.test_grown import NEW, OLD, add, crash, table, write_csv
 
 at_a_site = test_reruns.at_a_site
 
@@ -44,3 +49,38 @@ def test_a_transposed_matrix_is_refused_without_a_first_width():
     with suppress(BadInput):
         scores = model_of(np.eye(40, 2), np.zeros(40), np.ones(2)).transform(np.ones((10, 40)).T)
     assert scores is None
+
+
+@pytest.mark.xfail(strict=True, reason="0.2.0 kept no sample of lines", raises=AssertionError)
+def test_lines_that_0_2_0_added_are_found_in_a_rewritten_file(at_a_site, tmp_path):
+    @at_a_site
+    def story(site):
+        add_as_0_2_0(site, write_csv(tmp_path / "log.csv", OLD))
+        with suppress(Conflict):
+            add(site, write_csv(tmp_path / "log.csv", sorted(OLD + NEW)))
+        site.check(OLD)
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like a grown file", raises=AssertionError)
+def test_a_new_day_that_repeats_nearly_all_of_an_earlier_one_is_added(at_a_site):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", 4)
+        add(site, table(OLD))
+        with suppress(Conflict):
+            add(site, table(NEW + OLD[1:]))
+        site.check(OLD + NEW + OLD[1:])
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like a new group", raises=AssertionError)
+def test_one_group_that_replaces_most_of_its_items_keeps_its_axis():
+    old, _ = groups(*map(span, range(7)))
+    new, _ = groups(*map(span, range(6)), np.r_[span(6)[:10], span(7)[10:]])
+    assert new.aligned_to(old).kept_.sum() > 5.5
+
+
+@pytest.mark.xfail(strict=True, reason="the metadata does not show a sort", raises=AssertionError)
+def test_a_sorted_arrow_table_keeps_the_users_of_its_range_index():
+    frame = pd.DataFrame({"item": ["b", "a"]}, pd.RangeIndex(2, name="user"))
+    with suppress(BadInput):
+        assert read(pa.table(frame).sort_by("item")) == {"0": {"b": 1}, "1": {"a": 1}}

@@ -127,7 +127,8 @@ def check_same_headers(sources: Sequence[Source]) -> None:
     headings = {source.heading: source.name for source in reversed(sources) if source.heading}
     for part in (heading for heading in headings if heading.header == "unproven"):
         for other in headings:
-            if len(other.names) == len(part.names) and other.names != part.names:
+            names = [[name.casefold() for name in each.names] for each in (part, other)]
+            if len(other.names) == len(part.names) and names[0] != names[1]:
                 raise BadInput(
                     f"{headings[part]} starts with {list(part.names)!r:.120}, which may be a "
                     f"header or data, since {headings[other]} does not; give all parts the same "

@@ -35,6 +35,10 @@ TABLE_FORMATS = {
 MARKERS = (DELTA_LOG, ".hoodie", "_spark_metadata", "metadata", "snapshot")  # to look for by name
 DENIED = r"ACCESS_DENIED|PERMISSION_DENIED|Error: 403|AuthorizationPermissionMismatch"
 HIDDEN = r"\..*|_[^=]*|.*_\$folder\$"
+NO_DATA = (
+    r"_SUCCESS.*|_(common_)?metadata|_(started|committed)_.*|.*_\$folder\$"
+    r"|\.(.*\.crc|DS_Store|(git)?keep)"
+)
 
 
 class Found(NamedTuple):
@@ -54,27 +58,42 @@ class Walker:
         self._varied = {name for name, count in values.items() if count > 1}  # so, of the table
         self._markers: dict[str, dict[str, FileType]] = {}
         self._arriving: dict[str, dict[str, str]] = {}
+        self._hidden: File | None = None  # passed over in this walk, though it may hold rows
 
     def walk(self, root: File) -> list[Found]:
         """The files and Delta tables at or below `root`, in order of name.
 
         There are none only if the writer has marked the folder as finished.
         """
+        self._hidden = None
         found = list(self._walk(self._below_partitions(root), kind := root.type(), named=True))
         if not found and (root / SUCCESS).type() != FileType.File:
             raise BadInput(f"the folder {root} has no files")
+        if not found and self._hidden:
+            raise BadInput(
+                f"the folder {root} has only hidden files, such as {self._hidden}; rename those "
+                "that hold rows, or if there are no rows, remove them"
+            )
         if all(each.delta is None for each in found):
             self._check_surroundings(root, kind)
         return found
 
     def _check_surroundings(self, place: File, kind: FileType) -> None:
-        """A file or a partition that is named is no more finished than the folder it is part of."""
+        """A file or a partition that is named is no more finished than the folder it is part of,
+        unless the partition has its own marker.
+        """
         unfinished.check_no_job(place.parent, [place.path.name] * (kind != FileType.File))
         if kind == FileType.File:
             unfinished.check_no_part_arriving(place, self._arriving_in(place.parent))
             place = place.parent
-        while is_partition(place.path.name):
-            self._arriving_in(place := place.parent)
+        partitions_passed = []
+        try:
+            while is_partition(place.path.name):
+                partitions_passed.append(place)
+                self._arriving_in(place := place.parent)
+        except BadInput:
+            if all((each / SUCCESS).type() != FileType.File for each in partitions_passed):
+                raise
 
     def _arriving_in(self, folder: File) -> dict[str, str]:
         """Raises BadInput if a job is writing the folder."""
@@ -104,6 +123,8 @@ class Walker:
             for name, kind in listing.items():
                 if not re.fullmatch(HIDDEN, name):
                     yield from self._walk(replace(folder / name, finished=finished), kind)
+                elif not re.fullmatch(NO_DATA, name):
+                    self._hidden = folder / name
         else:
             wrong = "does not exist" if kind == FileType.NotFound else "is not a regular file"
             raise BadInput(f"{place} {wrong}")

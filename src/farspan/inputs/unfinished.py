@@ -1,7 +1,7 @@
 """What writers and copiers leave in a folder until they are done."""
 
 import re
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from pathlib import PurePosixPath
 
@@ -19,7 +19,8 @@ COPIES = (
     r"\.?(.*?)(\._COPYING_|\.inprogress(\..*)?|_?\.(gstmp|tmp|part|partial|filepart|crdownload))",
     r"\.(.+\.\w+|part-.+)\.(?!backup|sha\d+|sample|snappy)[A-Za-z0-9]{6}",
 )
-SHARD = r"(.*)-(\d+)-of-(\d+)(.*)"
+# Each shard may have its own hash before the extension. `week-1-of-2027` is none.
+SHARD = r"(.*)-(?!\d{1,3}-of-20\d\d(?!\d))(\d+)-of-(\d+)[^.]*(.*)"
 
 
 class _Commit(msgspec.Struct):
@@ -35,9 +36,12 @@ def check_finished(folder: File, listing: Mapping[str, FileType]) -> None:
         is_data = kind == FileType.Directory and is_partition(name)
         if not is_data and (re.fullmatch(SCRATCH, name) or _final_name(name) is not None):
             raise _unfinished(folder, name)
-    shards = (re.fullmatch(SHARD, name) for name in listing if not name.startswith("."))
-    for (start, total, end), count in Counter(m.group(1, 3, 4) for m in shards if m).items():
-        if count < int(total):
+    shards: defaultdict[tuple[str, ...], set[str]] = defaultdict(set)
+    for name in listing:
+        if not name.startswith(".") and (shard := re.fullmatch(SHARD, name)):
+            shards[shard.group(1, 3, 4)].add(shard[2])
+    for (start, total, end), numbers in shards.items():
+        if (count := len(numbers)) < int(total):
             raise BadInput(
                 f"{folder} has only {count} of the files {start}-*-of-{total}{end}, so it is "
                 "unfinished; wait for the others, or to load just these, name them"

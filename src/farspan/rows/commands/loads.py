@@ -190,10 +190,12 @@ class Begin(Change):
         began_us = min(filter(None, stamps), default=FOREVER_US)
         later = sorted((us, label) for label, us in ledger.seals.items() if us > began_us)
         sealed = new.id if new.id in ledger.seals else later[0][1] if later else None
+        # A day's load without lines has left nothing to take back.
+        was_empty = new.day and last and last.finished and not int(last.content, 16)
         return replace(
             self._as_old_as(new, [last or replace(new, first_us=began_us)]),
             id=f"{new.id}:{new.index}",
-            corrects=True,
+            corrects=not was_empty,
             alone_from_us=0 if new.day else began_us,
             seal=(last and last.seal) or sealed,
         )
