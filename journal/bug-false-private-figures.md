@@ -4,7 +4,7 @@
 
 | how it showed | cause | fix |
 | --- | --- | --- |
-| With one site in other units, items that no row had were rated 0.9997. | Capped scores do not sum to zero, so the mean's noise got into every line. So did the start and Rayleigh-Ritz, and the errors knew of none of it. | Products are centred on the shrunk mean. Where a tenth of the items without a sign of rows rate over 0.68, their lines set the errors of all. |
+| With one site in other units, items that no row had were rated 0.9997. | Capped scores do not sum to zero, so the mean's noise got into every line. So did the start and Rayleigh-Ritz, and the errors knew of none of it. | Products are centred on the shrunk mean. Where a tenth of the items without a sign of rows rate over 0.68, and their counts are those of noise alone, their lines set the errors of all. |
 | The column with 99.99% of the variance was published as zero. | All components counted alike, also those that were only noise. | Those are not rated, and a line whose loadings stand far out of their errors is kept. |
 | One large count left variances at 0.2 to 1.2 times the truth. | A loud row's variance is spread over all components, to hide its items. | Sites report how far that misplaces a variance, which `quality.variance_error` gives with the noise. Beyond 25% it raises the cost to 1% or more. |
 | Residuals were several times off beside such a row. | The variances had the row in full, and the probes did not. | The probes' own variance is taken out. Residuals are empty where loud rows' parts matter. |

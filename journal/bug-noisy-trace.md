@@ -13,6 +13,7 @@ The moments' noise fits a row's average value, so one large column sets it for a
 - Only twice the probed variance outside the components, plus five deviations of its noise, limits the cost.
 - A first job's mean is shrunk as far as items of like counts show their sums to be noise. A night moves its parent's by what the parent's sum, not tonight's noise, says of the item's rows.
 - The products are centred on that mean. The year column's job now costs 9%, as against 6% with the column as 0/1 and 98% before.
+- A job that captures nothing costs 1. Beside a column of dates the total could come out as 0 too, and an all-zero model then committed at no cost.
 - `quality.mean_noise` gives the noise.
 
 **Not taken.** The probes alone give the trace only to about 1%. Noise sized for each column would itself be an un-noised figure for each item.

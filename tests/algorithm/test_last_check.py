@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import scipy.sparse as sp
 from msgspec.structs import replace
 
 from farspan.algorithm import loop, textbook
@@ -83,6 +84,18 @@ def test_drift_shows_shuffled_items(k, policy, warm):
         return gate.measured(new, old).drift
 
     assert drift(x) < 0.1 and 0.6 < drift(x[:, rng.permutation(600)]) < 1.05
+
+
+@pytest.mark.parametrize(("items", "warm"), [(10, True), (120, False)], ids=["narrow", "ties"])
+def test_like_rows_have_little_drift_under_noise(items, warm):
+    rng, settings, results = np.random.default_rng(0), SolverSettings(max_privacy_cost=1), [None]
+    for _ in range(2):
+        tastes = rng.integers(5, size=(40_000, 1)) == np.arange(items) % 5
+        x = sp.csr_array((rng.random(tastes.shape) < 0.5) * tastes * 1.0)
+        how = {"policy": "private", "parent": results[-1], "warm": warm}
+        results.append(fit(halves(x), 2, settings, **how))
+    old, new = (replace(version(1), solution=each.solution) for each in results[1:])
+    assert gate.measured(new, old).drift < 0.1
 
 
 def test_a_drift_that_is_no_number_holds_a_version_back():

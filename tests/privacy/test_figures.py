@@ -106,3 +106,11 @@ def test_components_that_hardly_top_chance_are_priced_in_full():
     for allowance in Allowance(0.12, 0.18), None:
         result = private(sites, 16, allowance=allowance)
         assert not [each for each in sweep.faults(sites, result, ANY_COST) if "misses" in each]
+
+
+def test_a_job_that_captures_nothing_beside_a_date_costs_everything():
+    rng = np.random.default_rng(0)
+    x = tables.beside(tables.ones(rng, 6000, 300, 12), rng.integers(20260101, 20260108, 6000))
+    for secret in range(12):
+        result = private([x[::2], x[1::2]], 4, secret=secret)
+        assert result.components.any() or result.solution.quality.privacy_cost == 1

@@ -94,14 +94,8 @@ async def publish(
         replies, along = await both(extremes(0), overlap())
         largest = extreme([row for reply in replies for row in reply])
         axes = await site.compute(orient, largest, along if job.has_parent else None)
-        if axes.overlap:
-            # Unless it was measured, only what the components hold of it is sure to be left.
-            left = (
-                found.values @ np.square(along)
-                if found.along_parent is None
-                else found.along_parent
-            )
-            shares = left / (spread * columns.scale**2 or 1)
+        if axes.overlap and found.along_parent is not None:
+            shares = found.along_parent / (spread * columns.scale**2 or 1)
             axes = replace(axes, overlap=axes.overlap + shares.astype("<f4").tobytes())
         return msgpack.encode(axes)
 

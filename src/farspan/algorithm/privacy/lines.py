@@ -31,6 +31,8 @@ _STANDING = 18  # times its errors: a line's large squares, which need no rows t
 _UNDENIABLE, _OWNING = 100, 1e-3  # the same for one loading, and the least sum of their squares
 _JUST_RESOLVED = MIN_RELIABILITY * 1.01
 _DROWNED = 2  # times its noise: a value whose direction is arbitrary, and so is not rated
+_NEARLY_ALL = 0.98
+_EMPTY_COUNT = -0.22  # deviations; noise alone has a mean of -0.29 below one
 _MOSTLY, _MANY_EMPTY, _FEW_ROWS_COSINE = 0.9, 8, 0.68
 _COHERENT = 2  # times what usual items of its spread have: the most that a line holds
 _LEAST_AVERAGED = 0.1 / 256  # as `averaging` stores it
@@ -134,13 +136,15 @@ def _stray_errors(rows: Rows, strip: int, power: Array, share: Array, known: Arr
     """Zeros, unless items without a sign of rows are rated higher than a few rows could make them.
 
     Their lines are then what the start, rounding and Rayleigh-Ritz have left in all lines. These
-    errors leave nine in ten of them unresolved.
+    errors leave nearly all of them unresolved.
     """
     counts = rows.columns.counts[rows.layout.span(strip), None] / rows.columns.count_noise
     empty = (counts < 1) & (known < MIN_RELIABILITY) & (power > 0)
     if not empty.any() or np.quantile(share[empty], _MOSTLY) < _FEW_ROWS_COSINE:
         return np.zeros(1)
-    enough = np.quantile(power[empty], _MOSTLY) * (1 / MIN_RELIABILITY - 1)
+    if counts[empty].mean() > _EMPTY_COUNT + 2 / np.sqrt(empty.sum()):  # they do have a few rows
+        return np.zeros(1)
+    enough = np.quantile(power[empty], _NEARLY_ALL) * (1 / MIN_RELIABILITY - 1)
     return np.asarray(enough * ((counts < _EMPTY) | (empty.sum() >= _MANY_EMPTY)))
 
 

@@ -16,6 +16,7 @@ import numpy as np
 from farspan.algorithm.columns import Columns
 from farspan.algorithm.job import Job
 from farspan.algorithm.privacy import loaded, spikes, trace
+from farspan.algorithm.privacy.basis import Ritz
 from farspan.algorithm.privacy.lines import State
 from farspan.algorithm.privacy.noise import count_noise, price_exposure
 from farspan.algorithm.privacy.report import SLIGHT, Asked, Report, reporter
@@ -37,6 +38,7 @@ _FEW_PROBES, _ROWS_PER_PROBE = 12, 8  # that may leave a site of few rows, where
 _MEAN_PROBES = 32  # the mean's squared error comes out within a quarter
 _NEAREST = 32  # spares, with which spikes are compared
 _SURE = 1.5  # times the probes' error, which is added, as understating is the worse fault
+_FAR = 3  # deviations
 _MOST_PROBED = 2  # a square over what the probes show of it
 _NEGLIGIBLE, _ROUGH = 0.003, 0.25  # residuals
 # Variances that are further off than this make a job as dear as the default limit, or dearer.
@@ -149,6 +151,13 @@ def _astray(reports: list[Report], columns: Columns, first_noise: float) -> floa
     return max(float(square) - usual, 0) / columns.rows
 
 
+def _unbounded_spares(values: Array, bounded: Ritz) -> Array:
+    """Their values, if bounding took as much of them as of any component."""
+    own, spares = np.split(bounded.values, [len(values)])
+    most = (values / (own + _FAR * bounded.noise)).max()
+    return np.asarray(spares * max(most, 1))
+
+
 def _appraised(
     reports: list[Report],
     columns: Columns,
@@ -192,7 +201,9 @@ def _appraised(
     headroom = max(least - chance, _LEAST_HEADROOM * least)
     settled, missed = state.missed is not None and state.round >= _MANY_PASSES, state.missed or 0
     way = np.interp(effective / columns.used_count, _EVENNESS, _GAPS[settled])
-    gaps = np.maximum(values - least, 0) + headroom * way
+    scaled = whole > (1 + SLIGHT) * columns.trace
+    rivals = _unbounded_spares(values, state.ritz) if scaled else np.zeros(0)
+    gaps = np.maximum(values - least, 0) + np.clip(least - rivals.max(initial=0), 0, headroom * way)
     slopes = 2 * reciprocal(gaps + np.sqrt(gaps * gaps + 4 * squares))
     errors = slopes * (squares + joint.variances) * math.sqrt(2 / len(along))
     gain = slopes @ (squares - np.square(couplings)) + _SURE * np.sqrt(errors @ errors)
@@ -200,14 +211,11 @@ def _appraised(
     rough = min(squares.sum() / (_ROUGH**2 * (values @ values) or 1), 1)
     gain *= 1 + rough * min(chance / (values.mean() or 1), 1)
     gain += spikes.gain(values, others, couplings)
+    gain += spikes.gain(values, rivals, np.zeros(len(values)))
     gain += _UNSETTLED_SHARE * missed * missed / (missed + _UNSETTLED) * values.sum()
     doubt = 2 * np.sqrt(joint.scalars[1])
     captured, gain = values.sum() - doubt, min(gain, _MOST_PROBED * joint.scalars[0])
-    cost = (
-        min(1, (gain + astray) / (captured + gain))
-        if captured > 0
-        else float(whole > 0 or doubt > 0)
-    )
+    cost = min(1, (gain + astray) / (captured + gain)) if captured > 0 else 1.0
     clear = (joint.variances <= _MOST_NOISE * squares).all() and len(along) >= _PROBES[0]
     clear &= joint.loud.sum() <= SLIGHT * squares.min() + _NEGLIGIBLE**2 * least * least
     # The mean's error shows in the probes as far as the scores do not sum to zero.

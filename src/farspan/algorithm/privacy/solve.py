@@ -18,7 +18,7 @@ from farspan.algorithm.rows import Directions, Rows
 from farspan.algorithm.selection import Selection, select
 from farspan.arrays import Array, reciprocal
 from farspan.codec.exact import pack
-from farspan.dataflow.blocks import Block, Deferred, cached
+from farspan.dataflow.blocks import Block, Deferred, cached, inner
 from farspan.dataflow.messages import expect_pooled, note
 from farspan.dataflow.parts import Parts, total
 from farspan.dataflow.site import Arrays
@@ -65,11 +65,13 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
 
     source.begin("price")
     state, reliability = await lines.resolve(rows, guard, state, parent if warm else None)
-    parents.drop()
     resolved, entries = await _resolved(rows, reliability)
     basis, ritz = state.basis, state.ritz
     w = cached(site, "unsorted components", rows.split.holders, basis.strips(ritz.mix))
     scores = basis.scores(ritz.mix[:, :k], ritz.centre[:k])
+    if job.has_parent and (not warm or dose.width(own_job) == own_job.columns):
+        left = await _along_parent(rows, w, ritz.values, parent)
+    parents.drop()
     spares = state.spares or (_columns(w, np.arange(k, w.width)) if w.width > k else None)
     places: Places = chosen.places if chosen else everywhere
     if chosen:
@@ -104,7 +106,7 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
         spares=spares,
         reliability=reliability,
         places=places,
-        along_parent=left * measured.values.sum() / ritz.values[:k].sum() if warm else None,
+        along_parent=left * measured.values.sum() / ritz.values[:k].sum(),
     )
 
 
@@ -128,6 +130,18 @@ async def _refine(
     return await refine(rows, guard, job, source, state, parent), along[
         : job.model.k
     ] + 2 * ritz.noise
+
+
+async def _along_parent(rows: Rows, w: Block, values: Array, parent: lines.Inherited) -> Array:
+    """The most that the parent's components may have, by their parts in the Ritz vectors `w`."""
+
+    async def old(strip: int) -> Deferred:
+        components = (await parent(rows.layout.span(strip))).components
+        return lambda: np.nan_to_num(components).clip(-1, 1)
+
+    blocks, size = [w, Block(rows.layout.k, old)], w.width * rows.layout.k
+    sums = await lines.noted(rows, "along", 0, blocks, lambda a, b: inner(a, b).ravel(), size)
+    return np.asarray((values - values[-1]) @ np.square(sums.reshape(w.width, -1)) + values[-1])
 
 
 def _averages(rows: Rows, values: Array, old: Parent | None) -> bool:
