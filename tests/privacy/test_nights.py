@@ -48,3 +48,4 @@ def test_the_means_noise_does_not_pass_for_a_component(secret):
     assert after.quality.resolved_items > 0.9 * before.quality.resolved_items
     old, new = ((sp.vstack(sites) @ each.components.T).var(axis=0).sum() for each in (first, night))
     assert new > 0.98 * old
+    assert sum(after.explained_variance) > 0.98 * sum(before.explained_variance)

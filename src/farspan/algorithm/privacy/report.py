@@ -171,7 +171,7 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
         (length, white, part), sigma = covered, outlet.sigma
         whole, longer, outside, further, lost = sweep.scalars
         noise, units = (
-            sigma * white * white / math.sqrt(k) * np.square(scales),
+            sigma * white * white / k * max(math.sqrt(k) / 3, 1) * np.square(scales),
             sigma * part * scales,
         )
         excess = sweep.excess
