@@ -27,3 +27,5 @@ An item has now gone by the smaller of the declines of its mean and of its loadi
 The mean's movement counts fully until an item has gone by a quarter, so a small loss of loadings shifts no score. The tests are in `tests/client/test_lost_axes.py`.
 
 One group that alone replaces three quarters of its items at once still loses its axis. It looks like a new group with a few items in common.
+
+The figures for Gowalla and the generated shop were measured before this change.
