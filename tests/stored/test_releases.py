@@ -125,8 +125,7 @@ def test_a_private_window_goes_on_the_next_night(archive, tmp_path):
 
         manifest, second = night(), night()
     days = window["days"][2:]
-    has_reliabilities = archive.name != "040411f.tar.xz"
-    assert (manifest.version, manifest.parent, manifest.warm) == (3, 2, has_reliabilities)
+    assert (manifest.version, manifest.parent, manifest.warm) == (3, 2, False)
     assert (second.version, second.parent, second.warm) == (4, 3, True)
     assert {str(cut.first_day) for cut in manifest.cuts.values()} == {days[0]}
     assert manifest.solution.rows == len(SITES) * len(days) * window["day_rows"]

@@ -208,15 +208,15 @@ class SiteServices:
     def starts_from(self, request: JobRequest, parent: int | None) -> bool:
         """Whether a job with this parent is warm. All sites agree once they hold that.
 
-        Earlier releases added noise or left entries out, and published no reliabilities. Such a
-        parent would pass for exact.
+        Earlier releases added noise or left entries out, and their reliabilities and means may be
+        missing or false. Nights would inherit that.
         """
         if parent is None or not request.warm or request.settings.method == "textbook":
             return False
         old = self.versions.manifest(request.model, parent)
-        if old is None or (quality := old.solution.quality).resolved_items is not None:
+        if old is None or (quality := old.solution.quality).mean_noise is not None:
             return True
-        return not (quality.privacy_cost or quality.shield_entries)
+        return not (quality.privacy_cost or quality.shield_entries or quality.exposure)
 
     def links(self) -> dict[str, Link]:
         return {

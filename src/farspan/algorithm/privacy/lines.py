@@ -35,7 +35,6 @@ _NEARLY_ALL = 0.98
 _EMPTY_COUNT = -0.22  # deviations; noise alone has a mean of -0.29 below one
 _MOSTLY, _MANY_EMPTY, _FEW_ROWS_COSINE = 0.9, 8, 0.68
 _COHERENT = 2  # times what usual items of its spread have: the most that a line holds
-_LEAST_AVERAGED = 0.1 / 256  # as `averaging` stores it
 _HOPEFUL = 0.05  # a cosine
 _LOW_CAPS = 0.72  # the cosine that the averaging loop's caps leave to a line without noise
 
@@ -197,11 +196,6 @@ def is_averaged(old: Parent) -> bool:
     """Whether the parent's spares are an average of products, beside a column of its variance."""
     k = old.components.shape[1]
     return old.spares.shape[1] == k + 1 and bool((old.spares[:, k] >= 0).all())
-
-
-def began_exact(old: Parent) -> bool:
-    """Whether its average has less variance than passes can reach."""
-    return bool(old.spares[:, -1].max(initial=0) < _LEAST_AVERAGED)
 
 
 def hopeful(old: Packed, m: int) -> Array:

@@ -148,10 +148,7 @@ def _averages(rows: Rows, values: Array, old: Parent | None) -> bool:
     """A night keeps to its private parent's loop, which alone knows that parent's errors."""
     if old is None or (old.reliability.any() and np.isin(old.reliability, (0, 1)).all()):
         return dose.is_loud(rows.columns, values)
-    if not lines.is_averaged(old):
-        return False
-    # Earlier releases began to average by mistake, and then took the parent for exact.
-    return dose.is_loud(rows.columns, values / (1 if lines.began_exact(old) else _OUTGROWN))
+    return lines.is_averaged(old) and dose.is_loud(rows.columns, values / _OUTGROWN)
 
 
 async def _choose(rows: Rows, job: Job, source: Source, probes: Directions) -> Selection | None:
