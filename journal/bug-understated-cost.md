@@ -6,6 +6,7 @@
 | --- | --- | --- |
 | On a nearly spent budget or flat data, 11 of 82 dear jobs broke the bound, the worst with 40% missed for 24%. | Components that hardly top chance touch the true ones too little for their residuals to show how strong those are. | The residuals' gain is raised by the ratio of chance to the mean variance, up to twice, once the residuals are rough. |
 | One huge row among 37 items: 28% missed for 6%. | A lone row's direction may not leave, and other sites were taken to have only an average direction's variance along it. | Under 300 items, their strongest spike counts too. Going by the flatness of the spectrum instead priced 0.35% as 5%. |
+| Beside heavy-tailed amounts, 1.6% missed for 0.8%. | Scaling rows down turns the components among near-ties, and the gain was taken over the usual gap. | Where that removes over a sixteenth of the variance, the spares count as understated like the components, and set the gap. Applied to all jobs, this refused plain ones. |
 | The campaign did not flag a broken bound. | Only its operations checked that. | The validator `accurate` checks every version. |
 
 **Cost.** Dear jobs report more: 59% for 42% on the flattest case tried, where the truth is 55%.
@@ -22,5 +23,7 @@
   Measuring the true rows along the spares should see it, and is untried.
 - **Items that have left every row**, by withdrawal or erasure, keep their lines and means for many nights. An item of 80 rows is 1.5 deviations of a night's moments, so no rule on what crosses can
   tell it within a few nights. A site cannot tell either, as an item may live at other sites alone.
+- **The mean** is that of the rows as they were scaled down, so a heavy-tailed column's is low, by more than `mean_noise`.
+- **Ratings of items that no row has** are over 0.6 for 3% to a quarter of them in about one swept job in thirty.
 - **Ratings of the averaging loop** are too high for short rows. One curve serves all data.
 - **A night's IDF** is low for items with fewer rows than its noise. Blending in the parent's is untried.

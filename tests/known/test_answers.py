@@ -12,7 +12,7 @@ from farspan.report.accuracy import check
 from farspan.sim.inprocess import fit
 from farspan.specs import Weighting
 from farspan.versions import gate
-from tests.algorithm import sweep
+from tests.algorithm import sweep, tables
 from tests.privacy.test_answers import median_cosines
 from tests.privacy.test_figures import private
 from tests.privacy.test_price import generated
@@ -109,3 +109,17 @@ def test_a_night_gives_rare_items_their_idf(monkeypatch):
     how = {"weighting": Weighting(idf=True)}
     private(sites, 4, private(sites, 4, **how), **how)
     assert np.median((weights[-1] / exact)[(counts > 10) & (counts < 30)]) > 0.95
+
+
+@known("it is that of the rows as they were scaled down")
+def test_the_mean_of_heavy_tailed_amounts_is_within_its_noise():
+    rng = np.random.default_rng(0)
+    amounts = rng.lognormal(3, 1.5, 40_000) * (rng.random(40_000) < 0.1)
+    x = tables.beside(tables.ones(rng, 40_000, 50, 12), amounts)
+    result = private([x[::2], x[1::2]], 1)
+    assert abs(result.mean[-1] - amounts.mean()) < 5 * result.solution.quality.mean_noise
+
+
+@known("no count can tell them from items with a few rows")
+def test_hardly_any_item_of_no_row_is_rated_reliable():
+    assert not [each for each in sweep.outcomes("private", 82) if "unused" in each.remark]

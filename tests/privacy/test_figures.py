@@ -114,3 +114,12 @@ def test_a_job_that_captures_nothing_beside_a_date_costs_everything():
     for secret in range(12):
         result = private([x[::2], x[1::2]], 4, secret=secret)
         assert result.components.any() or result.solution.quality.privacy_cost == 1
+
+
+def test_components_that_bounding_turns_among_near_ties_are_priced():
+    for seed in range(8):
+        rng = np.random.default_rng(seed)
+        amounts = rng.lognormal(3, 1, (20_000, 3)) * (rng.random((20_000, 3)) < 0.05)
+        sites = thirds(tables.beside(tables.ones(rng, 20_000, 150, 12), amounts))
+        found = sweep.faults(sites, private(sites, 2, secret=seed), ANY_COST)
+        assert not [each for each in found if "misses" in each]

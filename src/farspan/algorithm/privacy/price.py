@@ -118,7 +118,7 @@ async def price(
 
     async def answer(messages: list[Message]) -> bytes:
         each = "f8", k
-        forms = each, each, ("f4", shown, k), each, each, ("f8", 1), ("f8", 3), ("f8", 3)
+        forms = each, each, ("f4", shown, k), each, each, ("f8", 1), ("f8", 3), ("f8", 4)
         rest = ("f8", spikes.SPIKES), ("i1", spikes.SPIKES, p), ("f8", checked), ("f8", 1)
         reports = [Report(*m.arrays(*forms, *rest)) for m in messages]
         near = (
@@ -201,7 +201,7 @@ def _appraised(
     headroom = max(least - chance, _LEAST_HEADROOM * least)
     settled, missed = state.missed is not None and state.round >= _MANY_PASSES, state.missed or 0
     way = np.interp(effective / columns.used_count, _EVENNESS, _GAPS[settled])
-    scaled = whole > (1 + SLIGHT) * columns.trace
+    scaled = joint.scalars[3] > SLIGHT * whole
     rivals = _unbounded_spares(values, state.ritz) if scaled else np.zeros(0)
     gaps = np.maximum(values - least, 0) + np.clip(least - rivals.max(initial=0), 0, headroom * way)
     slopes = 2 * reciprocal(gaps + np.sqrt(gaps * gaps + 4 * squares))

@@ -54,7 +54,7 @@ class Report(NamedTuple):
     misplaced: Array  # as in `price.Price`
     spread: Array  # the fields of `trace.Spread`, and the variance of the noise on each
     scalars: Array  # the rows' squares outside the components or more, the variance of the noise
-    # on the sum of `squares`, and the entries of published items
+    # on the sum of `squares`, the entries of published items, and the squares that bounding removed
     spikes: Array
     marks: Array
     offsets: Array  # the rows' sums along a few probes, if the mean is to be checked
@@ -75,7 +75,8 @@ class _Sweep(NamedTuple):
     sums: Array
     probed: Array
     excess: Array  # the squared scores beyond
-    scalars: Array  # the squares, those beyond, those outside, those beyond, and the parts beyond
+    scalars: Array  # the squares, those beyond, those outside, those beyond, the parts beyond,
+    # and the squares that bounding removed
     outside: Array  # a histogram of the lengths outside the components
     offsets: Array
     scores: Array  # the plain sums
@@ -107,7 +108,7 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
     site, survey, k, p = rows.site, guard.survey, len(scores.centre), probes.width
     outlet = replace(paid, sigma=max(LEAST_SIGMA, paid.sigma / _DILUTION))
     scales, tiers = np.sqrt(asked.values / rows.columns.rows), (len(spikes.TIERS), p + 1, p + 1)
-    shapes = (k,), (k,), (p, k), (k,), (5,), (sizes.RUNGS,), (p,), (k,), tiers
+    shapes = (k,), (k,), (p, k), (k,), (6,), (sizes.RUNGS,), (p,), (k,), tiers
 
     def histograms(own: RowSizes, z: Array) -> Array:
         return np.array([sizes.histogram(each) for each in _measures(scales, own, z)])
@@ -130,7 +131,11 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
             weighted_sum(z, (kept / factors).clip(0, 1)),
             inner(probed, z * (parts / np.square(factors)).astype(z.dtype)[:, None]),
             column_squares(z, np.sqrt(1 - np.square(kept)) / factors),
-            np.r_[np.c_[squares.sum(axis=1), (squares * beyond).sum(axis=1)].ravel(), lost.sum()],
+            np.r_[
+                np.c_[squares.sum(axis=1), (squares * beyond).sum(axis=1)].ravel(),
+                lost.sum(),
+                squares[0] @ (1 - np.square(factors)),
+            ],
             sizes.histogram(out),
             weighted_sum(probed, np.ones(len(z))),
             weighted_sum(z, np.ones(len(z))),
@@ -169,7 +174,7 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
 
     def summarise(sweep: _Sweep, covered: Array, found: tuple[Array, Array]) -> Report:
         (length, white, part), sigma = covered, outlet.sigma
-        whole, longer, outside, further, lost = sweep.scalars
+        whole, longer, outside, further, lost, removed = sweep.scalars
         noise, units = (
             sigma * white * white / k * max(math.sqrt(k) / 3, 1) * np.square(scales),
             sigma * part * scales,
@@ -204,6 +209,7 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
                 outlet.noised("outside", np.array([outside]), out),
                 np.square(noise).sum(),
                 outlet.noised("entries", np.array([asked.resolved_entries]), sigma * guard.long),
+                outlet.noised("removed", np.array([blurred("removed", removed)]), square),
             ],
             *found,
             outlet.noised("offsets", sweep.offsets[: asked.checked], cover),
