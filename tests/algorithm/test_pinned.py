@@ -28,11 +28,11 @@ from tests.engine.harness import Run
 PINNED = {  # cold, then warm
     "crowded": ["4e5cd2e4bf164090", "03702521f19e6b76"],
     "crowded binary": ["63a29b37079ab922", "f02054eff7fc5fe4"],
-    "crowded private": ["7c9f284d9d9010dc", "9a281913e67e3fc2"],
+    "crowded private": ["64eb7dbb5013ba6d", "a3f8cf897b5ccda4"],
     "thin": ["af3d8d8b8501295d", "7b65c28de2edf0a1"],
-    "thin private": ["c48703200329b7dc", "293c846500e7713d"],
+    "thin private": ["fa8b8a36ae5353c8", "eaf49d321cc33d9e"],
     "thin wide": ["69f5918423ff69e2", "cbe7fe1c07764deb"],
-    "thin wide private": ["3ab694d3f98dcc3c", "7c16c05c9d60cf75"],
+    "thin wide private": ["a870b80289e3b535", "7d3a5624af8c595f"],
 }
 NEW_ROWS = 60
 SETTINGS = SolverSettings(max_privacy_cost=1)
