@@ -1,13 +1,15 @@
 """One site's clocks leap, or lag."""
 
+import asyncio
 from datetime import timedelta
+from functools import partial
 
 import pytest
 
 from farspan import failpoints
 from farspan.border.accounts import DAY_US
 from farspan.errors import BadInput, NotReady
-from farspan.jobs.calendar import break_tie
+from farspan.jobs.calendar import SiteTime, _SitePoll, break_tie, submitted_at
 from farspan.jobs.protocol import Timing
 from farspan.jobs.runner import _placed
 from farspan.rows.batch import Batch
@@ -29,6 +31,17 @@ def test_of_two_sites_the_one_that_has_not_leapt_is_right(off_days, leaps_days, 
     tie = median(readings, 2)
     found = break_tie(tie, readings, [days * DAY_US for days in leaps_days])
     assert found == (readings[0] if settled else tie)
+
+
+def test_a_leap_does_not_date_a_job_since_it_may_have_set_a_clock_right():
+    poll = _SitePoll(lambda: Instant(1, 0), 2)
+
+    async def read(time_us, leap_us):
+        return poll.note(SiteTime(time_us, time_us, time_us, leap_us))
+
+    clocks = [partial(read, NOW_US, -3 * DAY_US), partial(read, NOW_US + 3 * DAY_US, 0)]
+    asyncio.run(poll.ask(clocks, lambda: False))
+    assert submitted_at(NOW_US, 0, Span(NOW_US, NOW_US), poll.median()) is None
 
 
 @on_stage()

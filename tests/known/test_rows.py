@@ -1,11 +1,16 @@
 """Open bugs of rows and clocks. Each test shows one, and fails until it is fixed."""
 
 import contextlib
+from datetime import UTC, datetime
 
 import pytest
 
+from farspan import Client
+from farspan.jobs.api import JobRequest
 from farspan.rows import forgotten
 from farspan.rows.batch import Batch
+from farspan.sim.federation import Federation
+from farspan.specs import ModelSpec
 from tests.inputs.test_overlaps import declare, few_receipts, stream
 from tests.inputs.test_reruns import at_a_site
 from tests.jobs.stage import SITES, on_stage
@@ -42,3 +47,17 @@ def test_a_retry_of_any_age_loads_once(at_a_site, few_receipts, monkeypatch):
         events = stream(site)
         site.client.put("d", "first", batch)
         site.check([("u", "a", 1), *events])
+
+
+@known("of two sites whose clocks differ by days, neither can be trusted to date a window")
+def test_a_windows_job_runs_while_one_of_two_sites_is_days_ahead(tmp_path):
+    with Federation(tmp_path, ["a", "b"], wan=None, policy="open", threads=1) as federation:
+        client, today = Client(federation.connect("a")), datetime.now(UTC).date()
+        client.rows.create_dataset("d", 3, window_days=7)
+        client.jobs.create_model(ModelSpec(name="m", dataset="d", k=1))
+        client.jobs.wait_declared("m")
+        batch = Batch(["u", "v", "w"], [0, 1, 2, 3], [0, 1, 0], [1, 2, 5])
+        client.rows.put("d", "b", batch, day=today)
+        federation.skew_clock("b", offset_s=2 * 86_400)
+        job = client.jobs.submit(JobRequest(model="m")).job
+        assert client.jobs.status(job, 10).final

@@ -69,7 +69,11 @@ class _SitePoll(Poll):
         return Span(time.least_us, time.most_us)
 
     def median(self) -> Span:
-        found = median(readings := self.readings(), self._voters)
+        return median(self.readings(), self._voters)
+
+    def for_erasures(self) -> Span:
+        """A leap may have set a clock right, so it never dates a job or ends one."""
+        found, readings = self.median(), self.readings()
         if len(readings) < self._voters or self._voters % 2:
             return found
         return break_tie(found, readings, [each.leap_us for each in self.answers])
@@ -130,7 +134,7 @@ class Calendar:
         await poll.ask(clocks, lambda: False)
         needed_us = [each.needed_from_us for each in poll.answers]
         silent = len(needed_us) < len(clocks)
-        return OtherSites(poll.median().most_us, 0 if silent else min(needed_us))
+        return OtherSites(poll.for_erasures().most_us, 0 if silent else min(needed_us))
 
     async def _ask(
         self, where: str, job: str | None = None, backoff: Backoff | None = None
