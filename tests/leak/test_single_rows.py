@@ -87,6 +87,22 @@ def test_a_row_alone_in_its_items_among_thousands(centre):
     assert_hidden(heard(sites, 80, settings)[1], items)
 
 
+def test_a_long_row_alone_in_its_items_among_other_long_rows():
+    """The site's own long rows raise its cap, but lie in other directions."""
+    row = row_of(BY_POPULARITY[:120:2], width=2 * ITEMS)
+    own = sp.vstack([widened(USUAL[VICTIM], ITEMS), row])
+    sites, watcher = (
+        [sp.csr_array(x) for x in (*(widened(x, after=ITEMS) for x in USUAL[:2]), own)],
+        Watcher(),
+    )
+    result, _ = watcher.run(sites, 100, ANY_COST, policy="private")
+    *_, (w, values, deviations) = watcher.sketcher.grams(result, watcher.items)
+    scores, z = own @ w - result.mean @ w, (row @ w)[0]
+    crowd, part = scores[:-1].T @ scores[:-1], np.outer(z, z) / deviations[VICTIM]
+    shown = ((values[VICTIM] - crowd) / deviations[VICTIM] * part).sum() / np.linalg.norm(part)
+    assert shown < np.sqrt(len(z))  # from where the noise's own eigenvalues no longer hide it
+
+
 @pytest.mark.parametrize("others", [30, 1000])
 def test_two_jobs_around_an_erasure(others):
     items, rest = picked(20, 70), USUAL[VICTIM][:others]

@@ -157,7 +157,9 @@ async def best(
     axes = await site.compute(basis.axes, np.hstack([guess, before]))
     rank, own = axes.shape[1], basis.scatter[0, 1:] @ axes
     outlet = await trail.outlet("gram", GRAM_SHARE / (sigma * sigma), round, axes, known)
-    asked = grams.Asked(basis.strips(axes), basis.scores(axes, np.zeros(rank)), own, known, m)
+    scatter = await site.compute(lambda: axes.T @ basis.scatter[1:, 1:] @ axes)
+    scores = basis.scores(axes, np.zeros(rank))
+    asked = grams.Asked(basis.strips(axes), scores, own, scatter, known, m)
     report = await grams.reporter(rows, guard, outlet, round, asked)
 
     def decide(messages: list[Message]) -> bytes:

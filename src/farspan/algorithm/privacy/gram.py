@@ -21,7 +21,7 @@ from farspan.arrays import Array, reciprocal
 from farspan.codec.exact import pack
 from farspan.codec.matrices import mirrored
 from farspan.codec.multiples import INTEGERS, narrowest
-from farspan.dataflow.blocks import Block, Deferred, inner
+from farspan.dataflow.blocks import Block, Deferred, combine, inner
 from farspan.dataflow.messages import Message, note
 from farspan.dataflow.parts import total
 from farspan.kernels.dense import column_squares
@@ -30,7 +30,8 @@ _STEPS = 4  # of rounding, in one deviation of the noise
 _SHOWN = 2  # passes: about what the item with the longest line shows of a covered row
 _QUANTILE = 0.125  # of the exposure, for each of two
 _USUAL, _UNCAPPED = 0.9, 0.999  # the rows that the noise covers in full, and those left whole
-_MOST_PART = 4  # times what the noise covers
+_MOST_PART = 4  # times what the noise covers, for a row that others cover
+_ALONE = 0.7  # of the site's variance along some direction: a row with more has no such cover
 _LONG = 4  # times `Guard.long`: exact PCA follows long rows, so they are spared more than in a pass
 _FEW_ROWS = 0.5  # the cap of a site without quantiles, over a row whose scores are all usual
 _SUM_NOISE = 4  # times the matrix's, for a value of one unit
@@ -43,6 +44,7 @@ class Asked(NamedTuple):
     w: Block
     scores: Scores
     sums: Array  # of those
+    scatter: Array  # their Gram matrix, without caps
     values: Array  # the first directions' last pooled sums of squares, if there are any
     sought: int  # how many of the directions are to be kept
 
@@ -106,12 +108,12 @@ async def reporter(
     rows: Rows, guard: Guard, outlet: Outlet, round: int, asked: Asked
 ) -> Callable[[], Awaitable[bytes]]:
     """Makes the message. Call it at all nodes."""
-    (w, scores, sums, values, m), site, count = asked, rows.site, rows.count
+    (w, scores, exact, scatter, values, m), site, count = asked, rows.site, rows.count
     rank, unit = w.width, guard.survey.unit
     squares, longest = await _scales(rows, round, w, values)
     noise = outlet.sigma * math.sqrt(GRAM_SHARE / _SHOWN) * longest
     sum_noise = _SUM_NOISE * noise * unit * outlet.private
-    sums = outlet.noised("sums", sums, sum_noise)
+    sums = outlet.noised("sums", exact, sum_noise)
     centre = sums * (abs(sums) > _STANDING * sum_noise) / max(count, 1)
     scales = np.sqrt(np.where(squares > 0, squares, 1))
     white = scores._replace(centre=centre).over(scales)
@@ -130,17 +132,30 @@ async def reporter(
             max(sizes.accompanied(counts, _UNCAPPED), covered), _MOST_PART * covered
         )
 
-    def capped(cap: float, chunks: Callable[[], Chunks]) -> Array:
+    def whitening() -> Array:
+        """Takes a row's scores to a vector whose square is its largest share of any variance."""
+        along = np.outer(centre, exact - count * centre / 2)
+        variances, axes = np.linalg.eigh((scatter - along - along.T) / scales / scales[:, None])
+        return np.asarray(axes / np.sqrt(variances.clip(0) + 1))
+
+    def capped(covered: float, cap: float, chunks: Callable[[], Chunks]) -> Array:
         gram = np.zeros((rank, rank))
         for _, own, z in chunks():
             if outlet.private:
-                weights = sizes.weights(guard.exposures(own, z, _LONG), cap)
+                parts = guard.exposures(own, z, _LONG)
+                weights, over = sizes.weights(parts, cap), np.flatnonzero(parts > covered)
+                if len(over):
+                    shares = np.square(
+                        sizes.row_lengths(combine([partial(np.asarray, z[over])], even))
+                    )
+                    alone = over[shares > _ALONE]
+                    weights[alone] = covered / parts[alone]
                 z *= np.sqrt(weights).astype(z.dtype)[:, None]
             gram += inner(z, z)
         return mirrored(gram)
 
     async def term(shard: int) -> Deferred:
-        return partial(capped, (await levels())[1], await white.chunks(guard, shard))
+        return partial(capped, *await levels(), await white.chunks(guard, shard))
 
     def encode(gram: Array, covered: float) -> bytes:
         along, line = np.outer(centre, sums - count * centre / 2), noise * covered
@@ -152,6 +167,7 @@ async def reporter(
     async def report() -> bytes:
         return await site.compute(encode, await summed(), (await levels())[0])
 
+    even = await site.compute(whitening)
     sampled = white.sample(site, f"exposures of gram {round}", guard, exposures)
     summed = total(site, f"capped gram {round}", guard.sizes.units, term)
     return report
