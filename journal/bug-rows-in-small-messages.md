@@ -33,8 +33,17 @@ Exact PCA follows the longest rows, so their cap costs more than the noise. A ca
 and doubled a night's reported cost. Only the noise's level leaves, so the cap itself now uses the exact rank.
 Without any marks for single rows, a trend in very few rows was priced at half. A quarter of each site's unmarked variance now counts towards the strongest trend.
 
+The higher cap first held for any row. A long row alone in its items then reached 1.6 times the level from which noise no longer hides it, and a test found 8 of 12 items once.
+Such a row, which holds most of its site's variance along some direction, now gets the covered cap, and reaches 0.45.
+
 ## Not solved
 
 `gram` and `variance` are booked at less than they can show of the most popular items and the longest rows. In full, a night's price could not be measured below millions of rows.
 
-**Tests.** `tests/leak/test_single_rows.py`. On the code before, all of its cases fail but two: the erasure among 1,000 rows, and the nights.
+The lines can still give part of a short row. Counting rows of under 12 entries for only that share of the cap raised Gowalla's cost from 19% to 26%, and halved recall outside
+its most popular tenth, since most of its rows are that short. It was not taken, and the search on it was not finished.
+
+Noisier Gram matrices leave the components slightly turned among themselves, which the price counts as a loss: 6 of 100 trial jobs overstated it, for 6 of 1,000 before.
+Projecting all components out of the probes mended both chains in one trial, but lowers every reported cost, and has not been checked for understating.
+
+**Tests.** `tests/leak/test_single_rows.py`. On the code before, its first 17 cases fail but two: the erasure among 1,000 rows, and the nights. `tests/known/test_privacy.py` has what is open.

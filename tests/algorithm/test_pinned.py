@@ -28,7 +28,7 @@ from tests.engine.harness import Run
 PINNED = {  # cold, then warm
     "crowded": ["4e5cd2e4bf164090", "03702521f19e6b76"],
     "crowded binary": ["63a29b37079ab922", "f02054eff7fc5fe4"],
-    "crowded private": ["64eb7dbb5013ba6d", "a3f8cf897b5ccda4"],
+    "crowded private": ["3287fe3941e50334", "39a25619375fe6fc"],
     "thin": ["af3d8d8b8501295d", "7b65c28de2edf0a1"],
     "thin private": ["fa8b8a36ae5353c8", "eaf49d321cc33d9e"],
     "thin wide": ["69f5918423ff69e2", "cbe7fe1c07764deb"],
