@@ -1,15 +1,19 @@
 """What a node tells readers while it is parted from its site, or differs from it."""
 
+import asyncio
 from asyncio import to_thread
 
 import pytest
 
+from farspan.client.items import SiteCatalogue
+from farspan.client.rows import RowsClient
 from farspan.client.versions import VersionsClient
 from farspan.errors import NotReady, Unavailable
+from farspan.rows.service import RowService
 from farspan.versions import reads
 from farspan.versions.api import RENEWAL_HEADER
-from tests.support.site import eventually
-from tests.versions.support import publish
+from tests.support.site import Cluster, eventually
+from tests.versions.support import manifest_for, publish, random_block
 from tests.versions.test_service import run  # noqa: F401
 
 
@@ -39,6 +43,24 @@ def test_an_old_version_opens_without_keepers_but_its_lease_is_not_called_renewe
                 await to_thread(connection.request, "GET", path, headers=headers)
 
     run(scenario, keep_versions=1)
+
+
+def test_an_unknown_item_is_found_unknown_without_keepers(tmp_path):
+    async def main():
+        async with Cluster(tmp_path, RowService) as cluster:
+            site = cluster.site
+            dataset = await to_thread(
+                RowsClient(site.connect()).create_dataset, "d", items=["jazz"]
+            )
+            manifest = manifest_for(1, random_block(1), [], 64, dataset=dataset)
+            with only(site, "n0") as connection:
+                await to_thread(SiteCatalogue(connection, manifest).columns_of, ["jazz"])
+                for node in ("n1", "n2"):
+                    await site.stop(node)
+                catalogue = SiteCatalogue(connection, manifest)
+                assert await to_thread(catalogue.columns_of, ["jazz", "new"]) == [0, None]
+
+    asyncio.run(main())
 
 
 def test_a_node_logs_reads_of_a_version_that_only_its_own_setting_would_keep(run):  # noqa: F811

@@ -57,7 +57,7 @@ class SiteCatalogue:
     def columns_of(self, names: Sequence[str]) -> list[int | None]:
         found = {name: self._known.get(name) for name in names}
         if new := [name for name, column in found.items() if column is None]:
-            columns = self._rows.columns_of(self._dataset, new)
+            columns = self._rows.columns_of(self._dataset, new, pinned=True)
             learnt = {n: c for n, c in zip(new, columns, strict=True) if c is not None}
             found |= learnt
             if len(self._known) + len(learnt) <= _MAX_KNOWN_NAMES:

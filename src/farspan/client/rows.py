@@ -153,10 +153,14 @@ class RowsClient:
         while start := self._call("POST", path, int | None, query={"start": start}):
             pass
 
-    def columns_of(self, name: str, items: Sequence[str]) -> list[int | None]:
-        """The column of each item, or None if the catalogue lacks it."""
+    def columns_of(self, name: str, items: Sequence[str], pinned: bool = False) -> list[int | None]:
+        """The column of each item, or None if the catalogue lacks it.
+
+        If `pinned`, an item that came after the catalogue that is meant may be None too.
+        """
         lookups = (Lookup(names=page.names) for page in _pages(0, Texts.of(items)))
-        return [column for lookup in lookups for column in self._look_up(name, lookup).columns]
+        answers = (self._look_up(name, lookup, pinned) for lookup in lookups)
+        return [column for found in answers for column in found.columns]
 
     def names_of(self, name: str, columns: Sequence[int]) -> list[str]:
         """The item in each column."""
@@ -286,12 +290,14 @@ class RowsClient:
             now = self._call("PUT", path, Dataset, json=page, query=query)
         return now
 
-    def _look_up(self, name: str, lookup: Lookup) -> Found:
+    def _look_up(self, name: str, lookup: Lookup, pinned: bool = False) -> Found:
         path, small = (
             url("datasets", name, "lookup"),
             len(lookup.names) + len(lookup.columns) <= HEDGED_ITEMS,
         )
-        return self._call("POST", path, Found, json=lookup, hedge=small)
+        return self._call(
+            "POST", path, Found, json=lookup, query={"pinned": pinned or None}, hedge=small
+        )
 
 
 def _pages(first: int, texts: Texts) -> Iterator[Items]:

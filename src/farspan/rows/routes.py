@@ -63,6 +63,10 @@ class _PutQuery(Spec, frozen=True, kw_only=True):
     as_of: date | None = None
 
 
+class _LookupQuery(Spec, frozen=True, kw_only=True):
+    pinned: bool = False  # items that came after the catalogue that is meant do not matter
+
+
 class _SealQuery(Spec, frozen=True, kw_only=True):
     load: BatchId | None = None
 
@@ -150,9 +154,11 @@ def add_routes(rows: "RowService") -> None:
             return Found(columns, await catalogues.names_of(dataset, lookup.columns))
 
         # The catalogue that is meant only grows, so a hit is right even on a node that lags.
-        with suppress(NotFound):
-            if _meant(request) and None not in (found := await find()).columns:
-                return found
+        if meant := _meant(request):
+            final = query(request, _LookupQuery).pinned and meant.catalogue_digest
+            with suppress(NotFound):
+                if None not in (found := await find()).columns or final:
+                    return found
         await host.log.sync_table(rows.store.table.name)
         return await find()
 
