@@ -220,7 +220,7 @@ writes. It does not restart steady clocks, or model a disk that ignores fsync. B
 
 Earlier tries of 9302 and 9404 ended when the test machine's disk filled up. Another of 9404 ended since the operator did not retry a load whose day a leap had put in the future.
 
-1. Two sites cannot outvote a wrong clock, so their nights wait, as documented. The campaign held the leap until the night ended. With two sites, it now lasts 8 s.
+1. Two sites cannot outvote a wrong clock, so their nights wait, as documented. The campaign held the leap until the night ended. The second run cut it to 8 s, which [hid that fault](bug-eased-tests.md) and is undone.
 2. **A power cut of a whole site loses the ledger's last lines,** though their payloads have left. All 100 came within 1.5 s of one. A send waited for two page caches and not
    for a sync. Without power loss, 11,963 lines were all there. It now waits for the syncs.
 3. **An old disk brought back rows whose erasure was done, for four minutes.** A sweeper deletes an unknown file only after two epochs of 30 s, and counts anew at each restart, of which
