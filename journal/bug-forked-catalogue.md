@@ -26,3 +26,15 @@ it had taken the dataset over skipped the copy, and never tried again.
 | If one other site had taken the fork, the advised `dataset delete` removed every site's rows. | During a fork it drops only the site's own, and a site that differs from the owner may run it too. |
 | That remedy forgot erasures and quarantines, and jobs committed before the reload. | They are kept, with the age of each load, and the site records a loss. |
 | Versions of earlier releases have no digest, so the owner still served them under other names. | The site that hands one out adds its own digest. |
+
+## Deleting one site's own copy
+
+A second independent, model-run test of the remedy found five more faults, which `tests/jobs/test_own_deletions.py` shows.
+
+- The client repeated a `dataset delete` whose answer was lost. The first attempt had mended the fork, so the repeat deleted **every** site's rows. A site that has dropped its own copy now
+  deletes that dataset nowhere else until its admin has settled the loss. A `--here` option would be clearer, but a repeat without it would have been as dangerous.
+- Dropping a declaration that all others had rejected recorded a loss, which refused the jobs of every dataset. Only a fork does that now.
+- A joined site's trial left its erasures and quarantines to the federation's dataset of that name, and could be deleted under its own model once it had been declared again.
+- While a deletion waited to be obeyed, erasures and quarantines were acknowledged, and then dropped with the dataset. They now get `NotReady`, as loads do.
+
+Still open: a batch that was sent with `rows.put`, and is sent again after the remedy, brings its erased users back, since only loads' times are kept.

@@ -1,5 +1,6 @@
 """Loads that overlap, die and are corrected destroy nothing that was acknowledged."""
 
+import copy
 from datetime import timedelta
 
 import pytest
@@ -8,7 +9,7 @@ from farspan.client import loading
 from farspan.client.loading import ingest
 from farspan.client.rows import RowsClient
 from farspan.errors import Conflict, Unavailable
-from farspan.rows import state, takeover
+from farspan.rows import expiry, state, takeover
 from farspan.rows.batch import Batch
 from farspan.rows.commands import batches, loads
 from farspan.rows.intake import Intake
@@ -359,3 +360,15 @@ def test_a_load_that_becomes_a_full_one_stops_an_earlier_load(at_a_site, die_at)
         die_at(":1", site.load, OTHER, load_id="later", full=True)
         with pytest.raises(Conflict, match="a full load of dataset d began after"):
             site.load(LINES, load_id="earlier")
+
+
+def test_a_day_that_had_rows_is_remembered_longer_than_their_receipts(at_a_site, few_receipts):
+    @at_a_site
+    def story(site):
+        declare(site, TODAY)
+        site.load([("u", "a", 1)], day=YESTERDAY)
+        stream(site, TODAY)
+        site.call(site.service.host.log.sync())
+        ledger = copy.deepcopy(site.service.store.state.ledger("d"))
+        ledger.segments = {name: s for name, s in ledger.segments.items() if s.day != YESTERDAY}
+        assert expiry.not_reloaded(ledger, YESTERDAY) == [YESTERDAY]

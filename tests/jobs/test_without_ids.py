@@ -75,6 +75,7 @@ async def test_an_added_site_s_own_do_not_act_on_the_federation(stage, upgrade, 
         await clean_up(stage, "c")
         await eventually(lambda: not stage.services("a").jobs.sites.overview().disputes)
     await eventually(lambda: stage.latest() == [1, 1, 1])
+    await eventually(lambda: not stage.table("c").unasked)  # the model may come before the dataset
     assert [owners(stage, site) for site in SITES] == [{"d": "a"}] * 3
     assert stage.manifest("c", 1).digests == first.digests
     manifest = await stage.commit("j2")

@@ -1,14 +1,15 @@
 """Open bugs of rows and clocks. Each test shows one, and fails until it is fixed."""
 
 import contextlib
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from farspan import Client
+from farspan import Client, failpoints
 from farspan.jobs.api import JobRequest
 from farspan.rows import forgotten
 from farspan.rows.batch import Batch
+from farspan.rows.expiry import day_of
 from farspan.sim.federation import Federation
 from farspan.specs import ModelSpec
 from tests.inputs.test_overlaps import declare, few_receipts, stream
@@ -61,3 +62,20 @@ def test_a_windows_job_runs_while_one_of_two_sites_is_days_ahead(tmp_path):
         federation.skew_clock("b", offset_s=2 * 86_400)
         job = client.jobs.submit(JobRequest(model="m")).job
         assert client.jobs.status(job, 10).final
+
+
+@known("a site with empty folders no longer has the key to the days that others remember")
+@on_stage()
+async def test_an_erasure_that_is_repeated_on_empty_folders_keeps_its_day(stage):
+    pass_days(0)
+    day, rows = day_of(failpoints.now_us()), stage.rows["c"]
+    await stage.rows["a"].create_dataset("w", columns=3, window_days=30)
+    await stage.jobs["a"].wait_dataset_declared("w")
+    await rows.erase("w", ["ann"], batch_id="request")
+    await eventually(lambda: stage.services("a").jobs.erasure_days._table.state.heard)
+    pass_days(2)
+    await stage.lose("c")
+    await eventually(lambda: stage.services("c").rows.has_dataset("w"))
+    await rows.erase("w", ["ann"], batch_id="request")
+    receipt = await rows.put("w", "b", Batch(["ann"], [0, 1], [0], [1]), day=day + timedelta(1))
+    assert receipt.erased_rows == 0

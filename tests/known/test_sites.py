@@ -7,10 +7,13 @@ import pytest
 from farspan.jobs import restores
 from farspan.jobs.commands import Grant
 from farspan.jobs.protocol import Stage
+from farspan.rows.batch import Batch
 from farspan.specs import ModelSpec
 from tests.jobs.builders import CAP_BYTES, home_with_job, report
 from tests.jobs.stage import SITES, on_stage
 from tests.jobs.test_decisions import everyone, rule
+from tests.jobs.test_disputes import disputes
+from tests.jobs.test_identity import fork
 from tests.jobs.test_pasts import clean_up, commit_and_close, declare
 from tests.jobs.test_site_changes import retire
 from tests.support.site import eventually
@@ -81,3 +84,16 @@ async def test_rows_that_a_cut_off_site_takes_after_a_deletion_are_not_dropped_i
     await asyncio.gather(stage.start("a"), stage.start("b"))
     manifest = await stage.commit("j")
     assert manifest.losses or manifest.solution.rows == 1
+
+
+@known("a dropped copy leaves the times of its loads, but not of its batches")
+@on_stage()
+async def test_a_batch_that_is_sent_again_after_a_fork_brings_no_erased_user_back(stage):
+    await fork(stage)
+    batch = Batch(["stays", "erased"], [0, 1, 2], [0, 0], [1, 1])
+    await stage.rows["a"].put("named", "monday-0", batch)
+    await stage.rows["a"].erase("named", ["erased"])
+    await eventually(lambda: disputes(stage, "a"))
+    await stage.rows["a"].delete_dataset("named")
+    await eventually(lambda: not stage.table("a").unasked)
+    assert (await stage.rows["a"].put("named", "monday-0", batch)).erased_rows == 1

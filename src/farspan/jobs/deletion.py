@@ -12,6 +12,7 @@ from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
 from farspan.jobs.state import dataset_key
 from farspan.rows.api import Dataset
 from farspan.specs import Name
+from farspan.transport import attempts
 from farspan.transport.api import Method
 
 CLOSING_WAIT_S = 5.0  # a job stays open for a round trip after its submitter has its last status
@@ -46,32 +47,44 @@ async def delete_dataset(site: SiteServices, name: str) -> Dataset:
     await site.host.log.sync()
     await site.settle()
     dataset = site.rows.dataset(name)
+    for model in site.state.apart:  # its versions would be read under the next one's names
+        if site.state.model(model).spec.dataset == name:
+            raise Conflict(f"model {model} uses dataset {name}; delete that first")
     if name in site.rows.apart():
-        for model in site.state.apart:  # its versions would be read under the next one's names
-            if site.state.model(model).spec.dataset == name:
-                raise Conflict(f"model {model} uses dataset {name}; delete that first")
         await _drop_own(site, dataset, _to_ask(site))
         return dataset
     site.state.check_caught_up()
     if dataset.owner != site.name:
         if not await _owner_sees_a_fork(site, dataset):
             raise Forbidden(f"only its owner, site {dataset.owner}, can delete dataset {name}")
-        sources, everywhere = [dataset.owner], False
+        sources, forked, everywhere = [dataset.owner], True, False
     else:
         shared = await _is_shared(site, "dataset", name, dataset.id)
-        sources = forked_sites(site, name) or _to_ask(site)
-        everywhere = shared and not forked_sites(site, name)
+        forked = bool(forked_sites(site, name))
+        sources, everywhere = forked_sites(site, name) or _to_ask(site), shared and not forked
     if everywhere:
+        _check_is_no_repeat(site, name)
         disputed = _rejecting(site, "dataset", name)
         await site.propose(DropDataset(name, dataset_key(dataset)))
         await site.rows.delete(name, dataset.generation + 1, id=dataset.id)
         if disputed:
             await site.propose(Ask(site.peers))
     else:
-        if site.rows.last_change_us(name) and site.name in site.sites:
+        if forked and site.rows.last_change_us(name) and site.name in site.sites:
             await site.propose(Forfeit(site.name))
         await _drop_own(site, dataset, sources)
     return dataset
+
+
+def _check_is_no_repeat(site: SiteServices, name: str) -> None:
+    """Dropping a forked copy ends the dispute, so the same request again would reach every site."""
+    _, attempts_before = attempts.current() or ("", 0)
+    if name in site.state.retaken and (attempts_before or site.state.history.open_loss()):
+        raise Conflict(
+            f"this site has dropped its own copy of dataset {name}, and deleting it again would "
+            "drop every site's rows; if you mean that, settle any loss with `farspan site resume`, "
+            "and ask again"
+        )
 
 
 async def _drop_own(site: SiteServices, dataset: Dataset, sources: list[str]) -> None:

@@ -92,7 +92,7 @@ def add_routes(rows: "RowService") -> None:
         return await rows.confirm(dataset, meant) if meant else None
 
     async def loadable(request: web.Request, dataset: str) -> int | None:
-        """As `generation`, for a request that adds to the dataset."""
+        """As `generation`, for a request that would be lost with a deleted dataset."""
         if rows.has_dataset(dataset):
             rows.check_wanted(rows.dataset(dataset))
         return await generation(request, dataset)
@@ -209,7 +209,7 @@ def add_routes(rows: "RowService") -> None:
             options.day,
             options.full_from,
             options.waiting,
-            generation=await (generation if batch.op == "erase" else loadable)(request, dataset),
+            generation=await loadable(request, dataset),
             as_of=options.as_of,
         )
 
@@ -237,6 +237,7 @@ def add_routes(rows: "RowService") -> None:
     @route("POST", "/quarantines", "admin")
     async def quarantine(request: web.Request, dataset: str) -> object:
         wanted = await read_json(request, QuarantineRequest)
+        await loadable(request, dataset)
         return await rows.quarantine(dataset, wanted, caller(request).name)
 
 

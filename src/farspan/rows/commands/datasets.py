@@ -137,7 +137,7 @@ class Delete(Change):
         if ledger and self._covers(ledger.dataset) and not (ledger.apart and self.everywhere):
             ids.append(ledger.dataset.id)
             _drop(state, ledger)
-            if not self.everywhere:
+            if not self.everywhere and not ledger.apart:
                 seen = {load.content: load.first_us for load in reversed(ledger.loads.values())}
                 kept = Remains(ledger.erased, ledger.quarantines, seen | ledger.first_seen)
                 state.remains[name] = kept

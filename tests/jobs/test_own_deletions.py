@@ -1,0 +1,88 @@
+"""What `dataset delete` drops at one site, it drops there only, and no more than it says."""
+
+import asyncio
+import itertools
+
+from farspan.client import connection
+from farspan.errors import FarspanError
+from farspan.rows.batch import Batch
+from farspan.transport.api import ATTEMPT_HEADER
+from tests.jobs.stage import COLUMNS, on_stage
+from tests.jobs.test_disputes import disputes
+from tests.jobs.test_identity import fork
+from tests.jobs.test_pasts import add_c, apart, clean_up, declare
+from tests.support.site import eventually
+
+
+@on_stage()
+async def test_a_repeated_deletion_of_a_forked_copy_leaves_the_other_sites_rows(stage, monkeypatch):
+    await fork(stage)
+    await stage.jobs["a"].delete_model("n")
+    await eventually(lambda: disputes(stage, "a"))
+    numbers = itertools.count()
+
+    def of_one_request(request):
+        for number in numbers:
+            yield request._replace(headers={**request.headers, ATTEMPT_HEADER: f"one {number}"})
+
+    monkeypatch.setattr(connection, "_attempts", of_one_request)
+    dropped = await stage.rows["a"].delete_dataset("named")
+    await eventually(lambda: not stage.table("a").unasked)
+    await asyncio.gather(stage.rows["a"].delete_dataset("named"), return_exceptions=True)
+    assert dropped.id not in stage.services("a").rows.deleted_ids().get("named", ())
+
+
+@on_stage()
+async def test_an_erasure_is_refused_or_kept_while_a_deletion_waits(stage):
+    await stage.stop("c")
+    await stage.start("b")
+    await clean_up(stage, "a")
+    await declare(stage, "a", wait=False)
+    await eventually(lambda: stage.table("b").membership.heard["a"].deleted_datasets)
+    (erased,) = await asyncio.gather(stage.rows["b"].erase("d", ["u"]), return_exceptions=True)
+    await stage.start("c")
+    await stage.jobs["a"].wait_declared("m")
+    assert (
+        isinstance(erased, FarspanError) or stage.services("b").rows.store.state.ledger("d").erased
+    )
+
+
+@on_stage()
+async def test_a_joined_site_s_own_quarantines_go_with_its_dataset(stage, monkeypatch):
+    await apart(stage, monkeypatch)
+    await stage.rows["c"].create_dataset("d", columns=COLUMNS + 1)
+    await stage.put("c", "u")
+    await stage.rows["c"].quarantine("d", "u")
+    await add_c(stage, monkeypatch)
+    await stage.rows["c"].delete_dataset("d")
+    await eventually(lambda: not stage.table("c").unasked)
+    assert not stage.services("c").rows.store.state.ledger("d").quarantines
+
+
+@on_stage()
+async def test_a_joined_site_keeps_a_rejected_dataset_that_its_own_model_uses(stage, monkeypatch):
+    await apart(stage, monkeypatch)
+    await stage.rows["c"].create_dataset("d", columns=COLUMNS + 1)
+    await stage.jobs["c"].create_model(stage.table("a").models["m"].spec)
+    await stage.put("c", "u")
+    await add_c(stage, monkeypatch)
+    await stage.rows["c"].create_dataset("d", columns=COLUMNS + 1)
+    await eventually(lambda: len(stage.services("c").jobs.sites.overview().disputes) >= 3)
+    (answer,) = await asyncio.gather(stage.rows["c"].delete_dataset("d"), return_exceptions=True)
+    assert isinstance(answer, FarspanError)
+
+
+@on_stage()
+async def test_dropping_a_rejected_dataset_stops_no_job_of_another(stage):
+    await stage.stop("c")
+    await stage.rows["a"].create_dataset("e", columns=4)
+    await eventually(lambda: stage.services("b").rows.has_dataset("e"))
+    await asyncio.gather(stage.stop("a"), stage.stop("b"))
+    await stage.start("c")
+    await stage.rows["c"].create_dataset("e", columns=3)
+    await stage.rows["c"].put("e", "first", Batch(["u"], [0, 1], [0], [1]))
+    await asyncio.gather(stage.start("a"), stage.start("b"))
+    await eventually(lambda: len(disputes(stage, "c")) == 2)
+    await stage.rows["c"].delete_dataset("e")
+    (manifest,) = await asyncio.gather(stage.commit("j"), return_exceptions=True)
+    assert not isinstance(manifest, FarspanError)
