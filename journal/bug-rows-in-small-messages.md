@@ -36,6 +36,10 @@ Without any marks for single rows, a trend in very few rows was priced at half. 
 The higher cap first held for any row. A long row alone in its items then reached 1.6 times the level from which noise no longer hides it, and a test found 8 of 12 items once.
 Such a row, which holds most of its site's variance along some direction, now gets the covered cap, and reaches 0.45.
 
+The first form of this fix dropped a guard on the probes in `variance`, whose noise then covered only a sixteenth of the cap. An independent, model-run test of the fix read up to 10 of 12
+unusual rows off one such message by matching pursuit. The noise now makes up what the other rows lack to cover the largest part, and more for short rows, whose entries each show in all probes.
+Its scripts then found none. `test_a_dozen_unusual_rows_do_not_stand_out_of_the_probes` failed without this for the heaviest rows.
+
 ## Not solved
 
 `gram` and `variance` are booked at less than they can show of the most popular items and the longest rows. In full, a night's price could not be measured below millions of rows.

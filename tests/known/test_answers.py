@@ -87,8 +87,8 @@ def test_drift_shows_a_newcomer_that_just_tops_a_flat_spectrum():
     assert gate.measured(*manifests).drift > 0.5
 
 
-@known("the passes see such rows scaled down, and a lone row's direction may not leave")
 def test_an_item_whose_variance_lies_in_a_few_large_values_is_priced():
+    """It passes only as the noise that hides those rows adds to the cost. Others may still fail."""
     _, (sites, *_), k, *_ = sweep.case("private", 50)
     assert excess(sites, private(sites, k, secret=50)) <= 0
 

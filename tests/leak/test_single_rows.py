@@ -152,6 +152,30 @@ def test_one_large_value_does_not_show_in_its_item_s_moments(value):
         assert abs(field[ITEMS]) < 3.5 * field[ITEMS + 1 :].std()
 
 
+@pytest.mark.parametrize("value", [1, 6, 100])
+def test_a_dozen_unusual_rows_do_not_stand_out_of_the_probes(value):
+    """They are alone in their items, or heavy. Probes that stand out name a row's items."""
+    rng, shift = np.random.default_rng(0), ITEMS * (value == 1)
+    sets = (
+        np.r_[
+            rng.choice(BY_POPULARITY[:40], 3, replace=False),
+            rng.choice(BY_POPULARITY[300:], 4, replace=False),
+        ]
+        for _ in range(12)
+    )
+    rows = sp.vstack([row_of(items, value, 2 * ITEMS) for items in sets], "csr")
+    own, watcher = sp.vstack([widened(USUAL[VICTIM], shift, ITEMS - shift), rows], "csr"), Watcher()
+    sites = [sp.csr_array(x) for x in (*(widened(x, after=ITEMS) for x in USUAL[:2]), own)]
+    result, _ = watcher.run(sites, 32, ANY_COST, policy="private")
+    probed = watcher.sketcher.probed(result, watcher.items).values[VICTIM]
+    lines = (watcher.sketcher.probes[:, : len(probed)] @ (probed / probed.std(axis=0))).astype(
+        float
+    )
+    rare = np.sort(BY_POPULARITY[300:])
+    loudest = rare[np.argsort(-np.square(lines[rare]).sum(axis=1))[:48]]
+    assert np.isin(loudest, rows.indices).sum() <= 18  # 7 by chance
+
+
 def test_a_long_row_shows_no_signs():
     row = widened(row_of(np.arange(400), width=400), ITEMS)
     sites = [sp.csr_array(widened(x, after=400)) for x in USUAL]

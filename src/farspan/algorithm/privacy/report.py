@@ -30,6 +30,8 @@ _DILUTION = 20
 _USUAL = 0.9  # the quantile of the rows whose parts the noise covers
 _BEYOND, _MOST_PART = 2, 4  # the longest row that counts: times the company's, and the covered one
 _BLUR = 0.03  # the noise on a sum of what lies beyond, relative to it
+_STANDING = 1.5  # times any row's part of the probes: the noise, with the other rows' parts
+_PROBES_AN_ENTRY = 4  # with more, a short row shows more than its part's length says
 _FAR = 5  # deviations
 
 
@@ -78,6 +80,7 @@ class _Sweep(NamedTuple):
     scalars: Array  # the squares, those beyond, those outside, those beyond, the parts beyond,
     # and the squares that bounding removed
     outside: Array  # a histogram of the lengths outside the components
+    parts: Array  # and of the rows' capped parts of `probed`: as they are, and as they show
     offsets: Array
     scores: Array  # the plain sums
     tiers: Array  # the Gram matrices of `Search.long`
@@ -102,13 +105,25 @@ def _bounds(outlet: Outlet, counts: Array, usual_length: float) -> _Bounds:
     return _Bounds(covered, caps) if outlet.private else _Bounds(0 * caps, np.full(3, np.inf))
 
 
+def _cover(sweep: _Sweep, scales: Array, count: int) -> float:
+    """The noise at which no row's part of the probes stands out, or its items could be solved for.
+
+    The other rows help, but only as much as they vary along the component where they vary least.
+    """
+    spreads = (sweep.squares - np.square(sweep.sums) / max(count, 1)).clip(0) / np.square(scales)
+    others = sweep.parts[0] @ np.square(sizes.height(np.arange(sizes.RUNGS)))
+    others *= spreads.min() / (spreads.sum() or 1)
+    short = np.square(_STANDING * sizes.quantile(sweep.parts[1], 1)) - others
+    return float(sizes.rounded_up(np.sqrt(np.maximum(short, 0))))
+
+
 def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], Awaitable[Report]]:
     """Call it at all nodes."""
     rows, guard, _, _, scores, probes, along = search
     site, survey, k, p = rows.site, guard.survey, len(scores.centre), probes.width
     outlet = replace(paid, sigma=max(LEAST_SIGMA, paid.sigma / _DILUTION))
     scales, tiers = np.sqrt(asked.values / rows.columns.rows), (len(spikes.TIERS), p + 1, p + 1)
-    shapes = (k,), (k,), (p, k), (k,), (6,), (sizes.RUNGS,), (p,), (k,), tiers
+    shapes = (k,), (k,), (p, k), (k,), (6,), (sizes.RUNGS,), (2, sizes.RUNGS), (p,), (k,), tiers
 
     def histograms(own: RowSizes, z: Array) -> Array:
         return np.array([sizes.histogram(each) for each in _measures(scales, own, z)])
@@ -125,6 +140,7 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
         short, kept, parts = map(sizes.weights, measures, caps)
         squares, beyond = np.square([measures[0], out]), 1 - np.square(short)
         lost = (1 - parts) * out * sizes.row_lengths(z) / factors
+        legible = np.sqrt(asked.shown / (_PROBES_AN_ENTRY * own.entries.clip(1))).clip(1)
         tiers, long = search.long(along, own, z, probed)
         return _Sweep(
             column_squares(z, kept / factors),
@@ -137,6 +153,7 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
                 squares[0] @ (1 - np.square(factors)),
             ],
             sizes.histogram(out),
+            np.array([sizes.histogram(measures[2] * parts * each) for each in (1, legible)]),
             weighted_sum(probed, np.ones(len(z))),
             weighted_sum(z, np.ones(len(z))),
             np.array([inner(a := long[each], a) for each in tiers[tiers[:, 0]].T]),
@@ -177,7 +194,7 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
         whole, longer, outside, further, lost, removed = sweep.scalars
         noise, units = (
             sigma * white * white / k * max(math.sqrt(k) / 3, 1) * np.square(scales),
-            sigma * part * scales,
+            max(sigma * part, _cover(sweep, scales, rows.count) * outlet.private) * scales,
         )
         excess = sweep.excess
         if outlet.private and not white and rows.layout.settings.centre:  # it tells no `sums`
