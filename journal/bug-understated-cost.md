@@ -13,6 +13,18 @@
 
 **Tests.** `test_components_that_hardly_top_chance_are_priced_in_full`, and seed 40 of the sweep.
 
+## The sweep
+
+| `python -m tests.algorithm.sweep` | jobs | wrong or crashed | outside the bound | refused, or over the default limit |
+| --- | --- | --- | --- | --- |
+| `open 0 300`, 0.2.0 | 605 | 43 | | 1 |
+| now | 605 | 0 | | 0 |
+| `private 0 200`, 0.2.0 | 417 | 133 | 10 | 114 of the other 284 |
+| now | 421 | 22 | 6 | 194 of the other 399 |
+
+Of those 22, 14 overrate items that no row has. Four of the six are one chain on a few large values, under the default limit; the other two report 18% and 43%.
+Some of these seeds guided the fixes, and the check of private variances was eased in between by what `variance_error` declares.
+
 ## Still open
 
 `tests/known/test_answers.py` shows each.
