@@ -32,7 +32,7 @@ it had taken the dataset over skipped the copy, and never tried again.
 A second independent, model-run test of the remedy found five more faults, which `tests/jobs/test_own_deletions.py` shows.
 
 - The client repeated a `dataset delete` whose answer was lost. The first attempt had mended the fork, so the repeat deleted **every** site's rows. A site that has dropped its own copy now
-  deletes that dataset nowhere else until its admin has settled the loss. A `--here` option would be clearer, but a repeat without it would have been as dangerous.
+  deletes that dataset nowhere else until its admin has settled the loss, and never for a repeated attempt. `model delete` had the same fault. A `--here` option would be clearer, but a repeat without it would have been as dangerous.
 - Dropping a declaration that all others had rejected recorded a loss, which refused the jobs of every dataset. Only a fork does that now.
 - A joined site's trial left its erasures and quarantines to the federation's dataset of that name, and could be deleted under its own model once it had been declared again.
 - While a deletion waited to be obeyed, erasures and quarantines were acknowledged, and then dropped with the dataset. They now get `NotReady`, as loads do.

@@ -3,9 +3,12 @@
 import asyncio
 import itertools
 
+import pytest
+
 from farspan.client import connection
-from farspan.errors import FarspanError
+from farspan.errors import Conflict, FarspanError
 from farspan.rows.batch import Batch
+from farspan.specs import ModelSpec
 from farspan.transport.api import ATTEMPT_HEADER
 from tests.jobs.stage import COLUMNS, on_stage
 from tests.jobs.test_disputes import disputes
@@ -14,22 +17,43 @@ from tests.jobs.test_pasts import add_c, apart, clean_up, declare
 from tests.support.site import eventually
 
 
+def as_one_request(monkeypatch):
+    numbers = itertools.count()
+
+    def attempts(request):
+        for number in numbers:
+            yield request._replace(headers={**request.headers, ATTEMPT_HEADER: f"one {number}"})
+
+    monkeypatch.setattr(connection, "_attempts", attempts)
+
+
 @on_stage()
 async def test_a_repeated_deletion_of_a_forked_copy_leaves_the_other_sites_rows(stage, monkeypatch):
     await fork(stage)
     await stage.jobs["a"].delete_model("n")
     await eventually(lambda: disputes(stage, "a"))
-    numbers = itertools.count()
-
-    def of_one_request(request):
-        for number in numbers:
-            yield request._replace(headers={**request.headers, ATTEMPT_HEADER: f"one {number}"})
-
-    monkeypatch.setattr(connection, "_attempts", of_one_request)
+    as_one_request(monkeypatch)
     dropped = await stage.rows["a"].delete_dataset("named")
     await eventually(lambda: not stage.table("a").unasked)
     await asyncio.gather(stage.rows["a"].delete_dataset("named"), return_exceptions=True)
     assert dropped.id not in stage.services("a").rows.deleted_ids().get("named", ())
+
+
+@on_stage()
+async def test_a_repeated_deletion_of_a_rejected_model_leaves_the_federation_s(stage, monkeypatch):
+    await stage.back_up("a")
+    await stage.jobs["a"].create_model(ModelSpec(name="n", dataset="d", k=1))
+    await stage.jobs["a"].wait_declared("n")
+    await asyncio.gather(stage.stop("b"), stage.stop("c"))
+    await stage.lose("a")
+    await stage.jobs["a"].create_model(ModelSpec(name="n", dataset="d", k=2))
+    await asyncio.gather(stage.start("b"), stage.start("c"))
+    await eventually(lambda: len(disputes(stage, "a")) == 2 and not stage.table("a").unasked)
+    as_one_request(monkeypatch)
+    await stage.jobs["a"].delete_model("n")
+    await eventually(lambda: "n" in stage.table("a").models and not stage.table("a").unasked)
+    with pytest.raises(Conflict, match="dropped its own copy"):
+        await stage.jobs["a"].delete_model("n")
 
 
 @on_stage()

@@ -9,7 +9,7 @@ from farspan.jobs.agreement import check_wanted, forked_sites
 from farspan.jobs.commands import Ask, Delete, Disown, DropDataset, Forfeit, Obey
 from farspan.jobs.membership import View
 from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
-from farspan.jobs.state import dataset_key
+from farspan.jobs.state import dataset_key, topic
 from farspan.rows.api import Dataset
 from farspan.specs import Name
 from farspan.transport import attempts
@@ -31,6 +31,7 @@ async def delete_model(site: SiteServices, name: str) -> None:
             raise Forbidden(f"only its home, site {model.home}, can delete model {name}")
         await wait_at_most(site.host.log.until(lambda: not _is_closing(site, name)), CLOSING_WAIT_S)
         if not apart and await _is_shared(site, "model", name, model.id):
+            _check_is_no_repeat(site, "model", name)
             disputed = _rejecting(site, "model", name)
             await site.propose(Delete(model))
             if disputed:  # they have another, which this site should now take
@@ -63,7 +64,7 @@ async def delete_dataset(site: SiteServices, name: str) -> Dataset:
         forked = bool(forked_sites(site, name))
         sources, everywhere = forked_sites(site, name) or _to_ask(site), shared and not forked
     if everywhere:
-        _check_is_no_repeat(site, name)
+        _check_is_no_repeat(site, "dataset", name)
         disputed = _rejecting(site, "dataset", name)
         await site.propose(DropDataset(name, dataset_key(dataset)))
         await site.rows.delete(name, dataset.generation + 1, id=dataset.id)
@@ -76,13 +77,14 @@ async def delete_dataset(site: SiteServices, name: str) -> Dataset:
     return dataset
 
 
-def _check_is_no_repeat(site: SiteServices, name: str) -> None:
-    """Dropping a forked copy ends the dispute, so the same request again would reach every site."""
+def _check_is_no_repeat(site: SiteServices, kind: str, name: str) -> None:
+    """Dropping its own copy ends the dispute, so the same request would then reach all sites."""
     _, attempts_before = attempts.current() or ("", 0)
-    if name in site.state.retaken and (attempts_before or site.state.history.open_loss()):
+    key = topic(kind, name) if kind == "model" else name
+    if key in site.state.retaken and (attempts_before or site.state.history.open_loss()):
         raise Conflict(
-            f"this site has dropped its own copy of dataset {name}, and deleting it again would "
-            "drop every site's rows; if you mean that, settle any loss with `farspan site resume`, "
+            f"this site has dropped its own copy of {kind} {name}, and deleting it again would "
+            "drop every site's; if you mean that, settle any loss with `farspan site resume`, "
             "and ask again"
         )
 

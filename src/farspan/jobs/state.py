@@ -80,7 +80,8 @@ class Jobs(Struct):
     deleted_ids: dict[str, tuple[str, ...]] = field(default_factory=dict)  # by name, oldest first
     dropped: dict[str, str] = field(default_factory=dict)  # by name: the last deleted `dataset_key`
     apart: list[str] = field(default_factory=list)  # the models from before this site joined
-    retaken: list[str] = field(default_factory=list)  # datasets given up since its last loss
+    # Given up since its last loss: datasets by name, and models by `topic`.
+    retaken: list[str] = field(default_factory=list)
     wary: bool = False  # no declaration deletes a model, as one did in earlier releases
     heard_us: dict[str, int] = field(default_factory=dict)  # when each site last showed its view
     askings: int = 0  # how often `unasked` was filled

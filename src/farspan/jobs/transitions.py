@@ -139,8 +139,8 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             state.deliveries.pop(topic(kind, name), None)
             if kind == "model":
                 state.models.pop(name, None)
-            elif name not in state.retaken:
-                state.retaken.append(name)
+            if (key := topic(kind, name) if kind == "model" else name) not in state.retaken:
+                state.retaken.append(key)
         case Delete(model):
             model_rules.delete(state, model)
         case Close(name):
