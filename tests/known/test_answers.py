@@ -13,6 +13,7 @@ from farspan.sim.inprocess import fit
 from farspan.specs import Weighting
 from farspan.versions import gate
 from tests.algorithm import sweep, tables
+from tests.privacy import trials
 from tests.privacy.test_answers import median_cosines
 from tests.privacy.test_figures import private
 from tests.privacy.test_price import generated
@@ -91,6 +92,17 @@ def test_an_item_whose_variance_lies_in_a_few_large_values_is_priced():
     """It passes only as the noise that hides those rows adds to the cost. Others may still fail."""
     _, (sites, *_), k, *_ = sweep.case("private", 50)
     assert excess(sites, private(sites, k, secret=50)) <= 0
+
+
+@known("the cost is estimated to first order, and the variances from noised rows")
+@pytest.mark.parametrize("seed", [380, 12], ids=["bound", "variances"])
+def test_a_dear_job_keeps_its_bound_and_its_variances(seed):
+    assert [each for each in sweep.outcomes("private", seed) if "wrong" in each] == []
+
+
+@known("the noise of the Gram matrices passes for a loss of variance")
+def test_a_job_does_not_overstate_its_cost():
+    assert "overstated" not in next(iter(trials.chain(11014, nights=1))).faults()
 
 
 @known("one curve serves all data under the averaging loop's caps")
