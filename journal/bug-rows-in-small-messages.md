@@ -51,3 +51,12 @@ Noisier Gram matrices leave the components slightly turned among themselves, whi
 Projecting all components out of the probes mended both chains in one trial, but lowers every reported cost, and has not been checked for understating.
 
 **Tests.** `tests/leak/test_single_rows.py`. On the code before, its first 17 cases fail but two: the erasure among 1,000 rows, and the nights. `tests/known/test_privacy.py` has what is open.
+
+## What it changed in the campaign
+
+The private campaign failed twice after this fix, in three runs of three, with no promise broken.
+
+- Its check of the mean had the noise written in: 12 a site, or 3 rows in units of 4. The unit now covers single values, and is 8 on those rows. The measured errors of cold jobs were 23.4 to 24.7, and the versions
+  declare 24. The check now has 24, and its test that twice the error is caught still passes. So the mean's noise has doubled on such rows.
+- No job reached its byte cap. The job that is meant to do so got an allowance of 1.8, and sent 7.6 MB with a link relayed, under a cap of 9.3 MB. It now runs after a renewal of the budgets, under a first job's
+  allowance. The estimate ignores the allowance, so it is high for such jobs.

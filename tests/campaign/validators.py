@@ -46,8 +46,8 @@ VARIANCE_TOLERANCE = 1e-3  # float32 products against exact ones, along the same
 # Under noise these two miss a few rows. The twin, which has the same noise, does not.
 NOISY_VARIANCE_TOLERANCE = 0.01
 AFTER_A_LEAP_S = 0.5  # until its clocks are set back
-SUM_NOISE = 150  # at most, on a column's sum over all sites, under a first job's allowance
-SITE_SUM_NOISE = 12  # the deviation of one site's part of that
+SUM_NOISE = 300  # at most, on a column's sum over all sites, under a first job's allowance
+SITE_SUM_NOISE = 24  # the deviation of one site's part of that: 3 rows, in units of 8
 LEAST_SITE_ROWS = 1000  # by the noised sum of a site's own column, of about 4,000
 
 

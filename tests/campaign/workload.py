@@ -203,7 +203,11 @@ class Workload:
         self._follow(home, job)
 
     def overrun_a_cap(self, fault: AbstractContextManager[None]) -> None:
-        """While no rows come in, so that the dry run's estimate is the one that admits the job."""
+        """While no rows come in, so that the dry run's estimate is the one that admits the job.
+
+        A private job sends that much only under a first job's allowance.
+        """
+        self._renew_budgets()
         request = self._capped(1)
         with fault:
             self.wave([(self.members[-1], request, None)])
