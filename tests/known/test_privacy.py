@@ -98,3 +98,24 @@ def test_a_crafted_entry_changes_its_row_s_identity(tmp_path):
 
     old, new = asyncio.run(main())
     assert (old != new).all()
+
+
+@known("the other rows count as noise on the probes, but a reader can take them out")
+def test_a_heavy_row_cannot_be_read_off_the_probes_of_a_large_site():
+    rng, common, columns = np.random.default_rng(0), 100, 200
+
+    def ones(among, rows=40_000, length=5):
+        shares = 1 / (np.arange(among) + 10.0)
+        items = rng.choice(among, rows * length, p=shares / shares.sum())
+        places = np.arange(rows).repeat(length), items
+        return sp.csr_array((np.ones(len(items)), places), (rows, columns)).sign()
+
+    row = np.zeros((1, columns))
+    row[0, items := np.sort(rng.choice(np.arange(common, columns), 7, replace=False))] = 20
+    sites = [ones(columns), ones(columns), sp.vstack([ones(common), sp.csr_array(row)], "csr")]
+    result, _ = (watcher := Watcher()).run(sites, 8, ANY_COST, policy="private")
+    probed = watcher.sketcher.probed(result, watcher.items).values[2]
+    probes = watcher.sketcher.probes[:, : len(probed)].astype(float)
+    lines = np.linalg.lstsq(probes.T, probed, rcond=None)[0][common:]
+    loudest = common + np.argsort(-abs(np.linalg.svd(lines)[0][:, 0]))[:7]
+    assert np.isin(loudest, items).sum() <= 3
