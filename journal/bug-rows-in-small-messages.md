@@ -62,3 +62,4 @@ The private campaign failed twice after this fix, in three runs of three, with n
   allowance. The estimate ignores the allowance, so it is high for such jobs.
 
 An independent, model-run review found the first check as strict as before, relative to the noise, and the renewal no easing.
+But a warm mean's allowance beyond its parent's error had doubled too, and twice the error then passed in one run (3.14 under a limit of 3.25). That allowance is back at its old size, where the limit is 2.31.

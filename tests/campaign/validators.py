@@ -81,14 +81,14 @@ def accurate(facts: Facts) -> Findings:
 
 def _has_mean(facts: Facts, content: Content, true: np.ndarray) -> bool:
     """Over all items, the error is at most the job's noise. A warm job's is also at most what its
-    parent's mean would have had, with a tenth of that noise."""
+    parent's mean would have had, with a twentieth of that noise."""
     manifest, mean = content.manifest, content.array()[:, -1]
     close = np.allclose(mean, true, 2e-7, _mean_noise(facts, manifest))
     if facts.setup.policy == "open":
         return close
     most = SITE_SUM_NOISE * len(manifest.cuts) ** 0.5 * _noise_scale(facts, manifest)
     if parent := _warm_parent(facts, manifest):
-        most = min(most, np.hypot(_rms(parent.array()[:, -1] - true), most / 10))
+        most = min(most, np.hypot(_rms(parent.array()[:, -1] - true), most / 20))
     return close and _rms(mean - true) <= 1.1 * most  # chance moves it by 1%
 
 
