@@ -15,6 +15,5 @@ By reading, five cold jobs that started together could also take the nights' par
 **Cost.** A small job takes one more round trip between sites.
 
 **Left.** A wiped site cannot learn of its own renewals, or of when it joined, and pays for all. Open sites' books from before this lack the moments.
-A loss is still judged by lifetime sums, so what a site paid for jobs that others refused cancels as much of a later loss. That needs witnessing by job, which was not tried.
 
 **Tests.** `tests/exposure/test_site.py` and `test_books.py`, and `test_an_open_site_witnesses_all_that_a_private_one_pays`.

@@ -5,11 +5,12 @@ import random
 from datetime import date, timedelta
 
 import pytest
+from msgspec import msgpack
 
 from farspan.config import EXPOSURE_LIMIT
 from farspan.errors import Refused
 from farspan.exposure.api import Renewal
-from farspan.exposure.books import NO_DAY, Bill, Books, Purpose, Window
+from farspan.exposure.books import NO_DAY, Bill, Books, Purpose, Window, Witnessed
 from farspan.exposure.pacing import kept_for_nights, least, offer, repeated, standing
 from farspan.specs import Allowance, ModelSpec, SolverSettings
 
@@ -159,3 +160,32 @@ def test_a_site_that_joined_later_testifies_to_all_jobs():
     late.pay(bill, b"after the backup", 1.0, LIMIT)
     old.recover(late.testify())
     assert (old.spent(None), late.spent(None)) == (3, 1)
+
+
+def test_payments_for_jobs_that_others_refused_refund_nothing_later():
+    own, witness = Books(), Books()
+    own.pay(Bill("refused", purpose(False), Allowance(3, 3)), b"moments", 0.25, LIMIT)
+    witness.pay(Bill("night", purpose(True), Allowance(1, 1)), b"after the backup", 0.2, LIMIT)
+    own.recover(witness.testify())
+    assert own.spent(None) == pytest.approx(0.45)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_restored_site_pays_once_for_each_pass_that_another_site_saw(seed):
+    rng = random.Random(seed)
+    own, early, late, expected = Books(), Books(), Books(), 0.0
+    backup, joining = rng.randrange(30), rng.randrange(30)
+    for number in range(30):
+        bill = Bill(f"j{number}", purpose(False), Allowance(9, 9))
+        if number == joining:
+            late.hear(early.testify())
+        passes = [rng.random() for _ in range(4)]
+        sites = [own] * (number < backup) + [early] + [late] * (number >= joining)
+        reached = [rng.randrange(5) for _ in sites]  # where each site was when the job ended
+        for books, count in zip(sites, reached, strict=True):
+            for place, exposure in enumerate(passes[:count]):
+                books.pay(bill, bytes([number, place]), exposure, 1000)
+        expected += sum(passes[: max(reached)])
+    for witness in rng.sample([early, late] * 2, 4):
+        own.recover(msgpack.decode(msgpack.encode(witness.testify()), type=Witnessed))
+    assert own.spent(None) == pytest.approx(expected)

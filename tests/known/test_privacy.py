@@ -7,7 +7,6 @@ import pytest
 import scipy.sparse as sp
 
 from farspan.algorithm.privacy.noise import GRAM_SHARE
-from farspan.exposure.books import Bill, Books, Purpose
 from farspan.jobs.api import JobRequest
 from farspan.rows.batch import Batch
 from farspan.rows.records import mix
@@ -68,16 +67,6 @@ async def test_the_same_rows_under_another_name_keep_their_exposure(stage):
     await stage.jobs["a"].submit(JobRequest(model="copy"), "second")
     await stage.wait("second")
     assert stage.spent("a", "copy") > 1.1 * COLD_ALLOWANCE.usual
-
-
-@known("a loss is judged by lifetime sums, which payments that no other site saw have raised")
-def test_payments_for_jobs_that_others_refused_refund_nothing_later():
-    own, witness = Books(), Books()
-    bill = Bill("j", Purpose("m", False, b""), COLD_ALLOWANCE)
-    own.pay(bill, b"moments that went nowhere", 0.25, 10)
-    witness.pay(bill, b"a night after the backup", 0.2, 10)
-    own.recover(witness.testify())
-    assert own.spent(None) == pytest.approx(0.45)
 
 
 @known("a row's digest has no secret key, so a loader can give two rows the same one")

@@ -13,12 +13,16 @@ from farspan.exposure.api import Renewal
 from farspan.specs import Allowance, ModelSpec, SolverSettings
 
 KEPT_BILLS = 64  # the repeat of an older job pays again
+KEPT_JOBS = 4096  # a loss of older ones is judged by the sums alone
 DIGEST_BYTES = 16
 SLACK = 1 + 1e-9  # for the rounding of sums
 NO_DAY = date.max  # the rows of a dataset without a window never leave
 
 ByDay = dict[date, float]
 """Exposure, by the last day that any of the rows that bore it can be of."""
+
+ByJob = dict[bytes, tuple[date, float]]
+"""Exposure with its last day, by the digest of the job's id. Oldest first."""
 
 
 class Window(NamedTuple):
@@ -62,6 +66,7 @@ class Witnessed(Struct, frozen=True):
     exposure: ByDay
     window_days: int
     nights: float
+    jobs: ByJob = {}  # the recent part of `exposure`
 
 
 class Books(Struct):
@@ -75,6 +80,8 @@ class Books(Struct):
     nights: float = 0.0  # that were paid for since the latest renewal
     bills: list[Bill] = []  # oldest first
     renewal: Renewal | None = None
+    jobs: ByJob = {}  # the recent part of `witnessed`
+    unseen_jobs: ByJob = {}  # as the others had witnessed them
 
     def owed(self) -> ByDay:
         """What no renewal has forgiven."""
@@ -111,6 +118,7 @@ class Books(Struct):
         last_day: date = NO_DAY,
         kept: float = 0.0,
         repeat: bool = False,
+        by_job: bool = True,
     ) -> None:
         """Add a pass to a job's bill, or raise `Refused` and change nothing.
 
@@ -132,10 +140,19 @@ class Books(Struct):
             _add(self.paid, last_day, exposure)
         if not (free and repeat):
             _add(self.witnessed, last_day, exposure)
+            if by_job:
+                self._witness(bill.job, last_day, exposure)
         bill.passes[digest] = exposure
         self.window_days = max(self.window_days, window.days if window else 0)
         if known is None:
             self.bills = [*self.bills[1 - KEPT_BILLS :], bill]
+
+    def _witness(self, job: str, last_day: date, exposure: float) -> None:
+        key = hashlib.sha256(job.encode()).digest()[:DIGEST_BYTES]
+        day, before = self.jobs.get(key, (last_day, 0.0))
+        self.jobs[key] = max(day, last_day), before + exposure
+        for oldest in list(self.jobs)[:-KEPT_JOBS]:
+            del self.jobs[oldest]
 
     def _check(
         self, bill: Bill, exposure: float, limit: float, kept: float, window: Window | None
@@ -157,24 +174,38 @@ class Books(Struct):
     def testify(self) -> Witnessed:
         days = self.witnessed | self.unseen
         exposure = {day: self.witnessed.get(day, 0.0) + self.unseen.get(day, 0.0) for day in days}
-        return Witnessed(exposure, self.window_days, self.nights)
+        jobs = self.unseen_jobs | _beyond(self.jobs, self.unseen_jobs)
+        return Witnessed(exposure, self.window_days, self.nights, jobs)
 
     def hear(self, seen: Witnessed) -> None:
         """So that this site can testify to jobs from before its time. It pays nothing."""
         for day, amount in seen.exposure.items():
             if (more := amount - self.witnessed.get(day, 0.0)) > self.unseen.get(day, 0.0):
                 self.unseen[day] = more
+        unseen = self.unseen_jobs | _beyond(seen.jobs, self.testify().jobs)
+        self.unseen_jobs = dict(list(unseen.items())[-KEPT_JOBS:])
 
     def recover(self, seen: Witnessed) -> None:
-        """After a loss: pay for whatever another site has witnessed and this one has forgotten."""
+        """After a loss: pay for whatever another site has witnessed and this one has forgotten.
+
+        Job by job first: in the sums, what this site alone had paid would hide as much of the loss.
+        """
+        for key, (day, amount) in _beyond(seen.jobs, self.jobs).items():
+            forgotten = amount - self.jobs.get(key, (day, 0.0))[1]
+            self._owe(day, forgotten, seen.nights)
+            _add(self.witnessed, day, forgotten)
+            self.jobs[key] = day, amount
         for day, amount in seen.exposure.items():
             if (forgotten := amount - self.witnessed.get(day, 0.0)) > 0:
-                _add(self.paid, day, forgotten)
+                self._owe(day, forgotten, seen.nights)
                 self.witnessed[day] = amount
-                if day in self.unseen:
-                    self.unseen[day] = max(self.unseen[day] - forgotten, 0.0)
-                self.nights = max(self.nights, seen.nights)
         self.window_days = max(self.window_days, seen.window_days)
+
+    def _owe(self, day: date, forgotten: float, nights: float) -> None:
+        _add(self.paid, day, forgotten)
+        if day in self.unseen:
+            self.unseen[day] = max(self.unseen[day] - forgotten, 0.0)
+        self.nights = max(self.nights, nights)
 
 
 def used_up(warm: bool, spent: float, limit: float, window: Window | None) -> Refused:
@@ -186,6 +217,11 @@ def used_up(warm: bool, spent: float, limit: float, window: Window | None) -> Re
         f"spent{kept}. More passes over the same rows could give some away. {wait} the site's "
         "admin accept that with `farspan exposure renew`"
     )
+
+
+def _beyond(jobs: ByJob, known: ByJob) -> ByJob:
+    """The jobs that have more exposure than is known."""
+    return {key: job for key, job in jobs.items() if key not in known or job[1] > known[key][1]}
 
 
 def _add(sums: ByDay, day: date, amount: float) -> None:

@@ -43,6 +43,7 @@ class Pay(Struct, tag=True):
     last_day: date
     kept: float = 0.0
     repeat: bool = False
+    by_job: bool = False  # earlier releases kept only sums
 
 
 class Renew(Struct, tag=True):
@@ -60,8 +61,8 @@ class Recover(Struct, tag=True):
 def _apply(state: dict[str, Books], command: Pay | Renew | Recover, entry: Entry) -> None:
     books = state.get(command.dataset, Books())
     match command:
-        case Pay(_, bill, digest, exposure, limit, window, last_day, kept, repeat):
-            books.pay(bill, digest, exposure, limit, window, last_day, kept, repeat)
+        case Pay(_, bill, digest, exposure, limit, window, last_day, kept, repeat, by_job):
+            books.pay(bill, digest, exposure, limit, window, last_day, kept, repeat, by_job)
         case Renew(_, paid, by):
             books.renew(paid, Renewal(by, entry.time_us))
         case Recover(_, seen, lost):
@@ -154,6 +155,7 @@ class Budget:
                     last_day,
                     kept,
                     repeat,
+                    by_job=True,
                 )
             )
         except Refused as error:
