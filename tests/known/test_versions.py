@@ -6,13 +6,10 @@ import pytest
 
 from farspan.client.versions import VersionsClient
 from farspan.errors import FarspanError
-from farspan.versions.state import RollBack, apply
 from tests.support.site import eventually
 from tests.versions.support import publish
 from tests.versions.test_alone import only
-from tests.versions.test_latest import state_with, version
 from tests.versions.test_service import run  # noqa: F401
-from tests.versions.test_verdicts import publish as publish_in
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot tell a cut from an outage")
@@ -33,11 +30,3 @@ def test_a_node_that_is_cut_off_serves_no_deleted_model(run):  # noqa: F811
         assert opened is None
 
     run(scenario)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="those rollbacks marked nothing")
-def test_a_version_that_was_rolled_back_before_release_0_2_0_is_no_longer_good():
-    state = state_with(version(1), version(2, 1))
-    apply(state, RollBack("m", 1, 2))  # as those releases logged it
-    publish_in(state, version(3, 1))
-    assert state.models["m"].held_back(2)

@@ -75,6 +75,7 @@ class VersionsClient:
             earlier = (s.version for s in history if s.version < current and not s.held_back)
             to = max(earlier, default=None)
             _check_no_gap(model, [s for s in history if (to or current) <= s.version < current])
+            _check_not_left(model, history, to, current)
         if to is None:
             raise NotFound(f"this site keeps no earlier version of model {model} to roll back to")
         rollback = Rollback(to, current, everywhere)
@@ -103,6 +104,20 @@ def _check_no_gap(model: str, passed: list[VersionSummary]) -> None:
         raise Refused(
             f"this site does not keep version {lacking} of model {model}, which would be the "
             "default; run this at a site that keeps it, or name another version"
+        )
+
+
+def _check_not_left(
+    model: str, history: list[VersionSummary], to: int | None, current: int
+) -> None:
+    """Releases before 0.2.0 noted no drift and no rollback. One shows only in the next parent."""
+    by_number = {summary.version: summary for summary in history}
+    if to is None or by_number[to].drift is not None:
+        return
+    if (parent := by_number[current].parent) is not None and parent < to:
+        raise Refused(
+            f"version {current} of model {model} was built on version {parent}, so version {to} "
+            "may have been rolled back under an earlier release; name the version to go back to"
         )
 
 

@@ -113,6 +113,7 @@ class VersionSummary(Struct, frozen=True, kw_only=True):
     held_back: list[str] = []  # why it is not the latest, and no job may start from it
     unaware: list[str] = []  # the sites that have yet to follow an admin's choice of it
     rolled_back: bool = False  # an admin has chosen an earlier one
+    parent: int | None = None
     lacks_next: int | None = None  # the newest good version before the next that the site keeps
 
 

@@ -96,6 +96,7 @@ class Reads:
                 held_back=verdicts[number],
                 rolled_back=bool(held.rolled_back_by),
                 unaware=history.unaware(self.peers()) if number == history.latest else [],
+                parent=held.manifest.parent,
                 lacks_next=gaps.get(place),
             )
             for place, (number, held) in enumerate((n, history.versions[n]) for n in kept)
