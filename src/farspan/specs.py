@@ -93,6 +93,12 @@ class Cut(Struct, frozen=True):
     first_day: date | None = None  # of its window, if the dataset has one
     first_columns: int = 0  # for readers: the dataset's first width, if the site knows it
     index_bases: tuple[int, ...] = ()  # and from where the site's tables number their items
+    dated_us: int | None = None  # the cutoff's time of day, if the log's time was ahead of that
+
+    @property
+    def time_us(self) -> int:
+        """From when its rows' age counts."""
+        return self.dated_us or self.cutoff_us
 
 
 class Allowance(Struct, frozen=True):

@@ -68,9 +68,22 @@ async def _cut_when_due(site: SiteServices, job: Job, on_step: OnStep) -> Cut:
         cutoff_us = max(cutoff_us, seal.time_us)
     on_step("cutting", None)
     failpoint("jobs.before_cut")
-    cut = await site.rows.cut(name, cutoff_us, definition.job, as_of_us, at)
+    dated_us = await _time_of_day(site, job, cutoff_us)
+    cut = await site.rows.cut(name, cutoff_us, definition.job, as_of_us, at, dated_us)
     failpoint("jobs.after_cut")
     return cut
+
+
+async def _time_of_day(site: SiteServices, job: Job, cutoff_us: int) -> int:
+    """The latest that a cutoff can be by the site's clocks. The log's time may be far ahead."""
+    asked_us = job.definition.request.cutoff_us
+    if asked_us is not None and not cutoff_us:
+        return asked_us
+    accepted = await site.clocks.related(job.accepted)
+    now_us = (await site.host.clock.read()).most_us
+    if cutoff_us != job.cutoff_us:  # a seal's
+        return now_us
+    return now_us - (site.host.steady().us - accepted.us) if accepted else job.submitted_us
 
 
 async def _once_past(site: SiteServices, time_us: int) -> Cutoff:

@@ -420,10 +420,11 @@ class Participant:
             await site.rows.release(self._name)  # the copy may have to wait for another site
         await repair.obtain(site, definition, definition.version)
         aged = (site.name, *definition.request.keep_previous_cut)
-        cutoff_us = min(outcome.cuts[each].cutoff_us for each in aged)
+        cutoff_us = min(outcome.cuts[each].time_us for each in aged)
         if definition.request.wait_for_seal:  # no site cut before the submission, by any clock
-            earliest_us = min(cut.cutoff_us for cut in outcome.cuts.values())
-            cutoff_us = min(cutoff_us, max(earliest_us, self._job.cutoff_us))
+            earliest_us = min(cut.time_us for cut in outcome.cuts.values())
+            submitted_us = min(self._job.cutoff_us, self._job.submitted_us)
+            cutoff_us = min(cutoff_us, max(earliest_us, submitted_us))
         cutoff_us = min(cutoff_us, (await site.host.clock.read()).most_us)  # a log may be ahead
         await self._amend(cuts=outcome.cuts, cutoff_us=cutoff_us, losses=list(outcome.losses))
         if not self._at_home and (self.stage < Stage.HELD or self.idle_s() > LATE_S):

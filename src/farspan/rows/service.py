@@ -197,17 +197,18 @@ class RowService:
         job: str,
         as_of_us: int | None = None,
         at: Cutoff | None = None,
+        dated_us: int | None = None,
     ) -> Cut:
         """Make the job's cut, once, and keep it readable until `release`.
 
         A cutoff of None takes every receipt so far. Later receipts carry later times than the
         cutoff, whatever the clocks say. Raises Refused if the cutoff's rows are no longer kept.
-        With `at`, it is no earlier than that time of day.
+        With `at`, it is no earlier than that time of day. `dated_us` is the latest that it is.
         A window ends on the day of `as_of_us`, which should be the same at every site.
         """
         await self.host.clock.refresh()
         today = day_of(self.host.clock.now_us() if as_of_us is None else as_of_us)
-        return await self._pin(Pin(job, dataset, cutoff_us, False, today, at))
+        return await self._pin(Pin(job, dataset, cutoff_us, False, today, at, dated_us))
 
     def cutoff_at(self, dataset: str, moment: Moment, wall_us: int) -> int:
         """A cutoff, near `wall_us`, for all that was acknowledged before a moment.

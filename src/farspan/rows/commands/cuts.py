@@ -9,6 +9,7 @@ from farspan.rows import dating
 from farspan.rows.api import BlockingRow, Quarantine
 from farspan.rows.commands.base import Change
 from farspan.rows.state import Ledger, State
+from farspan.sitelog.clock import AGREE_US
 from farspan.sitelog.table import Entry
 from farspan.specs import Cut
 from farspan.steady import Instant
@@ -26,12 +27,15 @@ class Pin(Change):
     keep_previous: bool
     today: date | None = None  # the job's, where its window ends
     at: dating.Cutoff | None = None  # `cutoff_us` is then only the least
+    dated_us: int | None = None  # the latest time of day that the cutoff can stand for
 
     def apply(self, state: State, entry: Entry) -> Cut:
         if self.job not in state.pins:
             ledger = state.ledger(self.dataset)
             cut = self._previous(ledger) if self.keep_previous else self._new(ledger, entry)
             state.check_usable(cut)
+            if self.dated_us is not None and self.dated_us + AGREE_US < cut.cutoff_us:
+                cut = replace(cut, dated_us=self.dated_us)
             ledger.clock_us = max(ledger.clock_us, cut.cutoff_us)
             if self.at and not self.at.time_us < ledger.asked_cutoff_us <= self.at.now_us:
                 ledger.asked_cutoff_us = self.at.time_us
