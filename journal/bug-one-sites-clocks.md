@@ -12,5 +12,4 @@
   and the job committed with 40% of its rows. It now decides only when an erasure is due, which a wrong guess delays by an hour at most.
 - **Tests.** tests/jobs/test_leaps.py.
 - **Cost.** Every job starts one round trip later.
-- **Still open.** If all sites leap together, days are deleted (tests/known/test_rows.py). Asking for steady time too would stop ageing for as long as any
-  true correction of the clocks, and after every boot. And a window's job waits while one of two sites is days off (same file).
+- **Later.** [A leap of all clocks, and a job's day in a tie](bug-leap-of-all-clocks.md).

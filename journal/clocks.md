@@ -46,5 +46,5 @@ A site log's time never goes back, so after its leader leaps it stays ahead unti
 showed two more faults. An explicit `--cutoff` left out every batch since the leap, and is now placed by steady clocks. And
 such a log stepped by one microsecond an entry, so a restored site could repeat a lost mark exactly; its steps now vary.
 
-If every site leaps together, nobody contradicts it, and the days go. An admin's word then revives them after a reload.
+If every site leaps together, only [steady clocks](bug-leap-of-all-clocks.md) contradict it. Where days go all the same, an admin's word revives them after a reload.
 A reload alone does not, because nothing shows when it is complete.

@@ -77,6 +77,10 @@ class Reserve:
             if held_bytes < least_bytes:
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
+    def has_room(self, size_bytes: int) -> bool:
+        """Whether a reserve of this size is held, or `keep` could make it."""
+        return size_bytes <= max(self._held_bytes(), self._free_bytes() // 2)
+
     def release_if_full(self) -> None:
         """Give the space up, if there is more of it than the disk has free."""
         with self._lock:

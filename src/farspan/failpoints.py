@@ -83,8 +83,8 @@ async def pass_when_armed(name: str) -> None:
 def level(name: str) -> float:
     """A standing fault's size, or 0.
 
-    ``clock.offset_s`` skews the clock, ``disk.full`` fails durable writes, and ``rpc.cut.<node>``
-    loses whatever this node sends to that one.
+    ``clock.offset_s`` skews the wall clock, ``clock.passed_s`` moves the steady one on,
+    ``disk.full`` fails durable writes, and ``rpc.cut.<node>`` loses what is sent to that node.
     """
     return _levels.get(name, 0.0)
 

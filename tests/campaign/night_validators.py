@@ -7,7 +7,7 @@ from datetime import timedelta
 from itertools import pairwise
 
 from farspan.exposure.books import SLACK
-from farspan.jobs.calendar import TOLERANCE_US
+from farspan.jobs.carried_time import TOLERANCE_US
 from farspan.rows.expiry import day_of
 from tests.campaign.data import DAY_ROWS
 from tests.campaign.facts import Facts

@@ -32,6 +32,12 @@ def pass_days(days):
     failpoints.arm(failpoints.Faults(levels={"clock.offset_s": NOON_S + days * 86_400}))
 
 
+def live_through(days):
+    """They pass on the steady clocks too."""
+    failpoints.arm(failpoints.Faults(levels={"clock.passed_s": days * 86_400}))
+    pass_days(days)
+
+
 def skew(stage, site, nodes, days):
     for node in nodes:
         stage.cluster[site].hosts[node].now_us = lambda: failpoints.now_us() + int(days * DAY_US)
@@ -106,7 +112,7 @@ async def test_wrong_clocks_at_the_home_neither_move_the_window_nor_delete_from_
     assert stored_days(stage) == [days] * len(SITES)
 
     skew(stage, "a", home.nodes, 0)
-    pass_days(2)
+    live_through(2)
     await eventually(lambda: stored_days(stage) == [days[1:]] * len(SITES))
     assert await rows_of(stage, "later") == len(SITES) * len(days[2:])
 
@@ -114,7 +120,7 @@ async def test_wrong_clocks_at_the_home_neither_move_the_window_nor_delete_from_
 @on_stage()
 async def test_a_window_that_all_clocks_leapt_past_counts_again_once_it_is_reloaded(stage):
     days = await load_window(stage)
-    pass_days(30)
+    live_through(30)  # as if the leap had stood for that long
     await eventually(lambda: stored_days(stage) == [[]] * len(SITES))
     pass_days(0)
     with pytest.raises(Refused, match="have expired here"):
@@ -138,7 +144,7 @@ async def test_a_job_keeps_its_window_while_a_site_is_away_for_days(stage, away)
     days = await load_window(stage)
     await asyncio.gather(*map(stage.stop, away))
     await stage.jobs["a"].submit(JobRequest(model="w", deadline_s=7 * 86_400), "j")
-    pass_days(2)
+    live_through(2)
     await asyncio.sleep(TWO_TICKS_S)
     await asyncio.gather(*map(stage.start, away))
     assert await rows_of(stage, "j") == len(SITES) * len(days)

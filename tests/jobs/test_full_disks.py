@@ -2,7 +2,7 @@
 
 from farspan import failpoints
 from tests.jobs.stage import SITES, on_stage
-from tests.jobs.test_calendar import load_window, pass_days
+from tests.jobs.test_calendar import live_through, load_window
 from tests.support.site import eventually
 
 
@@ -13,5 +13,5 @@ async def test_days_expire_while_disks_are_full(stage):
     reserves = [site.data_dir(node) / "reserve" for site in sites for node in site.nodes]
     await eventually(lambda: all(path.exists() for path in reserves))
     failpoints.arm(failpoints.Faults(levels={"disk.full": 1}))
-    pass_days(9)
+    live_through(9)
     await eventually(lambda: not any(stage.services(s).rows.holdings("w").days for s in SITES))

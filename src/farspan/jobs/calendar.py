@@ -8,6 +8,7 @@ from msgspec import Struct
 from farspan.border.accounts import DAY_US
 from farspan.concurrency import Backoff
 from farspan.errors import FarspanError, Unavailable
+from farspan.jobs.carried_time import TOLERANCE_US, CarriedTime
 from farspan.jobs.protocol import Count
 from farspan.jobs.site import SiteServices
 from farspan.jobs.state import Job
@@ -15,8 +16,8 @@ from farspan.sitelog.clock import OtherSites, Poll, median
 from farspan.steady import Instant, Span
 from farspan.transport.api import Method
 
-TOLERANCE_US = 3600 * 10**6  # sites whose clocks are this close agree
 TIMEOUT_S = 3.0
+FULL_LEAP_US = 3 * DAY_US  # which is believed to make room, as after a long weekend without power
 
 
 class SiteTime(Struct, frozen=True, array_like=True):
@@ -26,6 +27,8 @@ class SiteTime(Struct, frozen=True, array_like=True):
     most_us: Count
     needed_from_us: Count  # the earliest time that its clocks or its unfinished jobs stand at
     leap_us: int = 0  # by which its time has lately been set
+    carried_us: int = 0  # see `CarriedTime`
+    full: bool = False  # it has no room for rows; told only while that time is behind its clocks
 
 
 TIME: Method[None, SiteTime] = Method("jobs.time", None, SiteTime)
@@ -55,7 +58,11 @@ def break_tie(found: Span, readings: Sequence[Span], leaps_us: Sequence[int]) ->
     ends = [end for end in found if any(abs(end - us) <= TOLERANCE_US for us in before)]
     if len(ends) != 1:
         return found
-    return min(readings, key=lambda reading: abs(reading.most_us - ends[0]))
+    return _nearest(readings, ends[0])
+
+
+def _nearest(readings: Sequence[Span], time_us: int) -> Span:
+    return min(readings, key=lambda reading: abs(reading.most_us - time_us))
 
 
 class _SitePoll(Poll):
@@ -70,6 +77,24 @@ class _SitePoll(Poll):
 
     def median(self) -> Span:
         return median(self.readings(), self._voters)
+
+    def for_jobs(self) -> Span:
+        """In a tie, the times that the sites have carried on vote too."""
+        found, readings = self.median(), self.readings()
+        if len(readings) < self._voters or found.width_us <= TOLERANCE_US:
+            return found
+        carried = [Span(each.carried_us, each.carried_us) for each in self.answers]
+        vote = median([*readings, *carried], 2 * self._voters)
+        nearest = _nearest(readings, vote.most_us)
+        agree = max(*vote, *nearest) - min(*vote, *nearest) <= TOLERANCE_US
+        return nearest if agree else found
+
+    def passed_us(self) -> int:
+        """The latest time that has come without a leap. All sites must have answered."""
+        passed_us = min(each.carried_us for each in self.answers) + TOLERANCE_US
+        wall_us = min(each.least_us for each in self.answers)
+        full = any(each.full for each in self.answers)
+        return wall_us if full and wall_us - passed_us <= FULL_LEAP_US else passed_us
 
     def for_erasures(self) -> Span:
         """A leap may have set a clock right, so it never dates a job or ends one."""
@@ -89,6 +114,7 @@ class Calendar:
 
     def __init__(self, site: SiteServices) -> None:
         self._site = site
+        self._carried = CarriedTime(site.host, site.clocks)
         site.serve(TIME, self._tell)
         site.host.clock.ask_other_sites = self._ask_before_deleting
 
@@ -99,19 +125,34 @@ class Calendar:
 
         def verdict() -> int | None:
             age_us = host.steady().us - accepted.us
-            return submitted_at(job.submitted_us, age_us, home, poll.median())
+            return submitted_at(job.submitted_us, age_us, home, poll.for_jobs())
 
         await poll.ask(self._clocks(poll, job, backoff), lambda: verdict() is not None)
         return verdict()
 
     async def has_come(self, time_us: int, job: Job, backoff: Backoff) -> bool:
-        """Whether this site and most sites say so."""
-        host = self._site.host
-        if (await host.clock.read()).least_us < time_us:
-            return False
-        poll = self._poll()
-        await poll.ask(self._clocks(poll, job, backoff), lambda: poll.median().least_us >= time_us)
-        return poll.median().least_us >= time_us
+        """Whether this site and most sites say so. They must twice, since some may leap in turn."""
+        sites = self._voters()
+        for _ in range(2):
+            if (await self._site.host.clock.read()).least_us < time_us:
+                return False
+            sites = await self._most_past(time_us, sites, job, backoff)
+        return bool(sites)
+
+    async def _most_past(
+        self, time_us: int, sites: list[str], job: Job, backoff: Backoff
+    ) -> list[str]:
+        """Those of the sites that have passed a time, if they are most of all."""
+        past: list[str] = []
+        half = len(self._voters()) / 2
+
+        async def read(where: str) -> Span:
+            time = await self._ask(where, job.definition.job, backoff)
+            past.extend([where] * (time.least_us >= time_us))
+            return Span(time.least_us, time.most_us)
+
+        await self._poll().ask([partial(read, where) for where in sites], lambda: len(past) > half)
+        return past if len(past) > half else []
 
     def _poll(self) -> _SitePoll:
         return _SitePoll(self._site.host.steady, len(self._voters()))
@@ -132,9 +173,11 @@ class Calendar:
     async def _ask_before_deleting(self) -> OtherSites:
         clocks = self._clocks(poll := self._poll())
         await poll.ask(clocks, lambda: False)
-        needed_us = [each.needed_from_us for each in poll.answers]
-        silent = len(needed_us) < len(clocks)
-        return OtherSites(poll.for_erasures().most_us, 0 if silent else min(needed_us))
+        now_us = poll.for_erasures().most_us
+        if len(poll.answers) < len(clocks):
+            return OtherSites(now_us, 0, 0)
+        needed_us = min(each.needed_from_us for each in poll.answers)
+        return OtherSites(now_us, needed_us, poll.passed_us())
 
     async def _ask(
         self, where: str, job: str | None = None, backoff: Backoff | None = None
@@ -155,5 +198,7 @@ class Calendar:
             await site.rows.store.reserves.release_where_full()
         await site.host.clock.refresh()
         now = await site.host.clock.read()
-        own = map(_needed_from_us, site.state.undecided(site.name))
-        return SiteTime(*now, min([now.least_us, *own]), site.host.clock.leapt_us())
+        carried = await self._carried.read(now.least_us)
+        full = carried.leap_us > 0 and await site.rows.store.reserves.lack_room()
+        needed_us = min([now.least_us, *map(_needed_from_us, site.state.undecided(site.name))])
+        return SiteTime(*now, needed_us, site.host.clock.leapt_us(), carried.time_us, full)

@@ -7,7 +7,8 @@ import logging
 from farspan.concurrency import Backoff, race
 from farspan.errors import FarspanError, NotReady, Refused, Unavailable
 from farspan.failpoints import failpoint
-from farspan.jobs.calendar import TOLERANCE_US, Calendar
+from farspan.jobs.calendar import Calendar
+from farspan.jobs.carried_time import TOLERANCE_US
 from farspan.jobs.commands import Command, Date, Decide
 from farspan.jobs.decisions import behind, merged, next_command
 from farspan.jobs.participant import MAX_INTERNAL_ERRORS, Participant

@@ -1,6 +1,7 @@
 """Decides what has grown old: history, erased rows, and days that have left their window.
 
 Deleting cannot be undone. So it goes by most of the site's clocks, and then asks the other sites.
+A day also waits for evidence that no wall clock gives.
 """
 
 from datetime import date
@@ -10,7 +11,7 @@ from typing import NamedTuple
 from farspan.concurrency import Backoff
 from farspan.rows import dating, retention
 from farspan.rows.commands.upkeep import Forget
-from farspan.rows.expiry import last_expired
+from farspan.rows.expiry import last_expired, passed_by_loads_us
 from farspan.rows.records import SLOTS
 from farspan.rows.shards import stored_bytes
 from farspan.rows.state import Ledger
@@ -43,7 +44,7 @@ class Ageing:
         clock, tick_s = self._store.host.clock, self._timing.tick_s
         now_us = (await clock.read()).least_us
         due_at = partial(self._due_at, dataset, now_us)
-        at_any_time, wanted = due_at(OtherSites(0, 0)), due_at(OtherSites(now_us, now_us))
+        at_any_time, wanted = (due_at(OtherSites(us, us, us)) for us in (0, now_us))
         goal = wanted.forget or self._store.state.ledger(dataset)
         erased = goal.erased_us, goal.barred_us
         asked, backoff = self._withheld.pop(dataset, (None, Backoff(0)))
@@ -64,7 +65,8 @@ class Ageing:
     def _due_at(self, dataset: str, own_us: int, times: OtherSites) -> Due:
         state = self._store.state
         ledger = state.ledger(dataset)
-        expired = last_expired(state, ledger, times.needed_from_us)
+        passed_us = max(times.passed_us, passed_by_loads_us(ledger))
+        expired = last_expired(state, ledger, min(times.needed_from_us, passed_us))
         return Due(self._history_to_forget(ledger, own_us, times), expired)
 
     def _history_to_forget(self, ledger: Ledger, own_us: int, times: OtherSites) -> Forget | None:

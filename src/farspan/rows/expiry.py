@@ -27,6 +27,16 @@ def last_expired(state: State, ledger: Ledger, now_us: int) -> date | None:
     return max((day for day in ledger.days() if day and day < first_day), default=None)
 
 
+def passed_by_loads_us(ledger: Ledger) -> int:
+    """A time at which just the days expire that a window's worth of newer ones have followed.
+
+    Days are counted, since a loader whose clock has leapt too may have misdated the newest.
+    """
+    days = sorted(filter(None, ledger.days()))
+    kept = (ledger.dataset.window_days or 0) + GRACE_DAYS + 1
+    return start_us(days[-kept - 1] + timedelta(kept)) if len(days) > kept else 0
+
+
 def expired_early(ledger: Ledger, now_us: int) -> date | None:
     """The first day of the present window, if a leap of all sites' clocks has made it expire."""
     first_day = ledger.first_day(day_of(now_us))

@@ -4,6 +4,7 @@ import asyncio
 import time
 from contextlib import suppress
 
+from farspan.config import COPIES
 from farspan.disk import Reserve
 from farspan.errors import Unavailable
 from farspan.sitelog.host import Host
@@ -15,7 +16,8 @@ TIMEOUT_S = 1.0
 STARTING_S = 2.0  # a node that cannot join its site's log does not even hear of an erasure
 STUCK_S = 60.0
 
-RELEASE: Method[None, None] = Method("rows.release_reserve", None, type(None))
+RELEASE: Method[None, bool | None] = Method("rows.release_reserve", None, bool | None)
+"""Answers whether the disk is full. A node of an earlier release does not say."""
 
 
 class Reserves:
@@ -25,7 +27,7 @@ class Reserves:
         self._host = host
         self._own = Reserve(host.config.data_dir)
         self._size_bytes = LEAST_BYTES
-        host.rpc.serve(RELEASE, lambda _: host.io(self._own.release_if_full))
+        host.rpc.serve(RELEASE, lambda _: host.io(self._release))
         host.keep_running("rows.reserve", self._release_while_stuck)
 
     def fit_to(self, stored_bytes: int) -> None:
@@ -37,14 +39,24 @@ class Reserves:
 
     async def release_where_full(self) -> None:
         """The site log needs room too, and without it nobody knows which nodes are live."""
+        await self.lack_room()
+
+    async def lack_room(self) -> bool:
+        """Whether full disks keep the site from taking rows. Their reserves are released."""
         host = self._host
 
-        async def ask(node: str) -> None:
+        async def ask(node: str) -> bool:
             with suppress(Unavailable):
-                await host.rpc.call(node, RELEASE, None, TIMEOUT_S)
+                return bool(await host.rpc.call(node, RELEASE, None, TIMEOUT_S))
+            return False
 
         asked = {node: host.spawn(ask(node)) for node in host.log.members()}
-        await asyncio.gather(*(asked[node] for node in host.log.live() if node in asked))
+        full = await asyncio.gather(*(asked[node] for node in host.log.live() if node in asked))
+        return any(full) and full.count(False) < COPIES
+
+    def _release(self) -> bool:
+        self._own.release_if_full()
+        return not self._own.has_room(LEAST_BYTES)
 
     async def _release_while_stuck(self) -> None:
         """A site without a working log cannot find out what it may delete."""

@@ -72,6 +72,7 @@ class OtherSites(NamedTuple):
 
     now_us: int  # the most that the time can be, by most sites
     needed_from_us: int  # no site's clock or unfinished job is earlier; 0 if a site is silent
+    passed_us: int  # steady clocks bear out that this time has come
 
 
 def _within(span: Span, time_us: int) -> int:
@@ -79,7 +80,7 @@ def _within(span: Span, time_us: int) -> int:
 
 
 async def _alone() -> OtherSites:
-    return OtherSites(UNKNOWN.most_us, UNKNOWN.most_us)
+    return OtherSites(*[UNKNOWN.most_us] * 3)
 
 
 class _Agreed(NamedTuple):

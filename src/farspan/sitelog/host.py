@@ -11,7 +11,7 @@ from farspan import steady
 from farspan.concurrency import Tasks, first_of
 from farspan.config import NodeConfig
 from farspan.errors import Unavailable
-from farspan.failpoints import now_us
+from farspan.failpoints import level, now_us
 from farspan.sitelog.api import Hardware, NodeInfo
 from farspan.sitelog.clock import SiteClock
 from farspan.sitelog.log import SiteLog
@@ -142,4 +142,4 @@ class Host:
 
     def steady(self) -> steady.Instant:
         """This node's steady clock."""
-        return steady.now(self.config.node)
+        return steady.now(self.config.node).before(-round(level("clock.passed_s") * 1e6))
