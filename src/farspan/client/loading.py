@@ -12,6 +12,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from farspan.client import old_lines
 from farspan.client.connection import Connection
 from farspan.client.rows import RowsClient
 from farspan.errors import BadInput, Conflict
@@ -24,7 +25,6 @@ from farspan.inputs.partitions import check_day
 from farspan.inputs.pool import Pool
 from farspan.inputs.sources import check_row_order, open_sources, readings
 from farspan.inputs.staging import Staged
-from farspan.inputs.threads import map_ahead
 from farspan.rows.api import (
     FULL,
     LOAD_NAME,
@@ -40,7 +40,6 @@ from farspan.rows.batch import WAITING, Batch, Op
 from farspan.rows.samples import KEPT_LINES, Sample
 
 SENDERS = 6
-EARLIEST_FILE_NS = 10**18  # 2001; archives and builds give files earlier times that mean nothing
 UNCOMPARED = (
     "warning: the site has no sample of the lines that 0.2.0 added, so if these files were written "
     "anew and hold those lines too, they count again"
@@ -155,8 +154,10 @@ def ingest(
         return Staged(sources, columns, op, key_prefix, partial(on_progress, "reading"))
 
     staged = stage(sources)
-    written_us = None if day or as_of or op == "erase" else _written_us(sources)
-    intent = Intent(full=full, seal=seal, written_us=written_us)
+    undated = not (day or as_of or op == "erase")
+    intent = Intent(
+        full=full, seal=seal, written_us=old_lines.written_us(staged) if undated else None
+    )
     run = Run(load_id, day, as_of, any_day, correct, intent)
     if earlier.unrecorded and staged.is_chunked and not (load_id or day):
         former = stage(open_sources(data, options, as_in_0_1=True))
@@ -172,6 +173,8 @@ def ingest(
                 staged.heads = sorted({*staged.heads, *former.parts, *former.heads})
     if staged.content not in own:
         check_row_order(sources)
+    if undated:
+        old_lines.leave_out_erased(client, dataset, staged)
     columns = staged.columns
     unfinished = [each for each in earlier.unfinished if (each.name, each.day) == (load_id, day)]
     if unsampled and load_id is None and staged.content not in own:
@@ -188,6 +191,8 @@ def ingest(
                 wanted = lines_in(load.content)
                 states = (state for way in ways for state in earlier_states(*way, wanted))
                 if as_then := _with_content(load.content, map(stage, states)):
+                    if undated:
+                        old_lines.leave_out_erased(client, dataset, as_then)
                     save(client, dataset, as_then, replace(run, intent=Intent()), on_progress)
                     raise Conflict(
                         f"finished the interrupted load {load.id} with its {as_then.entries:,} "
@@ -227,12 +232,6 @@ def _with_content(content: str, candidates: Iterable[Staged]) -> Staged | None:
 def _former_id(staged: Staged, day: date | None) -> str | None:
     """What releases before 0.2.0 called an addition."""
     return staged.digest and f"{staged.digest[:32]}{f'.{day}' if day else ''}.0"
-
-
-def _written_us(sources: Sequence[Source]) -> int | None:
-    """When the last of them was, if all are files. No line can be newer."""
-    times_ns = list(map_ahead(lambda source: source.written_ns(), sources))
-    return max(times_ns) // 1000 if times_ns and min(times_ns) >= EARLIEST_FILE_NS else None
 
 
 def _day(day: date | str | None) -> date | None:
@@ -326,6 +325,7 @@ def _begin(
         heads=staged.heads[:MAX_PARTS],
         sample=staged.sample,
         index_base=staged.index_base,
+        erased_rows=len(staged.left_out),
         former_id=_former_id(staged, run.day),
     )
     try:

@@ -35,6 +35,7 @@ from farspan.rows.api import (
     QuarantineRequest,
     Receipt,
     Seal,
+    Span,
     Width,
 )
 from farspan.rows.batch import Batch
@@ -146,6 +147,18 @@ class RowsClient:
 
     def additions(self, dataset: str) -> Additions:
         return self._call("GET", url("datasets", dataset, "additions"), Additions)
+
+    def erased_between(
+        self, dataset: str, keys: Texts, after_us: int, until_us: int
+    ) -> dict[str, int] | None:
+        """When each key was last erased in that span, if it was. None if no key at all was."""
+        span = Span(after_us=after_us, until_us=until_us, now_us=time.time_ns() // 1000)
+        body = Batch(keys, np.zeros(len(keys) + 1, int), [], [], "erase").encode()
+        path, answer = url("datasets", dataset, "erased"), dict[str, int] | None
+        found: dict[str, int] | None = self._call(
+            "POST", path, answer, body=body, query=asdict(span)
+        )
+        return found
 
     def undo_corrected(self, dataset: str, load_id: str) -> None:
         """Take back the rows that a correction without a day lacks."""

@@ -1,14 +1,17 @@
 """Delta tables, as their log says they are now."""
 
 import re
-from collections.abc import Callable, Iterator, Mapping
+from bisect import bisect_right
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
+from urllib.parse import unquote
 
 import pyarrow as pa
 import pyarrow.compute as pc
+import pyarrow.fs
 
 from farspan.errors import BadInput
 from farspan.inputs.entries import Source, Versions
@@ -21,6 +24,13 @@ from farspan.inputs.tables import open_batches
 HISTORY = 100  # commits, among which the last overwrite is sought
 PAST_VERSIONS = 1000  # among which that of an interrupted load is sought
 DELETED = "deletion_vector.cardinality"
+
+
+class _Added(NamedTuple):
+    """What the log says of a file."""
+
+    lines: int
+    written_ns: int
 
 
 @contextmanager
@@ -71,28 +81,71 @@ def open_delta(
     source = open_batches(name, schema, batches, options, folder.partitions, periods)
     rewrites = (commit["version"] for commit in table.history(HISTORY) if _rewrites(commit))
     lineage = f"{metadata.id} {sorted(chosen.items())} {max(rewrites, default=0)}"
-    files = _files(table, chosen)
+    written_ns = {path: file.written_ns for path, file in _files(table, chosen).items()}
 
     def earlier() -> Iterator[tuple[int, Callable[[], Source]]]:
         with _naming_faults():
             for older in range(table.version())[: -PAST_VERSIONS - 1 : -1]:
-                lines = sum(_files(DeltaTable(folder.url, older), chosen).values())
+                files = _files(DeltaTable(folder.url, older), chosen).values()
+                lines = sum(file.lines for file in files)
                 yield lines, partial(open_delta, folder, options, chosen, older)
 
-    versions = Versions(str(metadata.id), list(files), earlier)
-    return replace(source, partitions=held, lineage=lineage, versions=versions)
+    def part(paths: Collection[str]) -> Source:
+        read = partial(_read_files, name, table, folder, paths)
+        source = open_batches(name, schema, read, options, folder.partitions, periods)
+        return replace(source, written_ns=lambda: max(written_ns[path] for path in paths))
+
+    def split(cuts_ns: Sequence[int]) -> list[Source]:
+        spans: dict[int, list[str]] = {}
+        for path, time_ns in written_ns.items():
+            spans.setdefault(bisect_right(cuts_ns, time_ns), []).append(path)
+        return list(map(part, spans.values())) if len(spans) > 1 else []
+
+    return replace(
+        source,
+        partitions=held,
+        lineage=lineage,
+        versions=Versions(str(metadata.id), written_ns, earlier, split),
+        written_ns=lambda: max(written_ns.values(), default=0),
+    )
 
 
-def _files(table: Any, chosen: Mapping[str, str | None]) -> dict[str, int]:
-    """The files of the chosen partitions, each with the lines that the log gives it."""
+def _read_files(
+    name: str, table: Any, folder: File, paths: Collection[str], columns: list[str]
+) -> Iterator[tuple[pa.RecordBatch, float]]:
+    """A scan does not say which file a line is from."""
+    from deltalake.exceptions import DeltaProtocolError
+
+    system = pyarrow.fs.SubTreeFileSystem(str(folder.path), folder.system)
+    try:
+        dataset = table.to_pyarrow_dataset(filesystem=system)
+    except DeltaProtocolError:
+        raise BadInput(
+            f"{name} has files from before and after the erasure of a user of this load, and with "
+            "deletion vectors or column mapping, its old lines cannot be told from its new ones; "
+            "delete the user from the table, or date all lines with --as-of"
+        ) from None
+    fragments = {fragment.path: fragment for fragment in dataset.get_fragments()}
+    for path in paths:
+        for batch in fragments[unquote(path)].to_batches(dataset.schema, columns):
+            yield batch, 1.0
+
+
+def _files(table: Any, chosen: Mapping[str, str | None]) -> dict[str, _Added]:
+    """Those of the chosen partitions."""
     actions = pa.table(table.get_add_actions(flatten=True))
     if not len(actions) or not {f"partition.{key}" for key in chosen} <= {*actions.column_names}:
         return {}
     for column, value in chosen.items():
         actions = actions.filter(pc.equal(actions[f"partition.{column}"].cast(pa.string()), value))
-    fields = {"path", "num_records", DELETED}.intersection(actions.column_names)
+    fields = {"path", "modification_time", "num_records", DELETED}.intersection(
+        actions.column_names
+    )
     return {
-        file["path"]: (file.get("num_records") or 0) - (file.get(DELETED) or 0)
+        file["path"]: _Added(
+            (file.get("num_records") or 0) - (file.get(DELETED) or 0),
+            file["modification_time"] * 10**6,
+        )
         for file in actions.select(fields).to_pylist()
     }
 

@@ -66,9 +66,8 @@ def _first_lines(
         if wanted <= 0:
             break
         source = sources[at]
-        kept[at] = (
-            source if lines[at] <= wanted else replace(source, read=partial(_head, source, wanted))
-        )
+        head = replace(source, read=partial(_head, source, wanted), versions=None)
+        kept[at] = source if lines[at] <= wanted else head
         wanted -= lines[at]
     return [kept[at] for at in sorted(kept)]
 

@@ -43,8 +43,10 @@ class Versions(NamedTuple):
     """Of a table with a log, or of some of its partitions."""
 
     table: str  # its id
-    files: list[str]  # that count now
+    files: dict[str, int]  # that count now, each with when it was written, in nanoseconds
     earlier: Callable[[], Iterator[tuple[int, Callable[[], "Source"]]]]  # newest first, with lines
+    # A source for the files of each span between some times, or none if they all share one.
+    split: Callable[[Sequence[int]], list["Source"]]
 
 
 @dataclass(frozen=True)
@@ -106,6 +108,16 @@ def joined(chunks: Sequence[Entries]) -> Entries:
     keys, items = ([getattr(chunk, name) for chunk in chunks] for name in ("keys", "items"))
     values = np.concatenate([chunk.values for chunk in chunks])
     return Entries(pa.concat_arrays(keys), pa.concat_arrays(items), values, where, chunks[-1].done)
+
+
+def without(chunk: Entries, gone: NDArray[np.bool_]) -> Entries:
+    """Less some of its keys, with their entries."""
+    indptr, kept = chunk.indptr, np.flatnonzero(~gone)
+    if indptr is not None:
+        lengths = np.diff(indptr)
+        indptr, kept = offsets_of(lengths[kept]), np.flatnonzero(np.repeat(~gone, lengths))
+    keys, items, values = chunk.keys.filter(~gone), chunk.items.take(kept), chunk.values[kept]
+    return Entries(keys, items, values, lambda i: chunk.where(int(kept[i])), chunk.done, indptr)
 
 
 def matrix_source(name: str, columns: int, read: Callable[[], Iterator[Entries]]) -> Source:

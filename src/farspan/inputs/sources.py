@@ -7,7 +7,7 @@ import zlib
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
-from functools import partial
+from functools import cache, partial
 from itertools import pairwise
 from pathlib import PurePosixPath
 from string import digits
@@ -172,7 +172,10 @@ def _open_table(folder: File, options: ReadOptions, chosen: Mapping[str, str | N
         with _naming_damage(folder.name, "a Delta table"):
             yield from ((lines, partial(opened, older)) for lines, older in versions.earlier())
 
-    return replace(source, versions=versions._replace(earlier=earlier))
+    def split(cuts_ns: Sequence[int]) -> list[Source]:
+        return [_guarded(folder.name, "a Delta table", part) for part in versions.split(cuts_ns)]
+
+    return replace(source, versions=versions._replace(earlier=earlier, split=split))
 
 
 def _open_file(file: File, options: ReadOptions) -> Source:
@@ -207,7 +210,7 @@ def _open_file(file: File, options: ReadOptions) -> Source:
         _check_unchanged(file, state)
 
     small = (TINY_BYTES if file.is_local else 0) < size_bytes <= SMALL_BYTES
-    written_ns = _naming_damage(file.name, kind)(file.written_ns)
+    written_ns = cache(_naming_damage(file.name, kind)(file.written_ns))
     return replace(source, read=read, small=small, written_ns=written_ns)
 
 
@@ -225,8 +228,10 @@ def _no_rows(name: str) -> Source:
 
 def _opened(name: str, kind: str, open_source: Callable[[], Source]) -> Source:
     with _naming_damage(name, kind):
-        source = open_source()
+        return _guarded(name, kind, open_source())
 
+
+def _guarded(name: str, kind: str, source: Source) -> Source:
     def read() -> Iterator[Entries]:
         with _naming_damage(name, kind):
             yield from source.read()

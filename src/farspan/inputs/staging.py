@@ -12,7 +12,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from itertools import chain, islice
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 from farspan.config import machine_memory_bytes
 from farspan.errors import BadInput, TooLarge, Unavailable
 from farspan.inputs.columns import Columns
-from farspan.inputs.entries import CHUNK_ENTRIES, Entries, Source, joined, reject, split
+from farspan.inputs.entries import CHUNK_ENTRIES, Entries, Source, joined, reject, split, without
 from farspan.inputs.fingerprint import Fingerprint, Lowest, fingerprint, heads
 from farspan.inputs.ids import as_texts, check_ids, distinct, hash_texts, scramble
 from farspan.inputs.long_rows import LONG_ROW, with_sums
@@ -35,6 +35,9 @@ HELD_BYTES = min(2**30, machine_memory_bytes() // 32)  # of runs, before the res
 BATCH_BYTES = 24 * 2**20
 ENTRY_BYTES = 12
 ROW_BYTES = 32  # more than a row takes, which also keeps a batch within its limit of rows
+
+Unwanted: TypeAlias = Callable[[Source, pa.Array], NDArray[np.bool_]]
+"""Says which of some keys have lines in a source that must not be sent."""
 
 
 class _Run(NamedTuple):
@@ -75,8 +78,11 @@ class Staged:
         op: Op = "replace",
         key_prefix: str = "",
         on_progress: Callable[[float], None] = lambda share: None,
+        unwanted: Unwanted | None = None,
     ) -> None:
+        self.sources = sources
         self.op = op
+        self.left_out: set[str] = set()  # the keys that had unwanted lines
         self.entries = 0
         self.width = 0  # that its items need, if `columns` lets unknown ones in
         self.unknown: Counter[int] = Counter()
@@ -97,7 +103,8 @@ class Staged:
         self._runs: list[_Run] = []
         try:
             with tempfile.TemporaryFile() as file:  # it has no name, so a crash leaves no rows
-                chunks = _numbered_on(sources, on_progress)
+                chunks = _numbered_on(sources, on_progress, with_rows := set[int]())
+                chunks = self._wanted(chunks, unwanted) if unwanted else chunks
                 for chunk in map_ahead(
                     self._sort, _even(chunks, starts) if op == "add" else _filled(chunks)
                 ):
@@ -127,6 +134,7 @@ class Staged:
         wholes = [each.lineage or by_source[id(each)] for each in filled]
         files = [file for each in filled if each.versions for file in each.versions.files]
         self.lines = [by_source[id(each)].lines for each in sources]
+        self.filled = [each for each in sources if id(each) in with_rows]
         self.sample = self._lowest.sample()
         self.parts = _hashed(key_prefix, [*wholes, *files, *(each[-1] for each in starts.values())])
         self.heads = _hashed(key_prefix, chain(*starts.values()))
@@ -151,6 +159,14 @@ class Staged:
         self.hardest = sorted(longest, key=longest.__getitem__)[-1:]
         """The batch with the longest row, if a node may lack the memory for that."""
 
+    def leave_out(self, sources: Sequence[Source], unwanted: Unwanted) -> None:
+        """Read the same lines again, to send only some. It stays the same load, in its bounds."""
+        self._runs = []
+        rest = Staged(sources, self.columns, self.op, self._key_prefix, unwanted=unwanted)
+        self._runs, self._sizes, self.left_out = rest._runs, rest._sizes, rest.left_out
+        self.unknown = rest.unknown
+        self.split_at(self.bounds)
+
     def renumber(self, columns: Columns, numbers: NDArray[np.int32]) -> None:
         """Move to other columns, given the new number of each present one."""
         self.columns, self._numbers = columns, numbers
@@ -170,6 +186,8 @@ class Staged:
             indices.append(run.indices[indptr[0] : indptr[-1]])
             stored = run.values[indptr[0] : indptr[-1]]
             values.append(stored if len(run.values) else _ones(len(indices[-1])))
+        if not keys:  # all were left out
+            return Batch([], [0], [], [], self.op)
         indptr = offsets_of(np.concatenate(lengths))
         is_binary = all(part.strides == (0,) or not len(part) for part in values)
         joined = _ones(indptr[-1]) if is_binary else np.concatenate(values)
@@ -199,6 +217,19 @@ class Staged:
             raise TooLarge(f"the row {key!r} has {lengths.max():,} entries, so {error}") from None
         return int(lengths.max())
 
+    def _prefixed(self, keys: pa.Array) -> pa.Array:
+        keys = keys.cast(pa.large_string())
+        return pc.binary_replace_slice(keys, 0, 0, self._key_prefix) if self._key_prefix else keys
+
+    def _wanted(
+        self, chunks: Iterable[tuple[Source, Entries]], unwanted: Unwanted
+    ) -> Iterator[tuple[Source, Entries]]:
+        for source, entries in chunks:
+            gone = unwanted(source, keys := self._prefixed(entries.keys))
+            self.left_out.update(keys.filter(gone).unique().to_pylist())
+            if not gone.all():
+                yield source, without(entries, gone) if gone.any() else entries
+
     def _sort(self, chunk: tuple[Source, Entries]) -> _Sorted:
         source, entries = chunk
         keys, indptr, order = entries.keys, entries.indptr, None
@@ -211,9 +242,7 @@ class Staged:
                 indptr = offsets_of(np.bincount(rows, minlength=len(keys)))
             else:
                 indptr = rows.searchsorted(np.arange(len(keys) + 1, dtype=rows.dtype))
-        keys = keys.cast(pa.large_string())
-        if self._key_prefix:
-            keys = pc.binary_replace_slice(keys, 0, 0, self._key_prefix)
+        keys = self._prefixed(keys)
         hashes, unknown = hash_texts(as_texts(keys)), Counter[int]()
         if self.op == "erase":
             content = fingerprint(hashes, indptr)
@@ -291,9 +320,12 @@ def _ones(count: int) -> NDArray[np.float32]:
 
 
 def _numbered_on(
-    sources: Sequence[Source], on_progress: Callable[[float], None]
+    sources: Sequence[Source], on_progress: Callable[[float], None], with_rows: set[int]
 ) -> Iterator[tuple[Source, Entries]]:
-    """All chunks, with each source's row numbers starting where those of the last one ended."""
+    """All chunks, with each source's row numbers starting where those of the last one ended.
+
+    `with_rows` gets the `id` of each source that has any.
+    """
     rows = 0
     for position, (source, chunks) in enumerate(
         map_ahead(_begun, sources, not any(each.small for each in sources))
@@ -303,6 +335,7 @@ def _numbered_on(
             on_progress((position + entries.done) / len(sources))
             if not len(entries.keys):
                 continue
+            with_rows.add(id(source))
             if source.kind != "table":
                 entries = replace(entries, keys=pc.add(entries.keys, first_row))
                 rows = max(rows, pc.max(entries.keys).as_py() + 1)

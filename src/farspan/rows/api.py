@@ -122,6 +122,7 @@ class LoadRequest(Spec, frozen=True, kw_only=True):
     heads: Annotated[list[PartHash], Meta(max_length=MAX_PARTS)] = field(default_factory=list)
     sample: Annotated[list[PartHash], Meta(max_length=SENT_LINES)] = field(default_factory=list)
     index_base: Annotated[int, Meta(ge=-(2**62), le=2**62)] | None = None  # of tables' item numbers
+    erased_rows: Annotated[int, Meta(ge=0, le=2**62)] = 0  # whose old lines the loader leaves out
 
 
 class Intent(Spec, frozen=True, kw_only=True):
@@ -132,6 +133,14 @@ class Intent(Spec, frozen=True, kw_only=True):
     written_us: int | None = None  # when the last of its files was, if it has no date
     now_us: int | None = None  # by the loader's clock
     trial: bool = False  # only find out whether the load would be refused
+
+
+class Span(Spec, frozen=True, kw_only=True):
+    """The times after `after_us`, up to `until_us`, by a loader's clock that now shows `now_us`."""
+
+    after_us: int
+    until_us: int
+    now_us: int
 
 
 class Progress(Struct):

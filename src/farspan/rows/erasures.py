@@ -13,6 +13,7 @@ from farspan.rows.batch import Batch
 from farspan.rows.expiry import day_of
 from farspan.rows.segment import hash_keys
 from farspan.rows.state import FOREVER_US, Erased, Ledger
+from farspan.rows.texts import Texts
 
 MARK_BYTES = 7  # so that the marks of the largest batch fit into one entry of the site log
 MANY_KEYS = 1000  # from here on, an erasure is worth a search for its keys in earlier ones
@@ -121,6 +122,16 @@ def without(batch: Batch, erasures: list[Erased]) -> tuple[Batch, int]:
     marks = _marks(hash_keys(batch.keys))
     gone = np.isin(marks, _unpacked(erasures))
     return (batch.take(np.flatnonzero(~gone)) if gone.any() else batch), len(set(marks[gone]))
+
+
+def last_asked_us(keys: Texts, erasures: list[Erased]) -> NDArray[np.int64]:
+    """Of the latest among these erasures that each key is in, or 0."""
+    counts = [len(each.marks) // MARK_BYTES for each in erasures]
+    asked_us = np.repeat([0, *(each.asked_us for each in erasures)], [1, *counts])
+    marks, own = np.append(np.uint64(0), _unpacked(erasures)), _marks(hash_keys(keys))
+    order = np.lexsort((asked_us, marks))
+    last = order[marks[order].searchsorted(own, "right") - 1]
+    return np.where(marks[last] == own, asked_us[last], 0)
 
 
 def _packed(marks: NDArray[np.uint64]) -> bytes:

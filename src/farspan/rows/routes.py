@@ -9,7 +9,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from farspan.errors import BadInput, NotFound
-from farspan.rows import json_batch
+from farspan.rows import file_times, json_batch
 from farspan.rows.additions import additions_of
 from farspan.rows.api import (
     BUCKETS,
@@ -26,6 +26,7 @@ from farspan.rows.api import (
     Meant,
     Names,
     QuarantineRequest,
+    Span,
     Width,
     WindowDays,
 )
@@ -96,6 +97,14 @@ def add_routes(rows: "RowService") -> None:
         if rows.has_dataset(dataset):
             rows.check_wanted(rows.dataset(dataset))
         return await generation(request, dataset)
+
+    async def read_batch(request: web.Request) -> Batch:
+        if request.content_type == "application/json":
+            limit = min(MAX_BATCH_BYTES, host.config.limits.max_json_bytes)
+            return await host.io(json_batch.decode, await read_body(request, limit, JSON_FOOTPRINT))
+        body = await read_body(request, MAX_BATCH_BYTES)
+        await reserve(request, Batch.footprint(body))
+        return await host.io(Batch.decode, body)
 
     def route(
         verb: str, path: str, role: Role | tuple[Role, ...]
@@ -176,6 +185,14 @@ def add_routes(rows: "RowService") -> None:
     async def additions(request: web.Request, dataset: str) -> object:
         return additions_of(rows.store.state.ledger(dataset))
 
+    @route("POST", "/erased", "loader")
+    async def erased(request: web.Request, dataset: str) -> object:
+        span, batch = query(request, Span), await read_batch(request)
+        await host.log.sync()
+        ahead_us = file_times.ahead_us((await host.clock.exact()).most_us, span.now_us)
+        records = list(rows.store.state.ledger(dataset).erased)
+        return await host.io(file_times.erased_in, span, ahead_us, records, batch.keys)
+
     @route("POST", "/loads", "loader")
     async def begin_load(request: web.Request, dataset: str) -> object:
         load = await read_json(request, LoadRequest, 20 * BUCKETS)
@@ -192,15 +209,7 @@ def add_routes(rows: "RowService") -> None:
     @route("PUT", "/batches/{batch}", "loader")
     async def put_batch(request: web.Request, dataset: str) -> object:
         batch_id, options = _batch_id(request), query(request, _PutQuery)
-        if request.content_type == "application/json":
-            limit = min(MAX_BATCH_BYTES, host.config.limits.max_json_bytes)
-            batch = await host.io(
-                json_batch.decode, await read_body(request, limit, JSON_FOOTPRINT)
-            )
-        else:
-            body = await read_body(request, MAX_BATCH_BYTES)
-            await reserve(request, Batch.footprint(body))
-            batch = await host.io(Batch.decode, body)
+        batch = await read_batch(request)
         return await rows.put(
             dataset,
             batch_id,

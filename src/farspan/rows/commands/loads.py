@@ -68,7 +68,7 @@ class Begin(Change):
             first_us=ledger.first_seen.get(request.content, ledger.clock_us),
             as_of=request.as_of,
             written_us=None if request.as_of or request.day else self.intent.written_us,
-            progress=Progress(unsent=len(request.bounds) - 1),
+            progress=Progress(unsent=len(request.bounds) - 1, erased_rows=request.erased_rows),
         )
 
     def _as_old_as(self, load: Load, others: list[Load]) -> Load:
