@@ -372,3 +372,17 @@ def test_a_day_that_had_rows_is_remembered_longer_than_their_receipts(at_a_site,
         ledger = copy.deepcopy(site.service.store.state.ledger("d"))
         ledger.segments = {name: s for name, s in ledger.segments.items() if s.day != YESTERDAY}
         assert expiry.not_reloaded(ledger, YESTERDAY) == [YESTERDAY]
+
+
+@pytest.mark.parametrize("correct", [True, False])
+def test_a_correction_that_becomes_a_full_one_drops_what_it_had_put_back(at_a_site, correct):
+    @at_a_site
+    def story(site):
+        declare(site)
+        fixed = [line for line in LINES if line[0] != USERS[0]]
+        site.load(OTHER), site.load(LINES, load_id="night")
+        site.load(fixed, load_id="night", correct=True)
+        site.check([OTHER[0], *fixed])
+        for _ in range(2):
+            site.load(fixed, load_id="night", correct=correct, full=True)
+            site.check(fixed)

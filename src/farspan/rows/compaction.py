@@ -178,7 +178,9 @@ class Compactor:
 
     async def _swap(self, swap: Swap) -> None:
         failpoint("rows.before_swap")
-        await self._store.table.propose(swap)
+        store = self._store
+        swept = min(store.state.swept.get(node, 0) for node in store.host.log.members())
+        await store.table.propose(replace(swap, swept=swept))
         failpoint("rows.after_swap")
 
     def _workers(self) -> list[str]:

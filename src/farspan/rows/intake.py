@@ -169,6 +169,7 @@ class Intake:
             full_from=full_from,
             sent_digest=whole,
             waiting_width=max(0, batch.width - WAITING),
+            holds_seals=True,
         )
 
     async def _check(

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from farspan.rows.api import FULL, UNDO, Load, Progress, Receipt
 from farspan.rows.state import Ledger, Write, Written
-from farspan.sitelog.table import Entry
 
 KEPT_WRITERS = 64  # of a day; the older ones count as one stranger
 
@@ -61,6 +60,12 @@ def stranger(ledger: Ledger, load: Load, since_us: int, alike: bool = False) -> 
     return next((write for write in late if write is day.earlier or not is_own(write)), None)
 
 
+def has_put_back(ledger: Ledger, load: Load) -> bool:
+    """Whether its undoing has saved older rows again."""
+    writes = written(ledger, load.day).writes
+    return any(write.batch_id.startswith(f"{load.id}:{UNDO}") for write in writes)
+
+
 def note(ledger: Ledger, receipt: Receipt) -> None:
     """Take in a new receipt."""
     load = load_of(ledger, receipt.batch_id)
@@ -99,20 +104,6 @@ def is_plausible(as_of: date | None, today: date) -> bool:
 
 def stop_for_correction(load: Load) -> None:
     load.progress.stopped = "a correction has taken its place"
-
-
-def update_seal(ledger: Ledger, load: Load, entry: Entry) -> None:
-    """After a load has changed rows: its seal counts only from when it is finished."""
-    if (label := load.seal) is None:
-        return
-    held = label in ledger.unsealed
-    if not load.finished:
-        ledger.unsealed += [label] * (not held)
-        return
-    if held:
-        ledger.unsealed.remove(label)
-    if label in ledger.seals:
-        ledger.seals[label] = ledger.stamp(entry.time_us)
 
 
 def _note_correctable(ledger: Ledger, load: Load | None, receipt: Receipt) -> None:

@@ -167,7 +167,7 @@ class RowService:
         now_us, intent = (await self.host.clock.exact()).most_us, intent or Intent()
         if intent.written_us and intent.now_us and abs(now_us - intent.now_us) > CLOSE_US:
             intent = replace(intent, written_us=intent.written_us + now_us - intent.now_us)
-        begin = Begin(dataset, request, generation, intent, day_of(now_us))
+        begin = Begin(dataset, request, generation, intent, day_of(now_us), redoes=True)
         return await self.store.table.propose(begin, Load)
 
     async def undo(self, dataset: str, load_id: str, start: int) -> int | None:
@@ -181,7 +181,8 @@ class RowService:
         self, dataset: str, label: str, generation: int | None = None, load_id: str | None = None
     ) -> Seal:
         """Say that a load is complete. A label's seal moves only if its load has changed."""
-        time_us = await self.store.table.propose(SetSeal(dataset, label, generation, load_id), int)
+        command = SetSeal(dataset, label, generation, load_id, overrules=load_id is None)
+        time_us = await self.store.table.propose(command, int)
         return Seal(dataset, label, time_us)
 
     def sealed(self, dataset: str, label: str) -> Seal | None:

@@ -7,7 +7,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from farspan.errors import Conflict, NotFound, Unavailable
-from farspan.rows import erasures, forgotten, guards, losses, progress, takeover
+from farspan.rows import erasures, forgotten, guards, losses, progress, seals, takeover
 from farspan.rows.api import Load, Receipt
 from farspan.rows.batch import Op
 from farspan.rows.commands.base import Change, add_file, check_fresh
@@ -55,6 +55,7 @@ class Record(Change):
     sent_digest: str | None = None
     bars: tuple[Erased, ...] = ()  # the keys that it erases, without their stamp
     site_us: int = 0  # see `Stamp`. The entries of earlier releases have none, and are not guarded.
+    holds_seals: bool = False
 
     def apply(self, state: State, entry: Entry) -> Receipt | None:
         """None if an erasure has come between."""
@@ -104,7 +105,7 @@ class Record(Change):
         if ledger.tracked:
             progress.note(ledger, receipt)
         if load:
-            progress.update_seal(ledger, load, entry)
+            seals.update(ledger, load, entry, self.holds_seals)
         for old in _keep_newest(ledger.receipts, KEPT_RECEIPTS):
             if ledger.tracked and not progress.load_of(ledger, old.batch_id):
                 forgotten.keep(ledger, old)
@@ -241,10 +242,14 @@ class SetSeal(Change):
     label: str
     generation: int | None = None
     load_id: str | None = None  # that has just ended; else it is the operator's word
+    overrules: bool = False  # earlier releases gave a load one label, and a label one load
 
     def apply(self, state: State, entry: Entry) -> int:
         ledger = state.ledger(self.dataset)
         ledger.check_generation(self.generation)
+        is_new = self.label in ledger.unsealed or self.label not in ledger.seals
+        if self.overrules and is_new:
+            seals.overrule(ledger, self.label)
         if self.label in ledger.unsealed and self._is_last_word(ledger):
             ledger.unsealed.remove(self.label)
             ledger.seals.pop(self.label, None)
@@ -263,7 +268,8 @@ class SetSeal(Change):
 
     def _is_last_word(self, ledger: Ledger) -> bool:
         loads = (load for load in reversed(ledger.loads.values()) if load.seal == self.label)
-        return self.load_id in (None, next((load.id for load in loads), None))
+        is_last = self.load_id in (None, next((load.id for load in loads), None))
+        return is_last and not seals.is_held(ledger, self.label)
 
 
 def _segment_of(receipt: Receipt) -> Segment:

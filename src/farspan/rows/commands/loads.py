@@ -6,7 +6,7 @@ from itertools import accumulate, islice
 from msgspec.structs import replace
 
 from farspan.errors import BadInput, Conflict, NotFound, TooLarge, Unavailable
-from farspan.rows import guards, progress, takeover
+from farspan.rows import guards, progress, seals, takeover
 from farspan.rows.api import Intent, Load, LoadRequest, Progress
 from farspan.rows.commands import former_loads
 from farspan.rows.commands.base import Change, add_file, check_fresh
@@ -28,6 +28,7 @@ class Begin(Change):
     generation: int | None = None
     intent: Intent = Intent()
     today: date | None = None  # by the site's clocks; None in the entries of earlier releases
+    redoes: bool = False  # earlier releases let a full load keep what its own undoing put back
 
     def apply(self, state: State, entry: Entry) -> Load | None:
         ledger, request = state.ledger(self.dataset), self.request
@@ -165,20 +166,23 @@ class Begin(Change):
         earlier = progress.named(ledger, new.id)
         last = earlier[-1] if earlier else None
         taken = f"load id {new.id} of dataset {self.dataset} is taken by"
-        if last and (last.op, last.day, last.content) == (new.op, new.day, new.content):
+        same = last and (last.op, last.day, last.content) == (new.op, new.day, new.content)
+        if last and same:
             if self._would_keep_others(ledger, last):
                 raise Conflict(
                     f"{taken} a load that was not a full one, and others have followed it; "
                     "to drop their rows too, give this one a new --id"
                 )
-            return last
+            becomes_full = self.intent.full and not last.progress.dropped
+            if not (self.redoes and becomes_full and progress.has_put_back(ledger, last)):
+                return last
         saved = [each for each in ledger.receipts.values() if each.load_name == new.id]
         if not last and not saved:
             return new
         before = last or saved[-1]
         if before.day != new.day:
             raise Conflict(f"{taken} a load of {before.day}")
-        if not self.request.correct:
+        if not (self.request.correct or same):
             if last or len(new.bounds) == 1:
                 raise Conflict(f"{taken} other content; to put this in its place, pass --correct")
             return progress.with_receipts(replace(new, unchecked=True), saved)
@@ -216,8 +220,8 @@ class EndUndo(Change):
         if not load.progress.undone:
             guards.check_end(ledger, load)
             load.progress.undone = True
-            if load.seal in ledger.unsealed:
-                progress.update_seal(ledger, load, entry)
+            if load.seal in ledger.unsealed or load.progress.holds:
+                seals.update(ledger, load, entry)
 
 
 class Await(Change):

@@ -72,6 +72,7 @@ class Swap(Change):
     outputs: list[tuple[File, Segment]]
     compacted: tuple[int, int] | None  # on the last step of a full compaction
     generation: int = field(default=0, name="dataset_generation")
+    swept: int | None = None  # by every member; earlier releases forgot unconfirmed erasures
 
     def apply(self, state: State, entry: Entry) -> None:
         ledger = state.ledger(self.dataset)
@@ -96,7 +97,8 @@ class Swap(Change):
                     purge.rewritten_index, purge.rewritten_epoch = entry.index, state.epoch
             finished = [name for name, purge in ledger.purges.items() if purge.rewritten_index]
             for name in finished[:-KEPT_PURGES]:
-                del ledger.purges[name]
+                if self.swept is None or ledger.purges[name].rewritten_index <= self.swept:
+                    del ledger.purges[name]
 
 
 class Mark(Change):
