@@ -29,3 +29,9 @@ The mean's movement counts fully until an item has gone by a quarter, so a small
 One group that alone replaces three quarters of its items at once still loses its axis. It looks like a new group with a few items in common.
 
 The figures for Gowalla and the generated shop were measured before this change.
+
+## Why that last case has no fix
+
+`aligned_to` sees two models and no users. A group that keeps 10 of its 40 items, and an unrelated group that arrives as the first leaves and shares those 10, give the same rows but for their keys, and so the same model.
+The first should keep the axis and the second must not, so any rule is wrong for one of them. Moving the threshold only moves the case: `test_nor_do_a_few_items_in_common_hand_an_axis_over` has 8 of 40.
+The present rule errs towards a lost axis, which `kept_` shows, and not towards flagging newcomers, which nothing would.

@@ -27,3 +27,18 @@ It was independent and model-run. The tests are in `tests/client/test_readings.p
 
 - Integer ids were read as columns if a batch had every id from 0 up, since ids at their own column counted as no item's. Now only all of the columns pass, and only if under half are names.
 - A dataset that was declared with 4 columns and widened refused its first matrices. The guess that they are tables now applies only if the first width is unknown.
+
+## Rows with two readings
+
+These were in the project's own records. The tests are in `tests/client/test_two_readings.py`.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A transposed matrix, lists of item numbers, or a table without a header got scores if the dataset had once been that narrow, or its first width was unknown. | Only the width was looked at. A dataset that starts with one item has been every width. | A narrow matrix is refused if it has a row for each item, if no row repeats a number and all could be items, or if its few columns start with ids. Padding it says that it is a matrix. |
+| A sorted Arrow table numbered its users by the new order. | It keeps the range of a frame's index in its metadata, which no sort changes. | An Arrow table in memory is refused if such a range is its user, item or value. |
+| `LongTable` took an Arrow table's items for its users, where `ingest` did not. | Arrow stores a frame's index last, and only `ingest` knew that. | Both use `pandas_index`. |
+| A table of an svmlight file's indices was scored with every item shifted. | Only tables recorded their `--index-base`. | Every load does. |
+
+**No fix is possible** for a *file* that was written from such a sorted table. It has the same columns and metadata as the file of a frame whose users really are in that order, which is how pandas saves any
+named `RangeIndex`, and pandas reads both alike. Refusing it would refuse every such sound file. `tests/known/test_clients.py` shows it.
+Nor can a transposed matrix from before the last items be told from a matrix of as many users, if the dataset was once that narrow.

@@ -5,11 +5,11 @@ from contextlib import suppress
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.inputs import staging
-from tests.client.support import model_of
 from tests.client.test_lost_axes import groups, span
 from tests.inputs import test_reruns
 from tests.inputs.support import read
@@ -43,14 +43,6 @@ def test_an_interrupted_addition_is_finished_from_a_rewritten_file(at_a_site, tm
         site.check(OLD)
 
 
-@pytest.mark.xfail(strict=True, reason="it may be from before new items", raises=AssertionError)
-def test_a_transposed_matrix_is_refused_without_a_first_width():
-    scores = None
-    with suppress(BadInput):
-        scores = model_of(np.eye(40, 2), np.zeros(40), np.ones(2)).transform(np.ones((10, 40)).T)
-    assert scores is None
-
-
 @pytest.mark.xfail(strict=True, reason="0.2.0 kept no sample of lines", raises=AssertionError)
 def test_lines_that_0_2_0_added_are_found_in_a_rewritten_file(at_a_site, tmp_path):
     @at_a_site
@@ -80,7 +72,8 @@ def test_one_group_that_replaces_most_of_its_items_keeps_its_axis():
 
 
 @pytest.mark.xfail(strict=True, reason="the metadata does not show a sort", raises=AssertionError)
-def test_a_sorted_arrow_table_keeps_the_users_of_its_range_index():
+def test_the_file_of_a_sorted_arrow_table_keeps_the_users_of_its_range_index(tmp_path):
     frame = pd.DataFrame({"item": ["b", "a"]}, pd.RangeIndex(2, name="user"))
+    pq.write_table(pa.table(frame).sort_by("item"), path := tmp_path / "sorted.parquet")
     with suppress(BadInput):
-        assert read(pa.table(frame).sort_by("item")) == {"0": {"b": 1}, "1": {"a": 1}}
+        assert read(path) == {"0": {"b": 1}, "1": {"a": 1}}

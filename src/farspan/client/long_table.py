@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from farspan.errors import BadInput
 from farspan.inputs.options import ReadOptions
-from farspan.inputs.roles import Layout, choose_columns, role_of
+from farspan.inputs.roles import Layout, check_stored, choose_columns, pandas_index, role_of
 
 
 class LongTable:
@@ -40,8 +40,13 @@ class LongTable:
         if twice := [label for label in labels if labels.count(label) > 1]:
             raise BadInput(f"the table has several columns named {twice[0]!r}")
         times = [at for at, label in enumerate(labels) if _holds_times(table[label])]
-        positions = choose_columns("the table", [*map(str, labels)], options, Layout(idle=times))
-        chosen = [labels[at] for at in positions]
+        index, ranges = _index_in_arrow(table)
+        labels += ranges
+        layout = Layout(index=[labels.index(name) for name in index], idle=times)
+        chosen = [
+            labels[at] for at in choose_columns("the table", [*map(str, labels)], options, layout)
+        ]
+        check_stored("the table", chosen, ranges)
         users, items, *values = (column_values(table[label]) for label in chosen)
         self.users, self.rows = _distinct(users, "user")
         """The user of each row of a result, in order of first appearance; and each line's row."""
@@ -66,7 +71,7 @@ def column_values(column: Any) -> NDArray[Any]:
 
 def usual_roles(table: Any) -> dict[str, str]:
     """The labels, of columns or of a pandas index, that usually mean the user or the item."""
-    labels = [*_index_names(table), *(column_labels(table) or [])]
+    labels = [*_index_names(table), *_index_in_arrow(table)[1], *(column_labels(table) or [])]
     roles = {label: role_of(label) for label in labels if isinstance(label, str)}
     return {label: role for label, role in roles.items() if role and role != "value"}
 
@@ -74,6 +79,12 @@ def usual_roles(table: Any) -> dict[str, str]:
 def _holds_times(column: Any) -> bool:
     first = column_values(column[:1])
     return first.dtype.kind == "M" or any(isinstance(value, date) for value in first)
+
+
+def _index_in_arrow(table: Any) -> tuple[list[str], dict[str, range]]:
+    return pandas_index(
+        table.schema if hasattr(table, "column_names") and hasattr(table, "schema") else None
+    )
 
 
 def _index_names(table: Any) -> list[Any]:

@@ -59,6 +59,39 @@ def _check_wide_enough(width: int, names: ItemNames) -> None:
         )
 
 
+def _one_reading(rows: Any, names: ItemNames) -> Any:
+    """A narrow matrix is from before the last items were added, unless it may be something else."""
+    count, width = rows.shape
+    if not (count and 0 < width < names.width):
+        return rows
+    _check_wide_enough(width, names)
+    other = "transposed" if count == names.width else None
+    if isinstance(rows, np.ndarray) and not other:
+        other = _other_reading(rows, names)
+    if other:
+        raise BadInput(
+            f"the rows have {width} columns, but the version has {names.width}, so they may be "
+            f"{other}, or from before new items were added; in that case, pad them with zeros to "
+            "the version's width, as with a sparse matrix's `resize`"
+        )
+    return rows
+
+
+def _other_reading(rows: NDArray[np.float64], names: ItemNames) -> str | None:
+    def are_numbers(values: NDArray[np.float64]) -> bool:
+        return bool(((values >= 0) & (values == np.floor(values))).all())
+
+    width, ids = rows.shape[1], rows[:, :2]
+    is_slim = 1 < width <= _LONG_WIDTH < names.width // _LONG_WIDTH
+    if is_slim and are_numbers(ids) and ids.max() >= _LONG_WIDTH:
+        return "a table of users and items, which needs `farspan.LongTable`"
+    # A row's counts repeat, above all 0, and its items do not. The first row rules most out.
+    distinct = all(are_numbers(part) and np.diff(np.sort(part)).all() for part in (rows[:1], rows))
+    if distinct and width <= rows.max() <= names.width:
+        return "lists of items, which need to be {item: 1}"
+    return None
+
+
 def row_labels(rows: Rows, names: ItemNames) -> Any:
     """The users of a long table, or the index of a pandas frame, or None."""
     rows = _as_table(rows, names)
@@ -82,7 +115,7 @@ def _read(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
 
     if scipy.sparse.issparse(rows):
         _check_numbers(rows.dtype)
-        return _two_dimensional(rows).astype(np.float64)
+        return _one_reading(_two_dimensional(rows).astype(np.float64), names)
     if isinstance(rows, Mapping):
         raise BadInput("rows must be a list of {item: value}; put a single row in a list")
     rows = _as_table(rows, names)
@@ -92,6 +125,8 @@ def _read(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
         return entries(len(rows.users), rows.rows, columns, rows.values)
     if (labels := column_labels(rows)) is not None:
         columns = _label_columns(labels, names, allow_unknown)
+        if labels == list(range(len(labels))):
+            _one_reading(_table_values(rows), names)
         users = [label for label, role in usual_roles(rows).items() if role == "user"]
         # A pivot may have its users beside its items, and they are no unknown item.
         are_items = (columns < names.width) | np.array([x not in users for x in labels], bool)
@@ -110,7 +145,7 @@ def _read(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
             columns = np.array([found[label] for label in labels], np.int64)
         row = np.repeat(np.arange(len(rows)), [len(row) for row in labelled])
         return entries(len(rows), row, columns, [value for row in labelled for _, value in row])
-    return _two_dimensional(_numbers(rows))
+    return _one_reading(_two_dimensional(_numbers(rows)), names)
 
 
 def _is_long(rows: Rows, names: ItemNames) -> bool:
@@ -203,7 +238,7 @@ def _from_zero(table: LongTable, names: ItemNames) -> list[Item]:
 
 def _bases(names: ItemNames) -> str:
     bases = " or ".join(map(str, names.index_bases))
-    return f"the dataset was loaded from tables whose items are numbered from {bases}"
+    return f"the dataset was loaded with items numbered from {bases}"
 
 
 def _numbered(labels: list[Any]) -> list[Item]:

@@ -7,6 +7,7 @@ a header it never decides the value. A folder's name gets only a role that no co
 import re
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 from farspan.errors import BadInput
 from farspan.inputs.options import NO_COLUMN, ReadOptions
@@ -57,6 +58,27 @@ def is_period(name: str) -> bool:
 
 def is_time(name: str) -> bool:
     return is_period(name) or _is(MOMENT, name)
+
+
+def pandas_index(schema: Any) -> tuple[list[str], dict[str, range]]:
+    """The Arrow columns that were a frame's index, and those of them that are a mere range."""
+    index, ranges = [], {}
+    for level in (getattr(schema, "pandas_metadata", None) or {}).get("index_columns", []):
+        if isinstance(level, str):
+            index += [level] if level in schema.names else []
+        elif level["name"] is not None and str(level["name"]) not in schema.names:
+            index.append(str(level["name"]))
+            ranges[index[-1]] = range(level["start"], level["stop"], level["step"])
+    return index, ranges
+
+
+def check_stored(name: str, chosen: Sequence[str], ranges: Collection[str]) -> None:
+    """For an Arrow table in memory, which keeps a frame's range even when it is sorted."""
+    for column in (each for each in chosen if each in ranges):
+        raise BadInput(
+            f"{name} has {column!r} only as the range of a frame's index, which is wrong if the "
+            "table was sorted since; pass the frame itself, or call its `reset_index()` first"
+        )
 
 
 def asked_columns(options: ReadOptions) -> dict[str, str | None]:

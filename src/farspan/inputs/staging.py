@@ -91,9 +91,8 @@ class Staged:
         self._numbers: NDArray[np.int32] | None = None
         self._lowest = Lowest()
         self.is_chunked = False  # a source with skipped lines has several chunks
-        numbered = (
-            columns.items is None and op != "erase" and any(s.kind == "table" for s in sources)
-        )
+        based = columns.index_base or any(source.kind == "table" for source in sources)
+        numbered = columns.items is None and op != "erase" and based
         self.index_base = (columns.index_base or 0) if numbered else None
         content, digest = Fingerprint(), hashlib.sha256(op.encode())
         by_source: defaultdict[int, Fingerprint] = defaultdict(Fingerprint)

@@ -15,7 +15,7 @@ from farspan.inputs.files import File
 from farspan.inputs.folders import not_plain
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.partitions import Partition
-from farspan.inputs.roles import ROLES
+from farspan.inputs.roles import ROLES, check_stored, pandas_index
 from farspan.inputs.spelling import spellings_for
 from farspan.inputs.threads import map_ahead
 
@@ -123,9 +123,12 @@ def open_frame(frame: Any, options: ReadOptions, name: str = "the table") -> Sou
             f"{name} cannot be read: {error}. It needs plain columns for the user, the item and "
             "the value. With a sparse column for each item, pass frame.sparse.to_coo()"
         ) from None
-    return open_batches(
+    source = open_batches(
         name, table.schema, lambda _: ((b, 1.0) for b in table.to_batches()), options, {}
     )
+    if not hasattr(frame, "iloc"):
+        check_stored(name, source.roles, pandas_index(table.schema)[1])
+    return source
 
 
 def open_batches(
@@ -141,7 +144,7 @@ def open_batches(
 
     A `small` one is one chunk.
     """
-    index, ranges = _pandas_index(schema)
+    index, ranges = pandas_index(schema)
     names = [*schema.names, *ranges]
     times = [field.name for field in schema if _is_moment(field.type)]
     choice = choose(
@@ -191,18 +194,6 @@ def open_batches(
     return Source(
         name, "table", read, reading=choice.describe(), roles=choice.names, heading=choice.heading
     )
-
-
-def _pandas_index(schema: pa.Schema) -> tuple[list[str], dict[str, range]]:
-    """The columns that were a frame's index, and those of them that are stored as a mere range."""
-    index, ranges = [], {}
-    for level in (schema.pandas_metadata or {}).get("index_columns", []):
-        if isinstance(level, str):
-            index += [level] if level in schema.names else []
-        elif level["name"] is not None and str(level["name"]) not in schema.names:
-            index.append(str(level["name"]))
-            ranges[index[-1]] = range(level["start"], level["stop"], level["step"])
-    return index, ranges
 
 
 def _is_moment(kind: pa.DataType) -> bool:
