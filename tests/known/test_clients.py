@@ -8,27 +8,20 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from farspan.client.loading import save
 from farspan.errors import BadInput, Conflict, Unavailable
-from farspan.inputs import staging
+from farspan.inputs.columns import Columns
+from farspan.inputs.options import ReadOptions
+from farspan.inputs.sources import open_sources
+from farspan.inputs.staging import Staged
 from tests.client.test_lost_axes import groups, span
 from tests.inputs import test_reruns
 from tests.inputs.support import read
+from tests.inputs.test_added_among_many import backfill
 from tests.inputs.test_added_before import add_as_0_2_0
 from tests.inputs.test_grown import NEW, OLD, add, crash, table, write_csv
 
 at_a_site = test_reruns.at_a_site
-
-
-@pytest.mark.xfail(strict=True, reason="the sample of lines is too small", raises=AssertionError)
-def test_a_few_old_lines_are_found_in_a_rewritten_file(at_a_site, tmp_path, monkeypatch):
-    @at_a_site
-    def story(site):
-        monkeypatch.setattr(staging, "BATCH_BYTES", 2**24)
-        site.client.create_dataset("d", 4)
-        add(site, write_csv(tmp_path / "log.csv", OLD[:3]))
-        with suppress(Conflict):
-            add(site, write_csv(tmp_path / "log.csv", NEW + OLD[:3]))
-        site.check(OLD[:3])
 
 
 @pytest.mark.xfail(strict=True, reason="its lines cannot be told from new", raises=AssertionError)
@@ -50,6 +43,21 @@ def test_lines_that_0_2_0_added_are_found_in_a_rewritten_file(at_a_site, tmp_pat
         add_as_0_2_0(site, write_csv(tmp_path / "log.csv", OLD))
         with suppress(Conflict):
             add(site, write_csv(tmp_path / "log.csv", sorted(OLD + NEW)))
+        site.check(OLD)
+
+
+@pytest.mark.xfail(strict=True, reason="0.3.0 kept 16 hashes of files", raises=AssertionError)
+def test_each_file_that_0_3_0_added_among_many_is_known(at_a_site, tmp_path_factory):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", 4)
+        paths = backfill(tmp_path_factory.mktemp("input"), 5)
+        staged = Staged(open_sources(paths, ReadOptions()), Columns(4), "add")
+        staged.files = staged.places = []
+        save(site.client, "d", staged)
+        for path in paths:
+            with suppress(Conflict):
+                add(site, path)
         site.check(OLD)
 
 

@@ -27,6 +27,7 @@ from farspan.inputs.sources import check_row_order, open_sources, readings
 from farspan.inputs.staging import Staged
 from farspan.rows.api import (
     FULL,
+    KEPT_PARTS,
     LOAD_NAME,
     MAX_PARTS,
     Additions,
@@ -35,9 +36,10 @@ from farspan.rows.api import (
     LoadRequest,
     Progress,
     Receipt,
+    Sampled,
 )
 from farspan.rows.batch import WAITING, Batch, Op
-from farspan.rows.samples import KEPT_LINES, Sample
+from farspan.rows.samples import KEPT_LINES, LEAST_LINES, Sample
 
 SENDERS = 6
 UNCOMPARED = (
@@ -75,6 +77,7 @@ class Run(Struct, frozen=True):
     any_day: bool = False
     correct: bool = False
     intent: Intent = Intent()
+    smallest: Sequence[Sampled] = ()  # earlier additions, whose lines were sought in it
 
 
 def _silent(stage: str, share: float) -> None:
@@ -130,7 +133,7 @@ def ingest(
     client = RowsClient(connection, declared.meant)
     declared.check_day(day, op)
     sources = open_sources(data, options)
-    earlier = client.additions(dataset) if op == "add" else Additions([], [])
+    earlier = client.additions(dataset, day) if op == "add" else Additions([], [])
     unsampled = {content for _, its_day, content in earlier.unsampled if its_day == day}
     own = {content for *named, content in earlier.unsampled if named == [load_id, day]}
     if not own:
@@ -151,14 +154,17 @@ def ingest(
 
     def stage(sources: Sequence[Source]) -> Staged:
         columns = Columns(count, items, options.index_base, unknown_items)
-        return Staged(sources, columns, op, key_prefix, partial(on_progress, "reading"))
+        sought = (line for each in earlier.smallest for line in each.sample)
+        return Staged(
+            sources, columns, op, key_prefix, partial(on_progress, "reading"), sought=sought
+        )
 
     staged = stage(sources)
     undated = not (day or as_of or op == "erase")
     intent = Intent(
         full=full, seal=seal, written_us=old_lines.written_us(staged) if undated else None
     )
-    run = Run(load_id, day, as_of, any_day, correct, intent)
+    run = Run(load_id, day, as_of, any_day, correct, intent, earlier.smallest)
     if earlier.unrecorded and staged.is_chunked and not (load_id or day):
         former = stage(open_sources(data, options, as_in_0_1=True))
         staged = former if _former_id(former, None) in earlier.unrecorded else staged
@@ -307,6 +313,16 @@ def save(
     )
 
 
+def _held(staged: Staged, earlier: Iterable[Sampled]) -> list[int]:
+    """The additions whose lines it has. At the same path, even one line is no chance."""
+    found, places = Sample(staged.found, sought=True), set(staged.places)
+    return [
+        each.index
+        for each in earlier
+        if found.holds(each.sample, LEAST_LINES if places.isdisjoint(each.places) else 1)
+    ]
+
+
 def _begin(
     client: RowsClient, dataset: str, staged: Staged, run: Run, differs: bool = False
 ) -> Load:
@@ -324,6 +340,9 @@ def _begin(
         parts=staged.parts[:MAX_PARTS],
         heads=staged.heads[:MAX_PARTS],
         sample=staged.sample,
+        files=staged.files[:MAX_PARTS],
+        places=staged.places[:KEPT_PARTS],
+        holds=_held(staged, run.smallest),
         index_base=staged.index_base,
         erased_rows=len(staged.left_out),
         former_id=_former_id(staged, run.day),

@@ -145,8 +145,9 @@ class RowsClient:
         query = asdict(intent) | {"now_us": time.time_ns() // 1000} if intent else None
         return self._call("POST", path, Load, json=request, query=query)
 
-    def additions(self, dataset: str) -> Additions:
-        return self._call("GET", url("datasets", dataset, "additions"), Additions)
+    def additions(self, dataset: str, day: date | None = None) -> Additions:
+        path = url("datasets", dataset, "additions")
+        return self._call("GET", path, Additions, query={"day": day})
 
     def erased_between(
         self, dataset: str, keys: Texts, after_us: int, until_us: int

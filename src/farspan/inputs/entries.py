@@ -71,6 +71,7 @@ class Source:
     as_in_0_2: "Callable[[], Source] | None" = None  # if that release read other lines from it
     skips_lines: bool = False  # it is text, with a header or title
     identity: object = None  # of its file or table, and of the ids or value that folders add
+    places: tuple[str, ...] = ()  # its full path, and that of the folder that was named for it
     small: bool = False  # it has a few chunks at most, and is worth a thread of its own
 
 

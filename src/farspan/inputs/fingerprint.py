@@ -6,6 +6,7 @@ Sites keep it to recognise a rerun, so it can never change.
 
 import threading
 from collections import Counter
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,6 +18,7 @@ from farspan.rows.samples import COUNT_BITS, SENT_LINES
 
 HEAD_LINES = 2**12
 
+_SIEVE = 2**18
 _ODD = np.uint64(1)  # an even factor would lose bits
 _ONE = scramble(np.ones(1).view(np.uint64))[0]
 
@@ -38,9 +40,14 @@ def lines_in(content: str) -> int:
 
 
 class Lowest:
-    """Collects a load's sample, in the form of `rows.samples`, from any number of threads."""
+    """Collects a load's sample, in the form of `rows.samples`, from any number of threads.
 
-    def __init__(self) -> None:
+    It also counts the lines of the `sought` numbers, however high their hashes are.
+    """
+
+    def __init__(self, sought: Iterable[int] = ()) -> None:
+        self._sought = np.unique(np.fromiter(sought, np.uint64) >> np.uint64(COUNT_BITS))
+        self._found: Counter[int] = Counter()
         self._counts: Counter[int] = Counter()
         self._bar = 2**64 - 1  # no line above it is among the lowest
         self._lock = threading.Lock()
@@ -52,7 +59,9 @@ class Lowest:
         lines = scramble(items ^ np.repeat(scramble(keys), np.diff(indptr)))
         lines >>= np.uint64(COUNT_BITS + 1)
         found = np.unique(lines[lines <= np.uint64(self._bar)], return_counts=True)
+        met = np.unique(lines[_among(lines, self._sought)], return_counts=True)
         with self._lock:
+            self._found.update(dict(zip(*(each.tolist() for each in met), strict=True)))
             self._counts.update(
                 dict(zip(*(each[:SENT_LINES].tolist() for each in found), strict=True))
             )
@@ -61,8 +70,22 @@ class Lowest:
                 self._bar = max(self._counts)
 
     def sample(self) -> list[int]:
-        most = 2**COUNT_BITS - 1
-        return [line << COUNT_BITS | min(count, most) for line, count in self._counts.items()]
+        return _numbers(self._counts)
+
+    def found(self) -> list[int]:
+        return _numbers(self._found)
+
+
+def _numbers(counts: Counter[int]) -> list[int]:
+    return [line << COUNT_BITS | min(count, 2**COUNT_BITS - 1) for line, count in counts.items()]
+
+
+def _among(lines: NDArray[np.uint64], sought: NDArray[np.uint64]) -> NDArray[np.intp]:
+    """Their positions. The lowest bits rule out nearly all others without a search."""
+    possible, mask = np.zeros(_SIEVE, bool), np.uint64(_SIEVE - 1)
+    possible[sought & mask] = True
+    at = np.flatnonzero(possible[lines & mask])
+    return at[np.isin(lines[at], sought)]
 
 
 def heads(first: Entries) -> list[int]:

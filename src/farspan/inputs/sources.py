@@ -142,14 +142,14 @@ def _open(
         yield open_matrix(data)
     else:
         with _naming_damage(shown(data), "a file or folder"):
-            found = walker.walk(replace(locate(data), **shared))
+            found = walker.walk(named := replace(locate(data), **shared))
         if not found:
             yield _no_rows(shown(data))
         alone = all(each.place.is_local for each in found)
-        yield from map_ahead(partial(_open_found, options), found, alone)
+        yield from map_ahead(partial(_open_found, options, named), found, alone)
 
 
-def _open_found(options: ReadOptions, found: Found) -> Source:
+def _open_found(options: ReadOptions, named: File, found: Found) -> Source:
     file, delta = found
     source = _open_file(file, options) if delta is None else _open_table(file, options, delta)
     above = {name: partition.value for name, partition in file.partitions.items()}
@@ -159,7 +159,8 @@ def _open_found(options: ReadOptions, found: Found) -> Source:
         above = {"date": file.dated} | above
     elif not any(map(states_day, [above, *source.partitions])) and (day := date_in(folder)):
         above = {"folder's date": day} | above
-    return replace(source, partitions=[above, *source.partitions], identity=identity)
+    partitions, places = [above, *source.partitions], (str(file.path), str(named.path))
+    return replace(source, partitions=partitions, identity=identity, places=places)
 
 
 def _open_table(folder: File, options: ReadOptions, chosen: Mapping[str, str | None]) -> Source:

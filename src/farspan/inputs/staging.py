@@ -26,6 +26,7 @@ from farspan.inputs.entries import CHUNK_ENTRIES, Entries, Source, joined, rejec
 from farspan.inputs.fingerprint import Fingerprint, Lowest, fingerprint, heads
 from farspan.inputs.ids import as_texts, check_ids, distinct, hash_texts, scramble
 from farspan.inputs.long_rows import LONG_ROW, with_sums
+from farspan.inputs.marks import marks_of
 from farspan.inputs.threads import map_ahead
 from farspan.rows.api import BUCKETS
 from farspan.rows.batch import MAX_BATCH_BYTES, MAX_BATCH_ROWS, MAX_VALUE, Batch, Op
@@ -66,9 +67,9 @@ class Staged:
     If `columns` skips unknown items, `unknown` counts the lines of each, by its number.
 
     An addition also has a `digest` of its lines in their order, by which a site that has no record
-    of the load may still find its batches. Its `parts` are hashes of its files and tables, and of
-    how they begin. A later load that holds one of them has its hash among its `parts` or `heads`.
-    Its `sample` finds its lines in files that were written anew. `lines` counts each source's.
+    of the load may still find its batches. It has the fields of `Marks` too. Its `sample` finds its
+    lines in files that were written anew, and `found` has the `sought` ones of other samples.
+    `lines` counts each source's.
     """
 
     def __init__(
@@ -79,6 +80,7 @@ class Staged:
         key_prefix: str = "",
         on_progress: Callable[[float], None] = lambda share: None,
         unwanted: Unwanted | None = None,
+        sought: Iterable[int] = (),
     ) -> None:
         self.sources = sources
         self.op = op
@@ -89,7 +91,7 @@ class Staged:
         self.columns = columns
         self._key_prefix = key_prefix
         self._numbers: NDArray[np.int32] | None = None
-        self._lowest = Lowest()
+        self._lowest = Lowest(sought)
         self.is_chunked = False  # a source with skipped lines has several chunks
         based = columns.index_base or any(source.kind == "table" for source in sources)
         numbered = columns.items is None and op != "erase" and based
@@ -129,14 +131,12 @@ class Staged:
         self._runs += [_Run(*(np.frombuffer(view, *at) for at in layout)) for layout in layouts]
         self.content = str(content)
         self.digest = digest.hexdigest() if op == "add" else None
-        filled = [each for each in sources if op == "add" and by_source[id(each)].lines]
-        wholes = [each.lineage or by_source[id(each)] for each in filled]
-        files = [file for each in filled if each.versions for file in each.versions.files]
         self.lines = [by_source[id(each)].lines for each in sources]
         self.filled = [each for each in sources if id(each) in with_rows]
         self.sample = self._lowest.sample()
-        self.parts = _hashed(key_prefix, [*wholes, *files, *(each[-1] for each in starts.values())])
-        self.heads = _hashed(key_prefix, chain(*starts.values()))
+        marks = marks_of(sources if op == "add" else [], by_source, starts, key_prefix)
+        self.parts, self.heads, self.files, self.places = marks
+        self.found = self._lowest.found()
         used = np.flatnonzero(sizes)
         batch_of = (np.cumsum(sizes[used]) - sizes[used]) // BATCH_BYTES
         self._sizes = sizes
@@ -339,11 +339,6 @@ def _numbered_on(
                 entries = replace(entries, keys=pc.add(entries.keys, first_row))
                 rows = max(rows, pc.max(entries.keys).as_py() + 1)
             yield source, entries
-
-
-def _hashed(key_prefix: str, marks: Iterable[object]) -> list[int]:
-    hashes = hash_texts(Texts.of([f"{key_prefix} {mark}" for mark in marks]))
-    return sorted(set((hashes >> np.uint64(1)).tolist()))
 
 
 def _even(

@@ -16,6 +16,10 @@ ERASE_WITHIN_S = 24 * 3600  # the default deadline for an erased row to leave ev
 MAX_ERASE_WITHIN_S = 30 * 24 * 3600
 BUCKETS = 2**18  # of key hashes, in which a load's batches begin and end
 MAX_PARTS = 2**16  # of a load, whose hashes it is compared by
+KEPT_PARTS = 16
+MAX_SOUGHT = (
+    1000  # of the smallest earlier additions, whose lines a loader looks for in all of its own
+)
 MAX_ITEMS = 2**17  # names in one request
 MAX_ITEM_BYTES = 4 * 2**20
 FULL, UNDO = "full", "undo-"  # after a load's id, in those of the batches that end it
@@ -121,6 +125,10 @@ class LoadRequest(Spec, frozen=True, kw_only=True):
     parts: Annotated[list[PartHash], Meta(max_length=MAX_PARTS)] = field(default_factory=list)
     heads: Annotated[list[PartHash], Meta(max_length=MAX_PARTS)] = field(default_factory=list)
     sample: Annotated[list[PartHash], Meta(max_length=SENT_LINES)] = field(default_factory=list)
+    files: Annotated[list[PartHash], Meta(max_length=MAX_PARTS)] = field(default_factory=list)
+    places: Annotated[list[PartHash], Meta(max_length=KEPT_PARTS)] = field(default_factory=list)
+    # The `index` of each earlier addition whose lines it has.
+    holds: Annotated[list[int], Meta(max_length=MAX_SOUGHT)] = field(default_factory=list)
     index_base: Annotated[int, Meta(ge=-(2**62), le=2**62)] | None = None  # of tables' item numbers
     erased_rows: Annotated[int, Meta(ge=0, le=2**62)] = 0  # whose old lines the loader leaves out
 
@@ -188,6 +196,8 @@ class Load(Struct, frozen=True, kw_only=True):
     first_us: int  # the stamp when its content, or the load that it corrects, was first seen
     parts: list[int] = field(default_factory=list)  # a sample of the request's
     sample: list[int] = field(default_factory=list)  # the start of the request's
+    files: bytes = b""  # the request's, in 8 bytes each, until later loads need the room
+    places: list[int] = field(default_factory=list)
     corrects: bool = False
     unchecked: bool = False  # batches have its ids, and only sending them again compares them
     as_of: date | None = None
@@ -207,6 +217,14 @@ class Load(Struct, frozen=True, kw_only=True):
         return not progress.unsent and (ended or progress.dropped)
 
 
+class Sampled(Struct, frozen=True):
+    """An addition's sample. One of very few lines counts only for a load from the same `places`."""
+
+    index: int
+    sample: list[int]
+    places: list[int]  # from which it was the latest
+
+
 class Additions(Struct, frozen=True):
     """Those that a loader must know of, to find one that it has run before."""
 
@@ -215,6 +233,7 @@ class Additions(Struct, frozen=True):
     # The name, day and content of those that 0.2.0 recorded, which have no sample.
     unsampled: list[tuple[str | None, date | None, str]] = field(default_factory=list)
     any_sampled: bool = False
+    smallest: list[Sampled] = field(default_factory=list)  # of the day that was asked for
 
 
 class Seal(Struct, frozen=True):

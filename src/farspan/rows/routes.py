@@ -16,6 +16,7 @@ from farspan.rows.api import (
     ERASE_WITHIN_S,
     MAX_ERASE_WITHIN_S,
     MAX_ITEM_BYTES,
+    MAX_PARTS,
     MEANT_HEADER,
     BatchId,
     Found,
@@ -62,6 +63,10 @@ class _PutQuery(Spec, frozen=True, kw_only=True):
     full_from: BatchId | None = None
     waiting: bool = False
     as_of: date | None = None
+
+
+class _DayQuery(Spec, frozen=True, kw_only=True):
+    day: date | None = None
 
 
 class _LookupQuery(Spec, frozen=True, kw_only=True):
@@ -183,7 +188,7 @@ def add_routes(rows: "RowService") -> None:
 
     @route("GET", "/additions", "loader")
     async def additions(request: web.Request, dataset: str) -> object:
-        return additions_of(rows.store.state.ledger(dataset))
+        return additions_of(rows.store.state.ledger(dataset), query(request, _DayQuery).day)
 
     @route("POST", "/erased", "loader")
     async def erased(request: web.Request, dataset: str) -> object:
@@ -195,7 +200,7 @@ def add_routes(rows: "RowService") -> None:
 
     @route("POST", "/loads", "loader")
     async def begin_load(request: web.Request, dataset: str) -> object:
-        load = await read_json(request, LoadRequest, 20 * BUCKETS)
+        load = await read_json(request, LoadRequest, 20 * (BUCKETS + MAX_PARTS))
         if load.columns > MAX_COLUMNS:  # not in its type, which old log entries must still fit
             raise BadInput(f"the load has {load.columns} columns; the limit is {MAX_COLUMNS}")
         intent = query(request, Intent)

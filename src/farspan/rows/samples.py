@@ -9,18 +9,18 @@ from collections.abc import Sequence
 SENT_LINES = 4096  # so a load is found again in one of a thousand times its size
 KEPT_LINES = 24
 COUNT_BITS = 16
-_LEAST_LINES = 4  # fewer may well occur again by chance
+LEAST_LINES = 4  # fewer may well occur again by chance
 _HELD_SHARE = 7 / 8  # since a table that grows may also lose some lines
 
 
 class Sample:
-    """Of a new load."""
+    """Of a new load. A `sought` one has all its lines that the earlier samples have."""
 
-    def __init__(self, numbers: Sequence[int]) -> None:
+    def __init__(self, numbers: Sequence[int], sought: bool = False) -> None:
         self._numbers = {number >> COUNT_BITS: number for number in numbers}
-        self._last = max(self._numbers) if len(numbers) >= SENT_LINES else 2**63
+        self._last = max(self._numbers) if len(numbers) >= SENT_LINES and not sought else 2**63
 
-    def holds(self, earlier: Sequence[int]) -> bool:
+    def holds(self, earlier: Sequence[int], least: int = LEAST_LINES) -> bool:
         """Whether it has nearly all of an earlier load's lines, each at least as often."""
         compared = missing = 0
         for number in earlier:
@@ -30,4 +30,4 @@ class Sample:
             missing += self._numbers.get(number >> COUNT_BITS, -1) < number
             if missing > (1 - _HELD_SHARE) * KEPT_LINES:
                 return False
-        return compared >= _LEAST_LINES and missing <= (1 - _HELD_SHARE) * compared
+        return compared >= least and missing <= (1 - _HELD_SHARE) * compared

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from farspan.config import COPIES
 from farspan.errors import Conflict, NotFound, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import erasures, losses, retention, segment, undoing, waiting
+from farspan.rows import erasures, file_times, losses, retention, segment, undoing, waiting
 from farspan.rows.api import (
     ERASE_WITHIN_S,
     BlockingRow,
@@ -40,7 +40,7 @@ from farspan.rows.intake import Intake
 from farspan.rows.repair import Repairer
 from farspan.rows.routes import add_routes
 from farspan.rows.shards import Only, Shards
-from farspan.rows.state import CLOSE_US, FOREVER_US, Ledger
+from farspan.rows.state import FOREVER_US, Ledger
 from farspan.rows.store import Store
 from farspan.rows.stubs import Listing, Stubs
 from farspan.rows.sweeper import Sweeper
@@ -165,8 +165,9 @@ class RowService:
         if request.op == "erase":
             await self.store.reserves.release_where_full()
         now_us, intent = (await self.host.clock.exact()).most_us, intent or Intent()
-        if intent.written_us and intent.now_us and abs(now_us - intent.now_us) > CLOSE_US:
-            intent = replace(intent, written_us=intent.written_us + now_us - intent.now_us)
+        if intent.written_us and intent.now_us:
+            ahead_us = file_times.ahead_us(now_us, intent.now_us)
+            intent = replace(intent, written_us=intent.written_us + ahead_us)
         begin = Begin(dataset, request, generation, intent, day_of(now_us), redoes=True)
         return await self.store.table.propose(begin, Load)
 

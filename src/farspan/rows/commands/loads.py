@@ -3,11 +3,12 @@
 from datetime import date
 from itertools import accumulate, islice
 
+import numpy as np
 from msgspec.structs import replace
 
 from farspan.errors import BadInput, Conflict, NotFound, TooLarge, Unavailable
 from farspan.rows import guards, progress, seals, takeover
-from farspan.rows.api import Intent, Load, LoadRequest, Progress
+from farspan.rows.api import KEPT_PARTS, Intent, Load, LoadRequest, Progress
 from farspan.rows.commands import former_loads
 from farspan.rows.commands.base import Change, add_file, check_fresh
 from farspan.rows.samples import KEPT_LINES, Sample
@@ -15,8 +16,8 @@ from farspan.rows.state import FOREVER_US, KEPT_RECEIPTS, File, Ledger, Piece, S
 from farspan.sitelog.table import Entry
 from farspan.specs import MAX_COLUMNS
 
-KEPT_PARTS = 16
 KEPT_LOADS = 100_000
+KEPT_FILES_BYTES = 2**23  # a dataset's; a file takes 16
 KEPT_BOUNDS = 2 * KEPT_RECEIPTS  # of loads that have nothing left to send
 
 
@@ -65,6 +66,8 @@ class Begin(Change):
             columns=min(request.columns, ledger.dataset.columns),
             parts=request.parts[:KEPT_PARTS],
             sample=request.sample[:KEPT_LINES],
+            files=np.array(request.files, "<u8").tobytes(),
+            places=request.places,
             index=entry.index,
             first_us=ledger.first_seen.get(request.content, ledger.clock_us),
             as_of=request.as_of,
@@ -145,12 +148,15 @@ class Begin(Change):
         if not (parts := {*self.request.parts, *self.request.heads}):
             return []
         loads, sample = ledger.loads.values(), Sample(self.request.sample)
-        sharing = {
-            each.id: each
-            for each in loads
-            if each.day == new.day
-            and (not parts.isdisjoint(each.parts) or sample.holds(each.sample))
-        }
+        files, held = {*parts, *self.request.files}, set(self.request.holds)
+
+        def shares(other: Load) -> bool:
+            if other.index in held or sample.holds(other.sample):
+                return True
+            own = np.frombuffer(other.files, "<u8").tolist() if self.request.files else ()
+            return not (parts.isdisjoint(other.parts) and files.isdisjoint(own))
+
+        sharing = {each.id: each for each in loads if each.day == new.day and shares(each)}
         for each in loads:  # a later one's sample may have none of them
             if each.id in sharing and (heir := ledger.loads.get(each.progress.yielded_to or "")):
                 sharing[heir.id] = heir
@@ -249,7 +255,11 @@ def _last_run(new: Load, alike: list[Load]) -> Load | None:
 
 
 def _forget_oldest(loads: dict[str, Load]) -> None:
-    """Bounds take the most room."""
+    """Bounds and files take the most room."""
+    sizes = accumulate(len(load.files) for load in reversed(loads.values()))
+    for load, size in list(zip(reversed(loads.values()), sizes, strict=True)):
+        if size > KEPT_FILES_BYTES and load.files:
+            loads[load.id] = replace(load, files=b"")
     counts = accumulate(len(load.bounds) for load in reversed(loads.values()))
     for load, count in list(zip(reversed(loads.values()), counts, strict=True))[1:]:
         if count > KEPT_BOUNDS and load.bounds and not load.progress.unsent:
