@@ -141,6 +141,9 @@ class Journal:
         self.saved_term = write.term
         self.saved = max(0, self._unwritten - 1)  # lower if entries were replaced meanwhile
 
+    def disk_lost(self) -> None:
+        self._checkpoint_due = True
+
     def write_failed(self, write: Write) -> None:
         self._unwritten = min(self._unwritten, write.first)
         self._checkpoint_due |= write.checkpoint is not None

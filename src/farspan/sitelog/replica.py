@@ -1,13 +1,14 @@
 """Drives the consensus state machine with a real clock, disk and network."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
-from farspan.concurrency import Wakeup
+from farspan.concurrency import Wakeup, wait_at_most
 from farspan.config import NodeConfig
 from farspan.errors import Unavailable
 from farspan.sitelog.core import TERM_TAG_BITS, Core
@@ -16,7 +17,7 @@ from farspan.sitelog.keepers import first_roster
 from farspan.sitelog.machine import Machine
 from farspan.sitelog.messages import AnyMessage
 from farspan.sitelog.network import Network
-from farspan.sitelog.store import LogFile, log_path
+from farspan.sitelog.store import LogFile, Vanished, log_path
 from farspan.sitelog.table import Outcome, Unreadable
 from farspan.supervisor import Supervisor
 from farspan.transport.rpc import Rpc
@@ -25,6 +26,7 @@ TICK_S = 0.125
 ELECTION_TICK_S = 0.05
 APPLY_SLICE_S = 0.005
 WRITE_RETRY_S = 0.25
+CHECK_EVERY_S = 2.0  # that an idle log is still in the data folder
 
 logger = logging.getLogger(__name__)
 
@@ -166,18 +168,30 @@ class Replica:
             await asyncio.sleep(TICK_S if self.core.leader else ELECTION_TICK_S)
             self._step()  # here, so that the supervisor sees a step that keeps failing
 
+    async def _check_disk(self) -> None:
+        with contextlib.suppress(Unavailable):  # the next write would show any other trouble
+            try:
+                await asyncio.get_running_loop().run_in_executor(self._disk, self._store.check)
+            except Vanished as error:
+                logger.error("%s", error)
+                self.core.journal.disk_lost()
+                self._dirty.set()
+
     async def _write(self) -> None:
         journal, loop = self.core.journal, asyncio.get_running_loop()
         while True:
-            await self._dirty.wait()
+            await wait_at_most(self._dirty.wait(), CHECK_EVERY_S)
             self._dirty.clear()
             if not journal.dirty:
+                await self._check_disk()
                 continue
             write = journal.begin_write()
             try:
                 await loop.run_in_executor(self._disk, self._store.write, write)
             except Unavailable as error:
                 journal.write_failed(write)
+                if isinstance(error, Vanished):
+                    journal.disk_lost()
                 if self.disk_error is None:
                     logger.error("%s", error)
                 self.disk_error = str(error)

@@ -38,12 +38,17 @@ class _Damaged(Exception):
     pass
 
 
+class Vanished(Unavailable):
+    """The open files are no longer in the data folder. The next write must hold the whole log."""
+
+
 class LogFile:
     def __init__(self, path: Path, site: str) -> None:
         self._path = path
         self._wal = Path(f"{path}-wal")
         self._site = site
         self._db: sqlite3.Connection | None = None
+        self._opened: list[int | None] = []  # the inodes of the files
 
     def load(self, empty: Write) -> Write:
         """All that is stored, over `empty`. A damaged file is set aside and counts as empty."""
@@ -53,14 +58,11 @@ class LogFile:
             if cause := _outside_cause(error):
                 raise Unavailable(f"cannot open the site log {self._path}: {cause}") from error
             logger.error("the site log %s is damaged (%s); copying it afresh", self._path, error)
-            self.close()
-            self._path.replace(self._path.with_suffix(".damaged"))
-            self._wal.unlink(missing_ok=True)
+            self._set_aside()
             return self._read(empty)
 
     def write(self, write: Write) -> None:
         """Make the change durable, whole or not at all."""
-        assert self._db is not None
         facts = [("head", _seal((self._site, write.term, write.commit)))]
         if write.checkpoint:
             facts.append(("checkpoint", _seal(write.checkpoint)))
@@ -68,7 +70,7 @@ class LogFile:
         with writing_to(self._path):
             failpoint(f"sitelog.before_{step}")
             try:
-                with self._db as db:
+                with self._db or self._begin_anew() as db:
                     first = 0 if write.checkpoint else write.first
                     db.execute("DELETE FROM records WHERE position >= ?", (first,))
                     rows = enumerate(map(_seal, write.records), write.first)
@@ -77,11 +79,39 @@ class LogFile:
             except sqlite3.Error as error:
                 raise OSError(str(error)) from error
             failpoint(f"sitelog.after_{step}")
+        self.check()
+
+    def check(self) -> None:
+        """Raise Vanished if a restart would not find what has been written."""
+        with writing_to(self._path):
+            in_place = self._db is not None and self._inodes() == self._opened
+        if not in_place:
+            self.close()
+            self._opened = []
+            raise Vanished(f"the site log {self._path} was removed or replaced; writing it afresh")
 
     def close(self) -> None:
         if self._db is not None:
             self._db.close()
             self._db = None
+
+    def _inodes(self) -> list[int | None]:
+        return [path.stat().st_ino if path.exists() else None for path in (self._path, self._wal)]
+
+    def _set_aside(self) -> None:
+        self.close()
+        with suppress(FileNotFoundError):
+            self._path.replace(self._path.with_suffix(".damaged"))
+        self._wal.unlink(missing_ok=True)
+
+    def _begin_anew(self) -> sqlite3.Connection:
+        assert not self._opened  # it was not merely closed
+        self._set_aside()
+        try:
+            return self._open()
+        except BaseException:
+            self.close()
+            raise
 
     def _open(self) -> sqlite3.Connection:
         make_folder(self._path.parent)
@@ -104,6 +134,7 @@ class LogFile:
             raise _Damaged(f"its header has format {version}")
         elif version != FORMAT:
             raise BadInput(f"{self._path} has format {version}; this release reads format {FORMAT}")
+        self._opened = self._inodes()
         return db
 
     def _read(self, empty: Write) -> Write:

@@ -1,0 +1,16 @@
+# A running node did not notice that its site log had left the disk
+
+**Found by** an independent, model-run test of the core.
+
+**How it showed.** `sitelog/` was removed under one node at a time. Each stayed ready, and went on confirming entries into an unlinked file. After the third, a restart lost every row.
+
+**Cause.** The log's file was looked at only when it was opened.
+
+**Fix.** A write counts only if the database and its journal are still the files that were opened, and an idle node looks every 2 s. If they are not, the node writes its whole log afresh from memory,
+and sets aside any other file of that name. Exiting would have been simpler, but loses the log if it vanishes at all nodes at once.
+
+**Cost.** Four `stat` calls a write.
+
+**Left.** Rot inside the file still shows only at the next start, where it counts as one lost disk.
+
+**Tests.** `tests/sitelog/test_vanished.py`.
