@@ -25,7 +25,7 @@ class _Segment:
 
     def __init__(self, host: Host) -> None:
         self._host = host
-        self._name = f"{host.now_us():017d}-{secrets.token_hex(4)}"
+        self._name = f"{host.clock.now_us():017d}-{secrets.token_hex(4)}"
         self.lines = bytearray(LEDGER_HEADER)
         self._copied: dict[str, int] = {}
         self._due: dict[str, int] = {}  # for each keeper that is being written to

@@ -113,7 +113,7 @@ class Relay:
             await asyncio.sleep(0)  # neither call yields on a fast link
 
     def _record(self) -> None:
-        now_us = self._host.now_us()
+        now_us = self._host.clock.now_us()
         for (source, target), size_bytes in self._unrecorded.items():
             kind = f"from:{source}"
             self._ledger.note(

@@ -97,7 +97,7 @@ class Sender:
         self, meter: Meter, direction: Literal["out", "in"], hop_bytes: int, **what: Any
     ) -> Crossing:
         return Crossing(
-            time_us=self._host.now_us(),
+            time_us=self._host.clock.now_us(),
             direction=direction,
             peer=self.peer,
             job=meter.job,
