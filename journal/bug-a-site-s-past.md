@@ -22,7 +22,7 @@ so the site only waits up to 5 s for that check.
 
 **Cost.** After a restart, a deletion waits while half of the other sites are away. Rows loaded before joining need `dataset create` once more.
 
-**Left.** A retired site that has not heard so can still pass a rollback or a new declaration to a member that was restored from before the retirement.
+**Left.** A retired site that has not heard so can still pass a new declaration to a member that was restored from before the retirement. For rollbacks, see [retired homes](bug-retired-homes.md).
 
 **Tests.** `tests/jobs/test_pasts.py`, and `test_a_model_that_only_some_sites_took_can_be_withdrawn`.
 

@@ -13,6 +13,6 @@
 
 **Cost.** A lookup over plain HTTP without the header needs most keepers.
 
-**Left.** `model create` at another site than the owner can still cross a `dataset delete`. That leaves a model without a dataset, whose jobs are refused.
+[What a deletion does not see](bug-deletion-misses-rows-and-models.md) was mended later.
 
 **Tests.** `tests/jobs/test_identity.py`.

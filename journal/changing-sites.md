@@ -17,8 +17,8 @@ These were weighed on paper. Only the last was built.
 | A deciding site | It may be the one that is gone. |
 | **Consents that all sites merge** | Each site logs its own, and trades its view with the others. Whoever sees them all makes the change, and the rest take its word. |
 
-The last needs changes to commute, so a retired name is never used again. Its price: a withdrawal can come
-too late, and two halves that retire each other become two federations, each on the record.
+The last needs changes to commute, so a retired name is never used again. Its price: a withdrawal needs
+every site to hear it, and two halves that retire each other become two federations, each on the record.
 `tests/jobs/test_membership.py` runs three changes at once with late views.
 
 A new site needs nothing of its own: it is a site with an empty log, and catches up as a
@@ -35,8 +35,8 @@ Now no job computes until it is.
 ## Jobs in flight
 
 A change refuses them. Letting them finish with the old sites would need two lists of members in every
-check, to save one resubmission. A job whose home is retired ends at each site with what that site knows:
-asking the others first would add a second commit protocol, and the latest version is copied anyway.
+check, to save one resubmission. A job whose home is retired [ends once the remaining sites have said](bug-retired-homes.md)
+whether any of them has its commit.
 
 ## Deleted models
 

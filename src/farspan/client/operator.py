@@ -100,7 +100,10 @@ class OperatorClient:
         return self._connection.call("POST", url("sites", "consent"), Sites, json=change)
 
     def withdraw(self, change: SiteChange) -> Sites:
-        """Take a consent back. That fails if any site has already seen all of them."""
+        """Take a consent back. That fails if any site has already seen all of them.
+
+        `NotReady` means that a site which is away may still count it.
+        """
         return self._connection.call("POST", url("sites", "withdraw"), Sites, json=change)
 
     def wait_changed(self, change: SiteChange, timeout_s: float) -> None:

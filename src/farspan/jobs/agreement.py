@@ -6,12 +6,11 @@ from farspan.errors import Conflict, NotReady, Refused
 from farspan.jobs import model_rules
 from farspan.jobs.api import Finding
 from farspan.jobs.commands import Ask
-from farspan.jobs.membership import View
 from farspan.jobs.protocol import Definition
 from farspan.jobs.site import SiteServices
 from farspan.rows.api import Dataset, Meant
 from farspan.rows.commands.datasets import FORKED, apart_words
-from farspan.rows.state import Deletion, Ledger
+from farspan.rows.state import Ledger
 from farspan.versions.api import Manifest
 
 
@@ -86,11 +85,9 @@ def check_wanted(site: SiteServices, dataset: Dataset) -> None:
 def _pending_deletion(site: SiteServices, dataset: Dataset) -> Iterator[Finding]:
     name, heard = dataset.name, site.state.membership.heard
     for peer in site.peers if name not in site.rows.apart() else ():
-        view = heard.get(peer, View(sites=()))
-        ids = view.deleted_datasets.get(name, ())
-        if Deletion(view.first_generations.get(name, 0), ids=ids).covers(dataset):
+        if peer in heard and heard[peer].deletion(name).covers(dataset):
             cause = f"site {peer} has deleted dataset {name}, so this site takes no rows for it"
-            advice = "It drops the dataset once it has heard from most sites since it restarted."
+            advice = "It drops them once it has heard from most sites and from the owner."
             yield Finding("site", f"dataset {name}", cause, advice)
             return
 
@@ -112,8 +109,12 @@ def disputes(site: SiteServices) -> Iterator[Finding]:
     for dataset in site.rows.datasets():
         yield from _pending_deletion(site, dataset)
         yield from _rejections(site, "dataset", dataset.name)
-    for name in site.state.models:
+    for name, model in site.state.models.items():
         yield from _rejections(site, "model", name)
+        used = model.spec.dataset
+        if model.home == site.name and not (site.rows.has_dataset(used) or site.state.unasked):
+            cause = f"dataset {used} was deleted, so model {name} can run no job"
+            yield Finding("site", f"model {name}", cause, "Declare it again, or delete the model.")
 
 
 def _sentence(words: str) -> str:

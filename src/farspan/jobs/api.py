@@ -195,6 +195,16 @@ def iso_time(time_us: int) -> str:
 
 def loss_finding(loss: Loss) -> Finding:
     """A loss that is not settled, in words."""
+    if name := loss.dataset:
+        return Finding(
+            "site",
+            loss.site,
+            f"dataset {name} was deleted while site {loss.site} was away, and that site has "
+            "dropped rows that it may have acknowledged afterwards, or that a model used",
+            f"At site {loss.site}, send those loads and erasures to the next dataset {name}, and "
+            "run `farspan site resume --reloaded`. To go on without them, run "
+            "`farspan site resume --accept-loss` there.",
+        )
     after = f" after {iso_time(loss.since_us)}" if loss.since_us else ""
     sign = f"is behind what site {loss.witness} remembers of it"
     if loss.witness == loss.site:

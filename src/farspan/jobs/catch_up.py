@@ -12,6 +12,7 @@ from farspan.jobs.commands import Ask, CatchUp, Fetched, Recollect, Redeliver
 from farspan.jobs.declarations import PIECE_TIMEOUT_S
 from farspan.jobs.protocol import Directive, Inventory, VersionName
 from farspan.jobs.site import LONGEST_PAUSE_S, RETRY_S, SiteServices
+from farspan.jobs.state import Job
 from farspan.rows.api import Dataset
 from farspan.specs import Name
 from farspan.transport.api import Method
@@ -72,13 +73,19 @@ class CatchingUp:
                 logger.warning("site %s has another dataset %s: %s", peer, dataset.name, error)
         witnessed = await site.border.call(peer, EXPOSURE, None)
         await site.engine.budget.recover(witnessed, bool(site.state.history.open_loss()))
-        known = site.state.open.keys() | site.state.closed.keys()
+        jobs = (site.state.open | site.state.closed).items()
+        known = {name for name, job in jobs if not self._may_have_committed(job)}
         finished = await site.border.call(peer, FINISHED, known, timeout_s=PIECE_TIMEOUT_S)
         failpoint("jobs.before_catch_up")
         for first in range(0, len(finished), JOBS_A_COMMAND):
-            await site.propose(Recollect(finished[first : first + JOBS_A_COMMAND]))
+            await site.propose(Recollect(finished[first : first + JOBS_A_COMMAND], True))
         await site.propose(CatchUp(peer, inventory, askings, site.name))
         failpoint("jobs.after_catch_up")
+
+    def _may_have_committed(self, job: Job) -> bool:
+        """Unknown to this site, and with no word of it to come from its home."""
+        forgotten = job.presumed and job.outcome and job.definition.home != self._site.name
+        return not job.committed and bool(forgotten or self._site.state.is_homeless(job))
 
     async def _copy_dataset(self, peer: str, dataset: Dataset) -> None:
         site = self._site

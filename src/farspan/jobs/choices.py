@@ -7,6 +7,7 @@ from msgspec import Struct
 from farspan.concurrency import Backoff, together
 from farspan.errors import FarspanError
 from farspan.jobs import repair
+from farspan.jobs.commands import HoldChoices
 from farspan.jobs.site import CALL_TIMEOUT_S, LONGEST_PAUSE_S, RETRY_S, SiteServices
 from farspan.specs import Name
 from farspan.transport.api import Method
@@ -23,6 +24,11 @@ class Standing(Struct, frozen=True):
 TRADE: Method[Standing, Standing] = Method("jobs.choices", Standing, Standing)
 
 logger = logging.getLogger(__name__)
+
+
+def outweighs(site: SiteServices, model: str, choice: Choice) -> bool:
+    own = site.versions.choices().get(model)
+    return own is None or choice.weight > own.weight
 
 
 class Choices:
@@ -52,7 +58,8 @@ class Choices:
         def to_trade() -> object:
             """A site that has just got a model has yet to take the choices of it."""
             ids = {name: model.id for name, model in site.state.models.items()}
-            return self._standing(), ids, list(site.state.apart), site.versions.model_ids()
+            due = bool(site.state.held_choices.get(peer)) and not self._doubts(peer)
+            return self._standing(), ids, list(site.state.apart), site.versions.model_ids(), due
 
         while True:
             await site.host.log.until(lambda: site.agrees(peer) and to_trade() != traded)  # noqa: B023
@@ -72,9 +79,21 @@ class Choices:
         )
 
     async def _hear(self, peer: str, theirs: Standing) -> Standing:
-        if current := self._shared(theirs.choices):
-            await self._site.versions.hear_choices(peer, current, theirs.awaited)
+        site, current, held = self._site, self._shared(theirs.choices), {}
+        if self._doubts(peer):
+            held = {m: choice for m, choice in current.items() if outweighs(site, m, choice)}
+        if taken := {model: choice for model, choice in current.items() if model not in held}:
+            await site.versions.hear_choices(peer, taken, theirs.awaited)
+        if held != site.state.held_choices.get(peer, {}):
+            await site.propose(HoldChoices(peer, held))
         return self._standing()
+
+    def _doubts(self, peer: str) -> bool:
+        """Whether it may have been retired, and this site has forgotten that or not yet heard."""
+        site = self._site
+        restored = site.may_be_restored() or site.state.history.open_loss()
+        unsure = restored and peer not in site.vouched()
+        return bool(unsure or site.state.membership.would_retire(peer))
 
     def _standing(self) -> Standing:
         versions = self._site.versions

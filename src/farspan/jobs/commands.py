@@ -17,7 +17,7 @@ from farspan.jobs.state import Delivery
 from farspan.rows.api import Meant
 from farspan.specs import ModelSpec
 from farspan.steady import Instant
-from farspan.versions.api import Loss, Settlement
+from farspan.versions.api import Choice, Loss, Settlement
 
 
 class Declare(Struct, tag=True):
@@ -38,6 +38,7 @@ class DropDataset(Struct, tag=True):
 
     name: str
     dataset: str  # as in `Jobs.dropped`
+    began: tuple[str, Instant] | None = None  # with its key in `Jobs.drops`
 
 
 class Obey(Struct, tag=True):
@@ -169,6 +170,7 @@ class Forfeit(Struct, tag=True):
     """This site is about to drop its rows of a dataset that the others keep."""
 
     site: str
+    deleted: str = ""  # or of this one, whose deletion cannot have meant them
 
 
 class Settle(Struct, tag=True):
@@ -184,6 +186,7 @@ class GiveConsent(Struct, tag=True):
     site: str
     configured: list[str]
     consent: Consent
+    patient: bool = False  # as in `HearView`
 
 
 class WithdrawConsent(Struct, tag=True):
@@ -200,6 +203,14 @@ class HearView(Struct, tag=True):
     wary: bool = False  # the deletions wait for `Obey`
     joining: tuple[str, ...] = ()  # if this site is no member yet: it, and others like it
     doubted: tuple[SiteChange, ...] = ()  # its consents to these may have come from a backup
+    patient: bool = False  # a retired home's job ends once all sites have said what they know of it
+
+
+class HoldChoices(Struct, tag=True):
+    """Note the choices of versions that a site has shown, which may have been retired."""
+
+    peer: str
+    choices: dict[str, Choice]
 
 
 class CatchUp(Struct, tag=True):
@@ -215,6 +226,7 @@ class Recollect(Struct, tag=True):
     """Take in finished jobs that this site has lost, or that came before it was added."""
 
     directives: list[Directive]
+    corrects: bool = False  # a commit overrules what this site had to presume
 
 
 class Fetched(Struct, tag=True):
@@ -314,6 +326,7 @@ Command = (
     | Restored
     | Forfeit
     | Settle
+    | HoldChoices
     | CatchUp
     | Fetched
     | GiveConsent

@@ -8,9 +8,11 @@ from farspan.jobs import model_rules
 from farspan.jobs.agreement import check_wanted, forked_sites
 from farspan.jobs.commands import Ask, Delete, Disown, DropDataset, Forfeit, Obey
 from farspan.jobs.membership import View
-from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
-from farspan.jobs.state import dataset_key, topic
+from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, SiteServices
+from farspan.jobs.state import dataset_key, drop_key, topic
+from farspan.jobs.unseen import Unseen, await_obedience, check_unused
 from farspan.rows.api import Dataset
+from farspan.rows.commands import datasets
 from farspan.specs import Name
 from farspan.transport import attempts
 from farspan.transport.api import Method
@@ -66,10 +68,13 @@ async def delete_dataset(site: SiteServices, name: str) -> Dataset:
     if everywhere:
         _check_is_no_repeat(site, "dataset", name)
         disputed = _rejecting(site, "dataset", name)
-        await site.propose(DropDataset(name, dataset_key(dataset)))
+        await check_unused(site, dataset)
+        began = drop_key(dataset), site.host.steady()
+        await site.propose(DropDataset(name, dataset_key(dataset), began))
         await site.rows.delete(name, dataset.generation + 1, id=dataset.id)
         if disputed:
             await site.propose(Ask(site.peers))
+        await await_obedience(site, dataset)
     else:
         if forked and site.rows.last_change_us(name) and site.name in site.sites:
             await site.propose(Forfeit(site.name))
@@ -96,9 +101,9 @@ async def _drop_own(site: SiteServices, dataset: Dataset, sources: list[str]) ->
 
 async def _owner_sees_a_fork(site: SiteServices, dataset: Dataset) -> bool:
     """Then this site may drop its own copy, and take the owner's."""
-    if dataset.catalogue_digest and (leader := site.host.log.leader):
+    if dataset.catalogue_digest:
         with contextlib.suppress(Unavailable):
-            return await site.host.rpc.call(leader, FORK, dataset.name, CALL_TIMEOUT_S)
+            return await site.ask_leader(FORK, dataset.name, CALL_TIMEOUT_S)
     return False
 
 
@@ -164,6 +169,7 @@ class Deletions:
 
     def __init__(self, site: SiteServices) -> None:
         self._site = site
+        self._unseen = Unseen(site)
         site.host.log.while_leader("jobs.drop_deleted", self._run)
         site.rows.check_wanted = lambda dataset: check_wanted(site, dataset)
         site.host.rpc.serve(FORK, self._ask_owner)
@@ -184,38 +190,41 @@ class Deletions:
         site = self._site
         while True:
             await site.host.log.until(lambda: self._news() or _stale_versions(site))
-            if view := self._news():
+            for view in filter(self._deletes_models, self._trusted()):
                 await site.propose(Obey(view.deleted_models, view.first_versions))
             await self.drop_versions()
-            for name, dataset_id, first_generation in self._new_datasets(view) if view else []:
-                await site.rows.delete(name, first_generation, id=dataset_id)
+            due = {each for view in self._trusted() for each in self._new_datasets(view)}
+            if not all([await self._obey(*each) for each in sorted(due)]):
+                await self._unseen.backoff.wait(RETRY_S)
+
+    async def _obey(self, name: str, dataset_id: str, first_generation: int) -> bool:
+        """False if it has to wait."""
+        rows = self._site.rows
+        ledger = rows.store.state.ledgers.get(name)
+        seen_us = ledger.clock_us if ledger else None
+        delete = datasets.Delete(name, first_generation, True, dataset_id, seen_us)
+        try:
+            await rows.store.reserves.release_where_full()
+            if ledger and not ledger.apart and delete.covers(ledger.dataset):
+                await self._unseen.report(ledger.dataset)
+            await rows.store.table.propose(delete)
+        except Unavailable:
+            return False
+        return True
 
     def _trusted(self) -> list[View]:
-        """The views that may delete.
+        """The views that may delete."""
+        return [self._site.state.membership.heard[peer] for peer in self._site.vouched()]
 
-        A site that was restored may take a retired site for a member. So it first hears from most
-        of the others, which know better.
-        """
-        site, membership = self._site, self._site.state.membership
-        since_us, _ = site.started()
-        heard = [peer for peer in site.peers if site.state.heard_us.get(peer, 0) > since_us]
-        if site.name not in site.sites or 2 * len(heard) <= len(site.peers):
-            return []
-        return [membership.heard[peer] for peer in heard if not membership.would_retire(peer)]
+    def _news(self) -> bool:
+        """Whether a view has a deletion that this site has yet to obey."""
+        return any(self._deletes_models(v) or self._new_datasets(v) for v in self._trusted())
 
-    def _news(self) -> View | None:
-        """A view with a deletion that this site has yet to obey."""
-        state = self._site.state
-        for view in self._trusted():
-            ids = view.deleted_models.items()
-            firsts = [each for each in view.first_versions.items() if each[0] not in state.apart]
-            if (
-                any(set(each).difference(state.deleted_ids.get(name, ())) for name, each in ids)
-                or any(first > state.first_versions.get(name, 1) for name, first in firsts)
-                or self._new_datasets(view)
-            ):
-                return view
-        return None
+    def _deletes_models(self, view: View) -> bool:
+        state, ids = self._site.state, view.deleted_models.items()
+        firsts = [each for each in view.first_versions.items() if each[0] not in state.apart]
+        by_id = any(set(each).difference(state.deleted_ids.get(name, ())) for name, each in ids)
+        return by_id or any(first > state.first_versions.get(name, 1) for name, first in firsts)
 
     def _new_datasets(self, view: View) -> list[tuple[str, str, int]]:
         """Names, each with an id, or if that is empty, with the first generation that stays."""

@@ -56,9 +56,9 @@ class History(Struct):
     def heard_from(self, peer: str) -> Remembered:
         return self.heard.get(peer, Remembered())
 
-    def open_loss(self) -> Loss | None:
-        """This site's earliest loss that its admin has not settled."""
-        unsettled = [loss for loss in self.losses if loss.settlement is None]
+    def open_loss(self, dataset: str = "") -> Loss | None:
+        """This site's earliest unsettled loss, of its past or else of that dataset's rows."""
+        unsettled = [x for x in self.losses if not x.settlement and x.dataset in ("", dataset)]
         return min(unsettled, key=lambda loss: loss.since_us, default=None)
 
     def has_checked(self, peer: str) -> bool:
@@ -67,15 +67,16 @@ class History(Struct):
 
     def note_restore(self, site: str, backup_us: int, time_us: int) -> bool:
         """Whether that is news."""
-        if any(loss.found_us > backup_us for loss in self.losses):
+        if any(loss.found_us > backup_us and not loss.dataset for loss in self.losses):
             return False
         self.losses += (Loss(site=site, witness=site, since_us=backup_us, found_us=time_us),)
         self.restored_us = time_us
         return True
 
-    def forfeit(self, site: str, time_us: int) -> None:
-        if not (loss := self.open_loss()) or loss.since_us:
-            self.losses += (Loss(site=site, witness=site, since_us=0, found_us=time_us),)
+    def forfeit(self, site: str, dataset: str, time_us: int) -> None:
+        if all(x.settlement or x.since_us or x.dataset != dataset for x in self.losses):
+            loss = Loss(site=site, witness=site, since_us=0, found_us=time_us, dataset=dataset)
+            self.losses += (loss,)
 
     def offer(self, peer: str, time_us: int) -> None:
         told = self.told_to(peer)
@@ -105,7 +106,7 @@ class History(Struct):
         return loss
 
     def settle(self, settlement: Settlement, last_changes_us: dict[str, int]) -> None:
-        if self.open_loss():
+        if not all(loss.settlement for loss in self.losses):
             self.earliest_cutoffs_us = last_changes_us
             self.losses = tuple(
                 replace(loss, settlement=loss.settlement or settlement) for loss in self.losses

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from farspan.errors import BadInput, Conflict, TooLarge
 from farspan.jobs.api import AgreedChange, Consent, PendingChange, SiteChange
 from farspan.jobs.history import Mark
+from farspan.rows.state import Deletion
 from farspan.specs import MAX_SITES, Name
 
 MAX_CONSENTS = 16  # of one site, to changes that are not yet agreed
@@ -34,6 +35,10 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
     def knows(self, site: str) -> bool:
         """Whether the site is, or once was, a member of the sender's federation."""
         return site in self.sites or any(site in each.change.sites for each in self.changes)
+
+    def deletion(self, dataset: str) -> Deletion:
+        ids = self.deleted_datasets.get(dataset, ())
+        return Deletion(self.first_generations.get(dataset, 0), ids=ids)
 
     def with_deletions(self, *views: "View") -> "View":
         """With all the deletions of these views in place of its own."""

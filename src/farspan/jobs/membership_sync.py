@@ -1,7 +1,12 @@
 """Trades views of the federation with the other sites: members, consents and deletions."""
 
 import asyncio
+import contextlib
 
+from msgspec.structs import replace
+
+from farspan.concurrency import together
+from farspan.errors import FarspanError
 from farspan.failpoints import failpoint
 from farspan.jobs.api import SiteChange
 from farspan.jobs.commands import HearView
@@ -12,6 +17,8 @@ from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
 from farspan.transport.api import Method
 
 VIEW: Method[View, View] = Method("jobs.view", View, View)
+SHOW: Method[list[str], list[str]] = Method("jobs.show_view", list[str], list[str])
+"""Has this site's leader trade views with those sites now. The answer names any that did not."""
 
 
 class MembershipSync:
@@ -20,6 +27,7 @@ class MembershipSync:
     def __init__(self, site: SiteServices) -> None:
         self._site = site
         site.border.serve(VIEW, self._answer)  # also to sites that are not members, so they know
+        site.host.rpc.serve(SHOW, self._show)
         self._deletions = Deletions(site)
         self._hearing = asyncio.Lock()
 
@@ -55,6 +63,18 @@ class MembershipSync:
         answer = await self._site.border.call(peer, VIEW, view, timeout_s=CALL_TIMEOUT_S)
         await self._hear(peer, answer)
 
+    async def _show(self, peers: list[str]) -> list[str]:
+        unaware = set(peers)
+
+        async def show(peer: str) -> None:
+            with contextlib.suppress(FarspanError):
+                await self.trade(peer)
+                unaware.remove(peer)
+
+        await self._site.host.log.sync()
+        await together(map(show, peers))
+        return sorted(unaware)
+
     async def _answer(self, peer: str, view: View) -> View:
         await self._hear(peer, view)
         return await self._ready_view()
@@ -75,7 +95,7 @@ class MembershipSync:
             failpoint("jobs.before_view")
             configured = site.host.config.sites
             hear = HearView(site.name, configured, peer, view, True, joining, self.doubted())
-            await site.propose(hear)
+            await site.propose(replace(hear, patient=True))
             failpoint("jobs.after_view")
 
     def _joining(self, view: View) -> tuple[str, ...]:

@@ -21,6 +21,7 @@ async def create_model(site: SiteServices, spec: ModelSpec) -> None:
     dataset, state = site.rows.dataset(spec.dataset), site.state
     if spec.dataset in site.rows.apart() and site.name in site.sites:
         raise Conflict(f"site {site.name} cannot declare a model: {apart_words(spec.dataset)}")
+    site.rows.check_wanted(dataset)
     if spec.k > (columns := dataset.columns):
         raise BadInput(f"k is {spec.k}, but dataset {spec.dataset} has only {columns} columns")
     follows = ("",) * (spec.name in state.first_versions) + state.deleted_ids.get(spec.name, ())

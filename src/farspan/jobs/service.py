@@ -9,7 +9,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from farspan.border.service import Border
-from farspan.concurrency import first_of, wait_at_most
+from farspan.concurrency import wait_at_most
 from farspan.errors import Conflict, Unavailable
 from farspan.jobs import repair
 from farspan.jobs.admission import Admission
@@ -32,11 +32,10 @@ from farspan.jobs.why import explain
 from farspan.rows.service import RowService
 from farspan.sitelog.host import Host
 from farspan.specs import ModelSpec, Spec
-from farspan.transport.api import Answer, Method, Request
+from farspan.transport.api import Method
 from farspan.transport.http import ANY_CLIENT, json_response, path_name, query, read_json
 from farspan.versions.service import VersionService
 
-LEADER_TIMEOUT_S = 12.0
 GLANCE_TIMEOUT_S = 1.0
 SYNC_TIMEOUT_S = 4.0  # outlasts an election, yet lets the client of a cut-off node move on
 SWEEP_S = 60.0
@@ -67,8 +66,8 @@ class JobService:
         admission, inspector = Admission(site, runner), Inspector(site, runner)
         self._declarations = Declarations(site, runner)
         self.sites = SiteRoutes(site)
-        Extensions(site, self._ask_leader)
-        self.erasure_days = ErasureDays(site, self._ask_leader)
+        Extensions(site, site.ask_leader)
+        self.erasure_days = ErasureDays(site, site.ask_leader)
         CatchingUp(site)
         Renewal(site)
         Choices(site)
@@ -116,7 +115,7 @@ class JobService:
         status = self._logged(name)
         if not status.ended or status.seconds is None:
             with contextlib.suppress(Unavailable):
-                live = await self._ask_leader(STATUS, name, GLANCE_TIMEOUT_S)
+                live = await self._site.ask_leader(STATUS, name, GLANCE_TIMEOUT_S)
                 if live.ended:
                     await self._host.log.sync(GLANCE_TIMEOUT_S)
                 return live
@@ -124,20 +123,6 @@ class JobService:
 
     def _logged(self, name: str) -> JobStatus:
         return status_of(self._site, self._site.state.job(name))
-
-    async def _ask_leader(
-        self, method: Method[Request, Answer], request: Request, timeout_s: float = LEADER_TIMEOUT_S
-    ) -> Answer:
-        log = self._host.log
-        if log.leader is None:
-            raise Unavailable(log.trouble() or f"site {self._site.name} is electing a leader")
-        leader = log.leader
-
-        async def deposed() -> None:
-            await log.until(lambda: log.leader != leader)
-            raise Unavailable(f"node {leader} no longer leads site {self._site.name}")
-
-        return await first_of(self._host.rpc.call(leader, method, request, timeout_s), deposed())
 
     async def _catch_up(self, known: object) -> None:
         """Before denying that something exists, make sure that this node is not just behind."""
@@ -181,7 +166,9 @@ class JobService:
         return json_response(self._declarations.dataset_spread(name))
 
     async def _dry_run(self, request: web.Request) -> web.Response:
-        return json_response(await self._ask_leader(DRY_RUN, await read_json(request, JobRequest)))
+        return json_response(
+            await self._site.ask_leader(DRY_RUN, await read_json(request, JobRequest))
+        )
 
     async def _list_jobs(self, request: web.Request) -> web.Response:
         listing = query(request, _Listing)
@@ -193,13 +180,13 @@ class JobService:
         if self._site.state.find(name):
             await self._host.log.sync()
             name = past_deleted(self._site.state, name)
-        await self._ask_leader(SUBMIT, Submission(name, asked, who(request)))
+        await self._site.ask_leader(SUBMIT, Submission(name, asked, who(request)))
         await self._catch_up(self._site.state.find(name))
         return json_response(await self._status(name))
 
     async def _renewal(self, request: web.Request) -> web.Response:
         asked = path_name(request, "job"), await read_json(request, JobRequest)
-        return json_response(await self._ask_leader(RENEW, asked))
+        return json_response(await self._site.ask_leader(RENEW, asked))
 
     async def _get_job(self, request: web.Request) -> web.Response:
         name = path_name(request, "job")
@@ -210,7 +197,7 @@ class JobService:
 
     async def _cancel(self, request: web.Request) -> web.Response:
         name = path_name(request, "job")
-        await self._ask_leader(CANCEL, (name, who(request)))
+        await self._site.ask_leader(CANCEL, (name, who(request)))
         await self._host.log.sync()
         outcome = self._site.state.job(name).outcome
         if outcome and outcome.committed:
@@ -220,7 +207,7 @@ class JobService:
     async def _why(self, request: web.Request) -> web.Response:
         site, name = self._site, path_name(request, "job")
         try:
-            return json_response(await self._ask_leader(WHY, name))
+            return json_response(await self._site.ask_leader(WHY, name))
         except Unavailable as error:
             if self._host.log.trouble() is None or not site.state.find(name):
                 raise

@@ -12,7 +12,7 @@ from typing import Protocol
 from farspan.border.api import LinkState, Purpose
 from farspan.border.exchange import Exchange
 from farspan.border.service import Border
-from farspan.concurrency import Backoff, Wakeup, wait_at_most
+from farspan.concurrency import Backoff, Wakeup, first_of, wait_at_most
 from farspan.errors import Forbidden, Refused, Unavailable
 from farspan.exposure.service import Budget
 from farspan.jobs.api import JobRequest
@@ -31,6 +31,7 @@ from farspan.versions.api import StagedBlock
 from farspan.versions.service import VersionService
 
 CALL_TIMEOUT_S = 5.0
+LEADER_TIMEOUT_S = 12.0
 RETRY_S = 0.2
 LONGEST_PAUSE_S = 30.0  # between tries to get what this site lacks
 SETTLING_S = 5.0
@@ -76,6 +77,7 @@ class SiteServices:
         border.members = lambda: self.sites
         self.clocks = Clocks(host)
         self.trade_choices: Callable[[str], Awaitable[None]] = lambda _peer: asyncio.sleep(0)
+        self.may_be_restored: Callable[[], bool] = lambda: False  # this node has yet to judge that
         self.copying: defaultdict[tuple[str, int], Copying] = defaultdict(Copying)
         self.changed = Wakeup()
         """Fired on the leader for each change of its log, or of what it keeps in memory."""
@@ -129,6 +131,32 @@ class SiteServices:
         membership = self.state.membership
         members = {self.name, peer} <= set(self.sites)
         return members and peer in membership.heard and membership.agrees(peer)
+
+    def vouched(self) -> list[str]:
+        """The other sites that are surely members still.
+
+        A site that was restored may take a retired site for one. So it first hears from most of
+        the others, which know better.
+        """
+        since_us, membership = self.started()[0], self.state.membership
+        heard = [peer for peer in self.peers if self.state.heard_us.get(peer, 0) > since_us]
+        if self.name not in self.sites or 2 * len(heard) <= len(self.peers):
+            return []
+        return [peer for peer in heard if not membership.would_retire(peer)]
+
+    async def ask_leader(
+        self, method: Method[Request, Answer], request: Request, timeout_s: float = LEADER_TIMEOUT_S
+    ) -> Answer:
+        log = self.host.log
+        if log.leader is None:
+            raise Unavailable(log.trouble() or f"site {self.name} is electing a leader")
+        leader = log.leader
+
+        async def deposed() -> None:
+            await log.until(lambda: log.leader != leader)
+            raise Unavailable(f"node {leader} no longer leads site {self.name}")
+
+        return await first_of(self.host.rpc.call(leader, method, request, timeout_s), deposed())
 
     def identity(self, kind: str, name: str) -> tuple[int, str] | None:
         """The generation and id of a dataset or model that is this site's to declare."""

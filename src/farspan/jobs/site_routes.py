@@ -6,10 +6,11 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from farspan.concurrency import wait_at_most
-from farspan.errors import BadInput, Conflict
+from farspan.errors import BadInput, Conflict, NotReady
 from farspan.jobs.agreement import disputes
 from farspan.jobs.api import Consent, Resume, SiteChange, Sites
 from farspan.jobs.commands import GiveConsent, Settle, WithdrawConsent
+from farspan.jobs.membership_sync import SHOW
 from farspan.jobs.site import SiteServices
 from farspan.rows import expiry
 from farspan.rows.commands.upkeep import Revive
@@ -64,11 +65,21 @@ class SiteRoutes:
                 f"this node's configuration lacks site {', '.join(unknown)}; add its nodes and its "
                 "trust file, and run `farspan site restart` first"
             )
-        await site.propose(GiveConsent(site.name, configured, Consent(change, who(request))))
+        await site.propose(GiveConsent(site.name, configured, Consent(change, who(request)), True))
         return json_response(self.overview())
 
     async def _withdraw(self, request: web.Request) -> web.Response:
-        await self._site.propose(WithdrawConsent(await self._read_change(request)))
+        """A site that still has the consent could make the change, so all must have heard."""
+        site, change = self._site, await self._read_change(request)
+        await site.propose(WithdrawConsent(change))
+        others = [peer for peer in site.peers if peer not in change.sites]
+        unaware = await site.ask_leader(SHOW, others)
+        await site.propose(WithdrawConsent(change))  # it raises if one has made the change
+        if unaware:
+            raise NotReady(
+                f"the consent is withdrawn here, but site {', '.join(unaware)} has not heard so, "
+                "and may still make the change; run this again once `farspan status` shows it"
+            )
         return json_response(self.overview())
 
     async def _read_change(self, request: web.Request) -> SiteChange:

@@ -16,6 +16,7 @@ from farspan.jobs.protocol import (
 )
 from farspan.rows.api import Dataset
 from farspan.steady import Instant
+from farspan.versions.api import Choice
 
 MAX_RUNNING = 4  # of one home's jobs; later ones have their cuts, and wait for a plan
 
@@ -65,6 +66,13 @@ class Delivery(Struct, frozen=True):
     id: str = ""  # likewise
 
 
+class Drop(Struct, frozen=True):
+    """When an owner deleted a dataset."""
+
+    began: Instant
+    heard_us: dict[str, int]  # by site: how far its log was known to have got
+
+
 class Jobs(Struct):
     """The table's state."""
 
@@ -79,6 +87,7 @@ class Jobs(Struct):
     first_versions: dict[str, int] = field(default_factory=dict)  # of deleted models without ids
     deleted_ids: dict[str, tuple[str, ...]] = field(default_factory=dict)  # by name, oldest first
     dropped: dict[str, str] = field(default_factory=dict)  # by name: the last deleted `dataset_key`
+    drops: dict[str, Drop] = field(default_factory=dict)  # by `drop_key`, oldest first
     apart: list[str] = field(default_factory=list)  # the models from before this site joined
     # Given up since its last loss: datasets by name, and models by `topic`.
     retaken: list[str] = field(default_factory=list)
@@ -87,11 +96,16 @@ class Jobs(Struct):
     askings: int = 0  # how often `unasked` was filled
     unasked: list[str] = field(default_factory=list)  # sites that may know more than this one
     wanted: dict[str, VersionName] = field(default_factory=dict)  # by model, to copy from them
+    held_choices: dict[str, dict[str, Choice]] = field(default_factory=dict)  # by site and model
 
     def model(self, name: str) -> Model:
         if name not in self.models:
             raise NotFound(f"this site knows no model {name}; see `farspan model list`")
         return self.models[name]
+
+    def dataset_of(self, model: str) -> str:
+        """Empty if there is no such model."""
+        return self.models[model].spec.dataset if model in self.models else ""
 
     def find(self, job: str) -> Job | None:
         return self.open.get(job) or self.closed.get(job)
@@ -104,6 +118,9 @@ class Jobs(Struct):
     def deleted(self, job: Job) -> bool:
         """Whether the job's model is gone, though another may have its name."""
         return self.is_deleted(job.definition.model)
+
+    def is_homeless(self, job: Job) -> bool:
+        return job.definition.home in self.membership.retired()
 
     def is_deleted(self, model: Model) -> bool:
         if model.id:
@@ -140,9 +157,9 @@ class Jobs(Struct):
         seen = [definition.version for definition in definitions if definition.model_name == model]
         return max([self.numbers.get(model, 0), *seen])
 
-    def refusal(self) -> Outcome | None:
+    def refusal(self, dataset: str = "") -> Outcome | None:
         """The ending of every job, while this site has a loss that is not settled."""
-        if loss := self.history.open_loss():
+        if loss := self.history.open_loss(dataset):
             finding = loss_finding(loss)
             return Outcome("refused", f"{finding.cause}. {finding.advice}")
         return None
@@ -172,6 +189,11 @@ class Jobs(Struct):
 def dataset_key(dataset: Dataset) -> str:
     """Tells a dataset from the others that had its name at this site."""
     return f"{dataset.id}/{dataset.generation}"
+
+
+def drop_key(dataset: Dataset) -> str:
+    """The same at every site, where only the generations of datasets without ids are."""
+    return f"{dataset.name}/{dataset.id or dataset.generation}"
 
 
 def topic(kind: str, name: str) -> str:

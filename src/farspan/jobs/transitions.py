@@ -28,6 +28,7 @@ from farspan.jobs.commands import (
     Grant,
     HearMark,
     HearView,
+    HoldChoices,
     KeepBlocks,
     Measured,
     Obey,
@@ -49,13 +50,15 @@ from farspan.jobs.protocol import (
     Directive,
     Outcome,
 )
-from farspan.jobs.state import Job, Jobs, topic
+from farspan.jobs.state import Drop, Job, Jobs, topic
 from farspan.rows.api import Meant
 from farspan.sitelog.table import Entry
+from farspan.steady import Instant
 from farspan.versions.api import Loss
 
 MAX_OPEN = 256  # with ended jobs, which stay open until every site has heard
 KEPT_JOBS = 1000  # closed jobs that a site remembers
+KEPT_DROPS = 1000
 
 
 def apply(state: Jobs, command: Command, entry: Entry) -> None:
@@ -76,8 +79,10 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             for key, answers in state.deliveries.items():
                 if site in answers and (answers[site].conflict or key.startswith("dataset/")):
                     del answers[site]
-        case DropDataset(name, dataset):
+        case DropDataset(name, dataset, began):
             model_rules.drop_dataset(state, name, dataset)
+            if began:
+                _note_drop(state, *began)
         case Obey(deleted_ids, first_versions):
             for name, ids in deleted_ids.items():
                 model_rules.forget(state, name, ids)
@@ -111,8 +116,8 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             if state.history.note_restore(site, backup_us, entry.time_us):
                 _follow_loss(state, peers, backup_us, entry)
                 _refuse_after_loss(state, backup_us)
-        case Forfeit(site):
-            state.history.forfeit(site, entry.time_us)
+        case Forfeit(site, deleted):
+            state.history.forfeit(site, deleted, entry.time_us)
             _refuse_after_loss(state, 0)
         case Settle(settlement, last_changes_us, unwitnessed, once):
             state.check_caught_up()
@@ -123,8 +128,13 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             model_rules.catch_up(state, inventory, site)
             if askings in (None, state.askings):
                 state.unasked = [other for other in state.unasked if other != peer]
-        case Recollect(directives):
-            _recollect(state, directives)
+            for job in state.undecided():
+                if job.presumed and state.is_homeless(job) and not state.unasked:
+                    job.outcome, job.account = job.presumed, Account(0.0, {})
+        case Recollect(directives, corrects):
+            _recollect(state, directives, corrects)
+        case HoldChoices(peer, choices):
+            state.held_choices[peer] = choices
         case Fetched(model, version):
             if state.wanted.get(model) == version:
                 del state.wanted[model]
@@ -152,6 +162,13 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             _advance(job, command)
 
 
+def _note_drop(state: Jobs, key: str, began: Instant) -> None:
+    heard_us = {peer: heard.mark.time_us for peer, heard in state.history.heard.items()}
+    state.drops[key] = Drop(began, heard_us)
+    if len(state.drops) > KEPT_DROPS:
+        del state.drops[next(iter(state.drops))]
+
+
 def _follow_loss(state: Jobs, peers: list[str], backup_us: int, entry: Entry) -> None:
     state.ask(peers)
     state.deliveries.clear()
@@ -163,7 +180,7 @@ def _follow_loss(state: Jobs, peers: list[str], backup_us: int, entry: Entry) ->
 
 def _refuse_after_loss(state: Jobs, backup_us: int) -> None:
     for job in state.undecided():
-        refusal = None if job.promised else state.refusal()
+        refusal = None if job.promised else state.refusal(job.definition.dataset)
         if job.presumed or job.cutoff_us <= backup_us:
             job.presumed = job.presumed or refusal
         else:
@@ -184,7 +201,7 @@ def _change_sites(state: Jobs, command: GiveConsent | HearView, entry: Entry) ->
     doubted = command.doubted if isinstance(command, HearView) else ()
     membership.make_agreed_changes(site, configured, doubted)
     if new := membership.changes[made:]:
-        _follow_change(state, site, membership.members(configured), new[-1])
+        _follow_change(state, site, membership.members(configured), new[-1], command.patient)
 
 
 def _hear_view(state: Jobs, command: HearView, entry: Entry) -> None:
@@ -204,7 +221,9 @@ def _hear_view(state: Jobs, command: HearView, entry: Entry) -> None:
                 del state.deliveries[key][peer]
 
 
-def _follow_change(state: Jobs, site: str, members: list[str], agreed: AgreedChange) -> None:
+def _follow_change(
+    state: Jobs, site: str, members: list[str], agreed: AgreedChange, patient: bool
+) -> None:
     """Move the retired sites' models, and end the jobs that were meant for the old sites."""
     state.ask([other for other in members if other != site and site in members])
     for name, model in state.models.items():
@@ -214,9 +233,11 @@ def _follow_change(state: Jobs, site: str, members: list[str], agreed: AgreedCha
     reason = f"site {', '.join(agreed.change.sites)} was {verb} during the job; submit a new one"
     for job in state.open.values():
         homeless = not {site, job.definition.home} <= set(members)
-        if homeless or job.definition.home == site or not job.promised:
+        if patient and homeless and state.unasked and job.outcome is None:
+            job.presumed = job.presumed or Outcome("refused", reason)  # another may have the commit
+        elif homeless or job.definition.home == site or not job.promised:
             job.outcome = job.outcome or Outcome("refused", reason)
-        if homeless:
+        if homeless and job.outcome:
             job.account = job.account or Account(0.0, {})
         job.allowances = {s: n for s, n in job.allowances.items() if s in (site, *members)}
 
@@ -225,16 +246,20 @@ def _is_recorded(state: Jobs, unwitnessed: Loss, last_changes_us: dict[str, int]
     """Whether the last settlement was of such a loss, and of the same rows."""
     history = state.history
     same_kind = any(
-        (loss.witness, loss.since_us) == (unwitnessed.witness, 0) and loss.settlement
+        (loss.witness, loss.since_us, loss.dataset) == (unwitnessed.witness, 0, "")
+        and loss.settlement
         for loss in history.losses[-1:]
     )
     return same_kind and history.earliest_cutoffs_us == last_changes_us
 
 
-def _recollect(state: Jobs, directives: list[Directive]) -> None:
+def _recollect(state: Jobs, directives: list[Directive], corrects: bool) -> None:
     for directive in directives:
-        definition = directive.definition
-        if not state.find(definition.job):
+        definition, outcome = directive.definition, directive.outcome
+        if job := state.find(definition.job):
+            if corrects and job.definition == definition and outcome and outcome.committed:
+                job.outcome, job.account = outcome, directive.account
+        else:
             state.closed[definition.job] = Job(
                 definition=definition,
                 submitted_us=definition.submitted_us,
@@ -252,7 +277,7 @@ def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
     submission = command.submission
     if state.submitted(submission):
         return
-    if refusal := state.refusal():
+    if refusal := state.refusal(state.dataset_of(submission.request.model)):
         raise Refused(refusal.reason)
     state.check_caught_up()
     if state.membership.sites not in (None, tuple(sorted(command.allowances))):
@@ -310,8 +335,10 @@ def _follow(state: Jobs, command: Follow, entry: Entry) -> None:
             cutoff_us=min(command.cutoff_us or entry.time_us, entry.time_us),
             allowances={},
             accepted=command.accepted,
-            outcome=state.refusal(),
+            outcome=state.refusal(definition.dataset),
         )
+    elif job.outcome is None and state.is_homeless(job):
+        return  # the sites may have told each other that none has a commit
     elif job.definition != definition:
         raise Conflict(
             f"job id {definition.job} is taken by a job of model {job.definition.model_name}"

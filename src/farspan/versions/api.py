@@ -45,6 +45,7 @@ class Loss(Struct, frozen=True, kw_only=True):
     found_us: int
     witness: str  # the site that remembered more
     settlement: Settlement | None = None  # until then, the site takes part in no job
+    dataset: str = ""  # if it is only of rows of this deleted one; then only that name's jobs stop
 
 
 class Manifest(Struct, frozen=True, kw_only=True):

@@ -130,11 +130,14 @@ class Delete(Change):
     first_generation: int
     everywhere: bool = True  # if not, this site may take that dataset from another
     id: str | None = None  # empty: only a dataset that has none
+    seen_us: int | None = None  # the ledger's clock, when its rows were judged
 
     def apply(self, state: State, entry: Entry) -> None:
         name, ledger = self.dataset, state.ledgers.get(self.dataset)
         ids = [self.id]
-        if ledger and self._covers(ledger.dataset) and not (ledger.apart and self.everywhere):
+        if ledger and self.covers(ledger.dataset) and not (ledger.apart and self.everywhere):
+            if self.seen_us not in (None, ledger.clock_us):
+                raise Unavailable(f"dataset {name} has just changed; try again")
             ids.append(ledger.dataset.id)
             _drop(state, ledger)
             if not self.everywhere and not ledger.apart:
@@ -146,7 +149,7 @@ class Delete(Change):
             deleted = Deletion(first_generation, ids=tuple(filter(None, ids)))
             state.deletions[name] = state.deletion(name).joined(deleted)
 
-    def _covers(self, held: Dataset) -> bool:
+    def covers(self, held: Dataset) -> bool:
         if self.id:
             return held.id == self.id
         return self.id in (None, held.id) and held.generation < self.first_generation

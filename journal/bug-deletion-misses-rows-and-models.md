@@ -1,0 +1,25 @@
+# A deletion took rows and models that its owner had not seen
+
+**Found by** an independent, model-run test of changing sites, and the project's own records.
+
+**How it showed.** A site was cut off while the owner deleted a dataset and declared it again. It acknowledged a load, dropped it when the link was back, and the next job
+committed without those rows or any loss. And `dataset delete` succeeded although another site had just created a model on the dataset.
+
+**Cause.** The owner judged by its own tables alone, and the other sites obeyed without looking at what they dropped.
+
+**Fix** (`jobs/unseen.py`).
+- The owner first asks the sites for their models of the dataset.
+- A site that has rows asks the owner whether its last change came before the deletion. It did if the owner had that site's mark for it, or if the two ages on steady clocks say so.
+  Otherwise, or if a model still uses the rows, the site records a loss. That loss names the dataset, and stops only the jobs on that name.
+- The entry that drops the rows fails if a batch has come since they were judged.
+- `dataset delete` returns once every site has obeyed, or after 2 s. So a batch that a connected site takes before it hears is no later than the deletion.
+- `status` names a model whose dataset is gone.
+
+Wall clocks would have been simpler, but one that is behind would hide the loss. Marks alone would report a loss whenever a site had loaded anything while cut off, even before the deletion.
+
+**Cost.** With a site away, `dataset delete` takes up to 4 s longer. A site keeps the rows until it can ask the owner. If all machines of either site have booted since,
+or the owner was restored or retired, rows that the owner had not heard of count as a loss.
+
+**Left.** A model that only an absent site has does not stop the deletion: the owner cannot tell that site from one without a model, and refusing would keep it from freeing its disks while any site is away.
+
+**Tests.** `tests/jobs/test_unseen.py`.

@@ -1,0 +1,127 @@
+"""What an owner cannot see when it deletes a dataset: the other sites' newest models and rows.
+
+It asks the sites that answer for their models. A site that was away finds out for itself whether
+it has rows that the deletion cannot have meant, and records a loss before it drops them.
+"""
+
+import contextlib
+
+from msgspec import Struct
+
+from farspan.concurrency import Backoff, together, wait_at_most
+from farspan.errors import Conflict, FarspanError
+from farspan.jobs.api import Model
+from farspan.jobs.clocks import READ_TIMEOUT_S
+from farspan.jobs.commands import Forfeit
+from farspan.jobs.site import CALL_TIMEOUT_S, LONGEST_PAUSE_S, RETRY_S, SiteServices
+from farspan.jobs.state import drop_key
+from farspan.rows.api import Dataset
+from farspan.steady import Span
+from farspan.transport.api import Method
+
+ASK_TIMEOUT_S = 2.0
+GRACE_S = 2.0  # a deletion lasts this long, unless every site has obeyed it
+
+
+class LastChange(Struct, frozen=True):
+    """Of a site's rows of a dataset."""
+
+    dataset: Dataset
+    time_us: int  # by its log
+    age_us: int  # at least
+
+
+USERS: Method[Dataset, list[Model]] = Method("jobs.users", Dataset, list[Model])
+"""Goes to the site's leader, and from there to the other sites."""
+PRECEDES: Method[LastChange, bool] = Method("jobs.precedes", LastChange, bool)
+"""Whether the change is known to be older than the end of the owner's deletion."""
+
+
+async def check_unused(site: SiteServices, dataset: Dataset) -> None:
+    for model in await site.ask_leader(USERS, dataset, CALL_TIMEOUT_S):
+        if not site.state.is_deleted(model):
+            raise Conflict(
+                f"model {model.spec.name} uses dataset {dataset.name}; delete that first, at "
+                f"site {model.home}"
+            )
+
+
+async def await_obedience(site: SiteServices, dataset: Dataset) -> None:
+    """So a batch that a site takes just before it hears is no later than the deletion."""
+
+    def obeyed() -> bool:
+        views = map(site.state.membership.heard.get, site.peers)
+        return all(view and view.deletion(dataset.name).covers(dataset) for view in views)
+
+    await wait_at_most(site.host.log.until(obeyed), GRACE_S)
+
+
+class Unseen:
+    """Runs on the leader."""
+
+    def __init__(self, site: SiteServices) -> None:
+        self._site = site
+        self.backoff = Backoff(RETRY_S, LONGEST_PAUSE_S)
+        site.host.rpc.serve(USERS, self._ask_peers)
+        site.serve(USERS, self._answer)
+        site.serve(PRECEDES, self._precedes)
+
+    async def report(self, dataset: Dataset) -> None:
+        """Before this site drops its rows. It may raise Unavailable while the owner is away."""
+        site = self._site
+        if site.rows.last_change_us(dataset.name) and (
+            self._is_in_use(dataset) or not await self._was_meant(dataset)
+        ):
+            await site.propose(Forfeit(site.name, dataset.name))
+
+    def _is_in_use(self, dataset: Dataset) -> bool:
+        """Another site's model without versions may be of the next dataset of the name."""
+        site = self._site
+        return any(
+            model.home == site.name or site.versions.model_ids().get(model.spec.name) == model.id
+            for model in self._users(dataset)
+        )
+
+    async def _was_meant(self, dataset: Dataset) -> bool:
+        site, time_us = self._site, self._site.rows.last_change_us(dataset.name)
+        stamps = site.rows.store.state.ledger(dataset.name).stamps
+        proposed = stamps[-1].proposed if stamps and stamps[-1].time_us >= time_us else None
+        passed = await site.clocks.passed_by(proposed)
+        change = LastChange(dataset, time_us, site.host.steady().us - passed.us)
+        owner = site.state.membership.successor(dataset.owner)
+        meant = await site.border.call(
+            owner, PRECEDES, change, timeout_s=CALL_TIMEOUT_S, backoff=self.backoff
+        )
+        self.backoff = Backoff(RETRY_S, LONGEST_PAUSE_S)
+        return meant
+
+    async def _precedes(self, peer: str, change: LastChange) -> bool:
+        """No wall clock counts: either this site had heard of it, or steady clocks show it."""
+        site = self._site
+        if not (drop := site.state.drops.get(drop_key(change.dataset))):
+            return False
+        if change.time_us <= drop.heard_us.get(peer, 0):
+            return True
+        if not (began := await site.clocks.related(drop.began)):
+            return False
+        age_us = site.host.steady().us - began.us
+        most_us = Span(0, 0).later(Span(age_us, age_us)).most_us + READ_TIMEOUT_S * 1e6
+        return change.age_us >= most_us - GRACE_S * 1e6
+
+    async def _ask_peers(self, dataset: Dataset) -> list[Model]:
+        async def ask(peer: str) -> list[Model]:
+            with contextlib.suppress(FarspanError):
+                return await self._site.border.call(peer, USERS, dataset, timeout_s=ASK_TIMEOUT_S)
+            return []
+
+        return [model for models in await together(map(ask, self._site.peers)) for model in models]
+
+    async def _answer(self, _peer: str, dataset: Dataset) -> list[Model]:
+        ledger = self._site.rows.store.state.ledgers.get(dataset.name)
+        same = ledger and not ledger.apart and ledger.dataset.id == dataset.id
+        return self._users(dataset) if same else []
+
+    def _users(self, dataset: Dataset) -> list[Model]:
+        state = self._site.state
+        shared = (model for name, model in state.models.items() if name not in state.apart)
+        return [model for model in shared if model.spec.dataset == dataset.name]
