@@ -12,7 +12,23 @@ The inode number alone would not do, since a file that is deleted and copied bac
 
 **Cost.** Moving most of a site's folders at once needs `site resume`. A restored site that is cut off has no latest version, and deletes nothing.
 
-**Left.** A snapshot of a disk or file system keeps each file's identity, and so does a copy over the old files. Nothing on the machine tells that from a restart.
-Closing the gap would need another site's word before each receipt, which would stop a site that is cut off from saving rows.
-
 **Tests.** `tests/jobs/test_restores.py`.
+
+## Restores that keep the files
+
+A snapshot of a disk keeps each file's identity, and so does a copy over the old files. An independent, model-run test of the operator's tools also found that
+backups from before the note existed went unnoticed, and that other sites never heard of a revocation or a seal, so a revoked admin worked again.
+
+**Fix.** A node notes the time of its last saved entry where such a restore does not reach: in the name of an extended attribute of the log, which a copy adds to but does not remove,
+and in the machine's cache folder. A log that is behind either counts as a copy. The finding is written down at once, since new entries would hide it after another restart.
+Revocations and seals now send a mark to the other sites.
+
+A file whose name holds the time would need no attributes, but its renaming would make files vanish under every backup. The time of a file's last change moves with `chown`.
+
+**Cost.** Up to 20 small unsynced writes a second on each node, and one small file outside the data folder.
+
+**Left, and why no fix exists.** A snapshot of a whole machine leaves it in the state that a power cut at that instant would have. A node must go on from that state without an operator,
+so it cannot report the one without stopping at the other. Only another site can know more, and it knows nothing of what a site took while cut off, or if it was restored too.
+Waiting for another site before each receipt would stop a site that is cut off from saving rows, and still not cover a restore of all sites.
+
+**Tests.** `tests/jobs/test_snapshots.py`, and for what is left, `tests/known/test_sites.py`.

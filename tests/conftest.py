@@ -2,6 +2,8 @@
 
 import os
 
+import pytest
+
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # its spinning threads slow the others down
 
 # These take a minute or more, so they start first, in this order.
@@ -14,6 +16,11 @@ LONGEST = """
     node/test_status scenarios/test_why node/test_deployment jobs/test_site_changes
     privacy/test_answers kernels/test_other_cpus algorithm/test_messages border/test_faults
 """.split()  # noqa: SIM905
+
+
+@pytest.fixture(scope="session", autouse=True)
+def _nodes_cache_folder(tmp_path_factory):
+    os.environ["CACHE_DIRECTORY"] = str(tmp_path_factory.mktemp("cache"))
 
 
 def pytest_collection_modifyitems(items):

@@ -1,9 +1,11 @@
 import pytest
 
 from farspan.jobs import restores
+from farspan.jobs.tidemark import Tidemark
 
 
 @pytest.fixture
 def by_snapshot(monkeypatch):
-    """As a file system's snapshot does, a restore keeps the files' identities."""
+    """As from snapshots of whole machines, a restore leaves no trace on them."""
+    monkeypatch.setattr(Tidemark, "read", lambda _self: range(0))
     monkeypatch.setattr(restores, "_identity", lambda _file: b"the same")

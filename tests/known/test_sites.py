@@ -4,18 +4,16 @@ import asyncio
 
 import pytest
 
-from farspan.jobs import restores
 from farspan.jobs.commands import Grant
 from farspan.jobs.protocol import Stage
 from farspan.rows.batch import Batch
 from farspan.specs import ModelSpec
 from tests.jobs.builders import CAP_BYTES, home_with_job, report
+from tests.jobs.conftest import by_snapshot  # noqa: F401
 from tests.jobs.stage import SITES, on_stage
 from tests.jobs.test_decisions import everyone, rule
 from tests.jobs.test_disputes import disputes
 from tests.jobs.test_identity import fork
-from tests.jobs.test_pasts import clean_up, commit_and_close, declare
-from tests.jobs.test_site_changes import retire
 from tests.support.site import eventually
 
 
@@ -23,10 +21,9 @@ def known(reason):
     return pytest.mark.xfail(strict=True, reason=reason, raises=AssertionError)
 
 
-@known("a file system's snapshot looks like a restart, and no other site remembers more")
+@known("a whole machine's snapshot looks like a restart, and no other site remembers more")
 @on_stage()
-async def test_a_restore_of_every_site_from_snapshots_is_noticed(stage, monkeypatch):
-    monkeypatch.setattr(restores.Restores, "_look", lambda _self: "own")
+async def test_a_restore_of_every_site_from_snapshots_is_noticed(stage, by_snapshot):  # noqa: F811
     await asyncio.gather(*map(stage.stop, SITES))
     await asyncio.gather(*map(stage.back_up, SITES))
     await stage.put("b", "lost")
@@ -36,25 +33,9 @@ async def test_a_restore_of_every_site_from_snapshots_is_noticed(stage, monkeypa
     assert manifest.losses or manifest.solution.rows == 4
 
 
-@known("a restored site takes a retired one for a member until it hears from another")
+@known("an owner deletes a dataset without waiting for a site that is away")
 @on_stage()
-async def test_a_retired_site_s_rollback_does_not_reach_a_restored_member(stage):
-    for job in ("j1", "j2"):
-        await commit_and_close(stage, job)
-    await stage.back_up("b")
-    await stage.stop("a")
-    await retire(stage, "a", heir="b")
-    await asyncio.gather(stage.stop("b"), stage.stop("c"))
-    await stage.start("a")
-    await stage.versions["a"].roll_back("m", 1)
-    await stage.lose("b")
-    await eventually(lambda: stage.services("b").versions.choices())
-    assert stage.services("b").versions.latest("m") == 2
-
-
-@known("an owner deletes a dataset without asking the other sites for their newest models")
-@on_stage()
-async def test_a_dataset_is_not_deleted_under_a_model_that_another_site_has_just_declared(stage):
+async def test_a_dataset_is_not_deleted_under_a_model_that_only_an_absent_site_has(stage):
     await stage.jobs["a"].delete_model("m")
     await stage.stop("a")
     await stage.jobs["b"].create_model(ModelSpec(name="n", dataset="d", k=1))
@@ -70,20 +51,6 @@ def test_a_job_is_not_refused_for_bytes_that_no_site_has_sent():
     log.run(rule(job, everyone(Stage.CUT)))
     needy = report(Stage.CUT, needs_bytes=int(0.8 * CAP_BYTES))
     assert isinstance(rule(job, everyone(Stage.CUT) | {"c": needy}), Grant)
-
-
-@known("a site cannot tell which of its rows came after a deletion that it had not heard of")
-@on_stage()
-async def test_rows_that_a_cut_off_site_takes_after_a_deletion_are_not_dropped_in_silence(stage):
-    await stage.stop("c")
-    await clean_up(stage, "a")
-    await declare(stage, "a", wait=False)
-    await asyncio.gather(stage.stop("a"), stage.stop("b"))
-    await stage.start("c")
-    await stage.put("c", "new")
-    await asyncio.gather(stage.start("a"), stage.start("b"))
-    manifest = await stage.commit("j")
-    assert manifest.losses or manifest.solution.rows == 1
 
 
 @known("a dropped copy leaves the times of its loads, but not of its batches")

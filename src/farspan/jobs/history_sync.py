@@ -92,9 +92,12 @@ class HistorySync:
         """Changes with all that this site must not forget, and when `peer` has forgotten it."""
         site = self._site
         datasets = [(d, site.rows.last_change_us(d.name)) for d in site.rows.datasets()]
-        state = site.state
+        ledgers = site.rows.store.state.ledgers.values()
+        seals = [next(reversed(ledger.seals.values()), 0) for ledger in ledgers]
+        state, confirmed = site.state, (seals, [each() for each in site.host.log.confirmed])
         paid_job = site.engine.budget.enforced and next(reversed(state.closed), None)
-        return datasets, dict(state.models), paid_job, state.history.losses, self._view_for(peer)
+        models, losses = dict(state.models), state.history.losses
+        return datasets, confirmed, models, paid_job, losses, self._view_for(peer)
 
     def _has_untold_rows(self, peer: str) -> bool:
         rows, told_us = self._site.rows, self._site.state.history.told_to(peer).confirmed.time_us

@@ -1,8 +1,9 @@
 """Notices that this site was restored from a backup, which no other site need have seen.
 
-A node notes which file holds its log. A copy of the folder has that note, and another file. One
-such folder is only an old disk, but if most nodes start from one, the site has gone back in time.
-A snapshot of a whole file system keeps its files' identities, so only other sites can notice that.
+A node notes which file holds its log. A copy of the folder has that note, and another file. Where
+a restore keeps the file, the log is behind its `Tidemark`. One such folder is only an old disk, but
+if most nodes start from one, the site has gone back in time.
+A snapshot of a whole machine leaves no trace on it, so only other sites can notice that.
 """
 
 import asyncio
@@ -14,12 +15,16 @@ from typing import BinaryIO, Literal
 from farspan.concurrency import together
 from farspan.disk import write_durably
 from farspan.errors import NotReady, Unavailable
+from farspan.jobs.choices import outweighs
 from farspan.jobs.commands import Restored
 from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, SiteServices
+from farspan.jobs.tidemark import Tidemark
 from farspan.sitelog.store import log_path
 from farspan.transport.api import Method
 
 NOTE_FILE = "log-identity"
+DOUBT_FILE = "log-restored"  # has the backup's time, until the site has judged it
+NOTE_EVERY_S = 0.05
 FS_IOC_GETVERSION = 0x80087601  # Linux: tells a file from earlier ones with its inode number
 
 Origin = Literal["own", "copy", "empty"]
@@ -33,14 +38,21 @@ class Restores:
         self._site = site
         self._log_file = log_path(site.host.config.data_dir)
         self._note = site.host.config.data_dir / NOTE_FILE
+        self._doubt = site.host.config.data_dir / DOUBT_FILE
         self._origin = self._look()
+        self._tidemark = Tidemark(self._log_file, self._origin == "empty")
+        self._passed = self._tidemark.read()
+        self._backup_us = 0
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            self._backup_us, self._origin = int(self._doubt.read_bytes()), "copy"
         site.host.rpc.serve(ORIGIN, self._answer)
         site.host.keep_running("jobs.restores", self._run)
+        site.may_be_restored = lambda: self.in_doubt
         site.versions.reads.check_latest = self._check_latest
 
     @property
     def in_doubt(self) -> bool:
-        return self._origin == "copy"
+        return self._origin == "copy" or self._site.host.log.stored_time_us in self._passed
 
     def _look(self) -> Origin:
         if not self._log_file.exists():
@@ -50,31 +62,46 @@ class Restores:
         return "copy" if copied else "own"
 
     async def _answer(self, _request: None) -> Origin:
-        return self._origin
+        return "copy" if self.in_doubt else self._origin
 
     async def _run(self) -> None:
         host = self._site.host
+        await host.log.until(lambda: host.log.stored_time_us or host.log.caught_up)
+        self._backup_us = self._backup_us or host.log.stored_time_us
+        if self.in_doubt:  # new entries will hide that, should the node restart before the verdict
+            with contextlib.suppress(Unavailable):
+                await host.io(write_durably, self._doubt, b"%d" % self._backup_us)
         await host.log.until(lambda: host.log.caught_up)
         with self._log_file.open("rb") as log:  # closing it would release SQLite's lock
             while True:
                 with contextlib.suppress(Unavailable):
                     await self._judge()
+                    await host.io(self._doubt.unlink, True)
                     await host.io(write_durably, self._note, _identity(log))
                     break
                 await asyncio.sleep(RETRY_S)
-            await asyncio.Event().wait()
+            await self._keep_noted()
+
+    async def _keep_noted(self) -> None:
+        host, noted = self._site.host, 0
+        while True:
+            await host.log.until(lambda: host.log.applied_index != noted)  # noqa: B023
+            if saved := host.log.saved():
+                await host.io(self._tidemark.write, saved.time_us)
+                noted = saved.index
+            await asyncio.sleep(NOTE_EVERY_S)
 
     async def _judge(self) -> None:
         site, host = self._site, self._site.host
-        if self._origin == "copy":
+        if self.in_doubt:
             await host.log.sync()
             if len(nodes := {host.config.node, *host.log.live()}) < 2:
                 raise Unavailable("no other node can say whether it was restored too")
             origins = await together(host.rpc.call(n, ORIGIN, None, CALL_TIMEOUT_S) for n in nodes)
             if origins.count("copy") > origins.count("own"):
-                await site.propose(Restored(site.name, site.peers, host.log.stored_time_us))
+                await site.propose(Restored(site.name, site.peers, self._backup_us))
             await host.log.sync()  # another node may have said so
-        self._origin = "own"
+        self._origin, self._passed = "own", range(0)
         site.changed.fire()
 
     def _check_latest(self, model: str) -> None:
@@ -91,6 +118,14 @@ class Restores:
                 f"site {site.name} was restored, and has yet to get the latest version of model "
                 f"{model} from another site; versions can still be opened by number"
             )
+        for peer in site.peers:
+            held = state.held_choices.get(peer, {}).get(model)
+            if held and state.shares(model, held.model_id) and outweighs(site, model, held):
+                raise NotReady(
+                    f"site {peer} has chosen version {held.to} of model {model}, and site "
+                    f"{site.name} has yet to hear from the others that it was not retired; "
+                    "versions can still be opened by number"
+                )
 
 
 def _identity(file: BinaryIO) -> bytes:

@@ -57,6 +57,7 @@ class Credentials:
         self._identity = host.rpc.identity
         self._table = host.log.table("revoked", dict[str, Revocation], Revocation, {}, _apply)
         self._identity.is_revoked = self._is_revoked
+        host.log.confirmed.append(lambda: len(self._table.state))
         host.api.admit = self._admit
         host.rpc.serve(IS_REVOKED, self._tell)
         host.api.route("GET", "/v1/whoami", ANY_CLIENT, self._whoami)

@@ -61,6 +61,8 @@ class SiteLog:
         self._quorum = QuorumReads(self._replica, rpc)
         self._nodes = self.table("nodes", dict[str, NodeInfo], tuple[str, NodeInfo], {}, _register)
         self._attempts = self.table(ATTEMPTS, dict[str, int], attempts.Attempt, {}, attempts.admit)
+        self.confirmed: list[Callable[[], object]] = []
+        """Each changes with what a service has confirmed, and a restore must not lose unnoticed."""
         self._duties: list[tuple[str, Loop]] = []
         self._tasks: list[asyncio.Task[None]] = []
 
@@ -151,6 +153,12 @@ class SiteLog:
     def stored_time_us(self) -> int:
         """The time of the last entry that this node found on its disk when it started."""
         return self._replica.stored_time_us
+
+    def saved(self) -> Entry | None:
+        """The last applied entry that is on this node's disk, unless it is saving a checkpoint."""
+        journal = self._replica.core.journal
+        index = min(journal.saved, journal.commit, self.applied_index)
+        return Entry(index, journal[index].time_us) if index >= journal.base else None
 
     async def sync(self, timeout_s: float = PROPOSE_TIMEOUT_S) -> None:
         """Wait until this node has applied everything that was committed before the call."""

@@ -1,0 +1,124 @@
+"""A restore that keeps the files' identities is noticed too."""
+
+import asyncio
+import os
+import shutil
+
+import pytest
+
+from farspan.errors import Refused
+from farspan.jobs import restores, tidemark
+from farspan.jobs.restores import Restores
+from farspan.jobs.tidemark import Tidemark
+from farspan.node.api import Revoke
+from farspan.node.credentials import Credentials
+from farspan.sitelog.store import log_path
+from tests.jobs.stage import SITES, on_stage
+from tests.support.site import eventually
+
+
+def folders(stage, site):
+    return [stage.cluster[site].data_dir(node) for node in stage.cluster[site].nodes]
+
+
+async def noted(stage, site, time_us):
+    marks = [Tidemark(log_path(folder)) for folder in folders(stage, site)]
+    await eventually(lambda: min(mark.read().stop for mark in marks) >= time_us)
+
+
+def copy_over(stage, site):
+    for folder in folders(stage, site):
+        log_path(folder).with_name("log.sqlite-wal").unlink(missing_ok=True)
+        shutil.copytree(folder.with_suffix(".backup"), folder, dirs_exist_ok=True)
+
+
+def roll_disk_back(stage, site):
+    stage.wipe(site)
+
+
+async def lose_a_row(stage, sites, restore):
+    """No site that is not restored hears of it."""
+    await asyncio.gather(*map(stage.stop, SITES))
+    await asyncio.gather(*map(stage.back_up, sites))
+    lost = await stage.put("b", "lost")
+    await noted(stage, "b", lost.time_us)
+    await asyncio.gather(*map(stage.stop, sites))
+    for site in sites:
+        restore(stage, site)
+    return lost
+
+
+@pytest.fixture
+def same_files(monkeypatch):
+    monkeypatch.setattr(restores, "_identity", lambda _file: b"the same")
+
+
+@pytest.mark.parametrize("sites", [SITES, ("b",)])
+@on_stage()
+async def test_a_snapshot_of_the_data_s_disk_is_noticed(stage, same_files, sites):
+    lost = await lose_a_row(stage, sites, roll_disk_back)
+    await asyncio.gather(*map(stage.start, SITES))
+    with pytest.raises(Refused, match="restored from a backup"):
+        await stage.commit("j")
+    (loss,) = stage.table("b").history.losses
+    assert 0 < loss.since_us < lost.time_us
+
+
+@on_stage()
+async def test_a_copy_over_the_old_files_is_noticed_without_a_cache(stage, monkeypatch):
+    tmp_path = folders(stage, "a")[0].parent
+    try:
+        os.setxattr(tmp_path, "user.test", b"")
+    except OSError:
+        pytest.skip("this file system has no extended attributes")
+    monkeypatch.setattr(tidemark, "_cache_folder", lambda: tmp_path / "file" / "folder")
+    (tmp_path / "file").touch()
+    await lose_a_row(stage, ("b",), copy_over)
+    await asyncio.gather(*map(stage.start, SITES))
+    with pytest.raises(Refused, match="restored from a backup"):
+        await stage.commit("j")
+
+
+@on_stage()
+async def test_a_restart_before_the_verdict_hides_nothing(stage, same_files):
+    lost = await lose_a_row(stage, ("b",), roll_disk_back)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Restores, "_judge", lambda _self: asyncio.Event().wait())
+        await stage.start("b")
+        notes = [folder / restores.DOUBT_FILE for folder in folders(stage, "b")]
+        await eventually(lambda: all(note.exists() for note in notes))
+        await stage.stop("b")
+    await stage.start("b")
+    (loss,) = await eventually(lambda: stage.table("b").history.losses)
+    assert 0 < loss.since_us < lost.time_us
+
+
+@on_stage()
+async def test_one_disk_that_goes_back_is_no_loss(stage, same_files):
+    await stage.back_up("b")
+    await noted(stage, "b", (await stage.put("b", "kept")).time_us)
+    await stage.stop("b")
+    folder = folders(stage, "b")[0]
+    shutil.rmtree(folder)
+    shutil.copytree(folder.with_suffix(".backup"), folder)
+    await stage.start("b")
+    manifest = await stage.commit("j")
+    assert (manifest.solution.rows, manifest.losses) == (4, [])
+
+
+@pytest.mark.parametrize("change", ["seal", "revocation"])
+@on_stage()
+async def test_other_sites_hear_of_changes_that_are_no_rows(stage, change):
+    site = stage.cluster["b"]
+    if change == "revocation":
+        await stage.stop("b")
+        build = site._build
+        site._build = lambda host: (Credentials(host), build(host))[1]
+        await stage.start("b")
+    await eventually(lambda: stage.services("b").jobs.site.vouched())
+    await asyncio.sleep(2)  # a mark that was due anyway would hide the bug
+    if change == "seal":
+        time_us = (await stage.rows["b"].seal("d", "monday")).time_us
+    else:
+        time_us = (await stage.operator["b"].revoke(Revoke(site="b", serial="1f"))).time_us
+    await eventually(lambda: stage.table("a").history.heard_from("b").mark.time_us >= time_us, 30)
