@@ -27,6 +27,16 @@ def log(x: Array) -> Array:
     return result
 
 
+def exp(x: Array) -> Array:
+    """The inverse of `log`."""
+    octaves = np.rint(x / _LN2)
+    rest, series = x - octaves * _LN2, np.ones_like(x)
+    for term in range(13, 0, -1):
+        series = series * rest / term + 1
+    result: Array = np.ldexp(series, octaves.astype(np.int32))
+    return result
+
+
 def reciprocal(x: Array) -> Array:
     """1 / x where x is positive, and 0 elsewhere."""
     result: Array = np.divide(1, x, out=np.zeros_like(x), where=x > 0)

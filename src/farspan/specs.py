@@ -153,6 +153,8 @@ class Solution(Struct, frozen=True, kw_only=True):
     overlap: bytes | None = None
     gram: bytes | None = None  # float32 W'W, which is only nearly the identity
     site_rows: dict[str, int] | None = None
+    # Under noise, how far the sites' own sums fall short of the mean. The next night compares it.
+    shortfall: float | None = None
 
 
 class RoundTimes(Struct, kw_only=True):

@@ -7,10 +7,8 @@ import pytest
 import scipy.sparse as sp
 from msgspec.structs import replace
 
-from farspan.algorithm import pooling
 from farspan.report.accuracy import check
 from farspan.sim.inprocess import fit
-from farspan.specs import Weighting
 from farspan.versions import gate
 from tests.algorithm import sweep, tables
 from tests.privacy import trials
@@ -54,29 +52,6 @@ def test_a_night_finds_a_trend_near_its_last_component():
     assert np.square(night.components @ trend).sum() > 0.5
 
 
-@cache
-def nights_without_some_items():
-    sites = generated(30_000, 3000, 30, sites=3, values="binary")
-    counts, result = sp.vstack(sites).sum(axis=0), private(sites, 8)
-    gone = np.flatnonzero((counts > 50) & (counts < 100))[:30]
-    sites = [sp.csr_array(x * ~np.isin(np.arange(3000), gone)) for x in sites]
-    for _ in range(2):
-        result = private(sites, 8, result)
-    return result, gone
-
-
-@known("a night's noise is larger than what they had")
-def test_items_that_have_left_every_row_are_not_rated_reliable():
-    result, gone = nights_without_some_items()
-    assert (result.reliability[gone] > 0.5).mean() < 0.1
-
-
-@known("a night's mean rests on its parent's")
-def test_a_warm_mean_keeps_no_trace_of_entries_that_are_gone():
-    result, gone = nights_without_some_items()
-    assert result.mean[gone].mean() * result.solution.rows < 10
-
-
 @known("a version keeps nothing of the variance outside its span")
 def test_drift_shows_a_newcomer_that_just_tops_a_flat_spectrum():
     rows = np.random.default_rng(0).normal(size=(4000, 12))
@@ -110,17 +85,6 @@ def test_short_rows_are_rated_truly():
     sites = generated(6000, 8000, 8, "equal", sites=6, values="binary", tastes=100)
     true, rated = median_cosines(sites, private(sites, 16))
     assert np.max(np.subtract(rated, true)) < 0.15
-
-
-@known("no count is taken to be under the night's noise")
-def test_a_night_gives_rare_items_their_idf(monkeypatch):
-    weights, sites = [], generated(12_000, 2000, 10, sites=3, values="binary")
-    exact = pooling.inverse_frequency(counts := sp.vstack(sites).sum(axis=0), 12_000)
-    idf = pooling.inverse_frequency
-    monkeypatch.setattr(pooling, "inverse_frequency", lambda *a: weights.append(idf(*a)) or idf(*a))
-    how = {"weighting": Weighting(idf=True)}
-    private(sites, 4, private(sites, 4, **how), **how)
-    assert np.median((weights[-1] / exact)[(counts > 10) & (counts < 30)]) > 0.95
 
 
 @known("it is that of the rows as they were scaled down")

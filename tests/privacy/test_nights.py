@@ -28,7 +28,7 @@ def test_a_night_does_not_split_the_strongest_component(monkeypatch):
     monkeypatch.setattr(dose, "is_loud", lambda *_: True)
     first = job(0.94)
     averaged = job(0.96, first)
-    assert averaged.spares.shape[1] == K + 1
+    assert averaged.spares.shape[1] == K + 2  # with its variance, and the counts
     night = job(0.98, averaged).solution
     np.testing.assert_allclose(night.explained_variance, first.solution.explained_variance, 0.05)
     assert night.quality.privacy_cost < 0.03

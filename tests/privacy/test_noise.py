@@ -101,7 +101,7 @@ def test_a_change_of_policy_gives_fresh_noise_that_is_paid_for(monkeypatch):
     )
     assert (form(first), form(second)) == ("coded", "masked")
     assert len({each.tobytes() for each in draws}) == len(draws)
-    assert len(first.paid[1].keys() & second.paid[1].keys()) == 1  # its moments are a repeat
+    assert len(first.paid[1].keys() & second.paid[1].keys()) == 2  # its moments and shortfall
 
 
 def test_a_gram_matrix_shows_no_more_of_a_long_row_than_a_pass_may():

@@ -215,7 +215,7 @@ def test_a_parents_average_does_not_round_away_its_components(monkeypatch):
 
     with mock.patch.object(lines, "measured", spy):
         night = fit(SMALL, 8, ANY_COST, policy="private", parent=cold, warm=True)
-    assert cold.spares.shape[1] == 9
+    assert cold.spares.shape[1] == 10  # an average, its variance and the counts
     np.testing.assert_allclose(rows[0][:8, :8], np.eye(8), atol=0.01)
     assert rows[0].diagonal().max() < 2
     assert abs(night.components[0] @ cold.components[0]) > 0.95

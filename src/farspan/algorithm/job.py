@@ -10,7 +10,7 @@ from farspan.dataflow.messages import Split
 from farspan.dataflow.site import Site
 from farspan.keystream import Key
 from farspan.parameters import Parameters
-from farspan.specs import COLD_ALLOWANCE, Allowance, ModelSpec, Policy, SolverSettings
+from farspan.specs import COLD_ALLOWANCE, Allowance, ModelSpec, Policy, Solution, SolverSettings
 
 
 @dataclass(frozen=True)
@@ -72,6 +72,9 @@ class Source(Protocol):
 
     async def parent(self, span: slice) -> Parameters:
         """Some items of the parent version, packed. They end where the version does."""
+
+    async def parent_solution(self) -> Solution:
+        """The parent version's small part."""
 
     async def stage(self, strip: int, parameters: Parameters) -> bytes:
         """Save one strip of the result, which is packed, and return its receipt."""

@@ -197,8 +197,6 @@ def pool(messages: Sequence[Message], items: int) -> tuple[Array, Tally]:
         for own, private in zip(tallies, sizes[:, 2], strict=True)
     )
     count, total, squares = (sum(field[1:], field[0]) for field in zip(*fields, strict=True))
-    if messages[0].address.kind == "fill":
-        count = count.clip(max(int(in_count), 1)).clip(None, int(rows))
     least = total * (total / max(rows, 1)) + in_total * (in_total / (in_count or 1))
     return sizes, Tally(count, total, np.maximum(squares, least) - total * (total / count.clip(1)))
 

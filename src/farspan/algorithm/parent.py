@@ -35,15 +35,22 @@ class Packed(NamedTuple):
     reliability: Array
     spares: Array
     spared: Array  # whether each item has a row of spares
+    counts: Array  # each item's rows, as far as a private version knew of any
 
     @staticmethod
-    def of(old: Parameters, items: int) -> "Packed":
-        """From a version's items, which may end early."""
+    def of(old: Parameters, items: int, counted: bool) -> "Packed":
+        """From a version's items, which may end early. `counted` is as by `beside_counts`."""
         reliability = np.ones_like(old.mean) if old.reliability is None else old.reliability
         spares = np.zeros((0, 0), np.float16) if old.spares is None else old.spares
         spared = np.zeros(0, bool) if old.spared is None else old.spared
         vectors = [np.pad(a, (0, items - len(a))) for a in (old.mean, reliability, spared)]
-        return Packed(old.components, vectors[0], vectors[1], spares, vectors[2])
+        counts = np.zeros(items, np.float32)
+        if counted:
+            counts[np.flatnonzero(spared)], spares = (
+                np.square(spares[:, -1], dtype=np.float32),
+                spares[:, :-1],
+            )
+        return Packed(old.components, vectors[0], vectors[1], spares, vectors[2], counts)
 
     def loadings(self, places: Array | slice = slice(None)) -> Array:
         """Some items' components."""
@@ -55,11 +62,23 @@ class Packed(NamedTuple):
         return Parent(self.loadings(places), self.mean[places], self.reliability[places], spares)
 
 
+def beside_counts(spares: Array | None, counts: Array) -> Array:
+    """A version with a `shortfall` has its counts' roots, which fit float16, as its last spare."""
+    roots = np.sqrt(counts).astype(np.float16)[:, None]
+    return roots if spares is None else np.hstack([spares, roots])
+
+
+def as_stored(counts: Array) -> Array:
+    """What the next job will read of them."""
+    return np.square(beside_counts(None, counts)[:, 0], dtype=np.float32)
+
+
 async def read_parent(site: Site, layout: Layout, source: Source, strip: int) -> Packed:
     """One strip of all the job's items, whose `layout` this is."""
 
     async def fetch() -> Arrays:
-        return Packed.of(await source.parent(layout.span(strip)), layout.items(strip))
+        counted = (await source.parent_solution()).shortfall is not None
+        return Packed.of(await source.parent(layout.span(strip)), layout.items(strip), counted)
 
     return Packed(*await site.kept("packed parent", strip, fetch))
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from farspan.algorithm.decision import Decision, columnwise, matrix
 from farspan.algorithm.job import Job, Source
-from farspan.algorithm.parent import read_parent
+from farspan.algorithm.parent import beside_counts, read_parent
 from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array
 from farspan.concurrency import both
@@ -46,6 +46,8 @@ class Components(NamedTuple):
     gram: Array | None = None  # float32 W'W, once they have been checked
     places: Places = everywhere  # of the lines in `strips` and `spares`; all others are zero
     along_parent: Array | None = None  # like `values`, on the parent's components, if measured
+    shortfall: float | None = None  # as in `Solution`
+    counts: Array | None = None  # all items' rows, which are kept with that
 
     @staticmethod
     def of(basis: Sequence[Directions], last: Decision, captured: list[float]) -> "Components":
@@ -106,12 +108,15 @@ async def publish(
 
     def assemble(strip: int, make: Deferred, *optional: Deferred | None) -> Parameters:
         span, (reliability, spares) = layout.span(strip), optional
+        kept = dense.halves(spares()) if spares else None
+        if found.counts is not None:
+            kept = beside_counts(kept, found.counts[span][found.places(strip)])
         return Parameters(
             np.multiply(make(), signs, dtype=np.float32),
             columns.mean[span].astype(np.float32),
             None if idf is None else idf[span],
             reliability()[:, 0].astype(np.float32) if reliability else None,
-            dense.halves(spares()) if spares else None,
+            kept,
         ).packed(found.places(strip))
 
     async def stage(strip: int) -> Arrays:
@@ -143,6 +148,7 @@ async def publish(
         overlap=axes.overlap,
         gram=None if found.gram is None else (found.gram * np.outer(signs, signs)).tobytes(),
         site_rows=dict(zip(site.sites, columns.site_rows, strict=True)),
+        shortfall=found.shortfall,
     )
     return solution, receipts
 

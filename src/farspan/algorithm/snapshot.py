@@ -13,7 +13,7 @@ from farspan.algorithm.job import Job, Shard, Source
 from farspan.algorithm.lasting import ByRow, Lasting, Long
 from farspan.algorithm.layout import BUILD_BYTES_PER_ENTRY, Layout, shard_count
 from farspan.algorithm.pooling import Pooling
-from farspan.algorithm.privacy import mean, noise, sizes
+from farspan.algorithm.privacy import counting, sizes
 from farspan.algorithm.privacy.sizes import Guard, RowSizes, Survey
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array
@@ -78,7 +78,7 @@ class Snapshot:
         self._lasting = None if job.model.weighting.idf or job.layout.textbook else lasting
         self._pooling = Pooling(site, job, source)
         self.idf: Array | None = None
-        self.recounted = 0.0  # the exposure of the moments, if they were sent a second time
+        self.counted: counting.Counted | None = None  # if any site is private
         self._private = job.policy != "open"
         self._most_value: float | None = None
         self._sizes: Parts  # of the rows as last read
@@ -122,12 +122,9 @@ class Snapshot:
             self._lasting = None
         by_column = ByColumn(site, tiles, self._lasting)
         by_column.start()
-        pooled = await self._pooling.moments(self._job, 0, tallies, size, survey)
-        if pooled.columns.rows >= 2 and (
-            finer := await mean.recount(site, self._job, self._source, pooled.columns)
-        ):
-            pooled = await self._pooling.moments(finer, 1, tallies, size, survey)
-            self.recounted = noise.tally_exposure(finer, "moments")
+        pooled, self.counted = await counting.count(
+            site, self._job, self._source, self._pooling, tallies, size, survey
+        )
         columns = pooled.columns
         tallies.drop()
         if columns.rows < 2:

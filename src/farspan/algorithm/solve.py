@@ -6,7 +6,6 @@ from farspan.algorithm import loop, narrow, textbook
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.lasting import Lasting
 from farspan.algorithm.parent import is_sound
-from farspan.algorithm.privacy import mean
 from farspan.algorithm.privacy import solve as privacy
 from farspan.algorithm.publish import Components, publish
 from farspan.algorithm.rows import Rows
@@ -44,10 +43,9 @@ async def find(
 
 
 async def _by_method(rows: Rows, snapshot: Snapshot, job: Job, source: Source) -> Components:
-    if rows.columns.private_sites:
-        rows.columns.mean = await mean.estimate(rows.site, job, source, rows.columns)
+    if snapshot.counted:
         guard = await snapshot.guard(rows)
-        return await privacy.solve(rows, guard, job, source, snapshot.recounted)
+        return await privacy.solve(rows, guard, job, source, snapshot.counted)
     is_narrow = narrow.is_narrow(rows.columns, job.layout)
     rows.columns.check_range(_NARROW_OCTAVES if is_narrow else _WIDE_OCTAVES)
     if is_narrow:

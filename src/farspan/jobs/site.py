@@ -236,14 +236,15 @@ class SiteServices:
     def starts_from(self, request: JobRequest, parent: int | None) -> bool:
         """Whether a job with this parent is warm. All sites agree once they hold that.
 
-        Earlier releases added noise or left entries out, and their reliabilities and means may be
-        missing or false. Nights would inherit that.
+        Earlier releases added noise or left entries out, and their reliabilities, means and IDF
+        may be missing or false. Nights would inherit that.
         """
         if parent is None or not request.warm or request.settings.method == "textbook":
             return False
         old = self.versions.manifest(request.model, parent)
-        if old is None or (quality := old.solution.quality).mean_noise is not None:
+        if old is None or old.solution.shortfall is not None:
             return True
+        quality = old.solution.quality
         return not (quality.privacy_cost or quality.shield_entries or quality.exposure)
 
     def links(self) -> dict[str, Link]:

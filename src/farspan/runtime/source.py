@@ -9,6 +9,7 @@ from farspan.rows.service import RowService
 from farspan.runtime.calls import Assignment
 from farspan.runtime.timeline import Timeline
 from farspan.runtime.trace import on_disk
+from farspan.specs import Solution
 from farspan.versions.service import VersionService
 
 
@@ -38,6 +39,10 @@ class NodeSource:
         model, number = self._order.model.name, self._order.parent
         assert number is not None
         return await on_disk("parent", self._versions.items(model, number, span.start, span.stop))
+
+    async def parent_solution(self) -> Solution:
+        assert self._order.parent is not None
+        return await self._versions.solution(self._order.model.name, self._order.parent)
 
     async def stage(self, strip: int, parameters: Parameters) -> bytes:
         staged = await on_disk("staging", self._versions.stage(self._order.job, strip, parameters))

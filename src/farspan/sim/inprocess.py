@@ -44,6 +44,7 @@ class Result(NamedTuple):
     reliability: Array | None = None
     spares: Array | None = None  # (D, any)
     paid: Sequence[dict[bytes, float]] = ()  # each site's exposure, by digest
+    idf: Array | None = None
 
     @property
     def bits_per_entry(self) -> float:
@@ -65,8 +66,13 @@ class LocalSource:
     async def parent(self, span: slice) -> Parameters:
         old = self._parent
         assert old is not None
-        own = Parameters(old.components.T, old.mean, None, old.reliability, old.spares).take(span)
+        own = Parameters(old.components.T, old.mean, old.idf, old.reliability, old.spares)
+        own = own.take(span)
         return own._replace(components=np.ascontiguousarray(own.components)).packed()
+
+    async def parent_solution(self) -> Solution:
+        assert self._parent is not None
+        return self._parent.solution
 
     async def stage(self, strip: int, parameters: Parameters) -> bytes:
         self.blocks[strip] = parameters
@@ -158,5 +164,5 @@ def fit(
     with ThreadPoolExecutor(max(threads, 1)) as pool:
         solution = asyncio.run(run(pool if threads else None))
     whole = Parameters.joined(block for _, block in sorted(sources[0].blocks.items())).unpacked()
-    rest = whole.reliability, whole.spares, [source.paid for source in sources]
+    rest = whole.reliability, whole.spares, [source.paid for source in sources], whole.idf
     return Result(whole.components.T, whole.mean, solution, mail, version, *rest)

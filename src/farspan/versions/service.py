@@ -14,6 +14,7 @@ from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.failpoints import failpoint
 from farspan.parameters import Parameters
 from farspan.sitelog.host import Host
+from farspan.specs import Solution
 from farspan.versions import gate, lineage
 from farspan.versions.api import Choice, Manifest, StagedBlock
 from farspan.versions.block import (
@@ -187,6 +188,10 @@ class VersionService:
         """Whether readers can see a version."""
         held = self._table.state.find(model, number)
         return bool(held and held.published)
+
+    async def solution(self, model: str, number: int) -> Solution:
+        """The small part of a version that the site holds."""
+        return (await self._held(model, number)).manifest.solution
 
     async def items(self, model: str, number: int, start: int, stop: int) -> Parameters:
         """The packed items from `start` to `stop`, or to the version's last if that is earlier."""

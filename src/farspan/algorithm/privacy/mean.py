@@ -13,12 +13,12 @@ from farspan.algorithm.columns import Columns
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.parent import read_parent
 from farspan.algorithm.privacy import noise, shrink
-from farspan.arrays import Array, reciprocal
+from farspan.arrays import Array, exp, reciprocal
 from farspan.codec.exact import pack
 from farspan.dataflow.blocks import Deferred
 from farspan.dataflow.messages import note
 from farspan.dataflow.parts import Parts, total
-from farspan.dataflow.site import Arrays, Site
+from farspan.dataflow.site import Arrays, Make, Site
 from farspan.specs import COLD_ALLOWANCE, Allowance
 
 _CHURN = 0.04  # of an item's spread: the variance of its sum's move in a night
@@ -38,6 +38,18 @@ class Move(NamedTuple):
     doubt: Array  # the variance that is left beyond a usual night's, over that of the noise
 
 
+def _errors(squares: Array, churn: Array, classes: Array, new: Array) -> tuple[Array, Array]:
+    """The variances of a parent's figures: on a usual night, and tonight. The noise's is 1.
+
+    `squares` are tonight's moves, and items of one class vouch for each other's.
+    """
+    groups = np.unique(classes * 2 + new, return_inverse=True)[1]
+    usual, usual_squares = np.sqrt(churn) + churn, squares.clip(0, _OUTSTANDING)
+    known, fresh = shrink.excess(usual_squares, groups), shrink.excess(usual_squares, groups, _SURE)
+    errors = np.maximum(usual, np.where(new, fresh, known))
+    return usual, errors + np.maximum(squares - _OUTSTANDING, 0)
+
+
 def move(columns: Columns, span: slice, strip: int, old: Array) -> Move:
     """Where like items have moved by more than a night explains, the parent counts for less."""
     seen, deviation = columns.noised_mean[span] - old, columns.sum_noise * columns.scale
@@ -47,15 +59,34 @@ def move(columns: Columns, span: slice, strip: int, old: Array) -> Move:
     spread = np.clip(by_sum, spread - _SURE * columns.spread_noise, spread)
     churn = _CHURN * spread / (deviation * deviation)
     squares = np.square(seen * (columns.rows * columns.scale / deviation))
-    groups = np.unique(columns.level[span] // 4 * 2 + (old == 0), return_inverse=True)[1]
-    usual = np.sqrt(churn) + churn
-    usual_squares = squares.clip(0, _OUTSTANDING)
-    known, new = shrink.excess(usual_squares, groups), shrink.excess(usual_squares, groups, _SURE)
-    errors = np.maximum(usual, np.where(old == 0, new, known))
-    errors += np.maximum(squares - _OUTSTANDING, 0)
+    usual, errors = _errors(squares, churn, columns.level[span] // 4, old == 0)
     standing = np.maximum(1 - 4 * (1 + churn) * reciprocal(squares), 0) * (squares > 0)
     doubt = 1 / (1 + usual) - 1 / (1 + errors)
     return Move(seen * errors / (1 + errors), seen * standing * columns.scale, doubt)
+
+
+def counts(rows: int, noises: Array, seen: Array, idf: Array | None) -> Array:
+    """The items' rows, for their IDF. A night's rest on those that its parent's `idf` stands for.
+
+    `noises` are the sites' deviations. No count is taken to be under a first job's noise.
+    """
+    deviation = np.sqrt(np.square(noises).sum())
+    if idf is None:
+        return np.asarray(seen.clip(max(int(deviation), 1)).clip(None, rows))
+    old = (1 + rows) * exp(1 - np.nan_to_num(idf.astype(np.float64)).clip(1, 64)) - 1
+    old, new = np.pad(old.clip(0), (0, len(seen) - len(old))), np.arange(len(seen)) >= len(old)
+    least = int(noise.LEAST_COUNT_NOISE * np.sqrt(np.count_nonzero(noises)))
+    return np.asarray(blended(seen, deviation, old, new).clip(least).clip(None, rows))
+
+
+def blended(seen: Array, deviation: float, old: Array, new: Array) -> Array:
+    """A parent's counts, moved as far as tonight's bear out. It knew nothing of `new` items."""
+    squares, churn = (
+        np.square((seen - old) / (deviation or 1)),
+        _CHURN * old / (deviation or 1) ** 2,
+    )
+    errors = _errors(squares, churn, np.frexp(old)[1] // 2, new)[1]
+    return np.asarray(old + (seen - old) * errors / (1 + errors))
 
 
 def is_blended(job: Job, columns: Columns) -> bool:
@@ -74,26 +105,38 @@ def _shrunk(columns: Columns, span: slice) -> Array:
     return np.asarray(seen * errors / (1 + errors))
 
 
-async def estimate(site: Site, job: Job, source: Source, columns: Columns) -> Array:
-    """The mean to publish, and to centre the products on.
+async def _gathered(site: Site, job: Job, name: str, of_strip: Make) -> list[Array]:
+    strips = Parts(site, name, job.split(site, job.layout.strips).holders, of_strip)
+    each = await site.each(range(job.layout.strips), strips)
+    return [np.concatenate(field) for field in zip(*each, strict=True)]
+
+
+async def of_parent(site: Site, job: Job, source: Source) -> list[Array]:
+    """All items' mean and counts in the parent."""
+
+    async def of_strip(strip: int) -> Arrays:
+        old = await read_parent(site, job.layout, source, strip)
+        return [old.mean, old.counts]
+
+    return await _gathered(site, job, "parent's mean", of_strip)
+
+
+async def estimate(site: Site, job: Job, columns: Columns, old: Array | None) -> Array:
+    """The mean to publish, and to centre the products on. `old` is a night's parent's.
 
     Capped scores do not sum to zero, so a mean's noise would pass for a part of its item's line.
     """
-    if not (job.settings.centre and columns.sum_noise):
-        return columns.mean
 
     async def of_strip(strip: int) -> Arrays:
         span = job.layout.span(strip)
-        if not job.layout.inherited:
+        if old is None:
             return [await site.compute(_shrunk, columns, span)]
-        old = (await read_parent(site, job.layout, source, strip)).mean
-        return [old + (await site.compute(move, columns, span, strip, old)).taken]
+        return [old[span] + (await site.compute(move, columns, span, strip, old[span])).taken]
 
-    strips = Parts(site, "best mean", job.split(site, job.layout.strips).holders, of_strip)
-    return np.concatenate([own for (own,) in await site.each(range(job.layout.strips), strips)])
+    return (await _gathered(site, job, "best mean", of_strip))[0]
 
 
-async def _misfit(site: Site, job: Job, source: Source, columns: Columns) -> tuple[float, float]:
+async def _misfit(site: Site, job: Job, columns: Columns, parent: Array) -> tuple[float, float]:
     """The squared error that an unfit parent leaves in the blend, and the blend's own square.
 
     The unit is one item's noise. Where that hides each item's move, their sum along the parent's
@@ -109,8 +152,7 @@ async def _misfit(site: Site, job: Job, source: Source, columns: Columns) -> tup
         return np.array([doubt.sum(), (new * new).sum(), (left * old).sum(), (old * old).sum()])
 
     async def term(strip: int) -> Deferred:
-        old = (await read_parent(site, job.layout, source, strip)).mean
-        return partial(sums, strip, old.astype(np.float64))
+        return partial(sums, strip, parent[job.layout.span(strip)].astype(np.float64))
 
     async def make() -> bytes:
         return pack(await summed(), compress=False)
@@ -122,15 +164,24 @@ async def _misfit(site: Site, job: Job, source: Source, columns: Columns) -> tup
     return max(doubt, along * (along > _UNFIT)), square
 
 
-async def recount(site: Site, job: Job, source: Source, columns: Columns) -> Job | None:
-    """The job under whose allowance to send the moments again, if the parent's mean is unfit."""
-    if not is_blended(job, columns):
+def is_fine(job: Job) -> bool:
+    """Whether no recount could have much less noise than the job's own moments."""
+    return _WORTH * job.allowance.usual > COLD_ALLOWANCE.usual
+
+
+async def recount(site: Site, job: Job, columns: Columns, old: Array, fallen: bool) -> Job | None:
+    """The job under whose allowance to send the moments again, if the `old` mean is unfit.
+
+    It is if some items are known to have `fallen`, however few.
+    """
+    if not (fallen or is_blended(job, columns)):
         return None
-    wrong, square = await _misfit(site, job, source, columns)
+    wrong, square = (0, 0) if fallen else await _misfit(site, job, columns, old)
     usual, most = job.allowance.usual, job.allowance.most
     affordable = _SPARE_SHARE * (most - usual) * usual / noise.tally_exposure(job, "moments")
-    enough = usual * job.columns / (_CLOSE_ENOUGH**2 * square or 1)
+    enough = np.inf if fallen else usual * job.columns / (_CLOSE_ENOUGH**2 * square or 1)
     finer = float(min(COLD_ALLOWANCE.usual, affordable, enough))
-    if finer < _WORTH * usual or wrong * finer <= _WORTH * job.columns * usual:
+    fit = not fallen and wrong * finer <= _WORTH * job.columns * usual
+    if finer < _WORTH * usual or fit:
         return None
     return replace(job, allowance=Allowance(finer, finer))

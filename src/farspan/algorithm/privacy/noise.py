@@ -20,10 +20,14 @@ from farspan.kernels.tally import Tally
 from farspan.keystream import Key, Label
 
 LEAST_SIGMA = 1.5  # the deviation on each value of a product, over the most that one row may add
+LEAST_COUNT_NOISE = 2 * LEAST_SIGMA
 _MOMENTS_SHARE = 1 / 12  # of a job's usual exposure, and as much again for IDF
 _TALLY_WEIGHT = 2.25  # an entry shows in a count, a sum and, under twice the noise, a square
 GRAM_SHARE, CAPS_SHARE = 1 / 16, 1 / 50  # of a pass's exposure
-_PRICE_SHARE = 0.05  # of a job's usual exposure
+_CHECKS_SHARE, _SHORTFALL_SHARE = 0.05, 0.002  # of a job's usual exposure; the first has the second
+# A shortfall is two numbers and names no item, so its noise covers one entry. It grows with the
+# paid noise once that is this many times as large.
+_SHORTFALL_DILUTION = 200
 _SURE = 3  # deviations
 
 
@@ -37,7 +41,7 @@ def _normal(key: Key, shape: tuple[int, ...], first: int = 0) -> Array:
 def count_noise(job: Job) -> float:
     """In rows. Sums get as much times a usual value, and squares twice that times its square."""
     variance = _TALLY_WEIGHT / (job.allowance.usual * _MOMENTS_SHARE)
-    return max(math.sqrt(variance), 2 * LEAST_SIGMA)
+    return max(math.sqrt(variance), LEAST_COUNT_NOISE)
 
 
 def tally_exposure(job: Job, kind: str) -> float:
@@ -74,13 +78,32 @@ def pack_tally(job: Job, survey: Survey, kind: str, own: Tally, span: slice, siz
 
 def price_exposure(job: Job) -> float:
     """Of the "variance" message."""
-    return _PRICE_SHARE * job.allowance.usual
+    return (_CHECKS_SHARE - _SHORTFALL_SHARE) * job.allowance.usual
+
+
+def _shortfall_exposure(job: Job) -> float:
+    """Of each "shortfall" message. A night sends two."""
+    return _SHORTFALL_SHARE * job.allowance.usual / (2 if job.layout.inherited else 1)
+
+
+def shortfall_sigma(job: Job) -> float:
+    """Their noise, over an entry's part."""
+    return max(1 / math.sqrt(_shortfall_exposure(job)) / _SHORTFALL_DILUTION, LEAST_SIGMA)
+
+
+async def shortfall_outlet(
+    job: Job, source: Source, survey: Survey | None, *labels: Label
+) -> "Outlet":
+    """Pays for one. `labels` are what else its figure depends on."""
+    key = _tally_key(job, survey, "shortfall").derive(shortfall_sigma(job), *labels)
+    await source.pay(key.derive("paid").secret, _shortfall_exposure(job))
+    return Outlet(key, survey is not None, shortfall_sigma(job))
 
 
 def overhead(job: Job) -> float:
     """What a job spends beside its passes and their Gram matrices."""
     idf = job.model.weighting.idf * tally_exposure(job, "fill")
-    return tally_exposure(job, "moments") + idf + price_exposure(job)
+    return tally_exposure(job, "moments") + idf + _CHECKS_SHARE * job.allowance.usual
 
 
 def with_sketches(passes: int, grams: int = 1) -> float:

@@ -9,6 +9,8 @@ import numpy as np
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.parent import Parent, read_parent
 from farspan.algorithm.privacy import averaging, davidson, dose, lines, mean, sizes, trace
+from farspan.algorithm.privacy.counting import Counted
+from farspan.algorithm.privacy.departures import forgotten
 from farspan.algorithm.privacy.noise import Trail
 from farspan.algorithm.privacy.pace import Pace
 from farspan.algorithm.privacy.price import Origin, price, probes_for
@@ -16,7 +18,7 @@ from farspan.algorithm.privacy.sizes import Guard
 from farspan.algorithm.publish import Components, Places, everywhere
 from farspan.algorithm.rows import Directions, Rows
 from farspan.algorithm.selection import Selection, select
-from farspan.arrays import Array, reciprocal
+from farspan.arrays import Array
 from farspan.codec.exact import pack
 from farspan.dataflow.blocks import Block, Deferred, cached, inner
 from farspan.dataflow.messages import expect_pooled, note
@@ -30,12 +32,16 @@ _OUTGROWN = 4  # times less noise than calls for averaging, at which a chain giv
 _WORTH_SELECTING = 0.8  # the most of the items that may be left
 
 
-async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: float) -> Components:
-    """Refuses the job if its measured cost is over the limit. `spent` is that of a recount."""
-    site, k, probes = whole.site, job.model.k, probes_for(whole)
+async def solve(
+    whole: Rows, guard: Guard, job: Job, source: Source, counted: Counted
+) -> Components:
+    """Refuses the job if its measured cost is over the limit."""
+    site, k, probes, spent = whole.site, job.model.k, probes_for(whole), counted.recounted
 
     async def picked(strip: int, places: Array | slice) -> Parent:
-        return await site.compute((await read_parent(site, job.layout, source, strip)).take, places)
+        old = await read_parent(site, job.layout, source, strip)
+        gone = counted.gone[job.layout.span(strip)][places]
+        return await site.compute(lambda: forgotten(old.take(places), gone))
 
     async def inherited(strip: int) -> Arrays:
         assert chosen is not None
@@ -55,6 +61,7 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
     _check(job, *dose.foreseen_cost(whole.columns, job))
     sums = await trace.own_sums(whole, guard)
     chosen = await _choose(whole, job, source, probes)
+    shortfall = await counted.kept(chosen.items if chosen else None)
     rows, own_job = (chosen.rows, chosen.job) if chosen else (whole, job)
     parents = Parts(site, "parent", rows.split.holders, inherited)
     items = [chosen.items] if chosen else []
@@ -107,6 +114,8 @@ async def solve(whole: Rows, guard: Guard, job: Job, source: Source, spent: floa
         reliability=reliability,
         places=places,
         along_parent=left * measured.values.sum() / ritz.values[:k].sum(),
+        counts=counted.counts,
+        shortfall=await shortfall(),
     )
 
 
@@ -124,12 +133,10 @@ async def _refine(
     state = lines.State(basis, ritz, errors, trail, [float(values.sum())], None, pace.sigma, 0)
     old = await parent(rows.layout.span(0)) if parent else None
     refine = averaging.refine if _averages(rows, values, old) else davidson.refine
-    along = (
-        ritz.values @ np.square(ritz.mix.T @ basis.overlap) * reciprocal(basis.overlap.diagonal())
-    )
-    return await refine(rows, guard, job, source, state, parent), along[
-        : job.model.k
-    ] + 2 * ritz.noise
+    # A parent's component is short by the items that have gone, and has lost their variance.
+    along = ritz.values @ np.square(ritz.mix.T @ basis.overlap) / basis.overlap.diagonal().clip(1)
+    refined = await refine(rows, guard, job, source, state, parent)
+    return refined, along[: job.model.k] + 2 * ritz.noise
 
 
 async def _along_parent(rows: Rows, w: Block, values: Array, parent: lines.Inherited) -> Array:

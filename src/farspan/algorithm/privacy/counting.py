@@ -1,0 +1,92 @@
+"""A job's moments, and what a private one makes of them beside its parent's."""
+
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.algorithm.columns import Columns
+from farspan.algorithm.job import Job, Source
+from farspan.algorithm.parent import as_stored
+from farspan.algorithm.pooling import Pooled, Pooling
+from farspan.algorithm.privacy import departures, mean, noise
+from farspan.algorithm.privacy.sizes import Survey
+from farspan.arrays import Array
+from farspan.dataflow.parts import Parts
+from farspan.dataflow.site import Site
+
+
+class Counted(NamedTuple):
+    """Beside a private job's columns."""
+
+    counts: Array  # each item's rows, by tonight's moments and the parent; 0 unless it has some
+    gone: Array  # whether each item has left the rows that the parent knew it from
+    recounted: float  # the exposure of the moments, if they were sent a second time
+    shortfall: departures.Shortfall
+    share: float  # the site's, of the rows
+    unexplained: float  # of tonight's shortfall. It is carried on, so that small rises add up.
+
+    async def kept(self, items: Array | None) -> Callable[[], Awaitable[float]]:
+        """`Solution.shortfall`, for a version that keeps those items' counts, or else all."""
+        counts = self.counts
+        if items is not None:
+            counts = np.zeros_like(counts)
+            counts[items] = self.counts[items]
+        summed = await self.shortfall.of(1, counts, self.share)
+
+        async def figure() -> float:
+            return float((await summed())[0]) - self.unexplained
+
+        return figure
+
+
+async def count(
+    site: Site,
+    job: Job,
+    source: Source,
+    pooling: Pooling,
+    tallies: Parts,
+    size: Array,
+    survey: Survey | None,
+) -> tuple[Pooled, Counted | None]:
+    """The columns have the mean to publish. The last three are as `Pooling` takes them."""
+    pooled = await pooling.moments(job, 0, tallies, size, survey)
+    columns, own_rows = pooled.columns, int(size[0])
+    if columns.rows < 2 or not columns.private_sites:
+        return pooled, None
+
+    shortfall = departures.Shortfall(site, job, source, survey, pooled.own_counts)
+    old, before, finer, gone, unexplained = None, None, None, np.zeros(job.columns, bool), 0.0
+    if job.layout.inherited:
+        parent, (old, before) = (
+            await source.parent_solution(),
+            await mean.of_parent(site, job, source),
+        )
+        share = min(own_rows, (parent.site_rows or {}).get(site.name, 0)) / parent.rows
+        tonight = await shortfall.of(0, before, share)
+        unexplained, sure = departures.rise(job, columns, parent.shortfall, await tonight())
+        if parent.shortfall is None:  # it had no noise, and kept no counts
+            before = abs(old) * (parent.rows * columns.count_noise / (columns.sum_noise or 1))
+        if finer := await mean.recount(site, job, columns, old, sure):
+            pooled = await pooling.moments(finer, 1, tallies, size, survey)
+            columns = pooled.columns
+        looked, growth = finer is not None or mean.is_fine(job), columns.rows / parent.rows
+        gone = await site.compute(
+            departures.gone, columns, before * min(growth, 1), sure and looked
+        )
+        old, unexplained = np.where(gone, 0, old), unexplained * (not looked)
+        before = None if looked else np.where(gone, 0, before * growth)
+    if job.settings.centre and columns.sum_noise:
+        columns.mean = await mean.estimate(site, job, columns, old)
+    counts = await site.compute(_counts, columns, before)
+    recounted = noise.tally_exposure(finer, "moments") if finer else 0.0
+    return pooled, Counted(counts, gone, recounted, shortfall, own_rows / columns.rows, unexplained)
+
+
+def _counts(columns: Columns, before: Array | None) -> Array:
+    """Those that stand out of their noise, as a version keeps them."""
+    counts, deviation = columns.counts, columns.count_noise
+    if before is not None:
+        counts = mean.blended(counts, deviation, before, before == 0)
+        deviation = noise.LEAST_COUNT_NOISE * np.sqrt(columns.private_sites)
+    return as_stored(np.where(counts > departures.EMPTY * deviation, counts, 0))

@@ -1,0 +1,107 @@
+"""Warm nights forget items that have left the rows, and pay for that only when some have."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+import scipy.sparse as sp
+from msgspec.structs import replace
+
+from farspan.algorithm import pooling
+from farspan.sim.inprocess import NIGHTLY_ALLOWANCE, fit
+from farspan.specs import Weighting
+from tests.algorithm import tables
+from tests.privacy.test_figures import private, thirds
+from tests.privacy.test_price import ANY_COST, generated
+
+ITEMS = 3000
+
+
+@cache
+def pools(kind):
+    """Under "apart", each site has items that the others lack."""
+    rows, length = (6000, 15) if kind == "averaged" else (36_000, 30)
+    sites = generated(rows, ITEMS, length, sites=3, values="binary")
+    if kind == "apart":
+        sites = [without(x, np.arange(site, ITEMS, 6)) for site, x in enumerate(sites)]
+    return sites
+
+
+def rows_of(kind, night):
+    """2% of them are new each night."""
+    return [x[night * (n := x.shape[0] // 60) :][: 50 * n] for x in pools(kind)]
+
+
+def without(x, items):
+    x = sp.csr_array(x * ~np.isin(np.arange(ITEMS), items))
+    x.eliminate_zeros()
+    return x
+
+
+@cache
+def first(kind):
+    return private(rows_of(kind, 0), 8)
+
+
+def middling(kind):
+    counts = sp.vstack(rows_of(kind, 0)).sum(axis=0)
+    return np.flatnonzero((counts > 50) & (counts < 100) & (first(kind).reliability > 0.5))[:30]
+
+
+def recounted(result):
+    return any((each.kind, each.round) == ("moments", 1) for each in result.mail.payloads)
+
+
+@pytest.mark.parametrize("kind", ["alike", "apart", "averaged"])
+def test_items_that_have_left_every_row_lose_their_ratings_loadings_and_mean(kind):
+    gone, parent = middling(kind), first(kind)
+    night = private([without(x, gone) for x in rows_of(kind, 1)], 8, parent)
+    assert len(gone) == 30 and not night.reliability[gone].any()
+    assert not night.components[:, gone].any()
+    assert abs(night.mean[gone].mean()) * night.solution.rows < 3
+    others = np.delete(parent.reliability, gone) > 0.5
+    assert (np.delete(night.reliability, gone)[others] > 0).mean() > 0.98
+    assert night.solution.quality.exposure <= NIGHTLY_ALLOWANCE.most
+    assert not recounted(private([without(x, gone) for x in rows_of(kind, 2)], 8, night))
+
+
+@pytest.mark.parametrize("kind", ["alike", "apart", "averaged"])
+def test_usual_nights_send_their_moments_once(kind):
+    result = first(kind)
+    for night in range(1, 6):
+        assert not recounted(result := private(rows_of(kind, night), 8, result))
+
+
+def test_items_that_leave_a_few_at_a_time_add_up():
+    gone, result = middling("alike"), first("alike")
+    for night in range(1, 9):
+        result = private([without(x, gone[:night]) for x in rows_of("alike", 0)], 8, result)
+    assert not result.reliability[gone[:4]].any()
+
+
+def test_erased_users_leave_no_trace_on_items_that_a_few_others_have():
+    """Values vary, so the noise on the sums would hide them."""
+    rng, items = np.random.default_rng(0), np.arange(ITEMS - 30, ITEMS)
+    sites = thirds(tables.ratings(rng, 9000, 300))
+    sites = [sp.hstack([x, sp.random(3000, ITEMS - 300, 0.001, rng=rng)], "csr") for x in sites]
+    club = sp.csr_array(np.outer(np.full(40, 2.0), np.isin(np.arange(ITEMS), items)))
+    parent = private([sp.vstack([sites[0], club], "csr"), *sites[1:]], 8)
+    night = private(sites, 8, parent)
+    assert night.mean[items].mean() < 0.3 * parent.mean[items].mean()
+    assert np.median(night.reliability[items]) == 0
+
+
+def test_a_model_without_a_mean_forgets_them_too():
+    settings, gone = replace(ANY_COST, centre=False), middling("alike")
+    parent = fit(sites := rows_of("alike", 0), 8, settings, policy="private")
+    sites = [without(x, gone) for x in sites]
+    night = fit(sites, 8, settings, policy="private", parent=parent, warm=True)
+    assert parent.reliability[gone].all() and not night.reliability[gone].any()
+
+
+def test_a_night_gives_rare_items_their_idf():
+    sites, result = generated(12_000, 2000, 10, sites=3, values="binary"), None
+    exact = pooling.inverse_frequency(counts := sp.vstack(sites).sum(axis=0), 12_000)
+    for _ in range(4):
+        result = private(sites, 4, result, weighting=Weighting(idf=True))
+        assert np.median(abs(result.idf / exact - 1)[(counts > 10) & (counts < 30)]) < 0.04
