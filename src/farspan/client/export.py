@@ -1,8 +1,10 @@
 """Writes a version to a folder, a block at a time."""
 
+import signal
 import tempfile
-from collections.abc import Iterator, Mapping
-from contextlib import ExitStack
+import threading
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, BinaryIO, Literal
 
@@ -45,7 +47,10 @@ def export(
 
     with writing_to(folder):
         make_output_folder(folder)
-        with tempfile.TemporaryDirectory(prefix=".export-", dir=folder) as name:
+        with (
+            _cleaning_up_first() as defer_signals,
+            tempfile.TemporaryDirectory(prefix=".export-", dir=folder) as name,
+        ):
             draft = Path(name)
             names = model.feature_names_in_
             writers[format](model, blocks(), names, draft)
@@ -55,7 +60,34 @@ def export(
             files = {path.name: file_digest(path) for path in sorted(draft.iterdir())}
             checks = {ARRAYS_DIGESTS: digests, NAMES_DIGEST: names_digest(names), FILES: files}
             (draft / MANIFEST).write_bytes(_manifest(model, {**checks, **(extra or {})}))
+            defer_signals()
             move_in(draft, files, folder)
+
+
+@contextmanager
+def _cleaning_up_first() -> Iterator[Callable[[], None]]:
+    """A signal that would end the process at once does so at the end. Until the yielded function
+    is called, it also stops the work. Python lets only the main thread catch one.
+    """
+    received: list[int] = []
+    deferred = threading.Event()
+
+    def stop(number: int, _: object) -> None:
+        received.append(number)
+        if not deferred.is_set():
+            deferred.set()
+            raise SystemExit(128 + number)
+
+    try:
+        with ExitStack() as stack:
+            for number in signal.SIGTERM, signal.SIGHUP:
+                is_main = threading.current_thread() is threading.main_thread()
+                if is_main and signal.getsignal(number) == signal.SIG_DFL:
+                    stack.callback(signal.signal, number, signal.signal(number, stop))
+            yield deferred.set
+    finally:
+        if received:
+            signal.raise_signal(received[0])
 
 
 def make_output_folder(folder: Path) -> None:
