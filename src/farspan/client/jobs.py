@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from farspan.client.connection import Connection, url
+from farspan.client.versions import VersionsClient
 from farspan.errors import Conflict, FarspanError, NotReady, Refused
 from farspan.jobs.api import JobRequest, JobStatus, ModelStatus, Prediction, Spread, Why
 from farspan.specs import ModelSpec
@@ -93,8 +94,43 @@ class JobsClient:
         If some site is still away `linger_s` after the version became readable here, this returns
         a status without `seconds` and `wan_bytes`. After `timeout_s` it raises `NotReady`, and
         the job goes on. If the version did not become the latest, `held_back` says why.
+        So it also waits for any later job that could yet take its place with older rows.
         """
         deadline_s = time.monotonic() + (float("inf") if timeout_s is None else timeout_s)
+        status = self._wait(job, deadline_s, on_status, linger_s)
+        if status.held_back or not status.request.wait_for_seal:
+            return status
+        for rival in self._rivals(status):
+            while not self.status(rival, _clamp(deadline_s - time.monotonic(), POLL_S)).ended:
+                if time.monotonic() >= deadline_s:
+                    raise NotReady(
+                        f"job {job} has committed, but job {rival} may yet take its place with "
+                        "older rows; wait again, or cancel that"
+                    )
+        return _committed(self.status(job))
+
+    def _rivals(self, status: JobStatus) -> list[str]:
+        """The running jobs that came while it waited for its seal. Their numbers are higher."""
+        model, label = status.request.model, status.request.wait_for_seal
+        later = [
+            other
+            for other in self.jobs(model)
+            if other.version > status.version and other.request.wait_for_seal != label
+            if not (other.ended or (other.request.wait_for_seal and other.state == "waiting"))
+        ]
+        if not later:
+            return []
+        cuts = VersionsClient(self._connection).open(model, status.version).manifest.cuts.values()
+        last_us = max(cut.cutoff_us for cut in cuts)
+        return [other.job for other in later if other.submitted_us < last_us]
+
+    def _wait(
+        self,
+        job: str,
+        deadline_s: float,
+        on_status: Callable[[JobStatus], None] | None,
+        linger_s: float,
+    ) -> JobStatus:
         poll_s = LIVE_POLL_S if on_status else POLL_S
         while True:
             status = self.status(job, _clamp(deadline_s - time.monotonic(), poll_s))

@@ -1,0 +1,15 @@
+# A night exited 0, and a later job then brought older rows back
+
+**Found in** the project's own records, as a lead.
+
+**How it showed.** A job was submitted by hand while the night waited for its seal, and was still running when the night committed. `job wait` exited 0. The other job had the higher number, so readers then lost the night's rows.
+
+**Cause.** `held_back` says that the latest version has older rows only once that has committed, and nobody asked again.
+
+**Fix.** `wait`, for a job with a seal, also waits for the unfinished jobs of the model that have a higher number and came before its last cut. It then exits with 4 if one has taken its place, and `nightly.sh` renews.
+It passes over jobs that wait for a seal of their own. Holding the other version back instead would make verdicts depend on the order of arrival, in which sites differ.
+A job that is submitted afterwards with an earlier `--cutoff` is meant to bring older rows back.
+
+**Test.** `tests/jobs/test_later_job.py`.
+
+**Cost.** Two more requests, and such a wait lasts as long as the other job.

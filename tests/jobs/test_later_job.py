@@ -1,0 +1,46 @@
+"""A night is not reported as served while a job with older rows may still take its place."""
+
+import pytest
+
+from farspan.errors import NotReady
+from tests.jobs.stage import SITES, on_stage
+from tests.jobs.test_unserved import NIGHT, renewed, seal
+from tests.support.site import eventually
+
+
+async def held_job(stage, job):
+    """It has cut its rows, and stays unfinished until the returned event. Others pass."""
+    reached, opened = stage.script.gate("b", "end")
+    await stage.submit(job)
+    await reached.wait()
+    del stage.script.hooks["b", "end"]
+    return opened
+
+
+@pytest.mark.parametrize("cancelled", [False, True])
+@on_stage()
+async def test_a_night_waits_for_a_job_that_came_before_its_seal(stage, cancelled):
+    await stage.jobs["a"].submit(NIGHT, "night")
+    opened = await held_job(stage, "by-hand")
+    await stage.put("b", "night")
+    await seal(stage)
+    await eventually(lambda: stage.latest() == [1] * len(SITES))
+    with pytest.raises(NotReady, match="job by-hand may yet take its place"):
+        await stage.jobs["a"].wait("night", timeout_s=0)
+    if cancelled:
+        await stage.jobs["a"].cancel("by-hand")
+    opened.set()
+    assert bool((await stage.wait("night")).held_back) != cancelled
+    assert await renewed(stage) == ("night" if cancelled else "night.2")
+
+
+@on_stage()
+async def test_but_not_for_one_that_has_its_rows_or_waits_for_the_next_night(stage):
+    reached, night_ends = stage.script.gate("b", "end")
+    await stage.jobs["a"].submit(NIGHT, "night")
+    await stage.submit("tomorrow", wait_for_seal="tomorrow")
+    await seal(stage)
+    await reached.wait()
+    await held_job(stage, "by-hand")
+    night_ends.set()
+    assert not (await stage.wait("night")).held_back
