@@ -15,7 +15,7 @@ A killed addition of a Delta table was refused for good after one more commit. A
   It finishes that load, and then refuses the rest.
 - If the site has additions without a record, a text file of several blocks is also read as 0.1.0 cut it.
 
-**Not covered.** Rewritten files are not recognised if the earlier load had under four distinct lines, under about a thousandth of the new ones, or was made before this release.
+**Not covered.** Rewritten files are not recognised if the earlier load was made before this release. Very small and very large ones have [their own entry](bug-added-among-many.md).
 An interrupted load whose file was rewritten in another order needs the old file, and the message says so.
 
 **Test.** `tests/inputs/test_grown.py`.

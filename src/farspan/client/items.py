@@ -11,6 +11,7 @@ from farspan.client.connection import Connection
 from farspan.client.rows import RowsClient
 from farspan.errors import BadInput, NotFound
 from farspan.rows.api import Meant
+from farspan.rows.texts import check_list
 from farspan.specs import Cut
 from farspan.versions.api import Manifest
 
@@ -113,6 +114,7 @@ class ItemNames:
         """The column of each item. If unknown ones are allowed, each gets one from `width` on."""
         if isinstance(items, str):
             raise BadInput(f"items must be a list; put the single item {items!r} in one")
+        check_list(items, "items")
         given = items.tolist() if isinstance(items, np.ndarray) else list(items)
         found = self._find(list({item for item in given if isinstance(item, str)}))
         numbers = [found[item] if isinstance(item, str) else item for item in given]

@@ -9,7 +9,14 @@ from numpy.typing import NDArray
 
 from farspan.errors import BadInput
 from farspan.inputs.options import ReadOptions
-from farspan.inputs.roles import Layout, check_stored, choose_columns, pandas_index, role_of
+from farspan.inputs.roles import (
+    Layout,
+    check_no_times,
+    check_stored,
+    choose_columns,
+    pandas_index,
+    role_of,
+)
 
 
 class LongTable:
@@ -53,6 +60,8 @@ class LongTable:
         self.items, self.item_positions = _distinct(items, "item")
         """The distinct items, and each line's position among them."""
         self.values = values[0] if values else np.ones(len(users))
+        if self.values.dtype.kind in "iuf":
+            check_no_times("the table", [*map(str, chosen)], self.values, options)
 
 
 def column_labels(table: Any) -> list[Any] | None:

@@ -13,6 +13,7 @@ SPACED_GROUP = "(\\d)[ '\xa0\u202f](\\d{3})\\b"
 HINT = "name the decimal mark with --decimal . or --decimal ,"
 ASSUMED = "a point, by custom"
 WHOLE = "no mark"
+USUAL, QUOTED = "a point between commas", "a comma between commas"
 PERHAPS_THOUSANDS = r"^[+-]?[1-9]\d{0,2}[.,]\d{3}$"
 
 
@@ -64,7 +65,9 @@ class Numbers:
             marks = re.findall("[.,]", clear[0].as_py())
             only_groups = len(marks) > 1 and len(set(marks)) == 1
             mark = _other(marks[-1]) if only_groups else str(marks[-1])
-            self._note(mark, where(pc.index(texts, clear[0]).as_py()))
+            self._note(mark, place := where(pc.index(texts, clear[0]).as_py()))
+            if mark == self._delimiter:
+                self._note(QUOTED, place)
             return mark
         first = pc.index(unclear, True).as_py()
         doubt = f"{where(first)}: {texts[first].as_py()!r} may be a fraction or thousands"
@@ -72,15 +75,15 @@ class Numbers:
         is_usual = self._delimiter == "," or (self._delimiter != ";" and not unclear.false_count)
         if not is_usual or _any(pc.match_substring(texts, ",")):
             raise BadInput(f"{doubt}; {HINT}")
-        if self._delimiter != ",":
-            self._note(ASSUMED, doubt)
+        self._note(USUAL if self._delimiter == "," else ASSUMED, doubt)
         return "."
 
     def _note(self, way: str, place: str) -> None:
         marks = self._marks
         marks.setdefault(way, place)
-        if {ASSUMED, ","} <= marks.keys():
-            raise BadInput(f"{marks[ASSUMED]}, since {marks[',']} has a decimal comma; {HINT}")
+        for point, comma in (ASSUMED, ","), (USUAL, QUOTED):
+            if {point, comma} <= marks.keys():
+                raise BadInput(f"{marks[point]}, since {marks[comma]} has a decimal comma; {HINT}")
         if {ASSUMED, WHOLE} <= marks.keys():
             raise BadInput(f"{marks[ASSUMED]}, since {marks[WHOLE]} has a whole number; {HINT}")
 

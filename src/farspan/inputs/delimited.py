@@ -26,7 +26,7 @@ from farspan.inputs.odd_lines import (
     check_not_the_header,
 )
 from farspan.inputs.options import NO_COLUMN, ReadOptions
-from farspan.inputs.roles import ROLES, asked_columns
+from farspan.inputs.roles import ROLES, asked_columns, check_no_times
 from farspan.inputs.spelling import Spelling, spellings_for
 from farspan.inputs.tables import table_entries
 from farspan.inputs.threads import map_ahead
@@ -59,7 +59,9 @@ def open_delimited(file: File, options: ReadOptions) -> Source:
         ):
             if len(columns) > 2:
                 columns[2] = numbers.parse(columns[2], where)
-            yield table_entries(columns, where, done)
+            entries = table_entries(columns, where, done)
+            check_no_times(file.name, choice.names, entries.values, options)
+            yield entries
 
     reading = f"{choice.describe()}; {dialect.describe()}"
     heading = choice.heading
@@ -81,14 +83,14 @@ def open_delimited(file: File, options: ReadOptions) -> Source:
 
 
 def _options_of_0_2(dialect: Dialect, choice: Choice, options: ReadOptions) -> ReadOptions | None:
-    """It took a quoted `# ...` at the top for a comment, and the header 0,1,2,3 for data."""
+    """It took a quoted `# ...` at the top for a comment, and the header 0,1 or 0,1,2,3 for data."""
     if not dialect.has_header:
         comments = len(
             [*takewhile(lambda fields: re.fullmatch(COMMENT, fields[0]), dialect.sample)]
         )
         skip_lines = dialect.skipped_lines + comments
         return structs.replace(options, skip_lines=skip_lines) if comments else None
-    if dialect.names != [*map(str, range(max(4, len(dialect.names))))]:
+    if len(dialect.names) == 3 or dialect.names != [*map(str, range(len(dialect.names)))]:
         return None
     places = zip(ROLES, choice.positions, strict=False)
     columns = {f"{role}_column": f"position:{at + 1}" for role, at in places if at in choice.stored}

@@ -174,10 +174,7 @@ def _is_header(place: str, first: list[str], rest: list[list[str]], options: Rea
     digits = max(sum(map(str.isdigit, name)) for name in first)
     if any(map(is_number, first)):
         # pandas calls unnamed columns 0, 1, 2, and a pivot's items may be numbers.
-        over_words = not any(is_number(fields[0]) for fields in rest)
-        from_pandas = first == [*map(str, range(len(first)))] and (
-            len(first) > 2 or (rest and over_words)
-        )
+        from_pandas = first == [*map(str, range(len(first)))]
         if first[0] and not from_pandas and role_of(first[0]) != "user":
             return False
     elif any(stem(name) in map(stem, below) for name, below in columns):

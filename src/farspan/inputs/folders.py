@@ -49,9 +49,12 @@ class Found(NamedTuple):
 
 
 class Walker:
-    """Finds one load's files. It looks only once into each folder above those that are named."""
+    """Finds one load's files. It looks only once into each folder above those that are named.
 
-    def __init__(self, named: Iterable[str]) -> None:
+    A `full` load drops the rows that it lacks.
+    """
+
+    def __init__(self, named: Iterable[str], full: bool = False) -> None:
         folders = {part for path in named for part in path.split("/")}
         values = Counter(folder.partition("=")[0] for folder in filter(is_partition, folders))
         self._several_days = sum(map(is_date, folders)) > 1
@@ -59,6 +62,8 @@ class Walker:
         self._markers: dict[str, dict[str, FileType]] = {}
         self._arriving: dict[str, dict[str, str]] = {}
         self._hidden: File | None = None  # passed over in this walk, though it may hold rows
+        self._empty: File | None = None  # a folder without a marker
+        self._needs_markers = full  # or else its writer is seen to leave them
 
     def walk(self, root: File) -> list[Found]:
         """The files and Delta tables at or below `root`, in order of name.
@@ -70,9 +75,11 @@ class Walker:
         if not found and (root / SUCCESS).type() != FileType.File:
             raise BadInput(f"the folder {root} has no files")
         if not found and self._hidden:
+            raise _only_hidden(root, self._hidden)
+        if self._empty and self._needs_markers:
             raise BadInput(
-                f"the folder {root} has only hidden files, such as {self._hidden}; rename those "
-                "that hold rows, or if there are no rows, remove them"
+                f"the folder {self._empty} has no files and no {SUCCESS}, as a failed export "
+                "leaves; write it again, or if it has no rows, remove it"
             )
         if all(each.delta is None for each in found):
             self._check_surroundings(root, kind)
@@ -120,11 +127,17 @@ class Walker:
             unfinished.check_finished(place, listing)
             folder = self._with_partition(place, place.path.name, named)
             finished = place.finished or SUCCESS in listing
-            for name, kind in listing.items():
-                if not re.fullmatch(HIDDEN, name):
-                    yield from self._walk(replace(folder / name, finished=finished), kind)
-                elif not re.fullmatch(NO_DATA, name):
-                    self._hidden = folder / name
+            self._needs_markers |= SUCCESS in listing
+            shown = {name: kind for name, kind in listing.items() if not re.fullmatch(HIDDEN, name)}
+            hidden = [n for n in listing if n not in shown and not re.fullmatch(NO_DATA, n)]
+            if hidden:
+                self._hidden = folder / hidden[-1]
+            if hidden and not (shown or named):
+                raise _only_hidden(place, folder / hidden[-1])
+            if not (shown or finished):
+                self._empty = place
+            for name, kind in shown.items():
+                yield from self._walk(replace(folder / name, finished=finished), kind)
         else:
             wrong = "does not exist" if kind == FileType.NotFound else "is not a regular file"
             raise BadInput(f"{place} {wrong}")
@@ -174,6 +187,13 @@ class Walker:
                     check_plain(folder, found)
             self._markers[folder.url] = found
         return self._markers[folder.url]
+
+
+def _only_hidden(folder: File, example: File) -> BadInput:
+    return BadInput(
+        f"the folder {folder} has only hidden files, such as {example}; rename those "
+        "that hold rows, or if there are no rows, remove them"
+    )
 
 
 def _delta_partition(named: File, table: File, below: list[str]) -> Found:

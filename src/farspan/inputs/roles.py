@@ -9,6 +9,9 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+import numpy as np
+from numpy.typing import NDArray
+
 from farspan.errors import BadInput
 from farspan.inputs.options import NO_COLUMN, ReadOptions
 
@@ -43,6 +46,7 @@ MOMENT = (
 )
 PERIOD = r"(.*_)?(year|month|week|day|night|hour|dt|ds)"  # as the name of a partition
 SETTING = r"n|data|val|tf|cnt|count|freq|frequency|units|weight|score"  # as in `trials/n=1000`
+UNITS = (1, 1e3, 1e6, 1e9)  # in a second
 LINE_NUMBER = r"index|unnamed_0|level_0|index_level_\d+"
 
 
@@ -78,6 +82,20 @@ def check_stored(name: str, chosen: Sequence[str], ranges: Collection[str]) -> N
         raise BadInput(
             f"{name} has {column!r} only as the range of a frame's index, which is wrong if the "
             "table was sorted since; pass the frame itself, or call its `reset_index()` first"
+        )
+
+
+def check_no_times(
+    name: str, roles: Sequence[str], values: NDArray[Any], options: ReadOptions
+) -> None:
+    """`view_time` may be how long, or when. Durations are far below Unix's times, in any unit."""
+    if len(roles) < 3 or options.value_column or not _letters(roles[2]).endswith("time"):
+        return
+    times = sum(np.count_nonzero((1e9 * n <= values) & (values < 2.2e9 * n)) for n in UNITS)
+    if 2 * times > len(values):
+        raise BadInput(
+            f"{name}: the column {roles[2]!r} holds what may be times, such as {values.max():.0f}; "
+            f"count lines with --value-column {NO_COLUMN}, or name the value with that option"
         )
 
 

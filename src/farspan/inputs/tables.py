@@ -15,7 +15,7 @@ from farspan.inputs.files import File
 from farspan.inputs.folders import not_plain
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.partitions import Partition
-from farspan.inputs.roles import ROLES, check_stored, pandas_index
+from farspan.inputs.roles import ROLES, check_no_times, check_stored, pandas_index
 from farspan.inputs.spelling import spellings_for
 from farspan.inputs.threads import map_ahead
 
@@ -176,6 +176,7 @@ def open_batches(
 
         arrays = choice.columns(list(map(column, chosen)), len(table))
         entries = table_entries(arrays, lambda i: f"{name}, row {start + 1 + i}", done)
+        check_no_times(name, choice.names, entries.values, options)
         for spelling, ids in zip(spellings, (entries.keys, entries.items), strict=False):
             if pa.types.is_large_string(ids.type):
                 spelling.check(ids, entries.where)

@@ -1,6 +1,6 @@
 """Millions of short strings in two arrays, as row keys and item names travel."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import Any, TypeAlias
@@ -25,8 +25,7 @@ class Texts:
         """Pack strings or integers. An integer is the same as its decimal text."""
         if isinstance(texts, Texts):
             return texts
-        if isinstance(texts, str):
-            raise BadInput(f"expected a list of keys or names, not the single text {texts!r}")
+        check_list(texts, "keys or names")
         if isinstance(texts, range):
             texts = np.arange(texts.start, texts.stop, texts.step)
         if isinstance(texts, np.ndarray) and texts.dtype.kind in "iu":
@@ -114,6 +113,15 @@ def check_offsets(offsets: NDArray[np.int64], total: int, what: str) -> None:
     spans = offsets.ndim == 1 and len(offsets) and offsets[0] == 0 and offsets[-1] == total
     if not spans or np.any(offsets[1:] < offsets[:-1]):
         raise BadInput(f"{what} must rise from 0 to {total}")
+
+
+def check_list(given: object, what: str) -> None:
+    """Text, bytes and tables can be iterated too, but give letters, numbers or labels."""
+    if isinstance(given, str | bytes | bytearray | memoryview):
+        raise BadInput(f"expected a list of {what}, not the single text {given!r}; put it in one")
+    columns = given.values() if isinstance(given, Mapping) else ()
+    if len(getattr(given, "shape", ())) > 1 or any(map(np.ndim, columns)):
+        raise BadInput(f"expected a list of {what}, not a table; pass one of its columns")
 
 
 def _encode(text: object) -> bytes:
