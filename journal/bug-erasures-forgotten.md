@@ -6,7 +6,7 @@
   And jobs with an earlier cut committed until three quarters of the deadline, not half.
 - **Cause.** Marks were kept only while some known load was older, and an erasure was dated by its arrival, or by the latest day of any row.
 - **Fix.** Marks are always kept, with a day, which `--as-of` can set or mend. A repeat stores the marks that its receipt lacks. An erasure searches later days for its own keys.
-  The other sites remember each erasure's day under a keyed hash of its id, and a site with an unsettled loss asks them. The key is in the site's log, so after emptied folders the day must be given.
+  The other sites remember each erasure's day under a keyed hash of its id, and a site with an unsettled loss asks them.
   From half of the deadline on, the log bars earlier cuts; the rewrite still waits until three quarters, so that it serves several erasures.
 - **A list that is erased every night** added 7 MB a million keys each time, which another such test found. An erasure of 1,000 keys or more now takes its keys from the earlier ones that it covers.
   A receipt keeps the digest of the batch as it was sent, so a retry still finds it. Such an erasure cannot be mended to a day before those whose keys it took.

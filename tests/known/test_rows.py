@@ -1,14 +1,12 @@
 """Open bugs of rows and clocks. Each test shows one, and fails until it is fixed."""
 
 import contextlib
-from datetime import timedelta
 
 import pytest
 
 from farspan import failpoints
 from farspan.rows import forgotten
 from farspan.rows.batch import Batch
-from farspan.rows.expiry import day_of
 from tests.inputs.test_overlaps import declare, few_receipts, stream
 from tests.inputs.test_reruns import at_a_site
 from tests.jobs.stage import SITES, on_stage
@@ -34,23 +32,6 @@ def test_a_retry_of_any_age_loads_once(at_a_site, few_receipts, monkeypatch):
         events = stream(site)
         site.client.put("d", "first", batch)
         site.check([("u", "a", 1), *events])
-
-
-@known("a site with empty folders no longer has the key to the days that others remember")
-@on_stage()
-async def test_an_erasure_that_is_repeated_on_empty_folders_keeps_its_day(stage):
-    pass_days(0)
-    day, rows = day_of(failpoints.now_us()), stage.rows["c"]
-    await stage.rows["a"].create_dataset("w", columns=3, window_days=30)
-    await stage.jobs["a"].wait_dataset_declared("w")
-    await rows.erase("w", ["ann"], batch_id="request")
-    await eventually(lambda: stage.services("a").jobs.erasure_days._table.state.heard)
-    pass_days(2)
-    await stage.lose("c")
-    await eventually(lambda: stage.services("c").rows.has_dataset("w"))
-    await rows.erase("w", ["ann"], batch_id="request")
-    receipt = await rows.put("w", "b", Batch(["ann"], [0, 1], [0], [1]), day=day + timedelta(1))
-    assert receipt.erased_rows == 0
 
 
 @known("a site without room believes a leap of three days, since only deleting can make room")

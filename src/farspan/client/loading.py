@@ -275,12 +275,12 @@ def save(
         client.await_items(dataset, new)
     load = _begin(client, dataset, staged, run)
     try:
-        receipts = _send(client, dataset, staged, load, on_progress)
+        receipts = _send(client, dataset, staged, load, run, on_progress)
     except Conflict:  # a site without a record of the load can only tell by its batches
         if not (load.unchecked and run.correct):
             raise
         load = _begin(client, dataset, staged, run, differs=True)
-        receipts = _send(client, dataset, staged, load, on_progress)
+        receipts = _send(client, dataset, staged, load, run, on_progress)
     before = load.progress
     if before.dropped and run.correct and not (full or run.day):
         raise Conflict(
@@ -356,7 +356,7 @@ def _begin(
 
 
 def _send(
-    client: RowsClient, dataset: str, staged: Staged, load: Load, on_progress: OnProgress
+    client: RowsClient, dataset: str, staged: Staged, load: Load, run: Run, on_progress: OnProgress
 ) -> dict[int, Receipt]:
     """The receipts of the batches that it sends, by number.
 
@@ -364,18 +364,19 @@ def _send(
     """
     if load.bounds != staged.bounds:
         staged.split_at(load.bounds)
+    erased_on = (run.as_of if run.name else load.as_of) if load.op == "erase" else None
 
     def send(number: int) -> Receipt:
         batch = _as_stored(client, dataset, load, staged.columns, staged.batch(number))
         batch_id, waiting = f"{load.id}:{number}", batch.width > WAITING
-        return client.put(dataset, batch_id, batch, day=load.day, waiting=waiting)
+        return client.put(dataset, batch_id, batch, day=load.day, waiting=waiting, as_of=erased_on)
 
     found = [number for number in range(len(staged)) if load.progress.has(number)]
     missing = [number for number in range(len(staged)) if not load.progress.has(number)]
     receipts: dict[int, Receipt] = {}
     with Pool(SENDERS) as pool:
-        # The site checks an id against the content, and takes back what it has lost.
-        if found and (load.unchecked or client.holdings(dataset).unreadable):
+        # The site checks an id against the content, mends a day, and takes back what it has lost.
+        if found and (load.unchecked or erased_on or client.holdings(dataset).unreadable):
             receipts.update(zip(found, pool.map(send, found), strict=True))
         done = len(found)
         first = [number for number in staged.hardest if number in missing]

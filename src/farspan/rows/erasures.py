@@ -1,5 +1,6 @@
 """Keeps erased rows out of loads that are older than their erasure."""
 
+from collections.abc import Callable
 from datetime import date
 
 import numpy as np
@@ -99,8 +100,17 @@ def later_than(
     """
     if not ledger.erased:
         return []
-    load = ledger.loads.get(_load_id(batch_id))
     saved = ledger.receipts.get(batch_id) or forgotten.find(ledger, batch_id)
+    until_us = saved.time_us if saved else FOREVER_US
+    covers = is_older(ledger, batch_id, day, first_us)
+    return [each for each in ledger.erased if each.time_us < until_us and covers(each)]
+
+
+def is_older(
+    ledger: Ledger, batch_id: str, day: date | None = None, first_us: int = FOREVER_US
+) -> Callable[[Erased], bool]:
+    """Tells whether a batch's rows are older than an erasure."""
+    load = ledger.loads.get(_load_id(batch_id))
     first_us = min(first_us, load.first_us) if load else first_us
     dated = day or (load and load.exported)
 
@@ -113,8 +123,7 @@ def later_than(
             return True
         return first_us < (each.first_us or each.time_us)
 
-    until_us = saved.time_us if saved else FOREVER_US
-    return [each for each in ledger.erased if each.time_us < until_us and covers(each)]
+    return covers
 
 
 def without(batch: Batch, erasures: list[Erased]) -> tuple[Batch, int]:

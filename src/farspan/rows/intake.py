@@ -3,16 +3,18 @@
 import asyncio
 from contextlib import suppress
 from datetime import date, timedelta
+from itertools import count
 
+import numpy as np
 from msgspec.structs import replace
 
-from farspan.errors import BadInput, NotReady, Unavailable
+from farspan.errors import BadInput, Conflict, NotReady, Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows import barring, erasures, losses, pages, progress, segment
 from farspan.rows.api import Dataset, Receipt
 from farspan.rows.batch import MAX_BATCH_BYTES, WAITING, Batch
 from farspan.rows.commands.batches import Record, Remember
-from farspan.rows.expiry import day_of
+from farspan.rows.expiry import day_of, start_us
 from farspan.rows.resending import take_again
 from farspan.rows.segment import Built
 from farspan.rows.shards import Shards
@@ -76,6 +78,8 @@ class Intake:
                 if isinstance(stored, Receipt):
                     if barred:
                         await self._remember(declared, stored, barred, as_of)
+                    if barred and as_of:
+                        return await self._erase_again(stored, batch, erase_within_s, as_of)
                     return stored
                 record = stored
             ledger, members = store.state.ledger(dataset), host.log.members()
@@ -113,10 +117,35 @@ class Intake:
     ) -> None:
         """For an erasure that is sent again."""
         own = erasures.records_of(self._store.state.ledger(dataset.name), receipt)
-        if not own or as_of not in (None, own[0].day):
-            marks = b"".join(each.marks for each in barred)
-            change = Remember(dataset.name, dataset.generation, receipt.batch_id, marks, as_of)
+        # Of a day that was given, 0.3.0 kept the start as its time.
+        if not own or (as_of and (as_of != own[0].day or own[0].asked_us == start_us(as_of))):
+            marks, when = b"".join(each.marks for each in barred), (as_of, barred[0].asked_us)
+            change = Remember(dataset.name, dataset.generation, receipt.batch_id, marks, *when)
             await self._store.table.propose(change)
+
+    async def _erase_again(
+        self, first: Receipt, batch: Batch, within_s: float, as_of: date
+    ) -> Receipt:
+        """Those users whose old lines came in while an erasure's day was too early.
+
+        Returns the receipt of the last erasure that this has taken.
+        """
+        dataset, ledger = first.dataset, self._store.state.ledger(first.dataset)
+        last, names = first, (f"{first.batch_id.replace(':', '.')}.again{n}" for n in count(1))
+        while again := ledger.receipts.get(name := next(names)):
+            last = again
+        hashes = await self._host.io(segment.hash_keys, batch.keys)
+        erasure = erasures.records_of(ledger, first)[0]
+        old, new = await self.barring.loaded_since(dataset, hashes, erasure, first.time_us)
+        if both := int((old & new).sum()):
+            raise Conflict(
+                f"erasure {first.batch_id} is now of {as_of}, but {both} of its users have since "
+                "been given both older and newer lines; erase them under a new id with the same "
+                "--as-of, and then load the newer lines again under new ids"
+            )
+        if not old.any():
+            return last
+        return await self.put(dataset, name, batch.take(np.flatnonzero(old)), within_s, as_of=as_of)
 
     async def _first_saved_us(self, dataset: str, batch_id: str, batch: Batch) -> int:
         """When an earlier release saved the same batch. Only one with erased rows is looked for."""

@@ -129,6 +129,14 @@ def stamped_in(
     return np.asarray(np.any(inside, axis=0))
 
 
+def unerased(words: Words, found: Offsets) -> NDArray[np.bool_]:
+    """Which records are later than every erasure of their key among them."""
+    stamps, erasing = longs(words, found + records.STAMP), words[found + FLAGS] & records.ERASE > 0
+    keys, places = np.unique(longs(words, found), return_inverse=True)
+    np.maximum.at(erased := np.zeros(len(keys), np.uint64), places[erasing], stamps[erasing])
+    return np.asarray(stamps > erased[places])
+
+
 def rows_at(
     runs: Runs, cutoff_us: int, without: Sequence[int] = (), only: NDArray[np.uint64] | None = None
 ) -> list[Slice]:
