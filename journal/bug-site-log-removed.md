@@ -8,6 +8,7 @@
 
 **Fix.** A write counts only if the database and its journal are still the files that were opened, and an idle node looks every 2 s. If they are not, the node writes its whole log afresh from memory,
 and sets aside any other file of that name. Exiting would have been simpler, but loses the log if it vanishes at all nodes at once.
+The first form of this fix left the note of the old file's identity, so the next start reported a restore. The note now follows the file.
 
 **Cost.** Four `stat` calls a write.
 

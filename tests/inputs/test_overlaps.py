@@ -386,3 +386,15 @@ def test_a_correction_that_becomes_a_full_one_drops_what_it_had_put_back(at_a_si
         for _ in range(2):
             site.load(fixed, load_id="night", correct=correct, full=True)
             site.check(fixed)
+
+
+@pytest.mark.parametrize("full", [False, True])
+def test_a_load_that_another_overlapped_wins_when_it_is_run_again(at_a_site, before_batch, full):
+    @at_a_site
+    def story(site):
+        declare(site)
+        before_batch[":3"] = lambda: site.load(OTHER)
+        site.load(LINES)
+        assert not site.load(LINES, full=full).batches_found
+        site.check(LINES)
+        assert site.load(LINES, full=full).batches_found

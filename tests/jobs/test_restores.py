@@ -118,3 +118,18 @@ async def test_rows_are_told_soon_however_long_a_site_was_away(stage, monkeypatc
         lambda: stage.table("b").history.heard_from("a").mark.time_us > receipt.time_us
     )
     assert max(pauses) <= 1
+
+
+@on_stage()
+async def test_a_log_that_its_node_has_written_afresh_is_no_copy(stage):
+    await noted(stage, "c")
+    folders = list(map(stage.cluster["c"].data_dir, stage.cluster["c"].nodes))
+    before = {folder: (folder / "log-identity").read_bytes() for folder in folders}
+    for folder in folders:
+        shutil.rmtree(folder / "sitelog")
+    await stage.put("c", "kept")
+    await eventually(lambda: all((f / "log-identity").read_bytes() != before[f] for f in folders))
+    await stage.stop("c")
+    await stage.start("c")
+    manifest = await stage.commit("j")
+    assert (manifest.losses, manifest.solution.rows) == ([], len(SITES) + 1)

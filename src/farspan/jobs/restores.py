@@ -10,9 +10,10 @@ import asyncio
 import contextlib
 import fcntl
 import os
+from pathlib import Path
 from typing import BinaryIO, Literal
 
-from farspan.concurrency import together
+from farspan.concurrency import together, wait_at_most
 from farspan.disk import write_durably
 from farspan.errors import NotReady, Unavailable
 from farspan.jobs.choices import outweighs
@@ -25,6 +26,7 @@ from farspan.transport.api import Method
 NOTE_FILE = "log-identity"
 DOUBT_FILE = "log-restored"  # has the backup's time, until the site has judged it
 NOTE_EVERY_S = 0.05
+LOOK_EVERY_S = 1.0
 FS_IOC_GETVERSION = 0x80087601  # Linux: tells a file from earlier ones with its inode number
 
 Origin = Literal["own", "copy", "empty"]
@@ -72,21 +74,25 @@ class Restores:
             with contextlib.suppress(Unavailable):
                 await host.io(write_durably, self._doubt, b"%d" % self._backup_us)
         await host.log.until(lambda: host.log.caught_up)
-        with self._log_file.open("rb") as log:  # closing it would release SQLite's lock
-            while True:
-                with contextlib.suppress(Unavailable):
-                    await self._judge()
-                    await host.io(self._doubt.unlink, True)
-                    await host.io(write_durably, self._note, _identity(log))
-                    break
-                await asyncio.sleep(RETRY_S)
-            await self._keep_noted()
+        while True:
+            with contextlib.suppress(FileNotFoundError), self._log_file.open("rb") as log:
+                await self._keep_noted(log)  # closing it would release SQLite's lock
+            await asyncio.sleep(RETRY_S)
 
-    async def _keep_noted(self) -> None:
+    async def _keep_noted(self, log: BinaryIO) -> None:
+        """Until the node has written its log into another file."""
         host, noted = self._site.host, 0
         while True:
-            await host.log.until(lambda: host.log.applied_index != noted)  # noqa: B023
-            if saved := host.log.saved():
+            with contextlib.suppress(Unavailable):
+                await self._judge()
+                await host.io(self._doubt.unlink, True)
+                await host.io(write_durably, self._note, _identity(log))
+                break
+            await asyncio.sleep(RETRY_S)
+        while await host.io(_is_at, log, self._log_file):
+            moved = host.log.until(lambda: host.log.applied_index != noted)  # noqa: B023
+            await wait_at_most(moved, LOOK_EVERY_S)
+            if host.log.applied_index != noted and (saved := host.log.saved()):
                 await host.io(self._tidemark.write, saved.time_us)
                 noted = saved.index
             await asyncio.sleep(NOTE_EVERY_S)
@@ -126,6 +132,10 @@ class Restores:
                     f"{site.name} has yet to hear from the others that it was not retired; "
                     "versions can still be opened by number"
                 )
+
+
+def _is_at(file: BinaryIO, path: Path) -> bool:
+    return os.path.samestat(os.fstat(file.fileno()), path.stat())
 
 
 def _identity(file: BinaryIO) -> bytes:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from datetime import date, timedelta
+from itertools import takewhile
 
 from msgspec.structs import replace
 
@@ -58,6 +59,14 @@ def stranger(ledger: Ledger, load: Load, since_us: int, alike: bool = False) -> 
     day = written(ledger, load.day)
     late = (write for write in [*day.writes, day.earlier] if write and write.time_us >= since_us)
     return next((write for write in late if write is day.earlier or not is_own(write)), None)
+
+
+def was_overlapped(ledger: Ledger, load: Load) -> bool:
+    """Whether another's batch has come since its first one."""
+    if not (first_us := load.progress.first_us):
+        return False
+    since = takewhile(lambda each: each.time_us > first_us, reversed(ledger.receipts.values()))
+    return any(each.load_id != load.id for each in since) or bool(stranger(ledger, load, first_us))
 
 
 def has_put_back(ledger: Ledger, load: Load) -> bool:

@@ -29,7 +29,7 @@ class Begin(Change):
     generation: int | None = None
     intent: Intent = Intent()
     today: date | None = None  # by the site's clocks; None in the entries of earlier releases
-    redoes: bool = False  # earlier releases let a full load keep what its own undoing put back
+    redoes: bool = False  # earlier releases reused an overlapped load, or one that put rows back
 
     def apply(self, state: State, entry: Entry) -> Load | None:
         ledger, request = state.ledger(self.dataset), self.request
@@ -123,7 +123,8 @@ class Begin(Change):
             latest = not newest or newest.index < last.index or newest.load_id == last.id
             is_later = (new.as_of or date.min) > (last.as_of or date.min)
             anew = (is_later and last.progress.erased_rows) or self._would_keep_others(ledger, last)
-            if new.op == "add" or (latest and not anew):
+            mixed = self.redoes and progress.was_overlapped(ledger, last)
+            if new.op == "add" or (latest and not anew and not mixed):
                 return last
         former_id = self.request.former_id
         if former_id and any(each.load_id == former_id for each in ledger.receipts.values()):
