@@ -12,10 +12,13 @@
 - A site keeps the hashes of all files. Those of a file under four lines include its path, so that thousands of tiny files refuse no later load by chance.
 - The loader gets the samples of the day's 1,000 smallest additions, and looks for those lines among all of its own.
 - Under four lines count if that load was the last from the same path: a file that only grows has its last state.
+- Releases up to 0.2.0 left no sample, so a file of theirs that was rewritten counted twice too. Until the day has an addition with a sample, the loader sends its rows with the lowest hashes, and the site compares them with
+  the rows that it stores. A load that has seven eighths of those entries, with sums as large, is refused.
 
-**Test.** `tests/inputs/test_added_among_many.py`.
+**Test.** `tests/inputs/test_added_among_many.py` and `test_unsampled.py`.
 
 **Cost.** 16 bytes a file in the site's table, up to 8 MiB a dataset, after which the oldest loads fall back to 16 hashes. A load of over 32,768 files is known by a share of them. An addition fetches up to 0.6 MB of samples.
+The first one after an upgrade from 0.2.0 also sends up to 524,288 entries, for which the site reads about 1 MiB.
 
 ## What has no fix
 
@@ -25,4 +28,5 @@ Each has a test in `tests/known/test_clients.py`.
   The site refuses, since that loses nothing, and `--id` says which it is. Going by the path would double every export with a date in its name.
 - **An interrupted addition whose file was rewritten** with more lines. The site has no line of the unsent batches, and only a 64-bit sum of all. Which of the new file's lines were the old ones is a subset sum with countless solutions.
   Keeping the lines at the loader would leave rows on its disk that no erasure reaches. The load is refused, and nothing counts twice.
-- **What earlier releases did not record.** 0.2.0 kept no sample, and 0.3.0 only 16 hashes of files. The stored rows cannot stand in: they are sums over all loads, and on a day when users repeat themselves they have the new lines too.
+- **What earlier releases did not record.** 0.2.0 kept no sample, and 0.3.0 only 16 hashes of files. The stored rows are sums over all loads, so they cannot stand in for one among several:
+  a file with that load's lines looks like a day on which some users repeat themselves.

@@ -37,12 +37,13 @@ def test_an_interrupted_addition_is_finished_from_a_rewritten_file(at_a_site, tm
 
 
 @pytest.mark.xfail(strict=True, reason="0.2.0 kept no sample of lines", raises=AssertionError)
-def test_lines_that_0_2_0_added_are_found_in_a_rewritten_file(at_a_site, tmp_path):
+def test_one_of_several_additions_of_0_2_0_is_found_in_a_rewritten_file(at_a_site, tmp_path):
     @at_a_site
     def story(site):
-        add_as_0_2_0(site, write_csv(tmp_path / "log.csv", OLD))
+        add_as_0_2_0(site, write_csv(tmp_path / "other.csv", OLD[100:]))
+        add_as_0_2_0(site, write_csv(tmp_path / "log.csv", OLD[:100]))
         with suppress(Conflict):
-            add(site, write_csv(tmp_path / "log.csv", sorted(OLD + NEW)))
+            add(site, write_csv(tmp_path / "log.csv", sorted(NEW + OLD[1:100])))
         site.check(OLD)
 
 

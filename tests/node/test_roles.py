@@ -41,6 +41,7 @@ ALLOWED = {
         "POST /v1/datasets/{dataset}/awaited",
         "GET /v1/datasets/{dataset}/awaited",
         "GET /v1/datasets/{dataset}/additions",
+        "POST /v1/datasets/{dataset}/additions/held",
         "POST /v1/datasets/{dataset}/erased",
         "POST /v1/datasets/{dataset}/loads",
         "POST /v1/datasets/{dataset}/loads/{load}/undo",

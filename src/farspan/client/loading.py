@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from farspan.client import old_lines
 from farspan.client.connection import Connection
 from farspan.client.rows import RowsClient
+from farspan.client.unsampled import check_not_grown
 from farspan.errors import BadInput, Conflict
 from farspan.inputs.columns import Columns
 from farspan.inputs.earlier import earlier_states, former_readings, older_versions
@@ -44,7 +45,7 @@ from farspan.rows.samples import KEPT_LINES, LEAST_LINES, Sample
 SENDERS = 6
 UNCOMPARED = (
     "warning: the site has no sample of the lines that 0.2.0 added, so if these files were written "
-    "anew and hold those lines too, they count again"
+    "anew and hold some of those lines too, they count again"
 )
 
 OnProgress: TypeAlias = Callable[[Literal["reading", "saving"], float], None]
@@ -132,7 +133,7 @@ def ingest(
     day, as_of, declared = _day(day), _day(as_of), RowsClient(connection).dataset(dataset)
     client = RowsClient(connection, declared.meant)
     declared.check_day(day, op)
-    sources = open_sources(data, options)
+    sources = open_sources(data, options, full=full)
     earlier = client.additions(dataset, day) if op == "add" else Additions([], [])
     unsampled = {content for _, its_day, content in earlier.unsampled if its_day == day}
     own = {content for *named, content in earlier.unsampled if named == [load_id, day]}
@@ -205,6 +206,9 @@ def ingest(
                         "lines; the input has changed since, so add what is new on its own"
                     ) from refusal
             raise
+    is_rerun = staged.content in own or _former_id(staged, day) in earlier.unrecorded
+    if (unsampled or earlier.unrecorded) and not (load_id or is_rerun or earlier.smallest):
+        check_not_grown(client, dataset, day, staged)
     added = _add_unknown(client, dataset, staged) if unknown_items == "add" else 0
     loaded = save(client, dataset, staged, run, on_progress)
     names = dict(enumerate(columns.new.texts.to_pylist(), columns.count))

@@ -149,6 +149,11 @@ class RowsClient:
         path = url("datasets", dataset, "additions")
         return self._call("GET", path, Additions, query={"day": day})
 
+    def is_held(self, dataset: str, day: date | None, batch: Batch, stop: int) -> bool:
+        """Whether a load, of which these are the rows below a slot, has nearly all stored ones."""
+        path = url("datasets", dataset, "additions", "held")
+        return self._call("POST", path, bool, body=batch.encode(), query={"day": day, "stop": stop})
+
     def erased_between(
         self, dataset: str, keys: Texts, after_us: int, until_us: int
     ) -> dict[str, int] | None:

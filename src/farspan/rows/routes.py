@@ -69,6 +69,10 @@ class _DayQuery(Spec, frozen=True, kw_only=True):
     day: date | None = None
 
 
+class _HeldQuery(_DayQuery, frozen=True, kw_only=True):
+    stop: Annotated[int, Meta(gt=0, le=SLOTS)]
+
+
 class _LookupQuery(Spec, frozen=True, kw_only=True):
     pinned: bool = False  # items that came after the catalogue that is meant do not matter
 
@@ -189,6 +193,11 @@ def add_routes(rows: "RowService") -> None:
     @route("GET", "/additions", "loader")
     async def additions(request: web.Request, dataset: str) -> object:
         return additions_of(rows.store.state.ledger(dataset), query(request, _DayQuery).day)
+
+    @route("POST", "/additions/held", "loader")
+    async def held(request: web.Request, dataset: str) -> object:
+        asked = query(request, _HeldQuery)
+        return await rows.is_held(dataset, asked.day, await read_batch(request), asked.stop)
 
     @route("POST", "/erased", "loader")
     async def erased(request: web.Request, dataset: str) -> object:

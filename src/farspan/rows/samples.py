@@ -10,7 +10,7 @@ SENT_LINES = 4096  # so a load is found again in one of a thousand times its siz
 KEPT_LINES = 24
 COUNT_BITS = 16
 LEAST_LINES = 4  # fewer may well occur again by chance
-_HELD_SHARE = 7 / 8  # since a table that grows may also lose some lines
+HELD_SHARE = 7 / 8  # since a table that grows may also lose some lines
 
 
 class Sample:
@@ -28,6 +28,6 @@ class Sample:
                 break
             compared += 1
             missing += self._numbers.get(number >> COUNT_BITS, -1) < number
-            if missing > (1 - _HELD_SHARE) * KEPT_LINES:
+            if missing > (1 - HELD_SHARE) * KEPT_LINES:
                 return False
-        return compared >= least and missing <= (1 - _HELD_SHARE) * compared
+        return compared >= least and missing <= (1 - HELD_SHARE) * compared

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from farspan.config import COPIES
 from farspan.errors import Conflict, NotFound, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import erasures, file_times, losses, retention, segment, undoing, waiting
+from farspan.rows import erasures, file_times, holding, losses, retention, segment, undoing, waiting
 from farspan.rows.api import (
     ERASE_WITHIN_S,
     BlockingRow,
@@ -170,6 +170,10 @@ class RowService:
             intent = replace(intent, written_us=intent.written_us + ahead_us)
         begin = Begin(dataset, request, generation, intent, day_of(now_us), redoes=True)
         return await self.store.table.propose(begin, Load)
+
+    async def is_held(self, dataset: str, day: date | None, batch: Batch, stop: int) -> bool:
+        """Whether a load, of which these are the rows below a slot, has nearly all stored ones."""
+        return await holding.holds(self.store, self._shards, dataset, day, batch, stop)
 
     async def undo(self, dataset: str, load_id: str, start: int) -> int | None:
         """One step of taking back the rows that a correction lacks. It returns the next one."""
