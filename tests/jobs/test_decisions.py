@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from farspan.errors import Refused
 from farspan.jobs import byte_cap
-from farspan.jobs.commands import Decide, FixPlan, Grant, RecordAccount
+from farspan.jobs.commands import Decide, FixPlan, Grant, Reclaim, RecordAccount
 from farspan.jobs.decisions import merged, next_command
 from farspan.jobs.protocol import Outcome, Stage
 from tests.jobs.builders import CAP_BYTES, SECOND_US, SITES, home_with_job, report
@@ -98,19 +98,30 @@ def test_reports_may_arrive_in_any_order():
         assert known.sent_bytes == {"a": 5} and known.outcome.reason == "no"
 
 
-@pytest.mark.parametrize("weights", [(1, 1, 1), (2, 1, 1), (3, 3, 2)])
+@pytest.mark.parametrize("weights", [(1, 1, 1), (2, 1, 1), (3, 3, 2), (0, 0, 1), (1, 20, 0)])
 def test_sites_can_use_nearly_all_of_the_cap_and_never_more(weights):
+    """They hear late, and the home forgets their reports now and then."""
     log, job = home_with_job()
     log.run(rule(job, everyone(Stage.CUT)))
-    needs, chooser = dict.fromkeys(SITES, 0), random.Random(0)
+    chooser, heard = random.Random(0), {}
+    spent, needs, returned, recalls = (dict.fromkeys(SITES, 0) for _ in range(4))
     while job.outcome is None:
-        needs[chooser.choices(SITES, weights)[0]] += 100_000
-        if ruling := rule(job, {s: report(Stage.CUT, needs_bytes=n) for s, n in needs.items()}):
-            assert isinstance(ruling, Grant | Decide)
+        site = chooser.choices(SITES, weights)[0]
+        needs[site] = spent[site] + returned[site] + 100_000
+        spent[site] += 100_000 * (needs[site] <= job.allowances[site])
+        site = chooser.choice(SITES)
+        if recalls[site] < job.recalls:
+            recalls[site], returned[site] = job.recalls, job.allowances[site] - spent[site]
+        fields = {"recalls": recalls[site], "returned_bytes": returned[site]}
+        heard = {} if chooser.random() < 0.05 else heard
+        heard[site] = merged(heard.get(site), report(Stage.CUT, needs_bytes=needs[site], **fields))
+        if ruling := rule(job, heard):
+            assert isinstance(ruling, Grant | Reclaim | Decide)
             log.run(ruling)
-        assert sum(job.allowances.values()) <= byte_cap.spendable(CAP_BYTES, len(SITES))
+        held = sum(job.allowances.values()) - sum(returned.values())
+        assert held <= byte_cap.spendable(CAP_BYTES, len(SITES))
     assert f"byte cap of {CAP_BYTES:,}" in job.outcome.reason
-    assert sum(needs.values()) > 0.95 * CAP_BYTES
+    assert sum(spent.values()) > 0.99 * CAP_BYTES
 
 
 def test_admission_keeps_enough_back_to_end_the_job():

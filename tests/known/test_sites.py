@@ -4,14 +4,12 @@ import asyncio
 
 import pytest
 
-from farspan.jobs.commands import Grant
-from farspan.jobs.protocol import Stage
+from farspan.border.api import Purpose
 from farspan.rows.batch import Batch
 from farspan.specs import ModelSpec
-from tests.jobs.builders import CAP_BYTES, home_with_job, report
+from tests.border.test_leases import ALLOWANCE, Accounts, gateway
 from tests.jobs.conftest import by_snapshot  # noqa: F401
 from tests.jobs.stage import SITES, on_stage
-from tests.jobs.test_decisions import everyone, rule
 from tests.jobs.test_disputes import disputes
 from tests.jobs.test_identity import fork
 from tests.support.site import eventually
@@ -45,14 +43,6 @@ async def test_a_dataset_is_not_deleted_under_a_model_that_only_an_absent_site_h
     assert await stage.rows["a"].datasets()
 
 
-@known("the part of a cap that a site was granted is never taken back")
-def test_a_job_is_not_refused_for_bytes_that_no_site_has_sent():
-    log, job = home_with_job()
-    log.run(rule(job, everyone(Stage.CUT)))
-    needy = report(Stage.CUT, needs_bytes=int(0.8 * CAP_BYTES))
-    assert isinstance(rule(job, everyone(Stage.CUT) | {"c": needy}), Grant)
-
-
 @known("a dropped copy leaves the times of its loads, but not of its batches")
 @on_stage()
 async def test_a_batch_that_is_sent_again_after_a_fork_brings_no_erased_user_back(stage):
@@ -64,3 +54,13 @@ async def test_a_batch_that_is_sent_again_after_a_fork_brings_no_erased_user_bac
     await stage.rows["a"].delete_dataset("named")
     await eventually(lambda: not stage.table("a").unasked)
     assert (await stage.rows["a"].put("named", "monday-0", batch)).erased_rows == 1
+
+
+@known("nobody knows how much of what a dead gateway had paid for had left it")
+def test_bytes_that_a_crashed_gateway_never_sent_do_not_count_against_the_cap():
+    async def crash_before_sending():
+        table = Accounts()
+        await gateway(table).spend(["b"], ALLOWANCE // 2, Purpose.MESSAGES)
+        return gateway(table).affords(ALLOWANCE * 3 // 4, Purpose.MESSAGES)
+
+    assert asyncio.run(crash_before_sending())

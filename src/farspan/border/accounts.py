@@ -31,12 +31,21 @@ class Account(Struct):
     holdings: dict[str, Holding] = field(default_factory=dict)
     used_us: int = 0
     submitted_us: int = 0  # tells the job from an earlier one of its id; 0 if unknown
+    returned_bytes: int = 0  # of the allowance, to the job's home
+    recalls: int = 0  # how often the home had asked for that
 
     def is_of_another(self, submitted_us: int) -> bool:
         return bool(submitted_us) and self.submitted_us not in (0, submitted_us)
 
     def granted_to_others(self, holder: str) -> int:
-        return sum(h.granted_bytes for name, h in self.holdings.items() if name != holder)
+        """With what was given back, for the other sites."""
+        held = sum(h.granted_bytes for name, h in self.holdings.items() if name != holder)
+        return held + self.returned_bytes
+
+    def forfeited_bytes(self, holder: str) -> int:
+        """Of the other gateways' leases: what counts as spent, though it may not have left."""
+        others = (h for name, h in self.holdings.items() if name != holder)
+        return sum(h.granted_bytes - sum(h.sent_bytes.values()) for h in others)
 
 
 class BorderState(Struct):
@@ -57,6 +66,7 @@ class Lease(Struct, frozen=True, kw_only=True, tag=True):
     allowance_bytes: int
     reserve_bytes: int
     submitted_us: int = 0
+    recalls: int = 0  # if that is news, all of the allowance that no lease holds is given back
 
 
 class Settle(Struct, frozen=True, tag=True):
@@ -115,6 +125,10 @@ def _grant(account: Account, lease: Lease, entry: Entry) -> int:
     granted = max(held, min(lease.holding.granted_bytes, free))
     asked = lease.holding
     account.holdings[lease.holder] = Holding(granted, asked.sent_bytes, asked.received_bytes)
+    if lease.recalls > account.recalls:
+        unleased = account.allowance_bytes - account.granted_to_others(lease.holder) - granted
+        account.returned_bytes += max(0, unleased)
+        account.recalls = lease.recalls
     return granted
 
 

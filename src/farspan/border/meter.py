@@ -8,6 +8,8 @@ from collections.abc import Sequence
 from time import monotonic
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from farspan.border import accounts
 from farspan.border.accounts import Account, BorderState, Command, Holding, Lease, Settle
 from farspan.border.api import RESERVE_BYTES, Purpose
@@ -19,6 +21,7 @@ from farspan.sitelog.table import Table
 
 # A gateway that dies takes its unspent lease with it, so leases stay small beside the job.
 LEASE_SHARE = 1 / 32
+FORFEIT_SHARE = 1 / 64  # of the allowance, however many die: a lease takes half of what is left
 LEASE_S = 0.5  # but at speed they last this long, since each costs the keepers a sync
 MIN_LEASE_BYTES = 256 * 2**10
 MAX_LEASE_BYTES = 32 * 2**20
@@ -75,13 +78,21 @@ class Meter:
         self._changed.fire()
         self._top_up()
 
+    async def give_back(self, recalls: int) -> tuple[int, int]:
+        if recalls > self._account().recalls:
+            await self._table.propose(replace(self._request(self._granted_bytes), recalls=recalls))
+            self._changed.fire()
+        return self._account().recalls, self._account().returned_bytes
+
     def affords(self, size_bytes: int, purpose: Purpose) -> bool:
         return self._used_bytes() + size_bytes <= self._limit_bytes(purpose)
 
     def refusal(self, size_bytes: int) -> FarspanError:
+        returned = self._account().returned_bytes
+        used, share = self._used_bytes() - returned, self._allowance_bytes - returned
         return Refused(
-            f"job {self.job} has used {self._used_bytes()} bytes at site {self._host.config.site} "
-            f"and needs {size_bytes} more; its share of the byte cap is {self._allowance_bytes} "
+            f"job {self.job} has used {used} bytes at site {self._host.config.site} "
+            f"and needs {size_bytes} more; its share of the byte cap is {share} "
             f"and a reserve of {self._reserve_bytes}. Submit it again with a higher cap"
         )
 
@@ -178,7 +189,7 @@ class Meter:
         ahead = min(
             max(MIN_LEASE_BYTES, int(LEASE_SHARE * needed), self._paced_bytes),
             MAX_LEASE_BYTES,
-            int(LEASE_SHARE * self._allowance_bytes),
+            self._stake_bytes(),
             self._allowance_bytes - self._used_bytes() - self._waiting_bytes,
         )
         ahead = max(ahead, RESERVE_LEASE_BYTES)
@@ -186,6 +197,12 @@ class Meter:
         wanted = min(needed + ahead, self._allowance_bytes + self._reserve_bytes - others)
         short = self._granted_bytes < min(wanted, needed + ahead // 2)
         return wanted if short else None
+
+    def _stake_bytes(self) -> int:
+        """The most of the allowance that this gateway may take with it."""
+        account = self._account()
+        share = FORFEIT_SHARE * (self._allowance_bytes - account.returned_bytes)
+        return int(share - account.forfeited_bytes(self._holder)) // 2
 
     def _top_up(self) -> None:
         idle = self._leasing is None or self._leasing.done()
@@ -198,8 +215,8 @@ class Meter:
             self._paced_bytes = int((self._spent_bytes - before) / max(lasted, 1 / 4))
             self._leasing = self._host.spawn(self._lease(wanted))
 
-    async def _lease(self, wanted_bytes: int) -> None:
-        lease = Lease(
+    def _request(self, wanted_bytes: int) -> Lease:
+        return Lease(
             job=self._name,
             holder=self._holder,
             holding=self._holding(wanted_bytes),
@@ -208,6 +225,9 @@ class Meter:
             reserve_bytes=self._reserve_bytes,
             submitted_us=self.submitted_us,
         )
+
+    async def _lease(self, wanted_bytes: int) -> None:
+        lease = self._request(wanted_bytes)
         try:
             failpoint("border.before_lease")
             granted = await self._table.propose(lease, int)
@@ -234,6 +254,9 @@ class BackgroundMeter(Meter):
             f"today, and its limit is {self._allowance_bytes:,}; wait for midnight UTC, or raise "
             "max_background_bytes_per_day"
         )
+
+    def _stake_bytes(self) -> int:
+        return int(LEASE_SHARE * self._allowance_bytes)
 
     def _limit_bytes(self, purpose: Purpose) -> int:
         share = BACKGROUND_BULK_SHARE if purpose is Purpose.MESSAGES else 1

@@ -150,6 +150,13 @@ class Border:
         meter.describe(submitter, reserve_bytes)
         meter.allow(allowance_bytes)
 
+    async def give_back(self, job: str, recalls: int) -> tuple[int, int]:
+        """Give up the unspent allowance, once for each value of `recalls`. It then counts as used.
+
+        Returns the highest such value, and all the bytes that were ever given up.
+        """
+        return await self._leading().meter(job).give_back(recalls)
+
     def exchange(
         self, job: str, submitter: str, allowance_bytes: int, reserve_bytes: int = RESERVE_BYTES
     ) -> Exchange:

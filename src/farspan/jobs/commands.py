@@ -260,6 +260,12 @@ class Grant(_OnJob):
     limit_bytes: int
 
 
+class Reclaim(_OnJob):
+    """At the home: ask every site to give back what it has not spent of its allowance."""
+
+    recalls: int
+
+
 class KeepBlocks(_OnJob, tag="Shelter"):
     """Keep another job's staged blocks for as long as this one is open."""
 
@@ -312,6 +318,7 @@ Command = (
     | Follow
     | FixPlan
     | Grant
+    | Reclaim
     | KeepBlocks
     | Promise
     | Decide

@@ -10,7 +10,7 @@ from farspan.errors import Refused
 from farspan.exposure.pacing import least
 from farspan.jobs import byte_cap
 from farspan.jobs.api import Account
-from farspan.jobs.commands import Command, Decide, FixPlan, Grant, RecordAccount, Reinstate
+from farspan.jobs.commands import Command, Decide, FixPlan, Grant, Reclaim, RecordAccount, Reinstate
 from farspan.jobs.planning import make_plan
 from farspan.jobs.protocol import Capacity, Outcome, Report, Stage
 from farspan.jobs.state import Job
@@ -36,6 +36,8 @@ def merged(old: Report | None, new: Report) -> Report:
         outcome=ahead.outcome or behind.outcome,
         needs_bytes=max(old.needs_bytes, new.needs_bytes),
         sent_bytes=sent,
+        recalls=max(old.recalls, new.recalls),
+        returned_bytes=max(old.returned_bytes, new.returned_bytes),
     )
 
 
@@ -108,22 +110,32 @@ def _verdict(reports: dict[str, Report]) -> Outcome:
     )
 
 
-def _grant(job: Job, reports: dict[str, Report]) -> Grant | None:
-    cap = job.definition.cap_bytes
-    for site, report in sorted(reports.items()):
-        needs = max(report.needs_bytes, sum(report.sent_bytes.values()))
-        if needs <= job.allowances[site]:
-            continue
-        allowance = byte_cap.top_up(cap, job.allowances, site, needs)
-        if allowance is None:
-            others = sum(job.allowances.values()) - job.allowances[site]
-            raise Refused(
-                f"site {site} needs to send {needs:,} bytes and the other sites are allowed "
-                f"{others:,}, which with the reserve would pass the job's byte cap of {cap:,}; "
-                "raise the cap, or ask for less accuracy or a lower k"
-            )
-        return Grant(
-            job.definition.job, site, allowance, byte_cap.spendable(cap, len(job.allowances))
+def _grant(job: Job, reports: dict[str, Report]) -> Grant | Reclaim | None:
+    """Refuses only once every site has given back what it had not spent."""
+    name, cap = job.definition.job, job.definition.cap_bytes
+    returned = {
+        site: reports[site].returned_bytes if site in reports else 0 for site in job.allowances
+    }
+    held = {site: allowance - returned[site] for site, allowance in job.allowances.items()}
+    needs = {
+        site: max(report.needs_bytes - returned[site], sum(report.sent_bytes.values()))
+        for site, report in sorted(reports.items())
+        if site in held
+    }
+    # The greatest lack goes first, or the bytes of each recall would earn a grant, and so another.
+    site = max(needs, key=lambda each: needs[each] - held[each], default=None)
+    if site is None or needs[site] <= held[site]:
+        return None
+    if (allowance := byte_cap.top_up(cap, held, site, needs[site])) is not None:
+        limit = byte_cap.spendable(cap, len(held)) + sum(returned.values())
+        return Grant(name, site, allowance + returned[site], limit)
+    if not job.recalled:
+        return Reclaim(name, job.recalls + 1)
+    if all(each in reports and reports[each].recalls >= job.recalls for each in held):
+        raise Refused(
+            f"site {site} needs to send {needs[site]:,} bytes and the other sites have used "
+            f"{sum(held.values()) - held[site]:,}, which with the reserve would pass the job's "
+            f"byte cap of {cap:,}; raise the cap, or ask for less accuracy or a lower k"
         )
     return None
 

@@ -58,6 +58,7 @@ class Participant:
         self._internal_errors = 0
         self.exchange: Exchange | None = None
         self.needs_bytes = 0
+        self._returned = (0, 0)
         self.progress: Progress | None = None
         self.doing = "joining"
         self.obstacle: Finding | None = None  # what it needs from people before it can cut
@@ -75,6 +76,7 @@ class Participant:
         return self._job.definition.home == self._site.name
 
     def report(self) -> Report:
+        recalls, returned_bytes = self._returned
         return Report(
             job=self._name,
             submitted_us=self._job.definition.submitted_us,
@@ -88,6 +90,8 @@ class Participant:
             outcome=self._job.outcome or self._wanted_outcome,
             needs_bytes=self.needs_bytes,
             sent_bytes=self._site.border.sent_bytes(self._name),
+            recalls=recalls,
+            returned_bytes=returned_bytes,
         )
 
     def waiting_for(self) -> dict[str, float]:
@@ -136,12 +140,16 @@ class Participant:
         return job.definition.submitter, allowance, byte_cap.reserve(sites, self._at_home)
 
     async def _keep_allowed(self) -> None:
-        """Pass each grant on to the meter, whatever the job is doing."""
+        """Pass each grant and recall on to the meter, whatever the job is doing."""
+        site, border = self._site, self._site.border
         while True:
-            limits = self._limits()
-            self._site.border.begin(self._name, self._job.definition.submitted_us)
-            self._site.border.allow(self._name, *limits)
-            await self._site.until(lambda: self._limits() != limits)  # noqa: B023
+            limits, recalls = self._limits(), self._job.recalls
+            border.begin(self._name, self._job.definition.submitted_us)
+            border.allow(self._name, *limits)
+            if recalls:
+                self._returned = await border.give_back(self._name, recalls)
+                site.changed.fire()
+            await site.until(lambda: (self._limits(), self._job.recalls) != (limits, recalls))  # noqa: B023
 
     async def _keep_reporting(self) -> None:
         """Tell the home of each change at once. It also asks now and then, in case one is lost."""
@@ -152,9 +160,9 @@ class Participant:
             return site.state.history.heard_from(home).mark.epoch  # rises if it loses the job
 
         def to_report() -> object:
-            return self.stage, self._wanted_outcome, self.needs_bytes, epoch()
+            return self.stage, self._wanted_outcome, self.needs_bytes, self._returned, epoch()
 
-        told: object = (Stage.JOINED, None, 0, epoch())
+        told: object = (Stage.JOINED, None, 0, (0, 0), epoch())
         backoff = Backoff(RETRY_S)
         while True:
             await site.until(lambda: not self._at_home and to_report() != told)  # noqa: B023

@@ -79,7 +79,8 @@ class Directive(Struct, frozen=True, kw_only=True):
 
     format: Literal[1] = 1
     definition: Definition = field(name="charter")
-    allowance_bytes: Count
+    allowance_bytes: Count  # with all that the site has given back
+    recalls: Count = 0  # how often it has asked the sites for their unspent bytes
     as_of_us: Count | None = None  # in a window: the submission, by most sites' clocks
     plan: Plan | None = None
     outcome: Outcome | None = None
@@ -139,6 +140,8 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
     outcome: Outcome | None = None  # the one in its log, or the one that it asks for
     needs_bytes: Count = 0  # the allowance that its next send needs
     sent_bytes: dict[str, Count] = field(default_factory=dict)
+    recalls: Count = 0  # as in the last directive that it has given bytes back for
+    returned_bytes: Count = 0  # of its allowance, in all
 
 
 class Answer(Struct, frozen=True):

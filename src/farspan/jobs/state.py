@@ -28,6 +28,8 @@ class Job(Struct, kw_only=True):
     submitted_us: int  # on the clock of this site's nodes
     cutoff_us: int  # the same moment on its log's clock, which never goes back
     allowances: dict[str, int]  # this site's; at the home, every site's
+    recalls: int = 0  # how often the home has asked the sites for their unspent bytes
+    recalled: bool = False  # at the home: it has granted nothing since
     accepted: Instant | None = None  # the submission, on a steady clock
     as_of_us: int | None = None  # the same, by most sites' clocks
     plan: Plan | None = None
@@ -50,6 +52,7 @@ class Job(Struct, kw_only=True):
         return Directive(
             definition=self.definition,
             allowance_bytes=self.allowances.get(site, 0),
+            recalls=self.recalls,
             as_of_us=self.as_of_us if self.definition.windowed else None,
             plan=self.plan,
             outcome=self.outcome,

@@ -34,6 +34,7 @@ from farspan.jobs.commands import (
     Obey,
     OfferMark,
     Promise,
+    Reclaim,
     Recollect,
     RecordAccount,
     Redeliver,
@@ -346,6 +347,7 @@ def _follow(state: Jobs, command: Follow, entry: Entry) -> None:
         )
     allowance = job.allowances.get(command.site, 0)
     job.allowances[command.site] = max(allowance, directive.allowance_bytes)
+    job.recalls = max(job.recalls, directive.recalls)
     job.as_of_us = job.as_of_us or directive.as_of_us
     job.plan = job.plan or directive.plan
     if not job.committed:
@@ -389,7 +391,9 @@ def _advance(job: Job, command: Command) -> None:
     match command:
         case Grant(_, site, allowance, limit) if allowance > job.allowances[site]:
             if sum(job.allowances.values()) - job.allowances[site] + allowance <= limit:
-                job.allowances[site] = allowance
+                job.allowances[site], job.recalled = allowance, False
+        case Reclaim(_, recalls) if recalls > job.recalls:
+            job.recalls, job.recalled = recalls, True
         case Date(_, as_of_us):
             job.as_of_us = job.as_of_us or as_of_us
         case KeepBlocks(_, other):
