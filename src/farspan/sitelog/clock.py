@@ -20,6 +20,7 @@ EXACT_US = 20_000  # for dating a change, which a cutoff may follow closely
 DATING_US = 1_000_000  # how long one such reading serves
 LEAP_US = 60_000_000
 LEAPS_LAST_US = 3600 * 10**6  # a time that has stood for longer may well have been set right
+ASTRAY_US = 23 * 3600 * 10**6  # certificates are valid from a day before they are made
 LEAST_VOTERS = 3  # so that a node that nobody answers knows nothing
 TIMEOUT_S = 1.0
 
@@ -161,10 +162,15 @@ class SiteClock:
         with contextlib.suppress(Unavailable):
             await self.exact(CONFIRMED_US)
 
-    async def keep_current(self) -> None:
+    def is_astray(self) -> bool:
+        """Whether this node's wall clock, by which it judges certificates, is far off."""
+        return abs(self._now_us() - self.now_us()) > ASTRAY_US
+
+    async def keep_current(self, on_reading: Callable[[bool], None]) -> None:
         """So that `now_us` follows the site, and `exact` has a time to fall back on."""
         while True:
             await self.refresh()
+            on_reading(self.is_astray())
             await asyncio.sleep(TIMEOUT_S if self._agreed else TIMEOUT_S / 10)
 
     def _since(self, agreed: _Agreed) -> tuple[int, int]:

@@ -62,6 +62,7 @@ class Core:
         self.election: Election | None = None
         self.leaving = False  # the process is about to stop
         self.unfit = False  # it cannot do a leader's work
+        self.astray = False  # by its clock, other nodes' certificates may not be valid
         self._random = random
         self._now_us = now_us
         self._outbox: list[tuple[str, AnyMessage]] = []
@@ -154,7 +155,7 @@ class Core:
     def _reluctant(self) -> bool:
         roster = self.journal.roster
         outsider = self.node not in roster.keepers or self.node in roster.draining
-        return outsider or self.leaving or self.unfit or self.journal.failing
+        return outsider or self.leaving or self.unfit or self.astray or self.journal.failing
 
     def _send(self, node: str, message: AnyMessage) -> None:
         if node == self.node:

@@ -69,6 +69,7 @@ class Host:
         self.supervisor = Supervisor()
         self.log = SiteLog(config, rpc, info, self.now_us, self.supervisor)
         self.clock = SiteClock(rpc, self.log.live, lambda: self.now_us(), self.steady)
+        api.clock_is_astray = self.clock.is_astray
         self._compute = ThreadPoolExecutor(config.threads, "compute")
         self._io = ThreadPoolExecutor(IO_THREADS, "io")
         self._tasks = Tasks()
@@ -77,7 +78,7 @@ class Host:
     async def start(self) -> None:
         """Load the site log from disk and start taking part. Does not wait for a leader."""
         await self.log.start()
-        self.keep_running("clock", self.clock.keep_current)
+        self.keep_running("clock", lambda: self.clock.keep_current(self.log.note_clock))
 
     async def stop(self) -> None:
         """End background tasks and the log. For a planned stop, call `log.hand_over` first."""

@@ -286,6 +286,10 @@ class SiteLog:
         self._replica.step_soon()
         await wait_at_most(self.until(lambda: not self.is_leader), HAND_OVER_TIMEOUT_S)
 
+    def note_clock(self, astray: bool) -> None:
+        """A node whose clock is far off leads only if no other can."""
+        self._replica.core.astray = astray
+
     async def _watch_disk(self) -> None:
         def declare(hangs: bool) -> None:
             self.info = replace(self.info, disk_hangs=hangs)

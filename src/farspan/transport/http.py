@@ -69,6 +69,7 @@ class Api:
 
     def __init__(self, config: NodeConfig, identity: Identity) -> None:
         self.routes: list[Route] = []
+        self.clock_is_astray: Callable[[], bool] = lambda: False
         self.admit: Callable[[Route, Caller], Awaitable[None]] | None = None
         self.observe: Callable[[Route, int, float], None] = lambda route, status, seconds: None
         self._identity = identity
@@ -123,7 +124,13 @@ class Api:
 
     def _authorise(self, request: web.Request, route: Route) -> None:
         tls = request.get_extra_info("ssl_object")
-        who = request[_CALLER] = self._identity.caller(tls and tls.getpeercert(binary_form=True))
+        certificate = tls and tls.getpeercert(binary_form=True)
+        try:
+            who = request[_CALLER] = self._identity.caller(certificate)
+        except Forbidden as error:
+            if self.clock_is_astray():  # so that the client asks another node
+                raise Unavailable(f"this node's clock is far off, and by it {error}") from None
+            raise
         if not who.roles & route.roles:
             raise Forbidden(
                 f"{route.verb} {route.path} needs the role {' or '.join(sorted(route.roles))}; "
