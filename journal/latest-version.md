@@ -18,7 +18,7 @@ were tried instead, on 30 ordinary nights of exact PCA. Median and worst:
 | CiteULike-a, the same | 0.77, 1.66 | 0.12, 0.22 |
 
 The ratio is large on ordinary nights. The difference stays under 0.5, while a new first component gives at least 1 less the ratio of the last
-variance to the first. It is blind to a newcomer that only just tops a flat spectrum, which two versions cannot tell from a swap.
+variance to the first. A newcomer that only just tops a flat spectrum takes [a sketch](bug-newcomer-in-drift.md) to tell from a swap.
 
 With the solver itself at k = 64, five warm nights with 2% of the rows replaced gave at most 0.14 under `open` and 0.26 under `private`, on both real sets.
 Then 6% more users, all with the same 30 items, gave 1.3 to 1.4 on CiteULike-a and 41 to 45 on Gowalla.

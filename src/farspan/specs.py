@@ -111,6 +111,9 @@ class Allowance(Struct, frozen=True):
 COLD_ALLOWANCE = Allowance(3.0, 4.5)  # of a dataset's first job, under the default limit
 
 
+SKETCH_PROBES = 32
+
+
 class Quality(Struct, frozen=True, kw_only=True):
     """A version's own account of its accuracy. What was not measured is None."""
 
@@ -153,6 +156,9 @@ class Solution(Struct, frozen=True, kw_only=True):
     overlap: bytes | None = None
     gram: bytes | None = None  # float32 W'W, which is only nearly the identity
     site_rows: dict[str, int] | None = None
+    # Without noise, float32 P'[C P, W] for SKETCH_PROBES fixed random directions P. C is the
+    # covariance over the total variance.
+    sketch: bytes | None = None
     # Under noise, how far the sites' own sums fall short of the mean. The next night compares it.
     shortfall: float | None = None
 

@@ -98,6 +98,30 @@ def test_like_rows_have_little_drift_under_noise(items, warm):
     assert gate.measured(new, old).drift < 0.1
 
 
+def drift_between(old, new, k, policy="open"):
+    settings = SolverSettings(max_privacy_cost=1)
+    parent = fit(halves(old), k, settings, policy=policy)
+    night = fit(halves(new), k, settings, policy=policy, parent=parent, warm=True)
+    manifests = (replace(version(1), solution=each.solution) for each in (night, parent))
+    return gate.measured(*manifests).drift
+
+
+def flat(items, last):
+    """Equal variances, but for the first and the last. Each lies along all items."""
+    rng = np.random.default_rng(0)
+    rows = np.linalg.qr((rows := rng.normal(size=(4000, items))) - rows.mean(axis=0))[0]
+    turn = np.linalg.qr(rng.normal(size=(items, items)))[0]
+    return sp.csr_array(
+        rows * np.r_[1.02, np.ones(min(items - 2, 30)), [0.3] * (items - 32), last] @ turn
+    )
+
+
+@pytest.mark.parametrize("items", [12, 200])
+def test_drift_tells_a_newcomer_that_just_tops_a_flat_spectrum_from_a_swap(items):
+    assert 0.9 < drift_between(flat(items, 0.01), flat(items, 1.04), 2) < 1.1
+    assert drift_between(flat(items, 0.99), flat(items, 1.04), 2) < 0.15
+
+
 def test_a_drift_that_is_no_number_holds_a_version_back():
     assert gate.past_limits(version(2, 1, float("nan"), max_drift=0.5))
 

@@ -5,17 +5,14 @@ from functools import cache
 import numpy as np
 import pytest
 import scipy.sparse as sp
-from msgspec.structs import replace
 
 from farspan.report.accuracy import check
-from farspan.sim.inprocess import fit
-from farspan.versions import gate
 from tests.algorithm import sweep, tables
+from tests.algorithm.test_last_check import drift_between, flat
 from tests.privacy import trials
 from tests.privacy.test_answers import median_cosines
 from tests.privacy.test_figures import private
 from tests.privacy.test_price import generated
-from tests.versions.test_latest import version
 
 
 def known(reason):
@@ -52,15 +49,10 @@ def test_a_night_finds_a_trend_near_its_last_component():
     assert np.square(night.components @ trend).sum() > 0.5
 
 
-@known("a version keeps nothing of the variance outside its span")
-def test_drift_shows_a_newcomer_that_just_tops_a_flat_spectrum():
-    rows = np.random.default_rng(0).normal(size=(4000, 12))
-    rows = np.linalg.qr(rows - rows.mean(axis=0))[0]
-    old, new = (sp.csr_array(rows * np.r_[1.02, np.ones(10), last]) for last in (0.01, 1.04))
-    parent = fit([old[::2], old[1::2]], 2)
-    night = fit([new[::2], new[1::2]], 2, parent=parent, warm=True)
-    manifests = (replace(version(1), solution=each.solution) for each in (night, parent))
-    assert gate.measured(*manifests).drift > 0.5
+@known("a private version keeps nothing of the variance outside its span")
+def test_private_drift_shows_a_newcomer_that_just_tops_a_flat_spectrum():
+    old, new = (sp.vstack([flat(12, last)] * 20, "csr") for last in (0.01, 1.1))
+    assert drift_between(old, new, 2, "private") > 0.5
 
 
 def test_an_item_whose_variance_lies_in_a_few_large_values_is_priced():

@@ -43,6 +43,21 @@ def random_directions(
     return rows.rounded_directions(name, width, dtype, part)
 
 
-def plain_probes(rows: Rows, name: str = "plain probes") -> Directions:
+def plain_probes(rows: Rows) -> Directions:
     """Random directions, whose products with a vector show its length."""
-    return random_directions(rows, name, PLAIN_PROBES, key=2)
+    return random_directions(rows, "plain probes", PLAIN_PROBES, key=2)
+
+
+def fixed_probes(rows: Rows, name: str, width: int) -> Directions:
+    """Random signs, which are the same in every job with strips of that width."""
+    dtype = np.dtype(np.float64 if rows.layout.textbook else np.int8)
+
+    def make(strip: int) -> Narrow:
+        used = rows.columns.used[rows.layout.span(strip)]
+        signs = random_bytes((len(used), width), 2, strip) >> 7 | 1
+        return Narrow(signs.astype(dtype, copy=False), used.astype(np.float32))
+
+    async def part(strip: int) -> partial[Narrow]:
+        return partial(make, strip)
+
+    return rows.rounded_directions(name, width, dtype, part, backward=False)

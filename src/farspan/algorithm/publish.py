@@ -46,6 +46,7 @@ class Components(NamedTuple):
     gram: Array | None = None  # float32 W'W, once they have been checked
     places: Places = everywhere  # of the lines in `strips` and `spares`; all others are zero
     along_parent: Array | None = None  # like `values`, on the parent's components, if measured
+    sketch: Array | None = None  # as in `Solution`, before the signs are fixed
     shortfall: float | None = None  # as in `Solution`
     counts: Array | None = None  # all items' rows, which are kept with that
 
@@ -148,9 +149,14 @@ async def publish(
         overlap=axes.overlap,
         gram=None if found.gram is None else (found.gram * np.outer(signs, signs)).tobytes(),
         site_rows=dict(zip(site.sites, columns.site_rows, strict=True)),
+        sketch=None if found.sketch is None else _signed(found.sketch, signs).tobytes(),
         shortfall=found.shortfall,
     )
     return solution, receipts
+
+
+def _signed(sketch: Array, signs: Array) -> Array:
+    return np.asarray(sketch * np.r_[np.ones(len(sketch)), signs], "<f4")
 
 
 def extreme(rows: Array | Sequence[Array]) -> Array:

@@ -11,9 +11,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from farspan.algorithm.job import Job, Source
-from farspan.algorithm.probes import plain_probes
+from farspan.algorithm.probes import fixed_probes
 from farspan.algorithm.publish import FLOAT32_RANGE, Components
-from farspan.algorithm.ritz import NULL, ORTHOGONAL, PLAIN_PROBES, orthogonality_error
+from farspan.algorithm.ritz import NULL, ORTHOGONAL, orthogonality_error
 from farspan.algorithm.rows import Rows
 from farspan.algorithm.start import parent_directions
 from farspan.arrays import Array, reciprocal
@@ -23,6 +23,7 @@ from farspan.dataflow.messages import Message, note, pooled
 from farspan.dataflow.parts import total
 from farspan.errors import Refused
 from farspan.kernels.dense import column_squares
+from farspan.specs import SKETCH_PROBES
 
 _MATCHING = 0.01  # of a variance
 _ZERO = 2 * NULL  # of the first variance
@@ -61,29 +62,32 @@ async def verified(rows: Rows, job: Job, source: Source, found: Components) -> C
 
     layout = dataclasses.replace(rows.layout, inherited=len(values))
     old = [parent_directions(rows, layout, source, "old axes").scores] if job.has_parent else []
-    squares, residuals = await _measured(rows, w, old, values[0] > FLOAT32_RANGE * values[-1])
+    precise = values[0] > FLOAT32_RANGE * values[-1]
+    squares, residuals, sketch = await _measured(rows, w, old, precise)
     measured, *along_parent = squares
     if not (close := abs(measured - values) <= _MATCHING * values + _ZERO * values[0]).all():
         raise _wrong(f"component {close.argmin() + 1} lacks the variance that the rounds gave it")
     values = np.minimum.accumulate(measured * (values > 0))
     quality = replace(found.quality, residuals=(residuals * (values > 0)).tolist())
-    return found._replace(
-        strips=w, values=values, quality=quality, along_parent=next(iter(along_parent), None)
-    )
+    found = found._replace(along_parent=next(iter(along_parent), None), sketch=sketch)
+    return found._replace(strips=w, values=values, quality=quality)
 
 
 async def _measured(rows: Rows, w: Block, others: list[Block], precise: bool) -> list[Array]:
     """Sums of squares over all sites' rows, a row for `w` and each of the `others` (scores).
 
-    Also the components' relative residuals.
+    Also the components' relative residuals, and `Components.sketch`.
     """
-    site, k, probes = rows.site, w.width, plain_probes(rows, "last probes")
+    site, k, probes = rows.site, w.width, fixed_probes(rows, "last probes", SKETCH_PROBES)
     scores, height = rows.scores_of("components", w, precise), 1 + len(others)
+
+    p, lower = SKETCH_PROBES, np.tril_indices(SKETCH_PROBES)
 
     def sums(probed: Deferred, *parts: Deferred) -> Array:
         each = [part() for part in parts]
         squares = [column_squares(z, np.ones(len(z))) for z in each]
-        return np.vstack([*squares, inner(probed(), each[0])])
+        z = probed()
+        return np.concatenate([*squares, inner(z, each[0]).ravel(), inner(z, z)[lower]])
 
     async def of_shard(shard: int) -> Deferred:
         return partial(sums, *await parts_of([probes.scores, scores, *others], shard))
@@ -93,20 +97,27 @@ async def _measured(rows: Rows, w: Block, others: list[Block], precise: bool) ->
         return lambda: inner(signs(), make(), precise)
 
     async def send() -> bytes:
-        squares, probed = np.split(await summed(), [height])
-        return pack(squares, (probed - await along() * squares[0]).astype(np.float32))
+        flat, scatter = np.split(await summed(), [(height + p) * k])
+        squares, probed = np.split(flat.reshape(-1, k), [height])
+        probed = probed - await along() * squares[0]
+        return pack(squares, probed.astype(np.float32), scatter.astype(np.float32))
 
     async def answer(messages: list[Message]) -> bytes:
-        sites = [message.arrays(("f8", height, k), ("f4", PLAIN_PROBES, k)) for message in messages]
-        squares, probed = (np.sum(field, axis=0, dtype="f8") for field in zip(*sites, strict=True))
-        return pack(squares, np.sqrt(np.square(probed).mean(axis=0)) * reciprocal(squares[0]))
+        forms = ("f8", height, k), ("f4", p, k), ("f4", len(lower[0]))
+        sites = zip(*(message.arrays(*forms) for message in messages), strict=True)
+        squares, probed, triangle = (np.sum(field, axis=0, dtype="f8") for field in sites)
+        scatter = np.zeros((p, p))
+        scatter[lower] = scatter.T[lower] = triangle / (rows.columns.trace or 1)
+        sketch = np.hstack([scatter, np.broadcast_to(await along(), (p, k))]).astype(np.float32)
+        residuals = np.sqrt(np.square(probed).mean(axis=0)) * reciprocal(squares[0])
+        return pack(squares, residuals, sketch)
 
     summed = total(site, "squares of components", rows.tiles.units, of_shard)
     along = total(site, "probes along components", rows.own_strips, of_strip)
     answered = await pooled(site, ("variance", "price"), 0, send, answer)
     for block in scores, probes.scores, *others:
         block.drop()
-    return answered.arrays(("f8", height, k), ("f8", k))
+    return answered.arrays(("f8", height, k), ("f8", k), ("f4", p, p + k))
 
 
 def _wrong(fault: str) -> Refused:

@@ -102,7 +102,7 @@ def _manifest(model: "Model", extra: Mapping[str, object]) -> bytes:
     """The manifest with its solution's fields at the top level."""
     fields = msgspec.to_builtins(model.manifest)
     solution = fields.pop("solution")
-    del solution["rotation"], solution["overlap"], solution["gram"]
+    del solution["rotation"], solution["overlap"], solution["gram"], solution["sketch"]
     return msgspec.json.format(msgspec.json.encode({**solution, **fields, **extra})) + b"\n"
 
 

@@ -7,13 +7,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from farspan.arrays import Array
-from farspan.specs import Solution
+from farspan.specs import SKETCH_PROBES, Solution
 from farspan.versions.api import Manifest
 
 USUAL_DRIFT = 0.5
 USUAL_ROW_CHANGE = 0.1
 _NOTICEABLE_ROW_CHANGE = 0.01
 _DIGITS = 4
+_SURE = 4  # deviations
 
 
 def measured(manifest: Manifest, parent: Manifest) -> Manifest:
@@ -31,7 +32,7 @@ def measured(manifest: Manifest, parent: Manifest) -> Manifest:
     return replace(
         manifest,
         solution=replace(new, overlap=None),
-        drift=round(max(seen, float(lost)), _DIGITS),
+        drift=round(max(seen, float(lost), _risen(overlap, new, old)), _DIGITS),
         row_changes=_row_changes(new, old),
     )
 
@@ -48,6 +49,31 @@ def drift(overlap: Array, new: Array, old: Array) -> float:
     change = loadings.T * (new - floor) @ loadings
     change[range(k), range(k)] -= old - floor
     return float(np.abs(np.linalg.eigvalsh(change)).max() / (old[0] or new[0] or 1))
+
+
+def _risen(overlap: Array, new: Solution, old: Solution) -> float:
+    """As `drift`, along the directions that the parent lacks, whose variance it did not keep.
+
+    The sketches show it. Any change along other directions blurs them, by about 1 part in 20.
+    """
+    if new.sketch is None or old.sketch is None or new.strip_width != old.strip_width:
+        return 0.0
+    p = SKETCH_PROBES
+    (now, probed), (before, _) = (
+        np.hsplit(np.frombuffer(each, "<f4").reshape(p, -1).astype(np.float64), [p])
+        for each in (new.sketch, old.sketch)
+    )
+    change = now * new.total_variance - before * old.total_variance
+    change -= np.eye(p) * np.trace(change) / p
+    ways = probed @ np.linalg.svd(overlap)[0]
+    squares = np.square(ways).sum(axis=0).clip(1e-30)
+    rises = (change @ ways * ways).sum(axis=0) / (squares * squares * (1 - 1 / p))
+    way = ways[:, best := rises.argmax()]
+    rest = change - rises[best] * (np.outer(way, way) - np.eye(p) * squares[best] / p)
+    blur = np.sqrt(2 * np.square(rest).mean()) / squares[best]
+    return float(rises[best] - _SURE * blur) / (
+        old.explained_variance[0] or new.total_variance or 1
+    )
 
 
 def past_limits(manifest: Manifest) -> list[str]:
