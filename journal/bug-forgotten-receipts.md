@@ -6,6 +6,8 @@
 - **Fix.** Each load has a `Progress`, with a bit for each batch until all are saved. The ledger keeps each day's last writers, and the newest export's day.
   A large load now costs other loads only their bounds. A batch outside loads leaves 32 bytes when its receipt goes, so a retry still gets its receipt.
   In a dataset of an earlier release, forgotten receipts count as other loads' batches.
-- **What is left.** Those traces cover a million batches, and the records 100,000 loads. Keeping them for good would grow the site log's checkpoints without bound.
-- **Test.** The tests with `few_receipts` in tests/inputs/test_overlaps.py.
-- **Cost.** Up to 39 MB a dataset in each node's memory and checkpoint, once a program has sent 1.3 million batches of its own.
+- **A retry over 1.1 million batches old** still loaded again, since traces for good would grow the checkpoints without bound. Each million now moves into a file on two nodes,
+  with a page for each bucket. A batch looks there first, and its entry is void if another file has come between.
+- **What is left.** The records cover 100,000 loads. Traces that 0.3.0 dropped, or whose file loses both copies, are gone.
+- **Tests.** Those with `few_receipts` in tests/inputs/test_overlaps.py, and tests/rows/test_archives.py.
+- **Cost.** Up to 34 MB a dataset in each node's memory and checkpoint. For each million batches that a program has sent of its own, 34 MB on two disks, and a read of 32 KB for every later batch.

@@ -12,7 +12,7 @@ A node keeps its tiles of both orders as a cache that no bit depends on. Nothing
 **Rows are named by their entries.** Beside each file, its holder keeps a stub of every record: the key, stamp and op, with a
 64-bit digest in place of the entries. The ordinary fold of a cut's stubs gives each row's identity, so windows, full loads and
 quarantines need no reasoning of their own. The digest is linear in whole values. An identity therefore survives compaction,
-and a full load of the same rows. It is no cryptographic hash: a loader that crafts a collision can keep a row's last entries in use.
+and a full load of the same rows. It has [a key](bug-crafted-digest.md) that no loader sees.
 
 **Patches give the very arrays that laying out would.** The holder reads the rows that it lacks, copies the other runs, and counts the
 columns from the result. Each cell gets the new rows' entries of its strips and merges them in, while the sites pool their moments.

@@ -35,7 +35,7 @@ RECALL_TIMEOUT_S = 2.0
 TOKEN_BYTES = 8
 
 Token = Annotated[bytes, Meta(max_length=TOKEN_BYTES)]
-Tokens = Annotated[list[Token], Meta(max_length=KEPT_SEALS + 1)]
+Tokens = Annotated[list[Token], Meta(max_length=2 * KEPT_SEALS + 2)]
 Seals = Annotated[list[Annotated[bytes, Meta(max_length=64)]], Meta(max_length=KEPT_SEALS)]
 
 
@@ -133,9 +133,13 @@ class ErasureDays:
         site.host.log.while_leader("jobs.tell_erasure_days", self._run)
         site.host.keep_running("jobs.seal_erasure_days", self._keep_sealed)
 
-    def _token(self, secret: bytes, dataset: str, batch_id: str) -> bytes:
-        generation = self._site.rows.dataset(dataset).generation
-        return Key(secret).derive(dataset, generation, batch_id).secret[:TOKEN_BYTES]
+    def _tokens(self, secret: bytes, dataset: str, batch_id: str) -> list[bytes]:
+        """The second is 0.3.0's. A generation also rises when a site drops its forked copy."""
+        held = self._site.rows.dataset(dataset)
+        return [
+            Key(secret).derive(dataset, which, batch_id).secret[:TOKEN_BYTES]
+            for which in (held.id or held.generation, held.generation)
+        ]
 
     async def _recall(self, dataset: str, batch_id: str) -> Made | None:
         """An erasure does not wait for sites that are away."""
@@ -143,7 +147,7 @@ class ErasureDays:
         if self._site.state.history.open_loss():
             with contextlib.suppress(FarspanError):
                 known = {self._table.state.secret, *await self._former_secrets()}
-                tokens = [self._token(secret, dataset, batch_id) for secret in known]
+                tokens = [t for secret in known for t in self._tokens(secret, dataset, batch_id)]
                 found: list[Made] = await self._ask_leader(RECALL, tokens, RECALL_TIMEOUT_S + 1)
                 return min(found, key=lambda made: (made.day, not made.us, made.us), default=None)
         return None
@@ -212,30 +216,30 @@ class ErasureDays:
                 await backoff.wait(TELL_EVERY_S)
 
     def _edition(self, peer: str) -> Edition:
-        """It changes when that site has lost some of its past, or there is a new seal."""
-        past = self._site.state.history.heard_from(peer)
-        return past.mark.epoch, len(past.losses), self._table.state.sealed_index
+        """It changes when that site has lost some of its past, or a seal or an id is new."""
+        past, rows = self._site.state.history.heard_from(peer), self._site.rows.store.state
+        new_ids = sum(len(ledger.former_ids) for ledger in rows.ledgers.values() if ledger.erased)
+        return past.mark.epoch, len(past.losses), self._table.state.sealed_index, new_ids
 
-    def _told_us(self, peer: str, dataset: str) -> int:
+    def _told_us(self, peer: str) -> dict[str, int]:
         state = self._table.state
-        current = state.editions.get(peer) == self._edition(peer)
-        return state.told_us[peer].get(dataset, 0) if current else 0
+        return state.told_us[peer] if state.editions.get(peer) == self._edition(peer) else {}
 
     def _untold(self, peer: str) -> list[str]:
-        ledgers = self._site.rows.store.state.ledgers
+        ledgers, told_us = self._site.rows.store.state.ledgers, self._told_us(peer)
         return [
             name
             for name, ledger in ledgers.items()
-            if ledger.erased and ledger.erased[-1].time_us > self._told_us(peer, name)
+            if ledger.erased and ledger.erased[-1].time_us > told_us.get(name, 0)
         ]
 
     async def _tell(self, peer: str, dataset: str, backoff: Backoff) -> None:
         state, edition = self._table.state, self._edition(peer)
         erased = self._site.rows.store.state.ledger(dataset).erased
-        told_us = self._told_us(peer, dataset)
+        told_us = self._told_us(peer).get(dataset, 0)
         news = [each for each in erased if each.time_us > told_us][:A_CALL]
         made = {
-            self._token(state.secret, dataset, each.batch_id): (each.day, each.asked_us)
+            self._tokens(state.secret, dataset, each.batch_id)[0]: (each.day, each.asked_us)
             for each in reversed(news)  # its own day comes first
             if each.batch_id and each.day
         }

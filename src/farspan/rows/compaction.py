@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from farspan.concurrency import together
 from farspan.errors import NotFound, Refused, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import losses, progress, retention, segment, takeover
+from farspan.rows import archives, losses, progress, retention, segment, takeover
 from farspan.rows.ageing import Ageing
 from farspan.rows.commands.upkeep import Drop, Forget, Swap
 from farspan.rows.records import SLOTS
@@ -104,6 +104,7 @@ class Compactor:
         for day in store.state.ledger(dataset).days():
             while small := self._small_segments(store.state.ledger(dataset), day):
                 await self._join(store.state.ledger(dataset), small, day)
+        await archives.archive_if_due(store, dataset)
 
     async def _compact(self, ledger: Ledger) -> None:
         """Each day's merges read the erasures, which have no day. So those are folded last."""

@@ -1,6 +1,6 @@
 """What is left of the receipts that a dataset has dropped, so that a late retry loads nothing.
 
-Loads keep track of their own batches. Of any other, 32 bytes stay.
+Loads keep track of their own batches. Of any other, 32 bytes stay; see `archives`.
 """
 
 import hashlib
@@ -12,9 +12,10 @@ from farspan.rows.api import Receipt
 from farspan.rows.state import Ledger
 
 BUCKETS = 1024
-KEPT_A_BUCKET = 1200  # so that the last million are all there
+KEPT_A_BUCKET = 1200  # by earlier releases, which had no archives
 
 _TRACE = struct.Struct("<8s4sIQQ")
+TRACE_BYTES = _TRACE.size
 
 
 class Trace(NamedTuple):
@@ -31,21 +32,34 @@ class Trace(NamedTuple):
         return self.digest == _hash(digest)[:4] and self.is_of_day(day)
 
 
-def keep(ledger: Ledger, receipt: Receipt) -> None:
+def keep(ledger: Ledger, receipt: Receipt, for_good: bool) -> None:
     bucket, id_hash = _place(receipt.batch_id)
     traces = ledger.forgotten.setdefault(bucket, bytearray())
     traces += _TRACE.pack(
         id_hash, _hash(receipt.digest), _ordinal(receipt.day), receipt.index, receipt.time_us
     )
-    del traces[: -KEPT_A_BUCKET * _TRACE.size]
+    if not for_good:
+        del traces[: -KEPT_A_BUCKET * TRACE_BYTES]
 
 
 def find(ledger: Ledger, batch_id: str) -> Trace | None:
     if not ledger.forgotten:
         return None
-    bucket, id_hash = _place(batch_id)
-    traces = _TRACE.iter_unpack(bytes(ledger.forgotten.get(bucket, b"")))
-    return next((Trace(*each) for each in traces if each[0] == id_hash), None)
+    packed = among(bytes(ledger.forgotten.get(bucket_of(batch_id), b"")), batch_id)
+    return Trace(*_TRACE.unpack(packed)) if packed else None
+
+
+def among(traces: bytes, batch_id: str) -> bytes:
+    """A batch's packed trace, or nothing."""
+    id_hash, at = _place(batch_id)[1], -1
+    while (at := traces.find(id_hash, at + 1)) >= 0:
+        if at % TRACE_BYTES == 0:
+            return traces[at : at + TRACE_BYTES]
+    return b""
+
+
+def bucket_of(batch_id: str) -> int:
+    return _place(batch_id)[0]
 
 
 def _place(batch_id: str) -> tuple[int, bytes]:

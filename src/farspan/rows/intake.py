@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from farspan.errors import BadInput, Conflict, NotReady, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import barring, erasures, losses, pages, progress, segment
+from farspan.rows import archives, barring, erasures, losses, pages, progress, segment
 from farspan.rows.api import Dataset, Receipt
 from farspan.rows.batch import MAX_BATCH_BYTES, WAITING, Batch
 from farspan.rows.commands.batches import Record, Remember
@@ -65,7 +65,10 @@ class Intake:
             barred = await self.barring.bars(dataset, batch_id, hashes, now, as_of)
         first_us = FOREVER_US if erasing else await self._first_saved_us(dataset, batch_id, batch)
         record: Record | None = None
-        while True:  # once more for each erasure that comes between
+        while True:  # once more for each erasure or archive that comes between
+            archives_seen = await archives.bring_back(
+                store, dataset, {batch_id, full_from or batch_id}
+            )
             ledger = store.state.ledger(dataset)
             ledger.check_generation(generation)
             later = [] if erasing else erasures.later_than(ledger, batch_id, day, first_us)
@@ -97,6 +100,7 @@ class Intake:
                 erased_rows=erased_rows,
                 erasures_seen_us=seen_us,
                 bars=tuple(barred),
+                archives_seen=archives_seen,
             )
             failpoint("rows.before_receipt")
             receipt: Receipt | None = await store.table.propose(record, Receipt | None)

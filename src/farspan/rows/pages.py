@@ -131,6 +131,13 @@ def _read_pages(wanted: Sequence[tuple[str, int, int]]) -> tuple[Words, list[Spa
     return words, [row[:2] if good else None for row, good in zip(plan, intact, strict=True)]
 
 
+def size_bytes(path: str) -> int:
+    """Of a file by its page table, or 0 if that cannot be read."""
+    with suppress(OSError, Damaged, UnknownFormat):
+        return 4 * _table(path).offsets[-1]
+    return 0
+
+
 def unknown_format(path: str) -> str | None:
     """Why a file cannot be read, if that is because it is a segment of an unknown format."""
     try:

@@ -170,6 +170,15 @@ def scan(words: Words, runs: Offsets, cutoff_us: int, records: Offsets) -> int:
 
 
 @kernel
+def count(words: Words, at: int, end: int) -> int:
+    """The number of records in some words, or -1 if one is malformed."""
+    found = 0
+    while at < end <= len(words) and _is_whole(words, at, end):
+        at, found = end_of(words, at), found + 1
+    return found if at == end else -1
+
+
+@kernel
 def _is_whole(words: Words, record: int, end: int) -> bool:
     if record + HEAD > end or words[record + ENTRIES] > MAX_ROW_ENTRIES:
         return False

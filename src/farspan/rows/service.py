@@ -329,6 +329,8 @@ class RowService:
         state, ledger, live = self.store.state, self._ledger(dataset), set(self.host.log.live())
         pieces = [*(piece.file for piece in ledger.pieces), *ledger.awaited_files()]
         files = [state.files[name] for name in [*ledger.segments, *pieces]]
+        traces = (state.files[name] for name in ledger.archives)  # no job needs a lost one
+        files += [file for file in traces if file.intact_on(live)]
         copies = [len(file.intact_on(live)) for file in files]
         lost = losses.unreadable(state, ledger.segments, live)
         members, days = self.host.log.members(), erasures.days_by_stamp(ledger)

@@ -124,7 +124,7 @@ class Shards:
             ranges = [own for each in ranges for own in _narrowed(each, slots.get(each.name))]
         size_bytes, names = self._part_bytes_for(files), [each.name for each in ranges]
         async with self._room, self._memory(size_bytes):
-            buffers, spans = await store.read_pages(ranges, size_bytes, method)
+            buffers, spans = await store.read_pages(ranges, size_bytes, method, files)
             runs = [
                 Run(*span, each.start, each.stop, part.first_us, *by_day[part.day])
                 for each, span, part in zip(ranges, spans, [files[n] for n in names], strict=True)

@@ -2,9 +2,10 @@
 
 import asyncio
 import errno
+import logging
 import secrets
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from itertools import cycle
 from random import random, shuffle
@@ -17,13 +18,14 @@ from farspan.config import COPIES
 from farspan.disk import reading_from, write_durably
 from farspan.errors import Refused, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import pages
+from farspan.kernels.jit import frozen
+from farspan.rows import pages, records
 from farspan.rows.commands import Command, apply
 from farspan.rows.pages import Bytes, Span
 from farspan.rows.records import Words
 from farspan.rows.reserve import Reserves
 from farspan.rows.segment import digest_of
-from farspan.rows.state import File, State
+from farspan.rows.state import File, Segment, State
 from farspan.sitelog.host import Host
 from farspan.transport.api import Answer, Method, Request
 
@@ -32,6 +34,8 @@ PATIENCE_S = 3.0  # before another node is tried, plus the time to move the byte
 SLOW_BYTES_PER_S = 10e6
 CALL_TIMEOUT_S = 120.0
 SHORTAGES = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EAGAIN
+
+logger = logging.getLogger(__name__)
 
 Copy = Annotated[str, Meta(pattern=COPY_PATTERN)]
 
@@ -54,6 +58,8 @@ class Pages(Struct, array_like=True):
     words: np.ndarray
     spans: list[Span | None]  # None where the copy is missing, damaged or of an unknown format
     unknown: dict[int, str] = {}  # by index, what is known of the latter
+    sizes_bytes: list[int] = []  # of the copies, which the reader holds against the log
+    rows_outside: dict[int, int] = {}  # by index, if they are counted: the copy's other records
 
 
 class Whole(Struct, array_like=True):
@@ -135,9 +141,14 @@ class Store:
         ranges: Sequence[Range],
         expected_bytes: int,
         method: Method[list[Range], Pages] = READ_PAGES,
+        segments: Mapping[str, Segment] = {},
     ) -> tuple[list[Words], list[Span]]:
-        """Checked pages for every range, and where each lies in the buffers' concatenation."""
+        """Checked pages for every range, and where each lies in the buffers' concatenation.
+
+        An answer counts only if it accounts for all that the log says of its file.
+        """
         choices = self._by_preference([each.name for each in ranges])
+        files = [self.state.files[each.name] for each in ranges]
         buffers: list[Words] = []
         spans: dict[int, Span] = {}
         unknown: defaultdict[int, dict[str, str]] = defaultdict(dict)  # by range and node
@@ -145,10 +156,14 @@ class Store:
         async def read_from(node: str, wanted: dict[int, Range], timeout_s: float) -> None:
             with suppress(Unavailable):
                 answer = await self.ask(node, method, list(wanted.values()), timeout_s)
+                due = [(ranges[i], files[i], segments.get(ranges[i].name)) for i in wanted]
+                wrong = _at_odds(answer, due)
                 base = sum(map(len, buffers))
                 buffers.append(answer.words)
                 for place, (i, span) in enumerate(zip(wanted, answer.spans, strict=True)):
-                    if span:
+                    if place in wrong:
+                        self.host.spawn(self._doubt(node, Whole(wanted[i].name, files[i].digest)))
+                    elif span:
                         spans[i] = base + span[0], base + span[1]
                     elif place in answer.unknown:
                         unknown[i][node] = answer.unknown[place]
@@ -170,6 +185,11 @@ class Store:
                     f"node {node}: {causes[node]}. Run the release that wrote it"
                 )
         raise self._unreadable(next(choices[i] for i in range(len(ranges)) if i not in spans))
+
+    async def _doubt(self, node: str, whole: Whole) -> None:
+        logger.warning("copy %s on node %s lacks what the site log says it has", whole.copy, node)
+        with suppress(Unavailable):
+            await self.ask(node, CHECK, whole, CALL_TIMEOUT_S)
 
     async def read_whole(self, name: str) -> Bytes:
         """A checked file."""
@@ -263,14 +283,19 @@ class Store:
         failpoint("rows.after_copy")
 
     async def _read_pages_here(self, ranges: list[Range]) -> Pages:
-        wanted = [(f"{self.folder}/{each.name}", each.start, each.stop) for each in ranges]
-        words, spans = await self.host.io(pages.read, wanted)
-        failed = [i for i, span in enumerate(spans) if not span]
-        if not failed:
-            return Pages(words, spans)
+        answer = await self.host.io(self.pages_of, ranges)
+        failed = [i for i, span in enumerate(answer.spans) if not span]
         self.suspects.update(ranges[i].name for i in failed)
         causes = {i: await self._unknown_format(ranges[i].name) for i in failed}
-        return Pages(words, spans, {i: cause for i, cause in causes.items() if cause})
+        answer.unknown = {i: cause for i, cause in causes.items() if cause}
+        return answer
+
+    def pages_of(self, ranges: Sequence[Range]) -> Pages:
+        """Of this node's copies. It blocks."""
+        wanted = [(f"{self.folder}/{each.name}", each.start, each.stop) for each in ranges]
+        words, spans = pages.read(wanted)
+        paths = (path if span else "" for (path, _, _), span in zip(wanted, spans, strict=True))
+        return Pages(words, spans, sizes_bytes=list(map(pages.size_bytes, paths)))
 
     async def _unknown_format(self, copy: str) -> str | None:
         """A file of another release matches its digest, and one with a damaged format does not."""
@@ -280,6 +305,28 @@ class Store:
         if not file or await self.host.io(self.verified, Whole(copy, file.digest)) is None:
             return None
         return cause
+
+
+def _at_odds(answer: Pages, due: Sequence[tuple[Range, File, Segment | None]]) -> set[int]:
+    """The places at which an answer has another size, or other rows, than the log.
+
+    The log counts the rows of whole files, so those of a part need the count of the rest.
+    """
+    wrong, words = set(), frozen(answer.words)
+    for place, (span, size_bytes) in enumerate(zip(answer.spans, answer.sizes_bytes, strict=False)):
+        wanted, file, part = due[place]
+        whole = part and wanted.stop - wanted.start == part.slots
+        outside = 0 if whole else answer.rows_outside.get(place)
+        if span and size_bytes != file.size_bytes:
+            wrong.add(place)
+        if (
+            span
+            and part
+            and outside is not None
+            and records.count(words, *span) != part.rows - outside
+        ):
+            wrong.add(place)
+    return wrong
 
 
 def _timeouts_s(size_bytes: int) -> list[float]:

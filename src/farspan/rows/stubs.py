@@ -3,10 +3,13 @@
 A record's *stub* has its key, stamp and op, and a digest in place of its entries. Digests add up as
 whole values do, so the fold of a cut's stubs gives each row an identity that follows its entries,
 however they were loaded, replaced or compacted. Stubs stay in memory, beside their file's copy.
+Digests have a key that stays in the site log, so that no loader can make two rows' equal.
 """
 
 import asyncio
+import secrets
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
@@ -14,11 +17,10 @@ from numpy.typing import NDArray
 
 from farspan.errors import Unavailable
 from farspan.kernels.jit import kernel
-from farspan.rows import pages, segment
+from farspan.rows import segment
 from farspan.rows.batch import WAITING
 from farspan.rows.fold import Floats
 from farspan.rows.packing import MAX_COUNT, read_entries
-from farspan.rows.pages import Span
 from farspan.rows.planes import Numbers
 from farspan.rows.records import (
     ADD,
@@ -38,6 +40,7 @@ from farspan.rows.segment import Run, Runs
 from farspan.rows.state import FOREVER_US, Segment
 from farspan.rows.store import Pages, Range, Store
 from farspan.rows.timing import Timing
+from farspan.sitelog.table import keep_first
 from farspan.specs import LONG_ROW, Cut
 from farspan.transport.api import Method
 
@@ -82,14 +85,17 @@ class _Stubs(NamedTuple):
     words: Words
     slots: Words
     bounds: Offsets
-    made_for: range  # the slots that compaction had left of the file
+    made_for: range  # of slots
+    size_bytes: int = 0  # of the copy
 
     def cover(self, wanted: Range) -> bool:
         return self.made_for.start <= wanted.start and wanted.stop <= self.made_for.stop
 
-    def within(self, start: int, stop: int) -> Words:
+    def within(self, start: int, stop: int) -> tuple[Words, int]:
+        """Those of some slots, and how many others there are."""
         first, last = self.slots.searchsorted(start), self.slots.searchsorted(stop - 1, "right")
-        return self.words[self.bounds[first] : self.bounds[last]]
+        others = len(self.slots) - int(last - first)
+        return self.words[self.bounds[first] : self.bounds[last]], others
 
 
 class Stubs:
@@ -100,12 +106,29 @@ class Stubs:
         self._host = host = store.host
         self._timing = timing
         self._of_copy: dict[str, _Stubs | None] = {}
-        host.rpc.serve(READ_STUBS, lambda ranges: host.io(self._read, ranges))
+        self._key = host.log.table("stub_key", list[bytes], bytes, [], keep_first)
+        host.rpc.serve(READ_STUBS, self._answer)
+        host.log.while_leader("rows.stub_key", self._lead)
         host.keep_running("rows.stubs", self._keep_current)
         store.caches.append(self._prune)
 
+    async def _lead(self) -> None:
+        """So that the key is there before the disks can be full."""
+        with suppress(Unavailable):
+            await self._draw_key()
+        await asyncio.Event().wait()
+
+    async def _draw_key(self) -> None:
+        if not self._key.state:
+            await self._key.propose(secrets.token_bytes(16))
+
+    async def _answer(self, ranges: list[Range]) -> Pages:
+        await self._draw_key()
+        return await self._host.io(self._read, ranges)
+
     async def _keep_current(self) -> None:
         host, log = self._host, self._host.log
+        await log.until(lambda: self._key.state)
         while True:
             await self._prune()
             index, room_bytes = log.applied_index, host.config.memory_bytes // _MEMORY_SHARE
@@ -113,7 +136,7 @@ class Stubs:
                 room_bytes -= STUB_BYTES * part.rows
                 if room_bytes >= 0 and copy not in self._of_copy:
                     self._of_copy[copy] = None  # unless it is pruned meanwhile
-                    made = await host.io(self._make, Range(copy, part.start, part.stop))
+                    made = await host.io(self._make, Range(copy, part.stop - part.slots, part.stop))
                     if copy in self._of_copy:
                         self._of_copy[copy] = made
             await asyncio.sleep(self._timing.tick_s)
@@ -133,38 +156,51 @@ class Stubs:
                     yield state.files[name].copies[node], part
 
     def _read(self, ranges: list[Range]) -> Pages:
-        pieces, spans, end = [np.empty(0, np.uint32)], list[Span | None](), 0
-        for each in ranges:
+        pieces, end = [np.empty(0, np.uint32)], 0
+        answer = Pages(pieces[0], [])
+        for place, each in enumerate(ranges):
             kept = self._of_copy.get(each.name)
-            if stubs := kept if kept and kept.cover(each) else self._make(each):
-                pieces.append(stubs.within(each.start, each.stop))
-                spans.append((end, end := end + len(pieces[-1])))
-            else:
-                spans.append(None)
-        return Pages(np.concatenate(pieces), spans)
+            stubs = kept if kept and kept.cover(each) else self._make(each)
+            if stubs:
+                words, others = stubs.within(each.start, each.stop)
+                pieces.append(words)
+                if stubs is kept:
+                    answer.rows_outside[place] = others
+            answer.spans.append(stubs and (end, end := end + len(pieces[-1])))
+            answer.sizes_bytes.append(stubs.size_bytes if stubs else 0)
+        answer.words = np.concatenate(pieces)
+        return answer
 
     def _make(self, wanted: Range) -> _Stubs | None:
         """None if the copy cannot be read."""
-        slots = wanted.start, wanted.stop
-        words, (span,) = pages.read([(f"{self._store.folder}/{wanted.name}", *slots)])
-        return span and stubs_of(words, Run(*span, *slots, 0))
+        read, key = self._store.pages_of([wanted]), np.frombuffer(self._key.state[0], np.uint64)
+        if not (span := read.spans[0]):
+            return None
+        stubs = stubs_of(read.words, Run(*span, wanted.start, wanted.stop, 0), key)
+        return stubs._replace(size_bytes=read.sizes_bytes[0])
 
 
-def stubs_of(stored: Words, run: Run) -> _Stubs:
+def stubs_of(stored: Words, run: Run, key: NDArray[np.uint64]) -> _Stubs:
     """Of the run's records."""
     words, found = segment.scan(Runs([stored], [run]), FOREVER_US)
     key_words = int(((words[found + FLAGS] & KEY_BYTES) + 3).sum()) // 4
     stubs = np.empty((HEAD + 3 * _FIELDS) * len(found) + key_words, np.uint32)
     bounds, longest = np.zeros(len(found) + 1, np.int64), words[found + ENTRIES].max(initial=0)
     scratch = (np.empty(longest + _FIELDS, dtype) for dtype in (np.uint32, np.float64))
-    if not _write_stubs(words, found, *scratch, stubs, bounds):
+    if not _write_stubs(words, found, *scratch, stubs, bounds, (key[0], key[1])):
         raise Unavailable("a stored row is malformed")
     return _Stubs(stubs, words[found + SLOT], bounds, range(run.start, run.stop))
 
 
 @kernel
 def _write_stubs(
-    words: Words, records: Offsets, columns: Numbers, values: Floats, stubs: Words, bounds: Offsets
+    words: Words,
+    records: Offsets,
+    columns: Numbers,
+    values: Floats,
+    stubs: Words,
+    bounds: Offsets,
+    key: tuple[np.uint64, np.uint64],
 ) -> bool:
     for i, record in enumerate(records):
         count, flags, at = np.int64(words[record + ENTRIES]), words[record + FLAGS], bounds[i]
@@ -172,7 +208,7 @@ def _write_stubs(
             return False
         digest, waits = np.uint64(0), False
         for entry in range(count):
-            term, value = mix(np.uint64(columns[entry]) + np.uint64(1)), values[entry]
+            term, value = mix(mix(np.uint64(columns[entry]) ^ key[0]) + key[1]), values[entry]
             if abs(value) <= MAX_COUNT and np.int64(value) == value:
                 digest += term * np.uint64(np.int64(value))
             else:

@@ -2,7 +2,8 @@
 
 import numpy as np
 
-from farspan.rows import pages, segment, stubs
+from farspan.kernels.jit import frozen
+from farspan.rows import pages, records, segment, stubs
 from farspan.rows.batch import Batch
 from farspan.rows.records import SLOTS
 
@@ -17,4 +18,5 @@ def compile_all() -> None:
         empty = segment.Run(0, 0, 0, SLOTS, 2, day=2)
         parts = segment.rows_at(segment.Runs([words], [run, empty]), 1)
         segment.unpack(parts, segment.shard_for(parts), 0, 1)
-    stubs.stubs_of(words, run)
+    stubs.stubs_of(words, run, np.zeros(2, np.uint64))
+    records.count(frozen(words), run.begin, run.end)

@@ -4,12 +4,7 @@ import secrets
 
 from farspan.keystream import KEY_BYTES, Key
 from farspan.sitelog.host import Host
-from farspan.sitelog.table import Entry
-
-
-def _keep_first(kept: list[bytes], offered: bytes, _: Entry) -> None:
-    if not kept:
-        kept.append(offered)
+from farspan.sitelog.table import keep_first
 
 
 class Secret:
@@ -17,7 +12,7 @@ class Secret:
 
     def __init__(self, host: Host) -> None:
         self._config = host.config
-        self._table = host.log.table("secret", list[bytes], bytes, [], _keep_first)
+        self._table = host.log.table("secret", list[bytes], bytes, [], keep_first)
 
     async def establish(self) -> None:
         """Call it on the leader, before any node needs the key."""

@@ -124,3 +124,9 @@ class Table(Generic[State, Command]):
             return decoder.decode(payload)
         except msgspec.DecodeError as error:
             raise Unreadable(f"{what} of table {self.name} ({error})") from None
+
+
+def keep_first(kept: list[bytes], offered: bytes, _: Entry) -> None:
+    """The `apply` of a table that holds one secret."""
+    if not kept:
+        kept.append(offered)

@@ -22,7 +22,18 @@ from farspan.rows.commands.datasets import (
     Yield,
 )
 from farspan.rows.commands.loads import Await, Begin, EndUndo
-from farspan.rows.commands.upkeep import Drop, EndEpoch, Forget, Mark, Recopied, Revive, Swap, Swept
+from farspan.rows.commands.upkeep import (
+    Archive,
+    Drop,
+    EndEpoch,
+    Forget,
+    Mark,
+    Recopied,
+    Retrace,
+    Revive,
+    Swap,
+    Swept,
+)
 from farspan.rows.state import State
 from farspan.sitelog.table import Entry
 
@@ -52,6 +63,8 @@ Command = (
     | Drop
     | Revive
     | Swap
+    | Archive
+    | Retrace
     | Mark
     | Recopied
     | EndEpoch

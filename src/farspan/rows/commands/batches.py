@@ -56,14 +56,17 @@ class Record(Change):
     bars: tuple[Erased, ...] = ()  # the keys that it erases, without their stamp
     site_us: int = 0  # see `Stamp`. The entries of earlier releases have none, and are not guarded.
     holds_seals: bool = False
+    archives_seen: int | None = None  # that were searched for its id
 
     def apply(self, state: State, entry: Entry) -> Receipt | None:
-        """None if an erasure has come between."""
+        """None if an erasure or an archive has come between."""
         ledger = state.ledger(self.dataset)
         if ledger.dataset.generation != self.generation:
             raise Unavailable(f"dataset {self.dataset} was declared anew meanwhile; try again")
         if self.site_us:
             takeover.take_over(ledger)
+        if self.archives_seen not in (None, len(ledger.archives)):
+            return None
         if ledger.erased and ledger.erased[-1].time_us > self.erasures_seen_us:
             later = erasures.later_than(ledger, self.batch_id, self.day)
             if later and later[-1].time_us > self.erasures_seen_us:
@@ -108,7 +111,7 @@ class Record(Change):
             seals.update(ledger, load, entry, self.holds_seals)
         for old in _keep_newest(ledger.receipts, KEPT_RECEIPTS):
             if ledger.tracked and not progress.load_of(ledger, old.batch_id):
-                forgotten.keep(ledger, old)
+                forgotten.keep(ledger, old, for_good=self.archives_seen is not None)
         if self.full_from:
             ledger.full_loads.append(receipt)
         if self.after_loss:

@@ -214,7 +214,7 @@ def _alike(old: Dataset, new: Dataset) -> bool:
 def _drop(state: State, ledger: Ledger) -> None:
     name = ledger.dataset.name
     pieces = [*(piece.file for piece in ledger.pieces), *ledger.awaited_files()]
-    for file in [*ledger.segments, *ledger.resent.values(), *pieces]:
+    for file in [*ledger.segments, *ledger.resent.values(), *pieces, *ledger.archives]:
         del state.files[file]
     del state.ledgers[name]
     state.pins = {job: cut for job, cut in state.pins.items() if cut.dataset != name}

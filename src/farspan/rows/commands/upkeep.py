@@ -101,6 +101,39 @@ class Swap(Change):
                     del ledger.purges[name]
 
 
+class Archive(Change):
+    """A file takes over the first bytes of each bucket of traces."""
+
+    dataset: str
+    generation: int
+    number: int
+    file: File
+    sizes_bytes: list[int]
+
+    def apply(self, state: State, entry: Entry) -> None:
+        ledger = state.ledger(self.dataset)
+        if (ledger.dataset.generation, len(ledger.archives)) == (self.generation, self.number):
+            check_fresh(state, self.file)
+            ledger.archives.append(add_file(state, self.file))
+            for bucket, traces in ledger.forgotten.items():
+                del traces[: self.sizes_bytes[bucket]]
+
+
+class Retrace(Change):
+    """Put an archived trace back, for a retry."""
+
+    dataset: str
+    generation: int
+    bucket: int
+    trace: bytes
+
+    def apply(self, state: State, entry: Entry) -> None:
+        ledger = state.ledger(self.dataset)
+        ledger.check_generation(self.generation)
+        if self.trace not in (traces := ledger.forgotten.setdefault(self.bucket, bytearray())):
+            traces += self.trace
+
+
 class Mark(Change):
     """A node's finding about its own copies, which are given as {file id: copy}."""
 
