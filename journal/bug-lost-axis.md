@@ -35,3 +35,19 @@ The figures for Gowalla and the generated shop were measured before this change.
 `aligned_to` sees two models and no users. A group that keeps 10 of its 40 items, and an unrelated group that arrives as the first leaves and shares those 10, give the same rows but for their keys, and so the same model.
 The first should keep the axis and the second must not, so any rule is wrong for one of them. Moving the threshold only moves the case: `test_nor_do_a_few_items_in_common_hand_an_axis_over` has 8 of 40.
 The present rule errs towards a lost axis, which `kept_` shows, and not towards flagging newcomers, which nothing would.
+
+## Renewed axes died out, and drifted
+
+**Found by** an independent, model-run test of readers. Five tastes never changed, and items lost a fifth of their popularity a week. After 12 weekly renewals `kept_` was 0.01, and a classifier was right for 7% of the users.
+
+**Causes.** Each renewal saved the axes a little shorter, since noise hides a part of each loss. The next took shorter axes for items that had not faded, and scaled nothing up.
+And the offset counted the fall of the old items' means, but not the arrival of the new ones, week after week.
+
+**Fix.** Fading is measured on an orthonormal basis of the saved axes. A direction whose staying items prove it may be scaled up by a tenth more than its share asks, though never past 1.
+If a part of the axes has both left and arrived, an item's mean counts only as far as it has moved beyond its loadings.
+
+Applying that last rule wherever loadings change was tried, and shifted the scores by 0.16 deviations when only the groups' sizes changed. So it needs items that are new, or have doubled.
+
+**Test.** `tests/client/test_renewed_axes.py`.
+
+**Cost.** While items are being replaced, `kept_` hides a loss of up to a sixth at one step. Noise still adds up over renewals: on generated users, the means were off by up to 0.16 deviations after 40.

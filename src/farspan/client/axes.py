@@ -30,7 +30,11 @@ SAMPLE_ITEMS = 2**15
 LEAST_SHARE_IN_USE = 0.15  # of the axes' variance; below it, the rotation is mostly chance
 _LEAVING = 0.25, 0.75  # how far an item has gone: its mean counts fully, and then not at all
 _LEAST_EVIDENCE = 0.25  # a direction's share in use, over the mean share; twice this is full proof
+_SPARE = 0.1  # at most, by which a direction is scaled up beyond the share that has left
+_REPLACING = 0.005, 0.02  # the share of the axes that is replaced: from mere noise to a sure sign
+_ARRIVED = 0.5  # an item that has risen by this share of its size is as good as new
 _RANK_TOLERANCE = 1e-6
+_TINY = np.finfo(float).tiny
 
 
 class Origin(msgspec.Struct, frozen=True, kw_only=True):
@@ -95,7 +99,10 @@ class Aligned(FittedTransformer):
         weighted = old * axes.weights[:, None]
         duals = weighted @ np.linalg.pinv(old.T @ weighted, _RANK_TOLERANCE, True) @ axes.gram
         faded, fallen = np.ones((2, len(old)))
-        faded[known] = _decline(_squares(old[known]) ** 0.5, _squares(new.components) ** 0.5)
+        # Renewed axes may be shorter than their version's components, which is no fading.
+        basis = _orthonormal(axes.gram)
+        had, has = _squares(old[known] @ basis) ** 0.5, _squares(new.components) ** 0.5
+        faded[known] = _decline(had, has)
         fallen[known] = np.where(new.resolved, _decline(axes.mean[known], new.mean), 1)
         # A mean alone also falls with the weather, and loadings alone with the loss of a component.
         gone = np.minimum(faded, fallen)
@@ -106,12 +113,22 @@ class Aligned(FittedTransformer):
                 f"version {origin.version}. Train again, and where items last only weeks, renew "
                 "the saved axes each week with `aligned.axes().save(path)`"
             )
-        directions, scales = _directions(axes, left, faded)
+        directions, scales = _directions(axes, basis, left, faded)
         overlap = new.components.T @ duals[known] @ directions
         u, gains, vt = np.linalg.svd(overlap * scales, full_matrices=False)
         self.rotation_: Doubles = u * gains.clip(max=1) @ vt @ directions.T @ axes.gram
         """(the model's k, k): the scores are `model.transform(rows) @ rotation_ + offset_`."""
-        moved = (new.mean - axes.mean[known]) * np.interp(gone[known], _LEAVING, (1, 0))
+        before = axes.mean[known]
+        risen = np.minimum(_decline(has, had), _decline(new.mean, before))
+        moved = (new.mean - before) * np.interp(gone[known], _LEAVING, (1, 0))
+        # Where items take each other's place, means that only follow the loadings shift no score.
+        beyond = new.mean * (1 - risen) - before * (1 - gone[known])
+        stayed = (axes.weights[known] * (risen < _ARRIVED)) @ _squares(
+            new.components @ self.rotation_
+        )
+        arrived = 1 - stayed / max(np.square(self.rotation_).sum(), _TINY)
+        replaced = min(arrived, left.trace() / max(axes.gram.trace(), _TINY))
+        moved += np.interp(replaced, _REPLACING, (0, 1)) * (beyond - moved)
         self.offset_: Doubles = axes.offset + moved @ duals[known]
         self.kept_: Doubles = np.square(self.rotation_).sum(axis=0)
         """(k,): from 1 if the model still has an axis, down to 0 if its scores are now constant."""
@@ -178,22 +195,29 @@ def _decline(old: Floats | Doubles, new: Floats | Doubles) -> Doubles:
     return decline
 
 
-def _directions(axes: Axes, left: Doubles, faded: Doubles) -> tuple[Doubles, Doubles]:
+def _orthonormal(gram: Doubles) -> Doubles:
+    """A basis of the span of some axes, in terms of them."""
+    lengths, basis = np.linalg.eigh(gram)
+    real = lengths > _RANK_TOLERANCE * lengths.max(initial=0)
+    return np.asarray(basis[:, real] / np.sqrt(lengths[real]))
+
+
+def _directions(
+    axes: Axes, basis: Doubles, left: Doubles, faded: Doubles
+) -> tuple[Doubles, Doubles]:
     """An orthonormal basis of the old span, in terms of its axes, and how far to scale each up.
 
     Centring sets every group of items against all others. Those others stay when the group leaves,
     and stand against any new group just so. So only the side that has lost items is evidence,
     and only as far as its loadings have not `faded`.
     """
-    lengths, basis = np.linalg.eigh(axes.gram)
-    real = lengths > _RANK_TOLERANCE * lengths.max(initial=0)
-    basis = basis[:, real] / np.sqrt(lengths[real])
     shares, turn = np.linalg.eigh(basis.T @ (left + left.T) @ basis / 2)
     along = axes.loadings @ (directions := basis @ turn)
     counts = np.array([axes.weights, axes.weights * faded])
     had, lost = np.stack([counts @ np.square((s * along).clip(min=0)) for s in (1, -1)], axis=1)
-    tiny = np.finfo(float).tiny
-    stayed = 1 - (lost * lost / had.clip(min=tiny)).sum(axis=0) / lost.sum(axis=0).clip(min=tiny)
+    stayed = 1 - (lost * lost / had.clip(min=_TINY)).sum(axis=0) / lost.sum(axis=0).clip(min=_TINY)
     least = _LEAST_EVIDENCE * max(1 - shares.sum() / max(len(shares), 1), LEAST_SHARE_IN_USE)
     trust = (stayed / least - 1).clip(0, 1)
-    return directions, 1 + trust * (1 / (1 - shares).clip(least, 1) - 1)
+    # Noise hides a part of each loss, which renewals would compound. No gain ends above 1.
+    spare = (shares / 2).clip(0, _SPARE)
+    return directions, 1 + trust * ((1 + spare) / (1 - shares).clip(least, 1) - 1)
