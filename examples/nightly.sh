@@ -33,7 +33,7 @@ load() {
 
 if quiet; then
     echo "$files has no files, so this site takes part with the rows that it has" >&2
-    persist farspan rows seal "$dataset" "$night"
+    persist farspan rows seal "$dataset" "$night" --if-whole
 else
     declaration=$(persist farspan dataset show "$dataset" --json)
     case $night in [0-9][0-9][0-9][0-9]-[0-9][0-9]-[0-9][0-9]) dated=--as-of ;; *) dated= ;; esac

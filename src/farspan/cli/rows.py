@@ -131,10 +131,17 @@ def list_items(
 
 @rows.command()
 def seal(
-    dataset: str, label: str, profile: ProfileOption = None, as_json: JsonOption = False
+    dataset: str,
+    label: str,
+    if_whole: Annotated[
+        bool, typer.Option("--if-whole", help="Fail if a load for LABEL is half done.")
+    ] = False,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
 ) -> None:
     """Say that this site's part of the load called LABEL is complete."""
-    sealed = _client(profile).seal(dataset, label)
+    client = _client(profile)
+    sealed = client.seal_if_whole(dataset, label) if if_whole else client.seal(dataset, label)
     show(sealed, as_json, f"sealed {label} of dataset {dataset} at {_when(sealed.time_us)}")
 
 

@@ -261,6 +261,17 @@ class RowsClient:
         path = url("datasets", dataset, "seals", label)
         return self._call("PUT", path, Seal, query={"load": load_id})
 
+    def seal_if_whole(self, dataset: str, label: str) -> Seal:
+        """As `seal`, but raises `Conflict` if a load for that label is half done."""
+        self.seal(dataset, label, f"{label}:none")  # as at the end of a load that is not the last
+        for seal in self.holdings(dataset).seals:
+            if seal.label == label:
+                return seal
+        raise Conflict(
+            f"a load for {label} of dataset {dataset} is half done; run it again on its files, or "
+            f"to let jobs take the part that is saved, run `farspan rows seal {dataset} {label}`"
+        )
+
     def blocking_rows(self, dataset: str) -> list[BlockingRow]:
         """The rows that lately made this site refuse a job."""
         return self._call("GET", url("datasets", dataset, "blocking"), list[BlockingRow])
