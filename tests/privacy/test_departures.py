@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from farspan.algorithm import pooling
 from farspan.sim.inprocess import NIGHTLY_ALLOWANCE, fit
 from farspan.specs import Weighting
-from tests.algorithm import tables
+from tests.algorithm import sweep, tables
 from tests.privacy.test_figures import private, thirds
 from tests.privacy.test_price import ANY_COST, generated
 
@@ -89,6 +89,18 @@ def test_erased_users_leave_no_trace_on_items_that_a_few_others_have():
     night = private(sites, 8, parent)
     assert night.mean[items].mean() < 0.3 * parent.mean[items].mean()
     assert np.median(night.reliability[items]) == 0
+
+
+@pytest.mark.parametrize("kind", ["alike", "averaged"])
+def test_a_night_replaces_a_component_whose_items_have_all_gone(kind):
+    sites, rng = [without(x, np.arange(40)) for x in rows_of(kind, 0)], np.random.default_rng(0)
+    club = np.zeros((sites[0].shape[0] // 10, ITEMS))
+    club[:, :40] = rng.random((len(club), 40)) < 0.8
+    parent = private([sp.vstack([x, club], "csr") for x in sites], 8)
+    assert np.square(parent.components[:, :40]).sum() > 0.8
+    night = private(sites, 8, parent)
+    assert not night.reliability[:40].any() and night.components.any(axis=1).all()
+    assert sweep.faults(sites, night, ANY_COST) == []
 
 
 def test_a_model_without_a_mean_forgets_them_too():

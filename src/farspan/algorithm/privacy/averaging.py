@@ -69,6 +69,7 @@ async def refine(
     kept = await _inherited(rows, parent, basis.strips(mix)) if parent else None
     values[:k] = kept.values * values[:k].sum() / kept.values.sum() if kept else values[:k]
     values[k:] = values[:k].min()
+    remaining = float(basis.overlap.diagonal()[:k].clip(0, 1).mean())
     unaveraged, average, number = int(last * _UNAVERAGED), None, 0
     while number < last:
         source.begin(*pace.phase(number := number + 1))
@@ -80,7 +81,7 @@ async def refine(
         scores = np.sqrt(values / n)
         product, caps = mixed([total.lines], np.diag(scores)), total.noise * scores / sigma
         if parent and number == 1:
-            average, changed = await _compared(rows, kept, w, product, caps)
+            average, changed = await _compared(rows, kept, w, product, caps, remaining)
             left = min(job.allowance.most, _FIRST_JOB * COLD_ALLOWANCE.usual) - trail.spent
             if changed and job.settings.rounds is None and left > _RESTART_PASSES / sigma**2:
                 more = max(_passes(left), _RESTART_PASSES)
@@ -173,9 +174,12 @@ async def _inherited(rows: Rows, parent: Inherited, w: Block) -> _Kept | None:
 
 
 async def _compared(
-    rows: Rows, kept: _Kept | None, w: Block, product: Block, caps: Array
+    rows: Rows, kept: _Kept | None, w: Block, product: Block, caps: Array, remaining: float
 ) -> tuple[_Average, bool]:
-    """The average so far, and whether the product no longer bears it out."""
+    """The average so far, and whether the product no longer bears it out.
+
+    `remaining` is the share of the parent's components that is not in items that have gone.
+    """
 
     def term(old: Array, lines: Array) -> Array:
         return np.asarray((old * lines).sum(axis=0, dtype=np.float64))
@@ -189,7 +193,7 @@ async def _compared(
     unit = np.sqrt(np.square(caps[:k]).mean() * kept.variance)
     lines = mixed([kept.lines], unit * np.eye(w.width))
     return _Average(lines, kept.variance), bool(
-        along[:k].sum() < _CHANGED * kept.values.sum() * unit
+        along[:k].sum() * remaining < _CHANGED * kept.values.sum() * unit
     )
 
 
