@@ -23,3 +23,8 @@ or the owner was restored or retired, rows that the owner had not heard of count
 **Left.** A model that only an absent site has does not stop the deletion: the owner cannot tell that site from one without a model, and refusing would keep it from freeing its disks while any site is away.
 
 **Tests.** `tests/jobs/test_unseen.py`.
+
+## A site that was down
+
+An independent, model-run test of the operator's tools lost rows without any cut link: loaders that retried got their receipts as the site came back, before its first trade of views.
+Such a site now gives the owner up to 5 s before it takes a batch. It waits for its own mark to be confirmed, since a view that arrives unasked may have been queued before the deletion.

@@ -4,10 +4,11 @@ import asyncio
 
 import pytest
 
-from farspan.errors import Conflict, Refused
+from farspan.errors import Conflict, NotFound, NotReady, Refused
 from farspan.jobs import unseen
 from farspan.jobs.api import JobRequest, Resume
 from farspan.jobs.declarations import Declarations
+from farspan.jobs.membership_sync import MembershipSync
 from farspan.rows.batch import Batch
 from farspan.specs import ModelSpec
 from tests.jobs.stage import SITES, on_stage
@@ -111,3 +112,25 @@ async def test_a_site_that_was_away_with_such_a_model_reports_it_and_its_rows(st
     await eventually(lambda: not stage.services("b").rows.has_dataset("d"))
     assert losses(stage, "b") == ["d"]
     assert [each.subject for each in disputes(stage, "b")] == ["model n"]
+
+
+@on_stage()
+async def test_a_site_that_comes_back_asks_before_it_takes_rows(stage, monkeypatch):
+    hear, asked = MembershipSync._hear, asyncio.Event()
+
+    async def slowly(sync, peer, view):
+        if sync._site.name == "c":
+            await asked.wait()
+            await asyncio.sleep(0.5)  # a batch that does not wait has its receipt by then
+        await hear(sync, peer, view)
+
+    await stage.stop("c")
+    await clean_up(stage, "a")
+    await declare(stage, "a", wait=False)
+    monkeypatch.setattr(MembershipSync, "_hear", slowly)
+    monkeypatch.setattr("farspan.jobs.site.SETTLING_S", 60)
+    await stage.start("c")
+    asked.set()
+    (receipt,) = await asyncio.gather(stage.put("c", "new"), return_exceptions=True)
+    manifest = await stage.commit("j")
+    assert manifest.solution.rows == (not isinstance(receipt, NotReady | NotFound))

@@ -138,6 +138,7 @@ class OfferMark(Struct, tag=True):
     """Mark this place in the log for another site, unless a mark is still on offer to it."""
 
     peer: str
+    site_us: int = 0  # the site's time, at least
 
 
 class HearMark(Struct, tag=True):
@@ -171,6 +172,7 @@ class Forfeit(Struct, tag=True):
 
     site: str
     deleted: str = ""  # or of this one, whose deletion cannot have meant them
+    refuses: bool = True  # the open jobs
 
 
 class Settle(Struct, tag=True):
@@ -178,7 +180,7 @@ class Settle(Struct, tag=True):
 
     settlement: Settlement
     last_changes_us: dict[str, int]  # by dataset
-    unwitnessed: Loss | None = None  # one that no other site could show: days that expired early
+    unwitnessed: Loss | None = None  # only in earlier releases' logs: days that expired early
     once: bool = False  # a repeat, with no change of rows between, is not another loss
 
 

@@ -10,6 +10,8 @@ from msgspec.structs import replace
 
 from farspan.versions.api import Loss, Settlement
 
+KEPT_DATES = 256  # beyond that, the older ones are thinned out
+
 
 class Mark(Struct, frozen=True, order=True, array_like=True):
     """A place in a site's log. The time is an entry's, so no two branches of a log share one."""
@@ -49,6 +51,7 @@ class History(Struct):
     heard: dict[str, Remembered] = field(default_factory=dict)
     earliest_cutoffs_us: dict[str, int] = field(default_factory=dict)  # by dataset, after a reload
     restored_us: int = 0  # when this site last found, by itself, that it was restored
+    dates: list[tuple[int, int]] = field(default_factory=list)  # of marks: the log's, the site's
 
     def told_to(self, peer: str) -> Told:
         return self.told.get(peer, Told())
@@ -69,7 +72,8 @@ class History(Struct):
         """Whether that is news."""
         if any(loss.found_us > backup_us and not loss.dataset for loss in self.losses):
             return False
-        self.losses += (Loss(site=site, witness=site, since_us=backup_us, found_us=time_us),)
+        since_us = self._date(backup_us)
+        self.losses += (Loss(site=site, witness=site, since_us=since_us, found_us=time_us),)
         self.restored_us = time_us
         return True
 
@@ -78,10 +82,18 @@ class History(Struct):
             loss = Loss(site=site, witness=site, since_us=0, found_us=time_us, dataset=dataset)
             self.losses += (loss,)
 
-    def offer(self, peer: str, time_us: int) -> None:
+    def offer(self, peer: str, time_us: int, site_us: int = 0) -> None:
         told = self.told_to(peer)
         if told.offered == told.confirmed:
             self.told[peer] = Told(told.confirmed, Mark(self.epoch, time_us))
+            self.dates += [(time_us, site_us)] * bool(site_us)
+            if len(self.dates) > KEPT_DATES:
+                del self.dates[1 : KEPT_DATES // 2 : 2]
+
+    def _date(self, time_us: int) -> int:
+        """A time of day before all later entries. The log's own keeps any leader's leap."""
+        earlier = (site_us for log_us, site_us in reversed(self.dates) if log_us <= time_us)
+        return min(time_us, next(earlier, time_us))
 
     def hear(self, peer: str, told: Told, losses: tuple[Loss, ...]) -> None:
         """Remember a site's new mark, unless the site cannot account for the old one."""
@@ -97,7 +109,8 @@ class History(Struct):
             self.told[peer] = Told(told.offered, told.offered)
         if told.explains(remembered.mark):
             return None
-        loss = Loss(site=site, witness=peer, since_us=told.confirmed.time_us, found_us=time_us)
+        since_us = self._date(told.confirmed.time_us)
+        loss = Loss(site=site, witness=peer, since_us=since_us, found_us=time_us)
         if self.has_checked(peer) or not self.open_loss():  # else it is the restore that it knows
             self.losses += (loss,)
         self.epoch = remembered.mark.epoch + 1

@@ -117,7 +117,7 @@ class HistorySync:
         since_us = site.host.log.applied_time_us
         while (told := site.state.history.told_to(peer)).confirmed.time_us <= since_us:
             if told.offered == told.confirmed:
-                await site.propose(OfferMark(peer))
+                await site.propose(OfferMark(peer, (await site.host.clock.read()).least_us))
                 continue
             request = (told, site.state.history.losses)
             failpoint("jobs.before_tell_history")

@@ -70,6 +70,7 @@ class Restores:
         host = self._site.host
         await host.log.until(lambda: host.log.stored_time_us or host.log.caught_up)
         self._backup_us = self._backup_us or host.log.stored_time_us
+        host.from_copy |= self.in_doubt
         if self.in_doubt:  # new entries will hide that, should the node restart before the verdict
             with contextlib.suppress(Unavailable):
                 await host.io(write_durably, self._doubt, b"%d" % self._backup_us)

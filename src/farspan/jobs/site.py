@@ -21,6 +21,7 @@ from farspan.jobs.commands import Command
 from farspan.jobs.protocol import Capacity, Link
 from farspan.jobs.state import Delivery, Jobs, topic
 from farspan.jobs.transitions import apply
+from farspan.rows.api import Dataset
 from farspan.rows.service import RowService
 from farspan.runtime.order import Order, Progress
 from farspan.sitelog.api import Hardware
@@ -72,6 +73,7 @@ class SiteServices:
         self.name = host.config.site
         self._table = host.log.table("jobs", Jobs, Command, Jobs(), apply)
         rows.catalogues.before_declaring = self.settle
+        rows.catalogues.before_loading = self._await_owner
         self._started: tuple[int, float] | None = None
         host.keep_running("jobs.note_start", self._note_start)
         border.members = lambda: self.sites
@@ -104,6 +106,18 @@ class SiteServices:
             return self.name not in self.sites or all(mark.time_us > since_us for mark in marks)
 
         await wait_at_most(log.until(checked), max(0.0, since_s + SETTLING_S - monotonic()))
+
+    async def _await_owner(self, dataset: Dataset) -> None:
+        """A site that has just come back gives the owner a moment to show a deletion."""
+        log, (_, since_s) = self.host.log, self.started()
+
+        def heard() -> bool:
+            """A mark follows a trade of views. A view that came unasked may be an old one."""
+            mark = self.state.history.told_to(dataset.owner).confirmed
+            return dataset.owner not in self.peers or mark.time_us > log.stored_time_us
+
+        if log.site_was_down and not heard():
+            await wait_at_most(log.until(heard), max(0.0, since_s + SETTLING_S - monotonic()))
 
     async def settle(self) -> None:
         """Before a declaration or deletion: catch up, and raise NotReady if a loss needs that."""

@@ -9,7 +9,7 @@ from farspan.concurrency import wait_at_most
 from farspan.errors import BadInput, Conflict, NotReady
 from farspan.jobs.agreement import disputes
 from farspan.jobs.api import Consent, Resume, SiteChange, Sites
-from farspan.jobs.commands import GiveConsent, Settle, WithdrawConsent
+from farspan.jobs.commands import Forfeit, GiveConsent, Settle, WithdrawConsent
 from farspan.jobs.membership_sync import SHOW
 from farspan.jobs.site import SiteServices
 from farspan.rows import expiry
@@ -106,12 +106,12 @@ class SiteRoutes:
         last_changes_us = {d.name: site.rows.last_change_us(d.name) for d in site.rows.datasets()}
         settlement = Settlement(resume.rows, who(request), resume.note)
         first_days = await self._expired_early(resume)
-        loss = (
-            Loss(site=site.name, witness=site.name, since_us=0, found_us=0) if first_days else None
-        )
-        await site.propose(Settle(settlement, last_changes_us, loss, once=True))
+        if first_days:  # in this order, a repeat finds the loss open, or the days revived
+            site.state.check_caught_up()
+            await site.propose(Forfeit(site.name, refuses=False))
         for dataset, first_day in first_days.items():
             await site.rows.store.table.propose(Revive(dataset, first_day - timedelta(1)))
+        await site.propose(Settle(settlement, last_changes_us))
         return json_response(site.state.history.losses)
 
     async def _expired_early(self, resume: Resume) -> dict[str, date]:

@@ -105,8 +105,8 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             _follow(state, command, entry)
         case Reopen():
             _reopen(state, command, entry)
-        case OfferMark(peer):
-            state.history.offer(peer, entry.time_us)
+        case OfferMark(peer, site_us):
+            state.history.offer(peer, entry.time_us, site_us)
         case HearMark(peer, told, losses):
             state.history.hear(peer, told, losses)
         case CheckMark(site, peer, remembered, peers, backup_us):
@@ -117,9 +117,10 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             if state.history.note_restore(site, backup_us, entry.time_us):
                 _follow_loss(state, peers, backup_us, entry)
                 _refuse_after_loss(state, backup_us)
-        case Forfeit(site, deleted):
+        case Forfeit(site, deleted, refuses):
             state.history.forfeit(site, deleted, entry.time_us)
-            _refuse_after_loss(state, 0)
+            if refuses:
+                _refuse_after_loss(state, 0)
         case Settle(settlement, last_changes_us, unwitnessed, once):
             state.check_caught_up()
             if unwitnessed and not (once and _is_recorded(state, unwitnessed, last_changes_us)):

@@ -80,6 +80,8 @@ class Catalogues:
         self._awaited_columns: dict[str, tuple[str, NDArray[np.int32]]] = {}  # by piece's file
         self.before_declaring: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         """Returns once this site knows what it can of the other sites' declarations."""
+        self.before_loading: Callable[[Dataset], Awaitable[None]] = lambda _: asyncio.sleep(0)
+        """Likewise of the owner's deletions."""
 
     async def set_width(self, name: str, columns: int, window_days: int | None = None) -> Dataset:
         """Declare a dataset of integer columns, or widen it. It never narrows."""

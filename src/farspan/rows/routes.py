@@ -104,6 +104,8 @@ def add_routes(rows: "RowService") -> None:
     async def loadable(request: web.Request, dataset: str) -> int | None:
         """As `generation`, for a request that would be lost with a deleted dataset."""
         if rows.has_dataset(dataset):
+            await catalogues.before_loading(rows.dataset(dataset))
+        if rows.has_dataset(dataset):
             rows.check_wanted(rows.dataset(dataset))
         return await generation(request, dataset)
 

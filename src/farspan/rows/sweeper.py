@@ -33,6 +33,7 @@ class Sweeper:
         self._named: set[str] = set()  # copies that the log named at the last sweep
         self._epoch_seen = (-1, 0.0)  # the epoch, and since when
         self._lost_at_start: list[str] | None = None  # files; None until the log knows of them
+        self._unchecked: list[str] | None = None  # copies to read before that
         self._inherited: set[str] | None = None  # unnamed copies that the first sweep found
         self._rejected: dict[str, object] = {}  # damaged copies, as they were when last read
 
@@ -91,6 +92,7 @@ class Sweeper:
             logger.warning("%d copies of rows are missing from this node's disk", len(lost))
             await store.table.propose(Mark(node, lost, damaged=True))
         if self._lost_at_start is None:
+            await self._check_at_start({copy: trusted[copy] for copy in copies & trusted.keys()})
             self._lost_at_start = list(filter(self._marked, mine.values()))
         await self._keep_reserve()
         for copy in suspects & copies & trusted.keys():
@@ -103,6 +105,22 @@ class Sweeper:
         # If a disk from before an erasure comes back, its first sweep must be free to delete.
         erased = any(purge.rewritten_epoch >= epoch - 1 for purge in self._rewritten())
         await self._age(epoch, bool(waiting) or erased)
+
+    async def _check_at_start(self, found: dict[str, str]) -> None:
+        """Read those of the wrong size, or all if the folder is a copy."""
+        files = self._store.state.files
+        sizes = {copy: files[name].size_bytes for copy, name in found.items() if name in files}
+
+        def doubtful() -> list[str]:
+            folder, every = self._store.folder, self._host.from_copy
+            return [c for c, size in sizes.items() if every or (folder / c).stat().st_size != size]
+
+        if self._unchecked is None:
+            self._unchecked = await self._host.io(doubtful)
+        while self._unchecked:
+            if (copy := self._unchecked[-1]) in found:
+                await self._verify(found[copy], copy)
+            self._unchecked.pop()
 
     async def _verify_if_changed(self, marked: dict[str, str]) -> None:
         """So that a copy that has been put back counts at once."""

@@ -74,6 +74,8 @@ class Host:
         self._io = ThreadPoolExecutor(IO_THREADS, "io")
         self._tasks = Tasks()
         self.effort = Effort()
+        self.from_copy = False
+        """Whether the data folder was copied since it was last used, so any file may be torn."""
 
     async def start(self) -> None:
         """Load the site log from disk and start taking part. Does not wait for a leader."""

@@ -154,6 +154,11 @@ class SiteLog:
         """The time of the last entry that this node found on its disk when it started."""
         return self._replica.stored_time_us
 
+    @property
+    def site_was_down(self) -> bool:
+        """Whether the whole site has restarted since the last entry on this node's disk."""
+        return self._replica.core.journal.roster.eras != self._replica.stored_eras
+
     def saved(self) -> Entry | None:
         """The last applied entry that is on this node's disk, unless it is saving a checkpoint."""
         journal = self._replica.core.journal

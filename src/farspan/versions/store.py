@@ -136,6 +136,14 @@ class BlockStore:
         """The files on this node."""
         return [path.name for path in self._folder.glob(f"*{_SUFFIX}")]
 
+    def empty_names(self) -> list[str]:
+        """Those of `names` that a power cut has left without their content."""
+        empty = []
+        for name in self.names():
+            with contextlib.suppress(OSError):
+                empty += [name] * (not self._path(name).stat().st_size)
+        return empty
+
     def durable_names(self) -> list[str]:
         """`names`, to count as copies. A crash or a failed write may have left one unsynced."""
         if names := self.names():

@@ -147,6 +147,8 @@ class Upkeep:
     async def _tidy(self) -> None:
         await self._host.log.until(lambda: self._host.log.caught_up)
         done, done_s = None, 0.0
+        if not self._reported:
+            await self._check_at_start()
         while True:
             situation = (self._needed_jobs(), self._store.losses)
             if situation != done or time.monotonic() - done_s > SURVEY_EVERY_S:
@@ -155,6 +157,13 @@ class Upkeep:
                     self._reported = True
                     done, done_s = situation, time.monotonic()
             await asyncio.sleep(TICK_S)
+
+    async def _check_at_start(self) -> None:
+        """Reading a torn block drops it, so that it is copied again before the node is ready."""
+        store, every = self._store, self._host.from_copy
+        for name in await self._host.io(store.names if every else store.empty_names):
+            with contextlib.suppress(Unavailable):
+                await self._host.io(store.read, name)
 
     def _needed_jobs(self) -> set[str]:
         state = self._table.state
