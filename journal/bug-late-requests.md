@@ -14,6 +14,9 @@ and has nothing to name for a quarantine.
 That was not enough, as an independent, model-run test of the fix showed: a repeated `delete` that found nothing to delete logged nothing, and changes of nodes take another path. So an admin's or a submitter's
 request now also logs its attempt before it is served.
 
+The attempt was at first a new field of the entry. A follower that still ran 0.2.0 stored the entry without it, and once upgraded would have run a command that the others had skipped.
+That came from reading the code. Such a command is now wrapped with its attempt (tests/sitelog/test_catching_up.py).
+
 **Cost and limits.** About 20 bytes in each such entry, one more entry for those requests, and a table of at most 4,096 ids. Programs that speak HTTP themselves must send the header.
 
 **Tests.** `tests/node/test_late_requests.py`.

@@ -14,6 +14,7 @@ from farspan.config import Limits
 from farspan.errors import BadInput, Conflict, FarspanError, Forbidden, NotFound, NotReady, Refused
 from farspan.jobs import admission, cutting, decider, runner, state
 from farspan.jobs.api import JobRequest
+from farspan.rows.batch import Batch
 from farspan.specs import ModelSpec, SolverSettings
 from tests.jobs.stage import COLUMNS, SITES, on_stage
 from tests.support.site import eventually
@@ -324,6 +325,48 @@ async def test_a_job_is_as_wide_as_the_cut_of_a_late_site(stage):
     plan, manifest = (await stage.wait()).plan, stage.manifest("a")
     widths = [cut.columns for cut in manifest.cuts.values()]
     assert manifest.solution.columns == plan.columns == max(widths)
+
+
+async def load_a_new_column_at_c(stage):
+    await stage.rows["a"].widen("d", 2 * COLUMNS)
+    await eventually(lambda: stage.services("c").rows.dataset("d").columns > COLUMNS)
+    await stage.rows["c"].put("d", "new", Batch(["new"], [0, 1], [COLUMNS], [7]))
+
+
+async def sums_of(stage, version):
+    """The stand-in engine's mean has the sum of each column."""
+    width = stage.manifest("a", version).solution.columns
+    return (await stage.services("a").versions.items("m", version, 0, width)).mean
+
+
+@pytest.mark.parametrize("kept", [(), ("b",)])
+@on_stage()
+async def test_a_new_column_counts_if_the_last_site_cuts_after_it(stage, kept):
+    await stage.commit("first")
+    await stage.submit(wait_for_seal="night", keep_previous_cut=kept)
+    for site in "ab":
+        await stage.rows[site].seal("d", "night")
+        await eventually(lambda: "j" in stage.services(site).rows.store.state.pins)  # noqa: B023
+        assert stage.services(site).rows.store.state.pins["j"].columns == COLUMNS
+    await load_a_new_column_at_c(stage)
+    await stage.rows["c"].seal("d", "night")
+    plan, manifest = (await stage.wait()).plan, stage.manifest("a", 2)
+    assert manifest.solution.columns == plan.columns == 2 * COLUMNS
+    assert (manifest.solution.rows, (await sums_of(stage, 2))[COLUMNS]) == (len(SITES) + 1, 7)
+    assert [manifest.cuts[site].columns for site in kept] == [COLUMNS] * len(kept)
+
+
+@on_stage()
+async def test_a_new_column_is_no_part_of_a_job_that_every_site_has_cut_for(stage):
+    reached, go = stage.script.gate("c", "start")
+    await stage.submit()
+    await reached.wait()
+    await load_a_new_column_at_c(stage)
+    go.set()
+    plan, manifest = (await stage.wait()).plan, stage.manifest("a")
+    assert [cut.columns for cut in manifest.cuts.values()] == [COLUMNS] * len(SITES)
+    assert (manifest.solution.columns, plan.columns) == (COLUMNS, COLUMNS)
+    assert manifest.solution.rows == len(SITES)
 
 
 @pytest.fixture

@@ -14,7 +14,7 @@ import pytest
 from farspan import failpoints
 from farspan.errors import Refused, Unavailable
 from farspan.failpoints import Faults, Trap
-from farspan.rows import ageing, compaction, segment, shards
+from farspan.rows import ageing, compaction, pages, segment, shards
 from farspan.rows.batch import Batch
 from farspan.rows.sweeper import Sweeper
 from tests.rows.support import (
@@ -393,6 +393,66 @@ def test_a_segment_of_an_unknown_format_is_refused_and_left_as_it_is(tmp_path, m
             await asyncio.sleep(1)  # many scrubs and repair passes
             assert [path.read_bytes() for path in paths] == [content] * 2
             assert not service.store.state.files[name].damaged
+
+    asyncio.run(scenario())
+
+
+def test_a_copy_that_only_its_holder_cannot_read_is_passed_over_and_left_as_it_is(
+    tmp_path, monkeypatch
+):
+    """As if some nodes ran a release from before the file's format."""
+    earlier, table, cause = set(), pages._table, "it has format 2, and this release reads up to 1"
+
+    def table_of(path):
+        if path in earlier:
+            raise pages.UnknownFormat(cause)
+        return table(path)
+
+    monkeypatch.setattr(pages, "_table", table_of)
+    monkeypatch.setattr(pages, "unknown_format", lambda path: cause if path in earlier else None)
+
+    async def scenario():
+        async with Cluster(tmp_path, quick_service(scrub_s=0.02)) as cluster:
+            site = cluster.site
+            batches = await load(site.services["n0"], 1, op="replace")
+            cut = await site.services["n0"].cut("d", None, "job")
+            ((name, file),) = site.services["n0"].store.state.files.items()
+            copies = dict(file.copies)
+            paths = [site.data_dir(node) / "rows" / copy for node, copy in copies.items()]
+            content = paths[0].read_bytes()
+            for unable in paths[:1], paths, paths[1:]:
+                earlier.clear()
+                earlier.update(map(str, unable))
+                for service in site.services.values():
+                    if unable == paths:
+                        with pytest.raises(Refused, match=cause):
+                            await snapshot(service, cut)
+                    else:
+                        assert await snapshot(service, cut) == expected_rows(batches)
+                await asyncio.sleep(1)  # many scrubs and repair passes
+                assert [path.read_bytes() for path in paths] == [content] * 2
+                file = site.services["n0"].store.state.files[name]
+                assert (file.copies, file.damaged) == (copies, [])
+
+    asyncio.run(scenario())
+
+
+def test_every_copy_is_read_again_within_a_round_however_many_there_are(tmp_path):
+    async def scenario():
+        async with Cluster(tmp_path, quick_service(scrub_s=10, scrub_round_s=0.2)) as cluster:
+            site = cluster.site
+            await load(site.services["n0"], 24)
+            files, rotten = site.services["n0"].store.state.files, set()
+            for file in files.values():
+                node, copy = min(file.copies.items())
+                with (site.data_dir(node) / "rows" / copy).open("r+b") as stored:
+                    stored.write(b"rot")
+                rotten.add(copy)
+
+            def named():
+                return {copy for file in files.values() for copy in file.copies.values()}
+
+            await eventually(lambda: rotten.isdisjoint(named()), 60)
 
     asyncio.run(scenario())
 

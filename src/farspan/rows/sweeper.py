@@ -7,6 +7,7 @@ import random
 import re
 import time
 from contextlib import suppress
+from itertools import islice
 
 from farspan.concurrency import race
 from farspan.disk import sync_path
@@ -16,6 +17,9 @@ from farspan.rows.commands.upkeep import EndEpoch, Mark, Swept
 from farspan.rows.state import Purge, epoch_of
 from farspan.rows.store import COPY_PATTERN, Store, Whole
 from farspan.rows.timing import Timing
+
+SCRUB_BYTES_PER_S = 20e6  # at most
+NOTED_FILES = 16  # at each change of the log
 
 logger = logging.getLogger(__name__)
 
@@ -31,6 +35,7 @@ class Sweeper:
         self._host = store.host
         self._timing = timing
         self._named: set[str] = set()  # copies that the log named at the last sweep
+        self._named_since: set[str] = set()  # some of those that it has named since
         self._epoch_seen = (-1, 0.0)  # the epoch, and since when
         self._lost_at_start: list[str] | None = None  # files; None until the log knows of them
         self._unchecked: list[str] | None = None  # copies to read before that
@@ -50,7 +55,15 @@ class Sweeper:
 
     async def run(self) -> None:
         await self._host.log.until(lambda: self._host.log.caught_up)
-        await race(self._keep_sweeping(), self._keep_scrubbing())
+        await race(self._keep_sweeping(), self._keep_scrubbing(), self._keep_noting())
+
+    async def _keep_noting(self) -> None:
+        """A copy that is dropped before any sweep has seen its name would wait for two epochs."""
+        node = self._host.config.node
+        while True:
+            await self._host.log.changed()
+            newest = islice(reversed(self._store.state.files.values()), NOTED_FILES)
+            self._named_since.update(file.copies[node] for file in newest if node in file.copies)
 
     async def _keep_sweeping(self) -> None:
         store, swept_at, swept_s = self._store, -1, -math.inf
@@ -72,11 +85,12 @@ class Sweeper:
         store, node = self._store, self._host.config.node
         # The log is read first: whatever it names was on the disk before the listing.
         index, epoch, mine = self._host.log.applied_index, store.state.epoch, self._mine()
-        unconfirmed = self._unconfirmed_epochs()
+        unconfirmed, named = self._unconfirmed_epochs(), self._named | self._named_since
+        self._named_since = set()
         names = await self._host.io(self._list)
         copies = {name for name in names if re.match(COPY_PATTERN, name)}
         unnamed = copies - mine.keys()
-        garbage = {copy for copy in unnamed if copy in self._named or epoch_of(copy) < epoch - 1}
+        garbage = {copy for copy in unnamed if copy in named or epoch_of(copy) < epoch - 1}
         await self._host.io(self._delete, garbage, bool(unconfirmed))
         self._named = set(mine)
         waiting = unnamed - garbage
@@ -151,16 +165,18 @@ class Sweeper:
 
     async def _keep_scrubbing(self) -> None:
         """Read every copy now and then, slowly, so that rot is found while the other is good."""
-        unread: list[tuple[str, str]] = []
+        timing = self._timing
         while True:
-            await asyncio.sleep(self._timing.scrub_s)
-            if not unread:
-                unread = list(self._mine().items())
-                random.shuffle(unread)  # so that a node that restarts often still covers them all
-            if unread:
-                copy, name = unread.pop()
-                with suppress(Unavailable):
-                    await self._verify(name, copy)
+            await asyncio.sleep(min(timing.scrub_s, timing.scrub_round_s))
+            unread = list(self._mine().items())
+            random.shuffle(unread)  # so that a node that restarts often still covers them all
+            for copy, name in unread:
+                if file := self._store.state.files.get(name):
+                    with suppress(Unavailable):
+                        await self._verify(name, copy)
+                    share_s = timing.scrub_round_s / len(unread)
+                    pause_s = max(share_s, file.size_bytes / SCRUB_BYTES_PER_S)
+                    await asyncio.sleep(min(pause_s, timing.scrub_s))
 
     async def _verify(self, name: str, copy: str) -> None:
         """Read a whole copy, and correct the log's view of it."""

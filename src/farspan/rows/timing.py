@@ -8,5 +8,6 @@ class Timing(Struct, frozen=True, kw_only=True):
     sweep_s: float = 5.0  # between looks at the disk, while the log shows no reason for one
     epoch_s: float = 30.0  # the least time that a writer has to get its copies into the log
     repair_after_s: float = 20.0  # so that a quick restart moves no data
-    scrub_s: float = 60.0  # between two copies that a node reads again
+    scrub_s: float = 60.0  # at most, between two copies that a node reads again
+    scrub_round_s: float = 12 * 3600  # in which it reads them all
     history_s: float = 12 * 3600  # how late a site may hear of a job and still make its cut

@@ -51,19 +51,14 @@ class Leadership:
         return self._journal.commit >= self.first
 
     def append(
-        self,
-        now_us: int,
-        table: str = "",
-        command: bytes = b"",
-        roster: Roster | None = None,
-        attempt: bytes = b"",
+        self, now_us: int, table: str = "", command: bytes = b"", roster: Roster | None = None
     ) -> int:
         journal = self._journal
         last_us = journal[journal.last].time_us
         # After a leap the log is ahead. Even then, a restored one must not repeat the lost times.
         step_us = 1 + now_us % 1000 if last_us - now_us > 1_000_000 else 1
         time_us = max(now_us, last_us + step_us)
-        journal.append(Record(journal.term, time_us, table, command, roster, attempt))
+        journal.append(Record(journal.term, time_us, table, command, roster))
         return journal.last
 
     def acknowledge(self, ack: Ack, now_s: float) -> None:
@@ -152,7 +147,7 @@ class Leadership:
         journal = self._journal
         if progress.next <= journal.base and not progress.waiting:
             progress.next = journal.checkpoint.index + 1
-            progress.install_due_s = now_s + INSTALL_RETRY_S
+            progress.install_due_s = now_s + INSTALL_RETRY_S + journal.checkpoint.transfer_s
             return Install(*self._header, self.beat, journal.checkpoint)
         index = max(progress.next - 1, journal.base)
         records = [] if progress.waiting else self._batch(progress.next)

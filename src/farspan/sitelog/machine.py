@@ -3,12 +3,27 @@
 from collections.abc import Iterator
 from typing import Any
 
+from msgspec.msgpack import decode
+
 from farspan.sitelog.journal import Journal
+from farspan.sitelog.messages import Record
 from farspan.sitelog.table import Entry, Outcome, Table, Unreadable
 
 COMPACT_RECORDS = 4096
 COMPACT_BYTES = 32 * 2**20
 ATTEMPTS = "attempts"  # the table that must admit an entry's attempt before its command runs
+ATTEMPTED = "attempted"
+"""Stands for the table of a command that is wrapped with its attempt at a client's request.
+
+A node of an earlier release would store such an entry without a field that it does not know.
+"""
+
+
+def _opened(record: Record) -> tuple[str, bytes, bytes]:
+    """Its table, command and attempt."""
+    if record.table == ATTEMPTED:
+        return decode(record.command, type=tuple[str, bytes, bytes])
+    return record.table, record.command, record.attempt
 
 
 class Machine:
@@ -40,10 +55,11 @@ class Machine:
             record, outcome = journal[self.applied + 1], Outcome()
             if record.table:
                 entry = Entry(self.applied + 1, record.time_us)
-                if record.attempt:
-                    outcome = self._table(ATTEMPTS).run(record.attempt, entry)
+                name, command, attempt = _opened(record)
+                if attempt:
+                    outcome = self._table(ATTEMPTS).run(attempt, entry)
                 if not outcome.error:
-                    outcome = self._table(record.table).run(record.command, entry)
+                    outcome = self._table(name).run(command, entry)
             self.applied += 1
             self.applied_time_us = record.time_us
             self._applied_bytes += len(record.command)
@@ -54,7 +70,7 @@ class Machine:
         """A table's commands that this node's log holds and it has yet to apply."""
         first = (self.applied if self.installs == journal.installs else journal.base) + 1
         records = (journal[index] for index in range(first, journal.last + 1))
-        return [record.command for record in records if record.table == name]
+        return [command for table, command, _ in map(_opened, records) if table == name]
 
     def _table(self, name: str) -> Table[Any, Any]:
         if name not in self._tables:

@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 FORMAT = 1  # of these types, on disk and on the wire
+SLOW_BYTES_PER_S = 10e6
 
 
 class Roster(Struct, frozen=True, array_like=True):
@@ -33,7 +34,7 @@ class Record(Struct, frozen=True, array_like=True):
     table: str = ""
     command: bytes = b""
     roster: Roster | None = None
-    attempt: bytes = b""  # at the client's request that the command serves, encoded
+    attempt: bytes = b""  # where 0.3.0 kept it; see `machine.ATTEMPTED`
 
 
 class Checkpoint(Struct, frozen=True, array_like=True):
@@ -42,6 +43,11 @@ class Checkpoint(Struct, frozen=True, array_like=True):
     index: int
     last: Record  # entry `index` without its command, and with the roster then in force
     tables: dict[str, bytes]
+
+    @property
+    def transfer_s(self) -> float:
+        """The most that its size should add to a call."""
+        return sum(map(len, self.tables.values())) / SLOW_BYTES_PER_S
 
 
 class LogMessage(Struct, frozen=True, array_like=True, tag=True):

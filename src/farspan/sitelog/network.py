@@ -3,10 +3,10 @@
 import asyncio
 import logging
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from farspan.errors import FarspanError, Unavailable
-from farspan.sitelog.messages import FORMAT, AnyMessage
+from farspan.sitelog.messages import FORMAT, AnyMessage, Install
 from farspan.transport.rpc import Method, Rpc
 
 MAX_QUEUED = 8  # for one node; the newest are kept
@@ -55,8 +55,9 @@ class Network:
         return list(self._queues.pop(node, ()))
 
     async def _call(self, node: str, messages: list[AnyMessage]) -> None:
+        timeout_s = CALL_TIMEOUT_S + sum(each.checkpoint.transfer_s for each in _installs(messages))
         try:
-            answers = await self._rpc.call(node, EXCHANGE, messages, CALL_TIMEOUT_S)
+            answers = await self._rpc.call(node, EXCHANGE, messages, timeout_s)
         except Unavailable:
             return
         except FarspanError as error:
@@ -70,4 +71,11 @@ class Network:
             self._deliver(messages)
         finally:
             self._answering = None
+        if _installs(self._queues[sender]):  # which the caller's timeout does not allow for
+            self._dispatch(sender)
+            return []
         return self._take(sender)
+
+
+def _installs(messages: Iterable[AnyMessage]) -> list[Install]:
+    return [message for message in messages if isinstance(message, Install)]

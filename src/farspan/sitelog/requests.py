@@ -12,6 +12,7 @@ from farspan.failpoints import failpoint
 from farspan.sitelog.diagnosis import diagnose
 from farspan.sitelog.keepers import changed_roster
 from farspan.sitelog.leadership import Leadership
+from farspan.sitelog.machine import ATTEMPTED
 from farspan.sitelog.messages import FORMAT, Change, DrainNode, RemoveNode
 from farspan.sitelog.replica import Replica
 from farspan.sitelog.table import Outcome
@@ -135,7 +136,9 @@ class Requests:
         if core.journal.last - core.journal.commit >= MAX_UNCOMMITTED:
             raise Unavailable(f"{MAX_UNCOMMITTED} entries are waiting for the keepers' disks")
         await self._replica.stepped.until(lambda: not core.handing_over)
-        index = self._leadership(term).append(self._now_us(), table, command, None, *attempt)
+        if attempt:
+            table, command = ATTEMPTED, encode((table, command, *attempt))
+        index = self._leadership(term).append(self._now_us(), table, command)
         waiter = self._outcomes[term, index] = asyncio.get_running_loop().create_future()
         self._replica.step_soon()
         try:
