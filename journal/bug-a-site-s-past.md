@@ -33,4 +33,5 @@ so the site only waits up to 5 s for that check.
 | A site that was still waiting to obey a deletion acknowledged loads, and then dropped them. | It refuses them, and `status` says why. |
 | A rebuilt site's dataset gave way to the older, deleted one of its name, and was deleted with it. | A site keeps what each declaration says that it follows, and never gives way to those. |
 | A restored home took its first model back, and a site that had its second kept that for good. | The home deletes the second. |
+| A rebuilt home that caught up with a site which had yet to obey a deletion took the deleted model for the first declaration, and deleted the live one. Found by reading. | No model gives way to one that it follows. |
 | A trial's version of an earlier release was read under the federation's names, once its dataset was deleted. | Its model must be deleted first. |

@@ -37,4 +37,5 @@ A second independent, model-run test of the remedy found five more faults, which
 - A joined site's trial left its erasures and quarantines to the federation's dataset of that name, and could be deleted under its own model once it had been declared again.
 - While a deletion waited to be obeyed, erasures and quarantines were acknowledged, and then dropped with the dataset. They now get `NotReady`, as loads do.
 
-Still open: a batch that was sent with `rows.put`, and is sent again after the remedy, brings its erased users back, since only loads' times are kept.
+A batch that was sent with `rows.put`, and again after the remedy, brought its erased users back, since only loads' times were kept. Now 32 bytes of each such batch are kept too,
+but for those that the dataset had moved to its archives, after a million later ones.

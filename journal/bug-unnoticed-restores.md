@@ -14,6 +14,9 @@ The inode number alone would not do, since a file that is deleted and copied bac
 
 **Tests.** `tests/jobs/test_restores.py`.
 
+The same test later restored three folders of five and emptied two, which went unnoticed in 3 of 30 tries. An emptied node called its folder its own once it had caught up, and so did a copy that had
+judged early, before the others were live. A node now answers for the time when the asking one started, and all keepers are asked.
+
 ## Restores that keep the files
 
 A snapshot of a disk keeps each file's identity, and so does a copy over the old files. An independent, model-run test of the operator's tools also found that

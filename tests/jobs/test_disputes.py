@@ -4,13 +4,18 @@ import asyncio
 
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from farspan.errors import Conflict, Forbidden, NotReady, Refused
 from farspan.jobs.api import JobRequest, Resume
+from farspan.jobs.commands import CatchUp
+from farspan.jobs.protocol import Inventory
 from farspan.specs import ModelSpec
 from tests.jobs import test_pasts
+from tests.jobs.builders import MODEL, Log
 from tests.jobs.stage import SITES, on_stage
 from tests.jobs.test_identity import client, declare, fork, run
+from tests.jobs.test_site_changes import retire
 from tests.support.site import eventually
 
 
@@ -125,3 +130,34 @@ async def test_a_model_that_a_restored_home_declared_again_goes_from_the_site_th
     await eventually(lambda: not disputes(stage, "a"))
     await stage.jobs["a"].submit(JobRequest(model="n"), "j")
     await stage.wait("j")
+
+
+def test_a_rebuilt_home_keeps_its_model_when_a_site_shows_it_the_deleted_one():
+    deleted, live = replace(MODEL, id="1"), replace(MODEL, id="2", first_version=2, follows=("1",))
+    log = Log()
+    for peer, model in (("b", live), ("c", deleted)):
+        inventory = Inventory(datasets=[], models=[model], numbers={}, latest={})
+        log.run(CatchUp(peer, inventory, None, "a", True))
+    assert log.state.models == {"m": live} and not log.state.is_deleted(live)
+
+
+@pytest.mark.parametrize("older", "ac")
+@on_stage()
+async def test_a_retirement_sums_no_rival_catalogues(stage, older):
+    """Site b has the retired site's dataset, and site a, its heir, another of that name."""
+    for site in sorted("ac", key=lambda site: site != older):
+        await asyncio.gather(*(stage.stop(other) for other in "ac"))
+        await stage.start(site)
+        await (stage.stop("b") if site == "a" else stage.start("b"))
+        await stage.rows[site].create_dataset("named", items=["x", site])
+        if site == "c":
+            await eventually(lambda: stage.services("b").rows.has_dataset("named"))
+            await load(stage, "b", ["u"])
+    await stage.stop("c")
+    await asyncio.gather(stage.start("a"), stage.start("b"))
+    await retire(stage, "c", heir="a")
+    await stage.jobs["a"].create_model(ModelSpec(name="n", dataset="named", k=1))
+    with pytest.raises(Refused):
+        await run(stage, "j")
+    await eventually(lambda: disputes(stage, "a"))
+    assert stage.services("b").rows.store.state.ledger("named").receipts

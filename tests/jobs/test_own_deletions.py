@@ -110,3 +110,16 @@ async def test_dropping_a_rejected_dataset_stops_no_job_of_another(stage):
     await stage.rows["c"].delete_dataset("e")
     (manifest,) = await asyncio.gather(stage.commit("j"), return_exceptions=True)
     assert not isinstance(manifest, FarspanError)
+
+
+@on_stage()
+async def test_a_batch_that_is_sent_again_after_a_fork_brings_no_erased_user_back(stage):
+    await fork(stage)
+    batch = Batch(["stays", "erased"], [0, 1, 2], [0, 0], [1, 1])
+    await stage.rows["a"].put("named", "monday-0", batch)
+    await stage.rows["a"].erase("named", ["erased"])
+    await eventually(lambda: disputes(stage, "a"))
+    await stage.rows["a"].delete_dataset("named")
+    await eventually(lambda: not stage.table("a").unasked)
+    assert (await stage.rows["a"].put("named", "monday-0", batch)).erased_rows == 1
+    assert not (await stage.rows["a"].put("named", "tuesday-0", batch)).erased_rows

@@ -122,3 +122,25 @@ async def test_other_sites_hear_of_changes_that_are_no_rows(stage, change):
     else:
         time_us = (await stage.operator["b"].revoke(Revoke(site="b", serial="1f"))).time_us
     await eventually(lambda: stage.table("a").history.heard_from("b").mark.time_us >= time_us, 30)
+
+
+@on_stage()
+async def test_a_node_that_has_caught_up_from_copies_does_not_outvote_them(stage, monkeypatch):
+    await lose_a_row(stage, ("b",), roll_disk_back)
+    shutil.rmtree(folders(stage, "b")[0])
+    judge, turns = Restores._judge, {node: asyncio.Event() for node in ("n0", "n1", "n2", None)}
+    turns["n0"].set()
+
+    async def in_turn(node):
+        host = node._site.host
+        name, live = host.config.node, host.log.live
+        await turns[name].wait()
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(host.log, "live", lambda: [n for n in live() if n != "n2"])  # as yet
+            await judge(node)
+        turns[{"n0": "n1", "n1": "n2"}.get(name)].set()
+
+    monkeypatch.setattr(Restores, "_judge", in_turn)
+    await stage.start("b")
+    await turns[None].wait()
+    assert stage.table("b").history.losses

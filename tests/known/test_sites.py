@@ -5,14 +5,10 @@ import asyncio
 import pytest
 
 from farspan.border.api import Purpose
-from farspan.rows.batch import Batch
 from farspan.specs import ModelSpec
 from tests.border.test_leases import ALLOWANCE, Accounts, gateway
 from tests.jobs.conftest import by_snapshot  # noqa: F401
 from tests.jobs.stage import SITES, on_stage
-from tests.jobs.test_disputes import disputes
-from tests.jobs.test_identity import fork
-from tests.support.site import eventually
 
 
 def known(reason):
@@ -41,19 +37,6 @@ async def test_a_dataset_is_not_deleted_under_a_model_that_only_an_absent_site_h
     await stage.start("a")
     await asyncio.gather(stage.rows["a"].delete_dataset("d"), return_exceptions=True)
     assert await stage.rows["a"].datasets()
-
-
-@known("a dropped copy leaves the times of its loads, but not of its batches")
-@on_stage()
-async def test_a_batch_that_is_sent_again_after_a_fork_brings_no_erased_user_back(stage):
-    await fork(stage)
-    batch = Batch(["stays", "erased"], [0, 1, 2], [0, 0], [1, 1])
-    await stage.rows["a"].put("named", "monday-0", batch)
-    await stage.rows["a"].erase("named", ["erased"])
-    await eventually(lambda: disputes(stage, "a"))
-    await stage.rows["a"].delete_dataset("named")
-    await eventually(lambda: not stage.table("a").unasked)
-    assert (await stage.rows["a"].put("named", "monday-0", batch)).erased_rows == 1
 
 
 @known("nobody knows how much of what a dead gateway had paid for had left it")

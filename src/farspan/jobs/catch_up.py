@@ -79,7 +79,7 @@ class CatchingUp:
         failpoint("jobs.before_catch_up")
         for first in range(0, len(finished), JOBS_A_COMMAND):
             await site.propose(Recollect(finished[first : first + JOBS_A_COMMAND], True))
-        await site.propose(CatchUp(peer, inventory, askings, site.name))
+        await site.propose(CatchUp(peer, inventory, askings, site.name, True))
         failpoint("jobs.after_catch_up")
 
     def _may_have_committed(self, job: Job) -> bool:

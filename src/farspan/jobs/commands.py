@@ -222,6 +222,7 @@ class CatchUp(Struct, tag=True):
     inventory: Inventory
     askings: int | None = None  # as in the table when this site began to ask
     site: str = ""  # this one
+    follows: bool = False  # no model gives way to a deleted one that it follows
 
 
 class Recollect(Struct, tag=True):

@@ -158,13 +158,15 @@ def set_apart(state: Jobs, homes: tuple[str, ...]) -> None:
     state.closed = {}
 
 
-def catch_up(state: Jobs, inventory: Inventory, site: str) -> None:
+def catch_up(state: Jobs, inventory: Inventory, site: str, follows: bool) -> None:
     for model in inventory.models:
         _check_deletion_heard(state, model)
     for name, number in inventory.numbers.items():
         state.count(name, number)
     for model in inventory.models:
         name = model.spec.name
+        if follows and name in state.models and model.id in state.models[name].follows:
+            continue  # that site has yet to obey the deletion
         if _was_declared_again(state, model):
             if (known := state.models[name]).home == site:  # other sites may have taken it
                 forget(state, name, (known.id,))

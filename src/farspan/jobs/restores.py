@@ -9,8 +9,10 @@ A snapshot of a whole machine leaves no trace on it, so only other sites can not
 import asyncio
 import contextlib
 import fcntl
+import math
 import os
 from pathlib import Path
+from time import monotonic
 from typing import BinaryIO, Literal
 
 from farspan.concurrency import together, wait_at_most
@@ -30,7 +32,8 @@ LOOK_EVERY_S = 1.0
 FS_IOC_GETVERSION = 0x80087601  # Linux: tells a file from earlier ones with its inode number
 
 Origin = Literal["own", "copy", "empty"]
-ORIGIN: Method[None, Origin] = Method("jobs.origin", None, Origin)
+ORIGIN: Method[float, Origin] = Method("jobs.origin_as_of", float, Origin)
+"""How a node's folder stood so many seconds ago, when the asking node started."""
 
 
 class Restores:
@@ -45,6 +48,7 @@ class Restores:
         self._tidemark = Tidemark(self._log_file, self._origin == "empty")
         self._passed = self._tidemark.read()
         self._backup_us = 0
+        self._started_s, self._judged_s = monotonic(), math.inf
         with contextlib.suppress(FileNotFoundError, ValueError):
             self._backup_us, self._origin = int(self._doubt.read_bytes()), "copy"
         site.host.rpc.serve(ORIGIN, self._answer)
@@ -54,7 +58,10 @@ class Restores:
 
     @property
     def in_doubt(self) -> bool:
-        return self._origin == "copy" or self._site.host.log.stored_time_us in self._passed
+        return self._judged_s == math.inf and self._at_start() == "copy"
+
+    def _at_start(self) -> Origin:
+        return "copy" if self._site.host.log.stored_time_us in self._passed else self._origin
 
     def _look(self) -> Origin:
         if not self._log_file.exists():
@@ -63,8 +70,9 @@ class Restores:
             copied = self._note.exists() and self._note.read_bytes() != _identity(log)
         return "copy" if copied else "own"
 
-    async def _answer(self, _request: None) -> Origin:
-        return "copy" if self.in_doubt else self._origin
+    async def _answer(self, ago_s: float) -> Origin:
+        """A node that has caught up only since then may have done so from the copies."""
+        return "own" if self._judged_s < monotonic() - ago_s else self._at_start()
 
     async def _run(self) -> None:
         host = self._site.host
@@ -102,14 +110,24 @@ class Restores:
         site, host = self._site, self._site.host
         if self.in_doubt:
             await host.log.sync()
-            if len(nodes := {host.config.node, *host.log.live()}) < 2:
+            keepers = (node for node, member in host.log.members().items() if member.keeper)
+            origins = await together(map(self._ask, {host.config.node, *host.log.live(), *keepers}))
+            if len(origins) - origins.count(None) < 2:
                 raise Unavailable("no other node can say whether it was restored too")
-            origins = await together(host.rpc.call(n, ORIGIN, None, CALL_TIMEOUT_S) for n in nodes)
             if origins.count("copy") > origins.count("own"):
                 await site.propose(Restored(site.name, site.peers, self._backup_us))
             await host.log.sync()  # another node may have said so
-        self._origin, self._passed = "own", range(0)
+        self._judged_s = min(self._judged_s, monotonic())
         site.changed.fire()
+
+    async def _ask(self, node: str) -> Origin | None:
+        host = self._site.host
+        try:
+            return await host.rpc.call(node, ORIGIN, monotonic() - self._started_s, CALL_TIMEOUT_S)
+        except Unavailable:
+            if node in host.log.live():
+                raise
+            return None
 
     def _check_latest(self, model: str) -> None:
         """Raise NotReady while readers may have had a later version from this site."""

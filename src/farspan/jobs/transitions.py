@@ -126,8 +126,8 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             if unwitnessed and not (once and _is_recorded(state, unwitnessed, last_changes_us)):
                 state.history.losses += (replace(unwitnessed, found_us=entry.time_us),)
             state.history.settle(replace(settlement, time_us=entry.time_us), last_changes_us)
-        case CatchUp(peer, inventory, askings, site):
-            model_rules.catch_up(state, inventory, site)
+        case CatchUp(peer, inventory, askings, site, follows):
+            model_rules.catch_up(state, inventory, site, follows)
             if askings in (None, state.askings):
                 state.unasked = [other for other in state.unasked if other != peer]
             for job in state.undecided():

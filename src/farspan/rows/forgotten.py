@@ -17,6 +17,8 @@ KEPT_A_BUCKET = 1200  # by earlier releases, which had no archives
 _TRACE = struct.Struct("<8s4sIQQ")
 TRACE_BYTES = _TRACE.size
 
+Traces = dict[int, bytearray]
+
 
 class Trace(NamedTuple):
     id_hash: bytes
@@ -33,19 +35,32 @@ class Trace(NamedTuple):
 
 
 def keep(ledger: Ledger, receipt: Receipt, for_good: bool) -> None:
-    bucket, id_hash = _place(receipt.batch_id)
-    traces = ledger.forgotten.setdefault(bucket, bytearray())
-    traces += _TRACE.pack(
-        id_hash, _hash(receipt.digest), _ordinal(receipt.day), receipt.index, receipt.time_us
-    )
+    traces = _add(ledger.forgotten, receipt)
     if not for_good:
         del traces[: -KEPT_A_BUCKET * TRACE_BYTES]
 
 
+def of_all(ledger: Ledger) -> Traces:
+    """For a copy that this site drops: when it first had each batch that is no load's."""
+    buckets = ledger.first_sent.keys() | ledger.forgotten.keys()
+    traces = {
+        n: ledger.first_sent.get(n, bytearray()) + ledger.forgotten.get(n, b"")
+        for n in sorted(buckets)
+    }
+    for receipt in ledger.receipts.values():
+        if receipt.load_id not in ledger.loads:
+            _add(traces, receipt)
+    return traces
+
+
 def find(ledger: Ledger, batch_id: str) -> Trace | None:
-    if not ledger.forgotten:
+    return find_in(ledger.forgotten, batch_id)
+
+
+def find_in(traces: Traces, batch_id: str) -> Trace | None:
+    if not traces:
         return None
-    packed = among(bytes(ledger.forgotten.get(bucket_of(batch_id), b"")), batch_id)
+    packed = among(bytes(traces.get(bucket_of(batch_id), b"")), batch_id)
     return Trace(*_TRACE.unpack(packed)) if packed else None
 
 
@@ -60,6 +75,16 @@ def among(traces: bytes, batch_id: str) -> bytes:
 
 def bucket_of(batch_id: str) -> int:
     return _place(batch_id)[0]
+
+
+def _add(traces: Traces, receipt: Receipt) -> bytearray:
+    """Returns its bucket."""
+    number, id_hash = _place(receipt.batch_id)
+    bucket = traces.setdefault(number, bytearray())
+    bucket += _TRACE.pack(
+        id_hash, _hash(receipt.digest), _ordinal(receipt.day), receipt.index, receipt.time_us
+    )
+    return bucket
 
 
 def _place(batch_id: str) -> tuple[int, bytes]:

@@ -112,7 +112,7 @@ class RowService:
     ) -> None:
         """Drop this site's rows and declaration of a dataset; see `Delete`."""
         await self.store.reserves.release_where_full()
-        await self.store.table.propose(Delete(name, first_generation, everywhere, id))
+        await self.store.table.propose(Delete(name, first_generation, everywhere, id, None, True))
 
     async def unlearn_deletions(self) -> None:
         await self.store.table.propose(Unlearn())

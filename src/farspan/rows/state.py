@@ -147,6 +147,7 @@ class Ledger(Struct):
     first_columns: int = 0  # its width when this site first had it; 0 if that is not known
     index_bases: list[int] = []  # from which the tables that were loaded number their items
     first_seen: dict[str, int] = {}  # by content, of the loads of a copy that this site dropped
+    first_sent: dict[int, bytearray] = {}  # of its other batches, in the form of `forgotten`
     former_ids: list[str] = []  # of equal declarations that gave way to this one
     apart: bool = False  # it is from before this site joined, and no part of the federation
     tracked: bool = False  # the loads' progress and the next two fields are kept up
@@ -270,6 +271,7 @@ class Remains(Struct, frozen=True):
     erased: list[Erased]
     quarantines: list[Quarantine]
     first_seen: dict[str, int]
+    first_sent: dict[int, bytearray] = {}
 
 
 class State(Struct):

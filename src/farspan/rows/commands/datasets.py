@@ -3,6 +3,7 @@
 from msgspec.structs import astuple, replace
 
 from farspan.errors import Conflict, Forbidden, TooLarge, Unavailable
+from farspan.rows import forgotten
 from farspan.rows.api import Dataset
 from farspan.rows.commands.base import Change, add_file, check_fresh
 from farspan.rows.state import Deletion, File, Ledger, Piece, Remains, State
@@ -43,7 +44,7 @@ class Declare(Change):
         ledger.dataset = new
         state.ledgers[new.name] = ledger
         if kept := state.remains.pop(new.name, None):
-            ledger.erased, ledger.quarantines, ledger.first_seen = astuple(kept)
+            ledger.erased, ledger.quarantines, ledger.first_seen, ledger.first_sent = astuple(kept)
         return new
 
     def _new_ledger(self, state: State) -> Ledger:
@@ -131,6 +132,7 @@ class Delete(Change):
     everywhere: bool = True  # if not, this site may take that dataset from another
     id: str | None = None  # empty: only a dataset that has none
     seen_us: int | None = None  # the ledger's clock, when its rows were judged
+    keeps_batches: bool = False  # their times, if the site may take the dataset from another
 
     def apply(self, state: State, entry: Entry) -> None:
         name, ledger = self.dataset, state.ledgers.get(self.dataset)
@@ -142,7 +144,8 @@ class Delete(Change):
             _drop(state, ledger)
             if not self.everywhere and not ledger.apart:
                 seen = {load.content: load.first_us for load in reversed(ledger.loads.values())}
-                kept = Remains(ledger.erased, ledger.quarantines, seen | ledger.first_seen)
+                sent = forgotten.of_all(ledger) if self.keeps_batches else {}
+                kept = Remains(ledger.erased, ledger.quarantines, seen | ledger.first_seen, sent)
                 state.remains[name] = kept
         if self.everywhere:
             first_generation = 0 if self.id else self.first_generation
