@@ -20,7 +20,7 @@
 **Cost.** 16 bytes a file in the site's table, up to 8 MiB a dataset, after which the oldest loads fall back to 16 hashes. A load of over 32,768 files is known by a share of them. An addition fetches up to 0.6 MB of samples.
 The first one after an upgrade from 0.2.0 also sends up to 524,288 entries, for which the site reads about 1 MiB.
 
-## What has no fix
+## What stays open
 
 Each has a test in `tests/known/test_clients.py`.
 
@@ -28,5 +28,6 @@ Each has a test in `tests/known/test_clients.py`.
   The site refuses, since that loses nothing, and `--id` says which it is. Going by the path would double every export with a date in its name.
 - **An interrupted addition whose file was rewritten** with more lines. The site has no line of the unsent batches, and only a 64-bit sum of all. Which of the new file's lines were the old ones is a subset sum with countless solutions.
   Keeping the lines at the loader would leave rows on its disk that no erasure reaches. The load is refused, and nothing counts twice.
+  Taking the saved batches back would be another way on. It was not built: compaction sums them with other rows, and would have to keep every unfinished addition apart.
 - **What earlier releases did not record.** 0.2.0 kept no sample, and 0.3.0 only 16 hashes of files. The stored rows are sums over all loads, so they cannot stand in for one among several:
   a file with that load's lines looks like a day on which some users repeat themselves.

@@ -31,5 +31,5 @@ It was independent and model-run. The tests are in `tests/inputs/test_added_befo
 - A Delta table whose nights overwrite partitions counted once more after the upgrade. The loader looks for the version that was added, and refuses if the table still has its lines.
 - An svmlight file that grew a thousandfold was beyond the sample. Its first entries are now hashed, like a table's.
 
-A file of 0.2.0's that was rewritten in another order stays open: its record has only sums of hashes. Refusing every longer load would stop sound nightly runs, so the first addition after the upgrade warns.
+A file of 0.2.0's that was rewritten in another order is found only [by the stored rows](bug-added-among-many.md): its record has only sums of hashes. Refusing every longer load would stop sound nightly runs, so the first addition after the upgrade warns.
 The cost, while a site remembers such additions: those files are read up to three times, and a Delta table's log is searched for up to 1,000 versions.

@@ -22,7 +22,7 @@ def aged(path, age_s):
 
 
 def erase(site, *keys):
-    """With a gap on each side, since a Delta log has whole milliseconds."""
+    """With a gap on each side, since the times of files are coarse."""
     time.sleep(0.02)
     site.client.erase("d", keys)
     time.sleep(0.02)
@@ -104,3 +104,20 @@ def test_a_delta_table_whose_files_cannot_be_read_apart_needs_a_date(at_a_site, 
             ingest(site.connection, "d", folder)
         ingest(site.connection, "d", folder, as_of=test_reruns.YESTERDAY)
         site.check([BO])
+
+
+@pytest.mark.parametrize("op", ["replace", "add"])
+def test_any_run_of_files_and_erasures_leaves_the_lines_since_each_user_s_last(
+    at_a_site, tmp_path_factory, op
+):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", items=["0", "1"])
+        rng, folder, wanted = np.random.default_rng(0), tmp_path_factory.mktemp("input"), []
+        for name in rng.permutation(4):
+            lines = [(f"u{u}", str(i), 1) for u, i in rng.integers((60, 4), size=(100, 2))]
+            write_csv(folder / f"{name}.csv", lines)
+            erase(site, *(gone := {f"u{user}" for user in rng.integers(60, size=15)}))
+            wanted = [line for line in wanted + lines if line[0] not in gone]
+        ingest(site.connection, "d", folder, op=op, unknown_items="add")
+        site.check(wanted)
