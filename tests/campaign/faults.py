@@ -102,6 +102,12 @@ class Saboteur:
         kind = "leap" if node else "leap of the site"
         return self._fault(kind, site, node or "", lambda: skew(offset_s), skew, str(offset_s))
 
+    @contextmanager
+    def only_leap(self, site: str, node: str, offset_s: float) -> Iterator[None]:
+        """A `leap` of one node, beside which no other is drawn."""
+        with self._locks["clocks",], self.leap(site, node, offset_s):
+            yield
+
     def restart(self, sites: list[str]) -> None:
         """Kill every node of these sites, and start them again."""
         self._restart("restart site" if len(sites) == 1 else "restart all", sites, 0)

@@ -70,6 +70,8 @@ class Latest:
 class Operator:
     """Keeps its own copy of what each site should hold, and holds every answer to it."""
 
+    steps = STEPS
+
     def __init__(
         self, federation: Federation, record: Record, seed: int, policy: Policy, window: bool
     ) -> None:
@@ -154,11 +156,14 @@ class Operator:
 
     def _take_steps(self, ending: Event) -> None:
         while True:
-            for step in self._chance.sample(STEPS, len(STEPS)):
+            for step in self._chance.sample(self.steps, len(self.steps)):
                 if ending.is_set():
                     return
                 self.tally[f"{step} steps"] += 1
-                getattr(self, f"_{step.replace(' ', '_')}")(self._chance.choice(self.members))
+                self._take(step, self._chance.choice(self.members))
+
+    def _take(self, step: str, site: str) -> None:
+        getattr(self, f"_{step.replace(' ', '_')}")(site)
 
     def _plain(self, site: str) -> None:
         self._night(site)
@@ -287,6 +292,9 @@ class Operator:
     def _export(self, site: str, count: int, replaced: int, days_back: int) -> tuple[Path, Rows]:
         old = self._chance.sample(sorted({key for key, _ in self._rows[site]}), replaced)
         keys = [*old, *(secrets.token_urlsafe(12) for _ in range(count))]
+        return self._export_of(site, keys, days_back)
+
+    def _export_of(self, site: str, keys: list[str], days_back: int) -> tuple[Path, Rows]:
         matrix = draw(self._numbers, self.members.index(site), len(keys))
         day = datetime.now(UTC).date() - timedelta(days_back)
         rows = {(key, day if self._window else None): matrix[[i]] for i, key in enumerate(keys)}
@@ -437,8 +445,10 @@ class Operator:
         ]
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser("python -m tests.campaign.operations", description=__doc__)
+def main(
+    name: str = "operations", about: str | None = __doc__, person: type[Operator] = Operator
+) -> int:
+    parser = argparse.ArgumentParser(f"python -m tests.campaign.{name}", description=about)
     parser.add_argument("--folder", type=Path, required=True, help="for the record and the logs")
     parser.add_argument("--faults", type=int, default=200)
     parser.add_argument("--seed", type=int, default=0)
@@ -450,7 +460,7 @@ def main() -> int:
     record, kind = Record(options.folder), PowerlessFederation if options.power_loss else Federation
     sites = ["site0", "site1", "site2"]
     with kind(options.folder / "federation", sites, policy=options.policy, threads=2) as federation:
-        operator = Operator(federation, record, options.seed, options.policy, options.window)
+        operator = person(federation, record, options.seed, options.policy, options.window)
         try:
             operator.run(options.faults)
         finally:

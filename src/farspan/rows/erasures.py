@@ -112,6 +112,7 @@ def is_older(
     """Tells whether a batch's rows are older than an erasure."""
     load = ledger.loads.get(_load_id(batch_id))
     first_us = min(first_us, load.first_us) if load else first_us
+    first_us = min(first_us, ledger.resumed.get(_load_id(batch_id), FOREVER_US))
     if sent := forgotten.find_in(ledger.first_sent, batch_id):
         first_us = min(first_us, sent.time_us)
     dated = day or (load and load.exported)

@@ -168,7 +168,9 @@ class RowService:
         if intent.written_us and intent.now_us:
             ahead_us = file_times.ahead_us(now_us, intent.now_us)
             intent = replace(intent, written_us=intent.written_us + ahead_us)
-        begin = Begin(dataset, request, generation, intent, day_of(now_us), redoes=True)
+        begin = Begin(
+            dataset, request, generation, intent, day_of(now_us), redoes=True, resumes=True
+        )
         return await self.store.table.propose(begin, Load)
 
     async def is_held(self, dataset: str, day: date | None, batch: Batch, stop: int) -> bool:

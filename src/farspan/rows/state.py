@@ -148,6 +148,7 @@ class Ledger(Struct):
     index_bases: list[int] = []  # from which the tables that were loaded number their items
     first_seen: dict[str, int] = {}  # by content, of the loads of a copy that this site dropped
     first_sent: dict[int, bytearray] = {}  # of its other batches, in the form of `forgotten`
+    resumed: dict[str, int] = {}  # by id, when loads began that an earlier release did not record
     former_ids: list[str] = []  # of equal declarations that gave way to this one
     apart: bool = False  # it is from before this site joined, and no part of the federation
     tracked: bool = False  # the loads' progress and the next two fields are kept up

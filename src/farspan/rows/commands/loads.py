@@ -30,6 +30,7 @@ class Begin(Change):
     intent: Intent = Intent()
     today: date | None = None  # by the site's clocks; None in the entries of earlier releases
     redoes: bool = False  # earlier releases reused an overlapped load, or one that put rows back
+    resumes: bool = False  # earlier releases took the rest of an unrecorded load for new lines
 
     def apply(self, state: State, entry: Entry) -> Load | None:
         ledger, request = state.ledger(self.dataset), self.request
@@ -50,6 +51,8 @@ class Begin(Change):
             guards.check(ledger, load, sending=True)
         elif not load.finished:
             guards.check_end(ledger, load)
+        if self.resumes and load.progress.unsent and 0 < load.progress.first_us <= load.first_us:
+            ledger.resumed[load.id] = load.progress.first_us
         if not (load.unchecked or self.intent.trial):
             self._record(ledger, load)
         return replace(load, bounds=load.bounds or request.bounds)
