@@ -76,7 +76,7 @@ async def test_a_job_is_renewed_just_when_it_no_longer_stands(stage):
         await run(stage, job="n" * 64, renew=True, warm=False)
     await stage.stop("c")
     with pytest.raises(Unavailable, match="site c cannot say whether its rows have changed"):
-        await stage.services("a").jobs._ask_leader(RENEW, ("n" * 64, JobRequest(model="m")))
+        await stage.services("a").jobs.site.ask_leader(RENEW, ("n" * 64, JobRequest(model="m")))
 
 
 @on_stage()

@@ -22,7 +22,7 @@ async def seal(stage):
 
 async def renewed(stage, at="a", request=NIGHT):
     """Without a client's retries."""
-    return await stage.services(at).jobs._ask_leader(RENEW, ("night", request))
+    return await stage.services(at).jobs.site.ask_leader(RENEW, ("night", request))
 
 
 @pytest.mark.parametrize("rolled_back", [False, True])
