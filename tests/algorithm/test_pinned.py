@@ -28,11 +28,11 @@ from tests.engine.harness import Run
 PINNED = {  # cold, then warm
     "crowded": ["4e5cd2e4bf164090", "03702521f19e6b76"],
     "crowded binary": ["63a29b37079ab922", "f02054eff7fc5fe4"],
-    "crowded private": ["3287fe3941e50334", "39a25619375fe6fc"],
+    "crowded private": ["b18c1a866775814b", "129440dd848ef1f8"],
     "thin": ["af3d8d8b8501295d", "7b65c28de2edf0a1"],
-    "thin private": ["fa8b8a36ae5353c8", "eaf49d321cc33d9e"],
+    "thin private": ["56c70967e389e040", "c2e4e45e0cb72712"],
     "thin wide": ["69f5918423ff69e2", "cbe7fe1c07764deb"],
-    "thin wide private": ["a870b80289e3b535", "7d3a5624af8c595f"],
+    "thin wide private": ["e584d15b6d35ca8e", "2a8ee3d7ceb4f134"],
 }
 NEW_ROWS = 60
 SETTINGS = SolverSettings(max_privacy_cost=1)

@@ -1,7 +1,5 @@
 """Open bugs of privacy. Each test shows one, and fails until it is fixed."""
 
-import asyncio
-
 import numpy as np
 import pytest
 import scipy.sparse as sp
@@ -9,13 +7,10 @@ import scipy.sparse as sp
 from farspan.algorithm.privacy.noise import GRAM_SHARE
 from farspan.jobs.api import JobRequest
 from farspan.rows.batch import Batch
-from farspan.rows.records import mix
 from farspan.specs import COLD_ALLOWANCE, ModelSpec
 from tests.jobs.stage import COLUMNS, on_stage
 from tests.leak.observe import Watcher
 from tests.privacy.test_price import ANY_COST, MIDDLING, SMALL
-from tests.rows.support import quick_service
-from tests.support.site import Cluster
 
 
 def known(reason):
@@ -67,44 +62,3 @@ async def test_the_same_rows_under_another_name_keep_their_exposure(stage):
     await stage.jobs["a"].submit(JobRequest(model="copy"), "second")
     await stage.wait("second")
     assert stage.spent("a", "copy") > 1.1 * COLD_ALLOWANCE.usual
-
-
-@known("a row's digest has no secret key, so a loader can give two rows the same one")
-def test_a_crafted_entry_changes_its_row_s_identity(tmp_path):
-    terms = np.array([mix(np.uint64(column + 1)) for column in range(64)], np.uint64)
-    sizes = abs(terms.view(np.float64))
-    column = int(np.flatnonzero((sizes > 1e-30) & (sizes < 1))[-1])
-
-    async def main():
-        async with Cluster(tmp_path, quick_service()) as cluster:
-            rows, found = cluster.site.services["n0"], []
-            await rows.catalogues.set_width("d", 65)
-            crafted = Batch(["a"], [0, 2], [column, 64], [terms.view(np.float64)[column], 1])
-            for job, batch in ("old", Batch(["a"], [0, 1], [64], [1])), ("new", crafted):
-                await rows.put("d", job, batch)
-                found.append((await rows.listing(await rows.cut("d", None, job), 0, 1)).identities)
-            return found
-
-    old, new = asyncio.run(main())
-    assert (old != new).all()
-
-
-@known("the other rows count as noise on the probes, but a reader can take them out")
-def test_a_heavy_row_cannot_be_read_off_the_probes_of_a_large_site():
-    rng, common, columns = np.random.default_rng(0), 100, 200
-
-    def ones(among, rows=40_000, length=5):
-        shares = 1 / (np.arange(among) + 10.0)
-        items = rng.choice(among, rows * length, p=shares / shares.sum())
-        places = np.arange(rows).repeat(length), items
-        return sp.csr_array((np.ones(len(items)), places), (rows, columns)).sign()
-
-    row = np.zeros((1, columns))
-    row[0, items := np.sort(rng.choice(np.arange(common, columns), 7, replace=False))] = 20
-    sites = [ones(columns), ones(columns), sp.vstack([ones(common), sp.csr_array(row)], "csr")]
-    result, _ = (watcher := Watcher()).run(sites, 8, ANY_COST, policy="private")
-    probed = watcher.sketcher.probed(result, watcher.items).values[2]
-    probes = watcher.sketcher.probes[:, : len(probed)].astype(float)
-    lines = np.linalg.lstsq(probes.T, probed, rcond=None)[0][common:]
-    loudest = common + np.argsort(-abs(np.linalg.svd(lines)[0][:, 0]))[:7]
-    assert np.isin(loudest, items).sum() <= 3

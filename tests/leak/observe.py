@@ -13,7 +13,7 @@ from unittest.mock import patch
 import numpy as np
 
 from farspan.algorithm.moments import unpack_tally
-from farspan.algorithm.privacy import passes, solve
+from farspan.algorithm.privacy import passes, price, solve
 from farspan.border.messages import CROSSING_KINDS
 from farspan.codec import lossy
 from farspan.codec.exact import describe
@@ -54,6 +54,7 @@ class Watcher:
         with ExitStack() as stack:
             for owner, name, spy in [
                 (solve, "select", self._on_selection),
+                (price, "reporter", self.sketcher.on_reporter),
                 (passes, "_masked", self._on_pass),
                 (passes, "_coded", self._on_pass),
                 (passes, "masked_exchange", self._on_masks),

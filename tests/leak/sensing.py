@@ -32,6 +32,9 @@ class Sensed:
         self._marks += [mark for mark in np.vstack(probed.marks) if mark.any()]
         marks = probed.marks * np.sqrt(probed.spikes.clip(0))[:, :, None]
         self._spiked += marks.swapaxes(1, 2) @ marks
+        probed = probed._replace(
+            values=np.pad(probed.values, ((0, probes.shape[1] - len(probed.values)), (0, 0)))
+        )
         self._add_probed(probed)
         if self._w is None:
             self._w, self._lines, self._probed = probed.w, 0 * probed.w, 0 * probed.values
@@ -55,7 +58,7 @@ class Sensed:
         old, self._last_probed = self._last_probed or probed, probed
         turn = old.w.T @ probed.w
         new = probed.w - old.w @ turn
-        change = probed.values[self._victim] - old.values[self._victim] @ turn
+        change = probed.values - old.values @ turn
         self._probe_lines += new @ change.T.astype("f4")
         self._probe_heard += np.square(new).sum(axis=1, keepdims=True)
 
@@ -77,7 +80,7 @@ class Sensed:
     def by_probes(self):
         """The items whose probes are most like a mark, or like the mean of the probed products."""
         marks = np.unique(np.array(self._marks, "f4"), axis=0)
-        for each in [*marks[:: 1 + len(marks) // 500], *np.hstack(self._probed).T]:
+        for each in [*marks[:: 1 + len(marks) // 500], *self._probed.T]:
             match = self._probes[:, : len(each)] @ each
             for signed in match, -match:
                 yield standing_out(signed)

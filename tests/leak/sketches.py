@@ -31,10 +31,11 @@ class Gram(NamedTuple):
 
 
 class Probed(NamedTuple):
-    """For each site, about probes' X'X w, and signs of probes' times its long rows."""
+    """About probes' X'X w for the other sites together, and signs of probes' times long rows."""
 
     w: np.ndarray
-    values: np.ndarray  # (sites, probes, k)
+    values: np.ndarray  # (probes, k)
+    deviations: np.ndarray  # (k,): of the noise on those
     marks: np.ndarray  # (sites, any, signs)
     spikes: np.ndarray  # (sites, any): the variances that go with the marks
 
@@ -56,6 +57,7 @@ class Sketcher:
 
     def __init__(self):
         self.probes, self._grams, self._price = None, {}, None
+        self._probing = None
         self.fields = []  # by name, of the messages that have been read
         self.waits = [(lines, "best", self._on_gram), (davidson, "best", self._on_gram)]
         self.waits.append((solve, "price", self._on_price))
@@ -69,6 +71,10 @@ class Sketcher:
         if rows.site.name == OBSERVER:
             self._price = rows, await whole(w, rows.layout.strips)
             self.probes = await whole(probes.strips, rows.layout.strips)
+
+    def on_reporter(self, search, outlet, asked):
+        if search.rows.site.name == OBSERVER:
+            self._probing = asked.probing
 
     def grams(self, result, items):
         for round, (rows, w, m) in self._grams.items():
@@ -102,7 +108,9 @@ class Sketcher:
         self.fields.append(("sums", Field(w, each.sums, True)))
         if checked := each.offsets.shape[1]:
             self.fields.append(("offsets", Field(self.probes[:, :checked], each.offsets, True)))
-        return Probed(w, each.probed * rows.columns.rows / square, each.marks, each.spikes)
+        values = self._probing.total([self._probing.masks.cover(0, each.probed[1:].sum(axis=0))])
+        deviations = np.sqrt(each.variances[1:].sum(axis=0))
+        return Probed(w, values / square, deviations / square, each.marks, each.spikes)
 
 
 def widened(w, items, count):

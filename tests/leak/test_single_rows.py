@@ -167,7 +167,7 @@ def test_a_dozen_unusual_rows_do_not_stand_out_of_the_probes(value):
     own, watcher = sp.vstack([widened(USUAL[VICTIM], shift, ITEMS - shift), rows], "csr"), Watcher()
     sites = [sp.csr_array(x) for x in (*(widened(x, after=ITEMS) for x in USUAL[:2]), own)]
     result, _ = watcher.run(sites, 32, ANY_COST, policy="private")
-    probed = watcher.sketcher.probed(result, watcher.items).values[VICTIM]
+    probed = watcher.sketcher.probed(result, watcher.items).values
     lines = (watcher.sketcher.probes[:, : len(probed)] @ (probed / probed.std(axis=0))).astype(
         float
     )

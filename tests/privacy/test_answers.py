@@ -22,6 +22,10 @@ def test_a_chain_with_a_trend_keeps_every_promise(seed):
     assert [each.faults() for each in trials.chain(seed, nights=2)] == [[]] * 3
 
 
+def test_a_turn_among_the_components_does_not_count_as_a_loss():
+    assert [each.faults() for each in trials.chain(11014, nights=1)] == [[]] * 2
+
+
 HIDDEN = {  # the seed, the jobs and the nights' allowance
     "partly in the spares": (2139, 1, None),
     "covarying with the components": (7009, 3, SHORT_WINDOW),

@@ -46,9 +46,9 @@ class Masks:
         self._place = place
 
     def cover(self, strip: int, integers: Array) -> Array:
-        """Add the masks to uint16 values, in place."""
+        """Add the masks to unsigned integers, in place."""
         for key, other in self._pairs:
-            mask = key.derive(strip).integers(integers.shape, np.uint16)
+            mask = key.derive(strip).integers(integers.shape, integers.dtype)
             (np.add if self._place < other else np.subtract)(integers, mask, out=integers)
         return integers
 

@@ -1,5 +1,6 @@
 """The "caps" message: a site's proposal for a pass, made only from noised figures of its rows."""
 
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -11,8 +12,11 @@ from farspan.algorithm.privacy.sizes import Guard, RowSizes
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array
 from farspan.codec.exact import pack
-from farspan.dataflow.messages import note
+from farspan.dataflow.messages import Message, note, pooled
+from farspan.dataflow.site import Site
 from farspan.kernels.dense import column_squares
+from farspan.keystream import KEY_BYTES, Key
+from farspan.sums.masked import public_key
 
 _QUANTILE, _TAILS, _KEPT = 0.12, 0.24, 0.4  # shares of the exposure; there are three quantiles
 _OCTAVES, _FIRST = 16, 3  # of squared scores, from 2 ** _FIRST up, below which normal ones stay
@@ -97,6 +101,23 @@ async def proposal(
     cap = float((await note(site, "cap", number, level)).arrays(("f8",))[0])
     squared = white.sample(site, f"capped squares {number}", guard, left)
     return (await note(site, "sizes", number, make)).arrays(("i8", 2 * width + 1), ("f8",))
+
+
+async def exchanged(
+    site: Site, round: int, width: int, own: Callable[[], Awaitable[list[Array]]], secret: Key
+) -> list[Array]:
+    """What is `agreed` from proposals for that many directions, and all sites' keys for masks."""
+
+    async def send() -> bytes:
+        return pack(*await own(), np.frombuffer(public_key(secret), np.uint8))
+
+    async def answer(messages: list[Message]) -> bytes:
+        forms = ("i8", 2 * width + 1), ("f8",), ("u1", KEY_BYTES)
+        each, counts, keys = map(np.array, zip(*(m.arrays(*forms) for m in messages), strict=True))
+        return pack(agreed(each, counts), keys)
+
+    answered = await pooled(site, ("caps", "bound"), round, send, answer)
+    return answered.arrays(("f8", 2 * width + 1), ("u1", len(site.sites), KEY_BYTES))
 
 
 def agreed(rungs: Array, weights: Array) -> Array:

@@ -28,6 +28,7 @@ _CHECKS_SHARE, _SHORTFALL_SHARE = 0.05, 0.002  # of a job's usual exposure; the 
 # A shortfall is two numbers and names no item, so its noise covers one entry. It grows with the
 # paid noise once that is this many times as large.
 _SHORTFALL_DILUTION = 200
+_PROBES_SHARE, _MOST_FOR_PROBES = 0.15, 0.1  # of a job's usual exposure, and in all
 _SURE = 3  # deviations
 
 
@@ -77,8 +78,13 @@ def pack_tally(job: Job, survey: Survey, kind: str, own: Tally, span: slice, siz
 
 
 def price_exposure(job: Job) -> float:
-    """Of the "variance" message."""
+    """Of the "variance" message, but for its probes."""
     return (_CHECKS_SHARE - _SHORTFALL_SHARE) * job.allowance.usual
+
+
+def probes_exposure(job: Job) -> float:
+    """Of those."""
+    return min(_PROBES_SHARE * job.allowance.usual, _MOST_FOR_PROBES)
 
 
 def _shortfall_exposure(job: Job) -> float:
@@ -103,7 +109,8 @@ async def shortfall_outlet(
 def overhead(job: Job) -> float:
     """What a job spends beside its passes and their Gram matrices."""
     idf = job.model.weighting.idf * tally_exposure(job, "fill")
-    return tally_exposure(job, "moments") + idf + _CHECKS_SHARE * job.allowance.usual
+    checks = _CHECKS_SHARE * job.allowance.usual + probes_exposure(job)
+    return tally_exposure(job, "moments") + idf + checks
 
 
 def with_sketches(passes: int, grams: int = 1) -> float:
@@ -169,8 +176,11 @@ class Trail:
         """At the start of the passes. They ignore the seed, so another seed shows nothing new."""
         settings = msgpack.encode(structs.replace(job.settings, seed=0, max_privacy_cost=None))
         key = job.secret.derive("passes", survey.digest, settings, job.model.k, *public)
-        tallies = overhead(job) - price_exposure(job) + recounted
-        booked: dict[bytes | str, float] = {"moments": tallies, "variance": price_exposure(job)}
+        booked: dict[bytes | str, float] = {
+            "variance": price_exposure(job),
+            "probes": probes_exposure(job),
+        }
+        booked["moments"] = overhead(job) - sum(booked.values()) + recounted
         return Trail(key, job.policy != "open", source, booked)
 
     @property

@@ -23,12 +23,11 @@ from farspan.codec import lossy
 from farspan.codec.exact import pack
 from farspan.codec.matrices import mirrored
 from farspan.dataflow.blocks import Block, Deferred, inner, mixed
-from farspan.dataflow.messages import Channel, Message, exchange, expect, pooled
+from farspan.dataflow.messages import Channel, Message, exchange, expect
 from farspan.dataflow.parts import total
 from farspan.kernels.dense import column_squares
 from farspan.kernels.gaussian import add_gaussian
-from farspan.keystream import KEY_BYTES
-from farspan.sums.masked import MOST_BITS, Masks, masked_exchange, public_key
+from farspan.sums.masked import MOST_BITS, Masks, masked_exchange
 
 # A low cap makes the most of each row against the noise, and a high one biases less.
 _UNCAPPED = 0.25, 0.8, 0.999  # the least share of rows to leave whole, in a residual, and the most
@@ -211,18 +210,11 @@ async def _agree(rows: Rows, guard: Guard, trail: Trail, plan: Plan, deviations:
     outlet = await trail.outlet("caps", CAPS_SHARE / plan.sigma**2, *labels)
     proposal = await caps.proposal(rows, guard, outlet, plan.number, plan.scores, wish)
 
-    async def send() -> bytes:
-        key = np.frombuffer(public_key(trail.key.derive("masks")), np.uint8)
-        return pack(*proposal, key)
+    async def proposed() -> list[Array]:
+        return proposal
 
-    async def answer(messages: list[Message]) -> bytes:
-        forms = ("i8", 2 * width + 1), ("f8",), ("u1", KEY_BYTES)
-        each, counts, keys = map(np.array, zip(*(m.arrays(*forms) for m in messages), strict=True))
-        return pack(caps.agreed(each, counts), keys)
-
-    agreed = await pooled(site, ("caps", "bound"), plan.number, send, answer)
-    forms = ("f8", 2 * width + 1), ("u1", len(site.sites), KEY_BYTES)
-    numbers, keys = agreed.arrays(*forms)
+    secret = trail.key.derive("masks")
+    numbers, keys = await caps.exchanged(site, plan.number, width, proposed, secret)
     reach = numbers[-1] if _is_wide(rows, plan) else 1.0
     return Caps(numbers[:width], numbers[width:-1], reach, keys)
 

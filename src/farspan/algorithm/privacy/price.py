@@ -15,10 +15,10 @@ import numpy as np
 
 from farspan.algorithm.columns import Columns
 from farspan.algorithm.job import Job
-from farspan.algorithm.privacy import loaded, spikes, trace
+from farspan.algorithm.privacy import loaded, probing, spikes, trace
 from farspan.algorithm.privacy.basis import Ritz
 from farspan.algorithm.privacy.lines import State
-from farspan.algorithm.privacy.noise import count_noise, price_exposure
+from farspan.algorithm.privacy.noise import count_noise, price_exposure, probes_exposure
 from farspan.algorithm.privacy.report import SLIGHT, Asked, Report, reporter
 from farspan.algorithm.privacy.scores import Scores
 from farspan.algorithm.privacy.sizes import Guard
@@ -34,10 +34,10 @@ from farspan.kernels.products import Narrow
 from farspan.specs import COLD_ALLOWANCE
 
 _PROBES = 124, 252  # in a large job and a small one; a length comes out within 6% and 4%
-_FEW_PROBES, _ROWS_PER_PROBE = 12, 8  # that may leave a site of few rows, where they could name one
 _MEAN_PROBES = 32  # the mean's squared error comes out within a quarter
 _NEAREST = 32  # spares, with which spikes are compared
 _SURE = 1.5  # times the probes' error, which is added, as understating is the worse fault
+_NOISE_ADDED = 0.6  # of that, for the error that their noise makes, or cheap nights are refused
 _FAR = 3  # deviations
 _MOST_PROBED = 2  # a square over what the probes show of it
 _NEGLIGIBLE, _ROUGH = 0.003, 0.25  # residuals
@@ -98,8 +98,7 @@ async def price(
     """The same at every site."""
     job, state, blended, places, spares, *_ = origin
     site, columns, k, p = rows.site, rows.columns, w.width, probes.strips.width
-    shown = min(max(columns.smallest_site_rows // _ROWS_PER_PROBE, _FEW_PROBES), p)
-    checked = min(shown, _MEAN_PROBES) * blended
+    checked, pooled_values = _MEAN_PROBES * blended, state.ritz.values[:k]
     first_noise = count_noise(replace(job, allowance=COLD_ALLOWANCE))
 
     async def along_term(block: Block, width: int, strip: int) -> Deferred:
@@ -111,29 +110,34 @@ async def price(
 
     def appraise(reports: list[Report], along: Array, beside: Array) -> bytes:
         astray = _astray(reports, columns, first_noise) if checked else 0.0
+        probed = agreed.total([report.probed for report in reports])
         values, residuals, *scalars = _appraised(
-            reports, columns, rows.layout.settings.centre, along, beside, astray, state
+            reports, probed, columns, rows.layout.settings.centre, along, beside, astray, state
         )
         return pack(values, residuals, np.array(scalars))
 
     async def answer(messages: list[Message]) -> bytes:
         each = "f8", k
-        forms = each, each, ("f4", shown, k), each, each, ("f8", 1), ("f8", 3), ("f8", 4)
+        forms = each, each, ("u8", agreed.shown, k), each, each, ("f8", 1), ("f8", 3), ("f8", 4)
         rest = ("f8", spikes.SPIKES), ("i1", spikes.SPIKES, p), ("f8", checked), ("f8", 1)
         reports = [Report(*m.arrays(*forms, *rest)) for m in messages]
         near = (
             await beside() if spares and any(r.spikes.any() for r in reports) else np.ones((p, 0))
         )
-        return await site.compute(appraise, reports, (await along())[:shown], near)
+        return await site.compute(appraise, reports, (await along())[: agreed.shown], near)
 
     along = total(site, "probes along", rows.own_strips, partial(along_term, w, k))
     nearest = partial(along_term, spares or w, min(len(state.ritz.values) - k, _NEAREST))
     beside = total(site, "probes along the spares", rows.own_strips, nearest)
-    outlet = await state.trail.outlet("variance", price_exposure(job), scores.mix, shown, checked)
+    outlet = await state.trail.outlet("variance", price_exposure(job), scores.mix, checked)
     scores = await loaded.on_components(rows, guard, w, places, scores)
+    known = scores.mix, scores.centre, pooled_values, await along()
+    for_probes = await state.trail.outlet("probes", probes_exposure(job), *known)
+    agreed = await probing.agree(rows, guard, for_probes, state.round + 1, scores, pooled_values, p)
     probed = loaded.on_directions(rows, guard, "probes", probes)
     search = spikes.Search(rows, guard, w, places, scores, probed, along)
-    asked = Asked(state.ritz.values[:k], shown, checked, origin.sums, origin.resolved_entries)
+    inside = agreed.shown >= _PROBES[0]  # with fewer, no residual is reported
+    asked = Asked(pooled_values, agreed, inside, checked, origin.sums, origin.resolved_entries)
     report = reporter(search, outlet, asked)
     answered = await pooled(site, ("variance", "price"), 0, send, answer)
     values, residuals, scalars = answered.arrays(("f8", k), ("f8", range(0, k + 1, k)), ("f8", 4))
@@ -158,8 +162,36 @@ def _unbounded_spares(values: Array, bounded: Ritz) -> Array:
     return np.asarray(spares * max(most, 1))
 
 
+def _outside(probed: Array, along: Array) -> tuple[Array, int, Array]:
+    """The residuals' probes outside the components, their degrees of freedom, and whole squares.
+
+    What lies inside is a turn among the components, which loses no variance.
+    """
+    p, k = along.shape
+    if p < _PROBES[0]:  # the sites have taken that out
+        return probed, p, np.square(probed).mean(axis=0)
+    own = (along * probed).sum(axis=0) * reciprocal(np.square(along).sum(axis=0))
+    probed = probed - along * own
+    squares = np.square(probed).sum(axis=0) / (p - 1)
+    if 2 * k > p:
+        return probed, p - 1, squares
+    axes = np.linalg.qr(along)[0]
+    return probed - axes @ (axes.T @ probed), p - k, squares
+
+
+def _couplings(trend: Array, probed: Array, squares: Array) -> Array:
+    """The residuals' parts along a trend, by the probes of both.
+
+    Half of what chance gives those is taken off: all of it understates, where the two nearly tie.
+    """
+    seen = trend @ probed / (trend @ trend or 1)
+    chance = np.square(probed - trend[:, None] * seen).mean(axis=0) / (trend @ trend or 1)
+    return np.asarray(np.sqrt((seen * seen - chance / 2).clip(0, squares)))
+
+
 def _appraised(
     reports: list[Report],
+    probed: Array,
     columns: Columns,
     centre: bool,
     along: Array,
@@ -182,10 +214,9 @@ def _appraised(
     whole = max(whole, values.sum())
 
     # The values have loud rows in full and the probes do not, so the probes show their own.
-    probed = joint.probed.astype(np.float64) * n
-    probed -= along * (along * probed).sum(axis=0) * reciprocal(np.square(along).sum(axis=0))
-    squares = np.square(probed).sum(axis=0) / (len(along) - 1)
-    squares = (squares - joint.variances).clip(0) + joint.loud
+    (probed, free, lengths), loud = _outside(probed, along), np.square(joint.loud)
+    signed = np.square(probed).sum(axis=0) / free - joint.variances + loud
+    squares = np.maximum(signed, loud)
     others, couplings = np.zeros(0), np.zeros(len(values))
     if (found := np.concatenate([r.spikes for r in reports])).any():
         marks = np.concatenate([r.marks for r in reports])
@@ -194,7 +225,7 @@ def _appraised(
         others, strongest = spikes.joined(
             found, marks, beside, whole / n, chances, columns.used_count
         )
-        couplings = np.minimum(abs(strongest[: len(along)] @ probed) / len(along), np.sqrt(squares))
+        couplings = _couplings(strongest[: len(along)], probed, squares)
     least = max(values.min(), 1e-6 * values.max())
     effective = max(columns.effective_count(len(values)), 1)
     chance = (whole - values.sum()) * (1 / effective + 1 / n)
@@ -205,19 +236,25 @@ def _appraised(
     rivals = _unbounded_spares(values, state.ritz) if scaled else np.zeros(0)
     gaps = np.maximum(values - least, 0) + np.clip(least - rivals.max(initial=0), 0, headroom * way)
     slopes = 2 * reciprocal(gaps + np.sqrt(gaps * gaps + 4 * squares))
-    errors = slopes * (squares + joint.variances) * math.sqrt(2 / len(along))
-    gain = slopes @ (squares - np.square(couplings)) + _SURE * np.sqrt(errors @ errors)
+    errors = squares - np.square(couplings) + _NOISE_ADDED * joint.variances
+    errors *= slopes * math.sqrt(2 / free)
+    gain = max(max(slopes @ signed, slopes @ loud) - slopes @ np.square(couplings), 0)
+    gain += _SURE * np.sqrt(errors @ errors)
     # Rough components that hardly top chance touch the true ones too little to show how strong.
     rough = min(squares.sum() / (_ROUGH**2 * (values @ values) or 1), 1)
     gain *= 1 + rough * min(chance / (values.mean() or 1), 1)
-    gain += spikes.gain(values, others, couplings)
+    # A trend that clearly displaces the weakest component leaves nothing of that one to mend.
+    mended = (slopes * (signed - np.square(couplings)))[values.argmin()].clip(0)
+    displaced = np.clip(others.max(initial=0) - values.min() - mended, 0, mended)
+    gain += spikes.gain(values, others, couplings) - displaced
     gain += spikes.gain(values, rivals, np.zeros(len(values)))
     gain += _UNSETTLED_SHARE * missed * missed / (missed + _UNSETTLED) * values.sum()
     doubt = 2 * np.sqrt(joint.scalars[1])
     captured, gain = values.sum() - doubt, min(gain, _MOST_PROBED * joint.scalars[0])
     cost = min(1, (gain + astray) / (captured + gain)) if captured > 0 else 1.0
+    squares = (lengths - joint.variances).clip(0) + loud
     clear = (joint.variances <= _MOST_NOISE * squares).all() and len(along) >= _PROBES[0]
-    clear &= joint.loud.sum() <= SLIGHT * squares.min() + _NEGLIGIBLE**2 * least * least
+    clear &= loud.sum() <= SLIGHT * squares.min() + _NEGLIGIBLE**2 * least * least
     # The mean's error shows in the probes as far as the scores do not sum to zero.
     astray_rows = max(joint.scalars[0] - (whole - values.sum()), 0) / n
     clear &= (centre * np.square(joint.sums) * astray_rows <= _MOST_NOISE * squares).all()

@@ -15,6 +15,7 @@ import numpy as np
 
 from farspan.algorithm.privacy import sizes, spikes, trace
 from farspan.algorithm.privacy.noise import LEAST_SIGMA, Outlet
+from farspan.algorithm.privacy.probing import Probing
 from farspan.algorithm.privacy.scores import Chunks
 from farspan.algorithm.privacy.sizes import RowSizes
 from farspan.arrays import Array
@@ -30,8 +31,6 @@ _DILUTION = 20
 _USUAL = 0.9  # the quantile of the rows whose parts the noise covers
 _BEYOND, _MOST_PART = 2, 4  # the longest row that counts: times the company's, and the covered one
 _BLUR = 0.03  # the noise on a sum of what lies beyond, relative to it
-_STANDING = 1.5  # times any row's part of the probes: the noise, with the other rows' parts
-_PROBES_AN_ENTRY = 4  # with more, a short row shows more than its part's length says
 _FAR = 5  # deviations
 
 
@@ -39,8 +38,9 @@ class Asked(NamedTuple):
     """What a site reports on, beside the components."""
 
     values: Array  # their pooled sums of squares
-    shown: int  # how many of the probes may leave
-    checked: int  # and along how many the rows' sums do
+    probing: Probing
+    inside: bool  # whether the probes keep their parts within the components
+    checked: int  # along how many probes the rows' sums leave
     sums: trace.OwnSums
     resolved_entries: float  # this site's, exactly
 
@@ -50,9 +50,9 @@ class Report(NamedTuple):
 
     squares: Array
     sums: Array
-    probed: Array  # (probes, k)
+    probed: Array  # (probes, k), as `Probing` sends it
     variances: Array  # of the noise on each column of that
-    loud: Array  # the squared residuals of the loud rows' own parts
+    loud: Array  # the lengths of the residuals that its cap leaves out
     misplaced: Array  # as in `price.Price`
     spread: Array  # the fields of `trace.Spread`, and the variance of the noise on each
     scalars: Array  # the rows' squares outside the components or more, the variance of the noise
@@ -64,7 +64,7 @@ class Report(NamedTuple):
 
 
 class _Bounds(NamedTuple):
-    """For a row's length, for its scores' in their deviations, and for the product of the two."""
+    """For a row's length, and for its scores' in their deviations."""
 
     covered: Array
     caps: Array
@@ -77,10 +77,9 @@ class _Sweep(NamedTuple):
     sums: Array
     probed: Array
     excess: Array  # the squared scores beyond
-    scalars: Array  # the squares, those beyond, those outside, those beyond, the parts beyond,
-    # and the squares that bounding removed
+    lost: Array  # what its cap takes from `probed`
+    scalars: Array  # the squares, those beyond, those outside, those beyond, and what bounding took
     outside: Array  # a histogram of the lengths outside the components
-    parts: Array  # and of the rows' capped parts of `probed`: as they are, and as they show
     offsets: Array
     scores: Array  # the plain sums
     tiers: Array  # the Gram matrices of `Search.long`
@@ -88,8 +87,8 @@ class _Sweep(NamedTuple):
 
 def _measures(scales: Array, own: RowSizes, z: Array) -> Array:
     """As in `_Bounds`, of each row as it was loaded."""
-    length, white = own.lengths / own.factors, sizes.row_lengths(z / scales.astype(z.dtype))
-    return np.array([length, white / own.factors, length * white / own.factors])
+    white = sizes.row_lengths(z / scales.astype(z.dtype))
+    return np.array([own.lengths / own.factors, white / own.factors])
 
 
 def _bounds(outlet: Outlet, counts: Array, usual_length: float) -> _Bounds:
@@ -98,23 +97,10 @@ def _bounds(outlet: Outlet, counts: Array, usual_length: float) -> _Bounds:
         np.array([outlet.quantile("bound", 1, each, share) for each in counts])
         for share in (_USUAL, 1)
     )
-    powers = np.array([1, 1, 2])
-    caps = top * _BEYOND**powers
-    covered = np.maximum(usual, caps / _MOST_PART**powers)
+    caps = top * _BEYOND
+    covered = np.maximum(usual, caps / _MOST_PART)
     covered[0] = usual[0] or usual_length  # a length names no item, and the entries' count shows it
-    return _Bounds(covered, caps) if outlet.private else _Bounds(0 * caps, np.full(3, np.inf))
-
-
-def _cover(sweep: _Sweep, scales: Array, count: int) -> float:
-    """The noise at which no row's part of the probes stands out, or its items could be solved for.
-
-    The other rows help, but only as much as they vary along the component where they vary least.
-    """
-    spreads = (sweep.squares - np.square(sweep.sums) / max(count, 1)).clip(0) / np.square(scales)
-    others = sweep.parts[0] @ np.square(sizes.height(np.arange(sizes.RUNGS)))
-    others *= spreads.min() / (spreads.sum() or 1)
-    short = np.square(_STANDING * sizes.quantile(sweep.parts[1], 1)) - others
-    return float(sizes.rounded_up(np.sqrt(np.maximum(short, 0))))
+    return _Bounds(covered, caps) if outlet.private else _Bounds(0 * caps, np.full(2, np.inf))
 
 
 def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], Awaitable[Report]]:
@@ -122,8 +108,8 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
     rows, guard, _, _, scores, probes, along = search
     site, survey, k, p = rows.site, guard.survey, len(scores.centre), probes.width
     outlet = replace(paid, sigma=max(LEAST_SIGMA, paid.sigma / _DILUTION))
-    scales, tiers = np.sqrt(asked.values / rows.columns.rows), (len(spikes.TIERS), p + 1, p + 1)
-    shapes = (k,), (k,), (p, k), (k,), (6,), (sizes.RUNGS,), (2, sizes.RUNGS), (p,), (k,), tiers
+    scales, tiers = asked.probing.scales, (len(spikes.TIERS), p + 1, p + 1)
+    shapes = (k,), (k,), (p, k), (k,), (p, k), (5,), (sizes.RUNGS,), (p,), (k,), tiers
 
     def histograms(own: RowSizes, z: Array) -> Array:
         return np.array([sizes.histogram(each) for each in _measures(scales, own, z)])
@@ -134,26 +120,26 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
 
     def of_chunk(caps: Array, along: Array, own: RowSizes, z: Array, probed: Array) -> _Sweep:
         factors, measures = own.factors, _measures(scales, own, z)
-        out = sizes.row_lengths(probed - combine([lambda: z], along.T)) / np.sqrt(p) / factors
+        outside = probed - combine([lambda: z], along.T)
+        out = sizes.row_lengths(outside) / np.sqrt(p) / factors
         if len(rows.columns.full):  # whose means were taken from the scaled values
             measures[0, factors < 1] = np.hypot(sizes.row_lengths(z) / factors, out)[factors < 1]
-        short, kept, parts = map(sizes.weights, measures, caps)
+        (short, kept), parts = map(sizes.weights, measures, caps), asked.probing.weights(own, z)
         squares, beyond = np.square([measures[0], out]), 1 - np.square(short)
-        lost = (1 - parts) * out * sizes.row_lengths(z) / factors
-        legible = np.sqrt(asked.shown / (_PROBES_AN_ENTRY * own.entries.clip(1))).clip(1)
+        whole, lost = (np.array([parts, 1 - parts]) / np.square(factors)).astype(z.dtype)[..., None]
+        over = np.flatnonzero(parts < 1)
         tiers, long = search.long(along, own, z, probed)
         return _Sweep(
             column_squares(z, kept / factors),
             weighted_sum(z, (kept / factors).clip(0, 1)),
-            inner(probed, z * (parts / np.square(factors)).astype(z.dtype)[:, None]),
+            inner(probed if asked.inside else outside, z * whole),
             column_squares(z, np.sqrt(1 - np.square(kept)) / factors),
+            inner(outside[over], z[over] * lost[over]),
             np.r_[
                 np.c_[squares.sum(axis=1), (squares * beyond).sum(axis=1)].ravel(),
-                lost.sum(),
                 squares[0] @ (1 - np.square(factors)),
             ],
             sizes.histogram(out),
-            np.array([sizes.histogram(measures[2] * parts * each) for each in (1, legible)]),
             weighted_sum(probed, np.ones(len(z))),
             weighted_sum(z, np.ones(len(z))),
             np.array([inner(a := long[each], a) for each in tiers[tiers[:, 0]].T]),
@@ -190,12 +176,9 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
         return float(outlet.noised(name, np.array([value]), _BLUR * value)[0])
 
     def summarise(sweep: _Sweep, covered: Array, found: tuple[Array, Array]) -> Report:
-        (length, white, part), sigma = covered, outlet.sigma
-        whole, longer, outside, further, lost, removed = sweep.scalars
-        noise, units = (
-            sigma * white * white / k * max(math.sqrt(k) / 3, 1) * np.square(scales),
-            max(sigma * part, _cover(sweep, scales, rows.count) * outlet.private) * scales,
-        )
+        (length, white), sigma = covered, outlet.sigma
+        whole, longer, outside, further, removed = sweep.scalars
+        noise = sigma * white * white / k * max(math.sqrt(k) / 3, 1) * np.square(scales)
         excess = sweep.excess
         if outlet.private and not white and rows.layout.settings.centre:  # it tells no `sums`
             excess = (excess - np.square(sweep.scores) / max(rows.count, 1)).clip(0)
@@ -203,6 +186,8 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
         shares = asked.values / asked.values.sum()
         misplaced = (abs(excess - excess.sum() * shares) / asked.values).max()
         misplaced = blurred("misplaced", misplaced)
+        gaps = asked.values - asked.values.min() / 2  # by which a residual's square is priced
+        lost = math.sqrt(np.square(sweep.lost).mean(axis=0) @ (1 / gaps))
         square = sigma * length * length
         out = (
             sigma * outlet.quantile("outside", 1, sweep.outside, _USUAL) ** 2 * outlet.private
@@ -215,11 +200,9 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
         return Report(
             squares + blurred("excess", excess.sum()) * shares,
             outlet.noised("sums", sweep.sums, sigma * white * scales),
-            (
-                outlet.noised("probed", sweep.probed[: asked.shown], units) / rows.columns.rows
-            ).astype("f4"),
-            np.square(units),
-            np.square(blurred("lost", lost)) * shares,
+            asked.probing.sent(sweep.probed),
+            np.square(asked.probing.units) * outlet.private,
+            abs(blurred("lost", lost)) * np.sqrt(gaps / k),
             sizes.rounded_up(np.array([misplaced * (misplaced > SLIGHT)])),
             np.r_[outlet.noised("trace", spread, square), square * square],
             np.r_[

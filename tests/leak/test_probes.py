@@ -1,0 +1,81 @@
+"""The probes in `variance` are a compressed copy of every line, and other rows do not hide one."""
+
+import numpy as np
+import pytest
+import scipy.sparse as sp
+
+from farspan.algorithm.privacy import noise, probing
+from farspan.codec.exact import unpack
+from farspan.specs import Allowance
+from tests.leak.observe import Watcher
+from tests.privacy.test_price import ANY_COST
+
+COMMON, COLUMNS, OWN = 100, 200, 7
+NIGHT = Allowance(0.015, 0.015)
+
+
+def ones(rng, among, rows=40_000, length=5):
+    shares = 1 / (np.arange(among) + 10.0)
+    items = rng.choice(among, rows * length, p=shares / shares.sum())
+    places = np.arange(rows).repeat(length), items
+    return sp.csr_array((np.ones(len(items)), places), (rows, COLUMNS)).sign()
+
+
+def beside_few_items(value, sites=2, rows=40_000):
+    """Only the observer's rows, and one row of the last site, have the rare items."""
+    rng, row = np.random.default_rng(0), np.zeros((1, COLUMNS))
+    row[0, items := np.sort(rng.choice(np.arange(COMMON, COLUMNS), OWN, replace=False))] = value
+    *others, last = (ones(rng, COMMON, rows) for _ in range(sites - 1))
+    return [ones(rng, COLUMNS, rows), *others, sp.vstack([last, sp.csr_array(row)], "csr")], items
+
+
+def heard(sites, **options):
+    result, _ = (watcher := Watcher()).run(sites, 8, ANY_COST, policy="private", **options)
+    probed = watcher.sketcher.probed(result, watcher.items)
+    return result, probed, watcher.sketcher.probes[:, : len(probed.values)].astype(float)
+
+
+@pytest.mark.parametrize("sites", [2, 3])
+@pytest.mark.parametrize("value", [20, 1000])
+def test_a_heavy_row_cannot_be_read_off_the_probes_of_a_large_site(value, sites):
+    matrices, items = beside_few_items(value, sites)
+    _, probed, probes = heard(matrices)
+    lines = np.linalg.lstsq(probes.T, probed.values, rcond=None)[0][COMMON:]
+    loudest = COMMON + np.argsort(-abs(np.linalg.svd(lines)[0][:, 0]))[:OWN]
+    assert np.isin(loudest, items).sum() <= 3
+
+
+@pytest.mark.parametrize("warm", [False, True], ids=["first job", "night"])
+@pytest.mark.parametrize(("value", "sites"), [(1, 2), (6, 3), (20, 2), (1e4, 4)])
+def test_the_probes_show_no_more_of_an_entry_than_is_paid_for(monkeypatch, value, sites, warm):
+    """To a reader who knows every other row, and so in any sum or difference of jobs."""
+    matrices, items = beside_few_items(value, sites, 8000)
+    for x in matrices[:2]:  # the row has large scores, and a site like it raises the cap
+        x.data[np.isin(x.indices, items)] = 2
+    how = {"parent": heard(matrices)[0], "warm": True, "allowance": NIGHT} if warm else {}
+    sums, sent, parts = [], probing.Probing.sent, []
+    weights = probing.Probing.weights
+
+    def weighed(self, own, z):
+        each = weights(self, own, z)
+        entry = (each * own.amplitudes / np.square(own.factors))[:, None] * z
+        parts.append(self.shown * np.square(entry / self.units).sum(axis=1).max())
+        return each
+
+    monkeypatch.setattr(probing.Probing, "weights", weighed)
+    monkeypatch.setattr(probing.Probing, "sent", lambda *a: sums.append(a) or sent(*a))
+    _, probed, _ = heard(matrices, **how)
+    paid = min(noise._PROBES_SHARE * (NIGHT.usual if warm else 3), noise._MOST_FOR_PROBES)
+    assert paid / 4 < max(parts) / (sites - 1) <= paid
+
+    others = [(own, a[: own.shown]) for own, a in sums if own.masks._place]
+    exact = sum(a / own.units for own, a in others) / np.sqrt(sites - 1)
+    assert np.std(probed.values / probed.deviations - exact) == pytest.approx(1, abs=0.15)
+
+
+def test_one_site_s_probes_are_masked():
+    result, *_ = heard(beside_few_items(1, 3, 2000)[0])
+    sent = [p for a, p in result.mail.payloads.items() if a.kind == "variance"]
+    for payload in sent:
+        bits = np.unpackbits(unpack(payload, 2**30)[2].view(np.uint8)).reshape(-1, 64)
+        assert abs((bits[:, 1:] == bits[:, :-1]).mean() - 0.5) < 0.02
