@@ -241,3 +241,9 @@ Each campaign lost three sites' data. `4210ff5` has the fixes of 2 and 3, and al
 
 Every version here and in the table before was also held to exact PCA, with `accuracy.py`. **One broke the bound on privacy's cost:** a cold job at k = 16 on 11,986 x 4,096,
 with an exposure of 0.12 from a nearly spent budget, missed 17.1% of the variance and reported 12.7%, for a bound of 16.1%. Its twin had the same bits, so no fault caused it.
+
+## Whole sites
+
+`python -m tests.campaign.sites` loads single rows at every site while it adds a site with a past, declares the names again with one site cut off, restores sites and homes during jobs,
+and puts a disk from before the restore back. After each step the sites must agree on the catalogue, every job, the versions and "latest", and each version must have
+every acknowledged row or list its loss. Seeds 1 and 2 with 20 steps, and 3, 4, 13 and 14 with 30, checked 401 versions and 16,276 rows, and found nothing.
