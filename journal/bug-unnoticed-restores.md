@@ -17,6 +17,9 @@ The inode number alone would not do, since a file that is deleted and copied bac
 The same test later restored three folders of five and emptied two, which went unnoticed in 3 of 30 tries. An emptied node called its folder its own once it had caught up, and so did a copy that had
 judged early, before the others were live. A node now answers for the time when the asking one started, and all keepers are asked.
 
+It also found that the others did not tell a site again how far they had got, if that site had noticed its restore by itself. Only a new epoch made them, and now any new loss does.
+The same went for showing a restored home the jobs that it had lost.
+
 ## Restores that keep the files
 
 A snapshot of a disk keeps each file's identity, and so does a copy over the old files. An independent, model-run test of the operator's tools also found that

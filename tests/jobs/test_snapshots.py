@@ -8,6 +8,7 @@ import pytest
 
 from farspan.errors import Refused
 from farspan.jobs import restores, tidemark
+from farspan.jobs.history_sync import HistorySync
 from farspan.jobs.restores import Restores
 from farspan.jobs.tidemark import Tidemark
 from farspan.node.api import Revoke
@@ -144,3 +145,30 @@ async def test_a_node_that_has_caught_up_from_copies_does_not_outvote_them(stage
     await stage.start("b")
     await turns[None].wait()
     assert stage.table("b").history.losses
+
+
+@on_stage()
+async def test_a_site_that_noticed_its_own_restore_is_told_again(stage):
+    def heard_us():
+        return stage.table("a").history.heard_from("b").mark.time_us
+
+    await asyncio.gather(stage.stop("a"), stage.stop("b"))
+    await stage.start("b")
+    for folder in folders(stage, "a"):
+        shutil.copytree(folder, folder.with_suffix(".backup"))
+    with pytest.MonkeyPatch.context() as patch:  # site a offers no mark that would show its loss
+        tell = HistorySync._tell
+
+        async def but_from_a(sync, *rest):
+            await (asyncio.Event().wait() if sync._site.name == "a" else tell(sync, *rest))
+
+        patch.setattr(HistorySync, "_tell", but_from_a)
+        await stage.start("a")
+        receipt = await stage.put("b", "told")
+        await eventually(
+            lambda: stage.table("b").history.told_to("a").confirmed.time_us > receipt.time_us
+        )
+        await stage.stop("a")
+    await stage.lose("a")
+    await eventually(lambda: stage.table("a").history.losses)
+    await eventually(lambda: heard_us() > receipt.time_us, 30)

@@ -219,7 +219,7 @@ class ErasureDays:
         """It changes when that site has lost some of its past, or a seal or an id is new."""
         past, rows = self._site.state.history.heard_from(peer), self._site.rows.store.state
         new_ids = sum(len(ledger.former_ids) for ledger in rows.ledgers.values() if ledger.erased)
-        return past.mark.epoch, len(past.losses), self._table.state.sealed_index, new_ids
+        return *past.setbacks, self._table.state.sealed_index, new_ids
 
     def _told_us(self, peer: str) -> dict[str, int]:
         state = self._table.state

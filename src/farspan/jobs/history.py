@@ -41,6 +41,11 @@ class Remembered(Struct, frozen=True, array_like=True):
     mark: Mark = Mark()
     losses: tuple[Loss, ...] = ()
 
+    @property
+    def setbacks(self) -> tuple[int, int]:
+        """Changes with each loss of that site. One that it finds by itself raises no epoch."""
+        return self.mark.epoch, len(self.losses)
+
 
 class History(Struct):
     """Part of the jobs table, so that finding a loss and refusing the open jobs are one step."""

@@ -104,8 +104,8 @@ class HistorySync:
         return any(rows.last_change_us(dataset.name) > told_us for dataset in rows.datasets())
 
     def _view_for(self, peer: str) -> object:
-        epoch = self._site.state.history.heard_from(peer).mark.epoch
-        return self._membership.view(), epoch, self._membership.doubted()
+        setbacks = self._site.state.history.heard_from(peer).setbacks
+        return self._membership.view(), setbacks, self._membership.doubted()
 
     def _signs_of_life(self, peer: str) -> object:
         """Changes when a site that was away is worth another try."""

@@ -156,13 +156,13 @@ class Participant:
         site = self._site
         home = self._job.definition.home
 
-        def epoch() -> int:
-            return site.state.history.heard_from(home).mark.epoch  # rises if it loses the job
+        def setbacks() -> object:
+            return site.state.history.heard_from(home).setbacks  # one may have lost it the job
 
         def to_report() -> object:
-            return self.stage, self._wanted_outcome, self.needs_bytes, self._returned, epoch()
+            return self.stage, self._wanted_outcome, self.needs_bytes, self._returned, setbacks()
 
-        told: object = (Stage.JOINED, None, 0, (0, 0), epoch())
+        told: object = (Stage.JOINED, None, 0, (0, 0), setbacks())
         backoff = Backoff(RETRY_S)
         while True:
             await site.until(lambda: not self._at_home and to_report() != told)  # noqa: B023
