@@ -9,8 +9,10 @@
 **Fix.** A write counts only if the database and its journal are still the files that were opened, and an idle node looks every 2 s. If they are not, the node writes its whole log afresh from memory,
 and sets aside any other file of that name. Exiting would have been simpler, but loses the log if it vanishes at all nodes at once.
 The first form of this fix left the note of the old file's identity, so the next start reported a restore. The note now follows the file.
+A second independent test cut the files to 0 bytes in place, which went unseen, and emptied whole folders, which came back without their labels, so that no node would start again.
+A file that has shrunk now counts as gone, and a running node writes a missing label again (`tests/node/test_labels.py`).
 
-**Cost.** Four `stat` calls a write.
+**Cost.** Eight `stat` calls a write.
 
 **Left.** Rot inside the file still shows only at the next start, where it counts as one lost disk.
 

@@ -6,6 +6,8 @@ import pytest
 
 from farspan.errors import BadInput
 from farspan.node.folder import LABEL_FILE, SPARE_LABEL_FILE, claimed
+from farspan.sim.federation import Federation
+from tests.support.waiting import until
 
 
 def start(folder, node):
@@ -38,3 +40,13 @@ def test_no_flipped_bit_keeps_a_node_down(tmp_path, name):
         (tmp_path / name).write_bytes(label[:at] + bytes([label[at] ^ 2]) + label[at + 1 :])
         start(tmp_path, "n0")
         assert (tmp_path / name).read_bytes() == label
+
+
+def test_a_node_labels_its_folder_again_while_it_runs(tmp_path):
+    with Federation(tmp_path, ["a"], wan=None, threads=1) as federation:
+        labels = [federation.data_dir("a", "n0") / name for name in (LABEL_FILE, SPARE_LABEL_FILE)]
+        for path in labels:
+            path.unlink()
+        until(lambda: all(path.exists() for path in labels), 30)
+        federation.restart("a", "n0")
+        federation.wait_ready()

@@ -1,5 +1,6 @@
 """A log that leaves the data folder under a running node is written afresh."""
 
+import os
 import shutil
 
 import pytest
@@ -18,6 +19,7 @@ LOSSES = {
     "folder": lambda path: shutil.rmtree(path.parent),
     "journal": lambda path: path.with_name(f"{path.name}-wal").unlink(),
     "replaced": replace_by_a_copy,
+    "truncated": lambda path: [os.truncate(each, 0) for each in path.parent.iterdir()],
 }
 
 

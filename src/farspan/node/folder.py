@@ -1,5 +1,6 @@
 """A node's claim on its data folder."""
 
+import asyncio
 import fcntl
 import os
 from collections.abc import Iterator
@@ -16,6 +17,7 @@ from farspan.errors import BadInput, Unavailable
 # An older folder needs only its label changed, which keeps older releases out of it.
 FORMAT_VERSION = 5
 LABEL_FILE, SPARE_LABEL_FILE = "node.json", "node.spare.json"
+RELABEL_S = 1.0
 OWN_FOLDERS = "sitelog", "rows", "versions", "audit", "messages", "scratch", "tap"
 
 
@@ -81,6 +83,20 @@ def _read_label(path: Path) -> Label | None:
         return msgspec.json.decode(text, type=Label)
     except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
         return None
+
+
+async def keep_labelled(config: NodeConfig) -> None:
+    """A running node fills a folder again that was emptied, and must still be let into it."""
+
+    def relabel() -> None:
+        for path in (config.data_dir / name for name in (LABEL_FILE, SPARE_LABEL_FILE)):
+            with suppress(Unavailable, OSError):
+                if not path.exists():
+                    write_durably(path, _label_text(config))
+
+    while True:
+        await asyncio.sleep(RELABEL_S)
+        await asyncio.to_thread(relabel)
 
 
 @contextmanager

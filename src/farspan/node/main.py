@@ -61,6 +61,7 @@ async def _run(config: NodeConfig, faults_file: Path) -> bool:
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, node.process.stopping.set)
     await node.start()
+    node.host.keep_running("node.labels", lambda: folder.keep_labelled(config))
     logger.info("serving", extra={"address": config.listen, "threads": config.threads})
     await node.process.stopping.wait()
     logger.info("stopping")

@@ -48,7 +48,7 @@ class LogFile:
         self._wal = Path(f"{path}-wal")
         self._site = site
         self._db: sqlite3.Connection | None = None
-        self._opened: list[int | None] = []  # the inodes of the files
+        self._opened: list[tuple[int, int]] = []  # the inodes and sizes of the files
 
     def load(self, empty: Write) -> Write:
         """All that is stored, over `empty`. A damaged file is set aside and counts as empty."""
@@ -63,6 +63,8 @@ class LogFile:
 
     def write(self, write: Write) -> None:
         """Make the change durable, whole or not at all."""
+        if self._db:
+            self.check()  # writing would hide that a file was cut short
         facts = [("head", _seal((self._site, write.term, write.commit)))]
         if write.checkpoint:
             facts.append(("checkpoint", _seal(write.checkpoint)))
@@ -84,19 +86,22 @@ class LogFile:
     def check(self) -> None:
         """Raise Vanished if a restart would not find what has been written."""
         with writing_to(self._path):
-            in_place = self._db is not None and self._inodes() == self._opened
-        if not in_place:
+            before, self._opened = self._opened, self._look()
+        pairs = zip(before, self._opened, strict=False)
+        if self._db is None or any(new[0] != old[0] or new[1] < old[1] for old, new in pairs):
             self.close()
             self._opened = []
-            raise Vanished(f"the site log {self._path} was removed or replaced; writing it afresh")
+            raise Vanished(f"the site log {self._path} was removed or cut short; writing it afresh")
 
     def close(self) -> None:
         if self._db is not None:
             self._db.close()
             self._db = None
 
-    def _inodes(self) -> list[int | None]:
-        return [path.stat().st_ino if path.exists() else None for path in (self._path, self._wal)]
+    def _look(self) -> list[tuple[int, int]]:
+        """Neither file ever shrinks while it is open."""
+        found = (path.stat() if path.exists() else None for path in (self._path, self._wal))
+        return [(each.st_ino, each.st_size) if each else (0, 0) for each in found]
 
     def _set_aside(self) -> None:
         self.close()
@@ -134,7 +139,7 @@ class LogFile:
             raise _Damaged(f"its header has format {version}")
         elif version != FORMAT:
             raise BadInput(f"{self._path} has format {version}; this release reads format {FORMAT}")
-        self._opened = self._inodes()
+        self._opened = self._look()
         return db
 
     def _read(self, empty: Write) -> Write:
