@@ -46,3 +46,24 @@ def test_another_load_does_not_seal_a_label_whose_load_is_half_done(at_a_site, d
         else:
             site.load(LINES, load_id="first" if way_on == "rerun" else "again", seal="night")
         assert sealed(site, "night").time_us >= site.service.last_change_us("d")
+
+
+def test_a_load_that_is_run_again_under_another_label_keeps_the_first(at_a_site, die_at):
+    @at_a_site
+    def story(site):
+        declare(site)
+        site.load(OTHER, load_id="x", seal="one"), site.load(OTHER, load_id="x", seal="two")
+        die_at(":2", site.load, LINES, load_id="x", correct=True)
+        assert not sealed(site, "one") and not sealed(site, "two")
+
+
+def test_a_correction_that_saves_nothing_leaves_its_load_half_done(at_a_site, die_at):
+    @at_a_site
+    def story(site):
+        declare(site, TODAY)
+        die_at(":2", site.load, LINES, day=TODAY, load_id="x", seal="night")
+        die_at(":0", site.load, OTHER, day=TODAY, load_id="x", correct=True)
+        site.load([("late", "a", 1)], day=YESTERDAY, seal="night")
+        assert not sealed(site, "night")
+        site.load(OTHER, day=TODAY, load_id="x", correct=True)
+        assert sealed(site, "night")

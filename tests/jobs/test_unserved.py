@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from farspan.errors import Conflict, Refused, Unavailable
+from farspan.jobs import renewal
 from farspan.jobs.api import JobRequest, Resume
 from farspan.jobs.renewal import RENEW
 from farspan.versions.state import RollBack
@@ -168,3 +169,18 @@ async def test_a_node_without_its_site_tells_no_job_s_state(stage, monkeypatch):
         for path in ("/v1/jobs", "/v1/jobs/night"):
             with pytest.raises(Unavailable):
                 await asyncio.to_thread(connection.request, "GET", path)
+
+
+@on_stage()
+async def test_no_job_is_kept_while_items_are_on_their_way_to_entries_that_wait(stage, monkeypatch):
+    await stage.jobs["a"].submit(NIGHT, "night")
+    await seal(stage)
+    await stage.wait("night")
+    await readers_get(stage, 1)
+    here = renewal.columns_here
+    monkeypatch.setattr(renewal, "columns_here", lambda *where: here(*where) + 1)
+    assert await renewed(stage) == "night"
+    for services in stage.cluster["b"].services.values():
+        services.rows.store.state.ledger("d").waiting_width = 1
+    with pytest.raises(Unavailable, match="new items are on their way"):
+        await renewed(stage)

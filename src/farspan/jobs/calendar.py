@@ -121,7 +121,7 @@ class Calendar:
     async def date(self, job: Job, accepted: Instant, backoff: Backoff) -> int | None:
         """The time of a job's submission, if most sites agree on it."""
         host = self._site.host
-        poll, home = self._poll(), await host.clock.read()
+        poll, home = self._poll(), await self._now()
 
         def verdict() -> int | None:
             age_us = host.steady().us - accepted.us
@@ -153,6 +153,12 @@ class Calendar:
 
         await self._poll().ask([partial(read, where) for where in sites], lambda: len(past) > half)
         return past if len(past) > half else []
+
+    async def _now(self) -> Span:
+        """With one node down and another's clock wrong, the last agreed time stands in."""
+        clock = self._site.host.clock
+        now = await clock.read()
+        return await clock.exact() if now.width_us > TOLERANCE_US else now
 
     def _poll(self) -> _SitePoll:
         return _SitePoll(self._site.host.steady, len(self._voters()))
@@ -197,7 +203,7 @@ class Calendar:
         if site.host.log.trouble():  # on full disks, the log could not pay for the answer
             await site.rows.store.reserves.release_where_full()
         await site.host.clock.refresh()
-        now = await site.host.clock.read()
+        now = await self._now()
         carried = await self._carried.read(now.least_us)
         full = carried.leap_us > 0 and await site.rows.store.reserves.lack_room()
         needed_us = min([now.least_us, *map(_needed_from_us, site.state.undecided(site.name))])

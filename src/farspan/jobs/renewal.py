@@ -10,7 +10,9 @@ import msgspec
 
 from farspan.concurrency import together
 from farspan.errors import BadInput, Conflict, NotFound, Unavailable
+from farspan.jobs.agreement import columns_here, dataset_of
 from farspan.jobs.api import JobRequest
+from farspan.jobs.protocol import Count
 from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
 from farspan.jobs.state import Job, Jobs
 from farspan.specs import Name
@@ -18,8 +20,8 @@ from farspan.transport.api import Method
 from farspan.versions.gate import past_limits
 
 RENEW: Method[tuple[str, JobRequest], str] = Method("jobs.renew", tuple[Name, JobRequest], str)
-CHANGED: Method[str, bool] = Method("jobs.changed", Name, bool)
-"""Whether a site's rows have changed since its cut for a job."""
+CHANGED: Method[tuple[str, int], bool] = Method("jobs.changed", tuple[Name, Count], bool)
+"""Whether a site's rows have changed since its cut for a job, given the home's present width."""
 
 JOIN_WAIT_S = 2.0  # for a job that is on its way to a site
 
@@ -106,8 +108,9 @@ class Renewal:
 
     async def _changed_at(self, where: str, job: Job) -> bool:
         name = job.definition.job
+        asked = name, columns_here(self._site, job.definition)
         try:
-            return await self._site.border.call(where, CHANGED, name, timeout_s=CALL_TIMEOUT_S)
+            return await self._site.border.call(where, CHANGED, asked, timeout_s=CALL_TIMEOUT_S)
         except (NotFound, Unavailable) as error:
             if isinstance(error, NotFound) and job.outcome:
                 return True  # it has forgotten the job
@@ -115,11 +118,14 @@ class Renewal:
                 f"site {where} cannot say whether its rows have changed since job {name}: {error}"
             ) from error
 
-    async def _changed_here(self, _peer: str, name: str) -> bool:
-        site = self._site
+    async def _changed_here(self, _peer: str, asked: tuple[str, int]) -> bool:
+        site, (name, columns) = self._site, asked
         await site.host.log.sync()
         await site.until(lambda: site.state.find(name), JOIN_WAIT_S)
         job = site.state.job(name)
+        ledger = dataset_of(site, job.definition)
+        if ledger and ledger.has_waiting and ledger.dataset.columns < columns:
+            raise Unavailable("it has entries that wait for items, and new items are on their way")
         if job.outcome:
             known = {loss.found_us for loss in job.outcome.losses}
             lost = any(loss.found_us not in known for loss in site.state.history.losses)

@@ -167,7 +167,7 @@ class Progress(Struct):
     maybe_undone: bool = False  # earlier releases did not say, so only the rows can tell
     stopped: str | None = None  # why it takes no more batches
     yielded_to: str | None = None  # the load that was to add its files instead
-    labels: list[str] = []  # that the operator sealed after it, beside the load's `seal`
+    labels: list[str] = []  # that were sealed after it, beside the load's `seal`
     holds: list[str] = []  # the labels that do not count until it is finished
 
     def has(self, number: int) -> bool:

@@ -39,8 +39,19 @@ def overrule(ledger: Ledger, label: str) -> None:
         load.progress.holds = [each for each in load.progress.holds if each != label]
     loads = list(reversed(ledger.loads.values()))
     for load in takewhile(lambda load: load.seal == loads[0].seal, loads):
-        if load.name and load.seal and label not in (load.seal, *load.progress.labels):
-            load.progress.labels = [*load.progress.labels, label][-KEPT_LABELS:]
+        if load.name and load.seal:
+            add_label(load, label)
+
+
+def add_label(load: Load, label: str | None) -> None:
+    if label and label not in (load.seal, *load.progress.labels):
+        load.progress.labels = [*load.progress.labels, label][-KEPT_LABELS:]
+
+
+def hand_on(corrected: Load, correction: Load) -> None:
+    """A half-done load stays so until its correction ends."""
+    correction.progress.holds += corrected.progress.holds
+    corrected.progress.holds = []
 
 
 def _labels(ledger: Ledger, load: Load) -> list[str | None]:

@@ -103,10 +103,13 @@ class Begin(Change):
         if load.id not in ledger.loads:
             for corrected in progress.named(ledger, load.name) if load.corrects else ():
                 progress.stop_for_correction(corrected)
+                seals.hand_on(corrected, load)
             for rival in [] if load.name else self._sharing(ledger, load):
                 if not (rival.name or rival.progress.first_us):
                     rival.progress.stopped = f"load {load.id} adds some of the same files"
                     rival.progress.yielded_to = load.id
+        elif self.redoes and (former := ledger.loads[load.id].seal) != load.seal:
+            seals.add_label(load, former)
         ledger.loads[load.id] = load
         if (base := self.request.index_base) is not None:
             ledger.index_bases = sorted({*ledger.index_bases, base})
