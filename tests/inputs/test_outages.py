@@ -109,6 +109,22 @@ def test_a_denial_counts_only_for_what_is_to_be_read(store):
         read("s3://b/plain")
 
 
+def test_a_partition_whose_table_cannot_be_seen_may_hold_deleted_rows(store):
+    store.objects["t/region=eu/a.parquet"] = store.objects["plain/a.parquet"]
+    store.fault = lambda verb, key: "_delta_log" in key and 403
+    with pytest.raises(BadInput, match="may be a partition of a Delta table"):
+        read("s3://b/t/region=eu")
+    assert read("s3://b/t/region=eu/a.parquet") == {"u": {"a": 5}}
+    store.objects["t/region=eu/_SUCCESS"] = b""
+    assert read("s3://b/t/region=eu") == {"u": {"a": 5}}
+
+
+def test_another_denial_does_not_hide_a_log(store):
+    store.fault = lambda verb, key: ".hoodie" in key and 403
+    with pytest.raises(BadInput, match="part of the Delta table s3://b/delta"):
+        read("s3://b/" + next(key for key in store.objects if key.startswith("delta/part")))
+
+
 def test_an_empty_object_may_mark_a_folder(store):
     store.objects |= {"plain": b"", "delta/_delta_log": b""}
     assert read("s3://b/plain/") == {"u": {"a": 5}}

@@ -60,6 +60,7 @@ class Walker:
         self._several_days = sum(map(is_date, folders)) > 1
         self._varied = {name for name, count in values.items() if count > 1}  # so, of the table
         self._markers: dict[str, dict[str, FileType]] = {}
+        self._denied: set[str] = set()  # folders that may have a Delta log for all that is known
         self._arriving: dict[str, dict[str, str]] = {}
         self._hidden: File | None = None  # passed over in this walk, though it may hold rows
         self._empty: File | None = None  # a folder without a marker
@@ -83,7 +84,21 @@ class Walker:
             )
         if all(each.delta is None for each in found):
             self._check_surroundings(root, kind)
+        unmarked = (each.place for each in found if not each.place.finished)
+        if kind == FileType.Directory and any(f.path.suffix == ".parquet" for f in unmarked):
+            self._check_no_unseen_table(root)
         return found
+
+    def _check_no_unseen_table(self, named: File) -> None:
+        """Keys may cover only one partition of a table, and not its log."""
+        place = named
+        while is_partition(place.path.name):
+            if (place := place.parent).url in self._denied:
+                raise BadInput(
+                    f"{named} may be a partition of a Delta table, whose files may hold deleted "
+                    f"rows, since access to {place / DELTA_LOG} is denied; allow reading that, or "
+                    f"if there is no such table, put {SUCCESS} in the partition or name its files"
+                )
 
     def _check_surroundings(self, place: File, kind: FileType) -> None:
         """A file or a partition that is named is no more finished than the folder it is part of,
@@ -179,11 +194,15 @@ class Walker:
     def _markers_in(self, folder: File) -> dict[str, FileType]:
         """Raises BadInput for a table that cannot be read."""
         if folder.url not in self._markers:
-            found = {}
-            with _unless_denied():
-                kinds = {marker: (folder / marker).type() for marker in MARKERS}
-                found = {name: kind for name, kind in kinds.items() if kind != FileType.NotFound}
-                if DELTA_LOG not in found:
+            kinds = {}
+            for marker in MARKERS:
+                with _unless_denied():
+                    kinds[marker] = (folder / marker).type()
+            found = {name: kind for name, kind in kinds.items() if kind != FileType.NotFound}
+            if DELTA_LOG not in kinds:
+                self._denied.add(folder.url)
+            if DELTA_LOG not in found:
+                with _unless_denied():
                     check_plain(folder, found)
             self._markers[folder.url] = found
         return self._markers[folder.url]
