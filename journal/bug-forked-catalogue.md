@@ -27,6 +27,15 @@ it had taken the dataset over skipped the copy, and never tried again.
 | That remedy forgot erasures and quarantines, and jobs committed before the reload. | They are kept, with the age of each load, and the site records a loss. |
 | Versions of earlier releases have no digest, so the owner still served them under other names. | The site that hands one out adds its own digest. |
 
+## The same items in other pieces
+
+A digest chains the pieces in which the items were declared. So a rebuilt owner that was cut off, and declared in one file what had been declared and then extended, was told that it had other items,
+and had to drop its rows. Reading the code suggested this, and `test_the_same_items_in_other_pieces_are_no_fork` shows it. An owner that catches up now compares the names, and takes the others' pieces if they agree.
+A digest of the names alone would have needed no such step, but stored manifests hold the chained one.
+
+A retirement can give two rival datasets of one name the same owner, and they then take one id. That sums nothing wrongly: catalogues are still compared, and numbered columns mean the same at any width
+(`test_a_retirement_sums_no_rival_catalogues`).
+
 ## Deleting one site's own copy
 
 A second independent, model-run test of the remedy found five more faults, which `tests/jobs/test_own_deletions.py` shows.

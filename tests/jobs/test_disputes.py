@@ -161,3 +161,24 @@ async def test_a_retirement_sums_no_rival_catalogues(stage, older):
         await run(stage, "j")
     await eventually(lambda: disputes(stage, "a"))
     assert stage.services("b").rows.store.state.ledger("named").receipts
+
+
+@pytest.mark.parametrize("pieces", [["wxyz"], ["w", "xy"], ["wxy", "zu", "v"]], ids="-".join)
+@on_stage()
+async def test_the_same_items_in_other_pieces_are_no_fork(stage, pieces):
+    await declare(stage, ["w", "x"])
+    await stage.rows["a"].add_items("named", ["y", "z"])
+    await stage.jobs["a"].wait_dataset_declared("named")
+    await run(stage, "j1")
+    await asyncio.gather(stage.stop("b"), stage.stop("c"))
+    await stage.lose("a")
+    await stage.rows["a"].create_dataset("named", items=list(pieces[0]))
+    for piece in pieces[1:]:
+        await stage.rows["a"].add_items("named", list(piece))
+    await load(stage, "a", ["u"])
+    await asyncio.gather(stage.start("b"), stage.start("c"))
+    await resume(stage, "a")
+    manifest = stage.services("a").versions.manifest("n", (await run(stage, "j2")).version)
+    assert (manifest.parent, manifest.solution.rows) == (1, 1)
+    items = list(max("wxyz", "".join(pieces), key=len))
+    assert [await stage.rows[site].catalogue("named") for site in SITES] == [items] * 3

@@ -168,6 +168,7 @@ async def test_a_site_that_noticed_its_own_restore_is_told_again(stage):
         await eventually(
             lambda: stage.table("b").history.told_to("a").confirmed.time_us > receipt.time_us
         )
+        await asyncio.sleep(2)  # a mark that was due anyway would hide the bug
         await stage.stop("a")
     await stage.lose("a")
     await eventually(lambda: stage.table("a").history.losses)

@@ -8,7 +8,7 @@ from farspan.errors import Conflict, FarspanError, Forbidden
 from farspan.exposure.books import Witnessed
 from farspan.failpoints import failpoint
 from farspan.jobs import repair
-from farspan.jobs.commands import Ask, CatchUp, Fetched, Recollect, Redeliver
+from farspan.jobs.commands import Ask, CatchUp, Disown, Fetched, Recollect, Redeliver
 from farspan.jobs.declarations import PIECE_TIMEOUT_S
 from farspan.jobs.protocol import Directive, Inventory, VersionName
 from farspan.jobs.site import LONGEST_PAUSE_S, RETRY_S, SiteServices
@@ -66,11 +66,12 @@ class CatchingUp:
         await site.hand_over()
         inventory = await site.border.call(peer, INVENTORY, None)
         for dataset in inventory.datasets:
-            try:
-                async with self._copying:
-                    await self._copy_dataset(peer, dataset)
-            except (Conflict, Forbidden) as error:  # its owner's next declaration reports this
-                logger.warning("site %s has another dataset %s: %s", peer, dataset.name, error)
+            for step in (self._copy_dataset, self._align):
+                try:
+                    async with self._copying:
+                        await step(peer, dataset)
+                except (Conflict, Forbidden) as error:  # its owner's next declaration reports this
+                    logger.warning("site %s has another dataset %s: %s", peer, dataset.name, error)
         witnessed = await site.border.call(peer, EXPOSURE, None)
         await site.engine.budget.recover(witnessed, bool(site.state.history.open_loss()))
         jobs = (site.state.open | site.state.closed).items()
@@ -100,6 +101,26 @@ class CatchingUp:
             before, columns = columns, now.columns
             if columns == before:
                 raise Conflict(f"its columns from {before} on do not fit this site's")
+
+    async def _align(self, peer: str, theirs: Dataset) -> None:
+        """An owner that lost its past may have declared the same items again, in other pieces.
+
+        It takes another site's only once, since a third may have taken the new ones.
+        """
+        site, name, columns = self._site, theirs.name, 0
+        own = site.identity("dataset", name)
+        if not (own and own[1] == theirs.id and site.state.history.open_loss()):
+            return
+        digest = site.rows.store.state.ledger(name).digest_at(theirs.columns)
+        named = theirs.catalogue_digest and site.rows.dataset(name).catalogue_digest
+        if not named or digest == theirs.catalogue_digest or name in site.state.retaken:
+            return
+        while columns < theirs.columns:
+            piece = await site.border.call(peer, PIECE, (name, columns), timeout_s=PIECE_TIMEOUT_S)
+            before, columns = columns, await site.rows.catalogues.align(peer, piece)
+            if columns <= before:
+                raise Conflict("it has changed meanwhile")
+        await site.propose(Disown("dataset", name, site.peers))
 
     async def _fetch(self, model: str, version: VersionName) -> None:
         site = self._site

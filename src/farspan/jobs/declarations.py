@@ -93,7 +93,10 @@ class Declarations:
                 for kind, name in list(self._due(peer)):
                     if (own := self._site.identity(kind, name)) is None:
                         continue  # deleted meanwhile
+                    before = self._site.rows.datasets()
                     delivery = await self._deliver(kind, name, peer, backoff)
+                    if delivery.conflict and self._site.rows.datasets() != before:
+                        continue  # it may no longer hold
                     delivery = replace(delivery, generation=own[0], id=own[1])
                     await self._site.propose(Delivered(topic(kind, name), peer, delivery))
                     backoff = Backoff(RETRY_S)

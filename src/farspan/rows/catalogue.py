@@ -3,6 +3,7 @@
 import asyncio
 import bisect
 from collections.abc import Awaitable, Callable, Sequence
+from itertools import pairwise
 
 import msgspec
 import numpy as np
@@ -14,12 +15,12 @@ from farspan.codec import exact
 from farspan.errors import BadInput, Conflict, Forbidden, NotFound, TooLarge
 from farspan.rows import losses
 from farspan.rows.api import MAX_ITEM_BYTES, MAX_ITEMS, Dataset, Items
-from farspan.rows.commands.datasets import FORKED, Declare, Merge, SetApart, check_window
+from farspan.rows.commands.datasets import FORKED, Declare, Merge, Recut, SetApart, check_window
 from farspan.rows.commands.loads import Await
 from farspan.rows.pages import Bytes
 from farspan.rows.resending import restore
 from farspan.rows.segment import digest_of, hash_keys
-from farspan.rows.state import Deletion, Ledger, Piece
+from farspan.rows.state import Deletion, File, Ledger, Piece
 from farspan.rows.store import Store
 from farspan.rows.texts import Texts, offsets_of
 from farspan.specs import MAX_COLUMNS, new_id
@@ -139,13 +140,8 @@ class Catalogues:
 
         If this site has another dataset of the name, that is the answer.
         """
-        try:
-            step = msgspec.msgpack.decode(payload, type=Declaration)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise BadInput(f"site {site} sent a malformed declaration: {error}") from None
+        step = _decode(site, payload)
         new = step.dataset
-        if step.version != _VERSION:
-            raise BadInput(f"the declaration has format {step.version}, not {_VERSION}")
         if new.owner != site:
             raise Forbidden(f"site {site} cannot declare a dataset for site {new.owner}")
         if replace(step.whole, columns=new.columns, catalogue_digest=new.catalogue_digest) != new:
@@ -164,6 +160,31 @@ class Catalogues:
         if (new.columns, new.catalogue_digest) != (old.columns + len(texts), digest):
             raise Conflict(f"site {old.owner} declared dataset {new.name} {FORKED}")
         return await self._append(new, old, step.names)
+
+    async def align(self, site: str, payload: bytes) -> int:
+        """Take a step that has this site's own items in other pieces. Returns where it ends.
+
+        Steps must come in order. Other items are a `Conflict`.
+        """
+        step = _decode(site, payload)
+        new, ledger = step.dataset, self._store.state.ledger(step.dataset.name)
+        old, pieces = ledger.dataset, list(ledger.pieces)
+        if ledger.digest_at(new.columns) == new.catalogue_digest:
+            return new.columns
+        texts = await self._host.compute(_unpack, step.names)
+        shared = min(old.columns, new.columns) - step.first
+        digest = (ledger.digest_at(step.first) if step.first else "") or ""
+        fits = (old.id, _chain(digest, texts)) == (new.id, new.catalogue_digest)
+        if not fits or await self._slice(pieces, step.first, new.columns) != texts.slice(0, shared):
+            raise Conflict(f"site {site} has dataset {new.name} {FORKED}")
+        stops = [new.columns, *(piece.stop for piece in pieces if piece.stop > new.columns)]
+        recut: list[tuple[File, int, str]] = []
+        for start, stop in pairwise([step.first, *stops]):
+            names = await self._slice(pieces, start, stop) if recut else texts
+            packed, digest = await self._host.compute(_pack, names), _chain(digest, names)
+            recut.append((await self._save(packed), stop, digest))
+        await self._store.table.propose(Recut(old, step.first, recut))
+        return new.columns
 
     async def meet(self, other: Dataset, deleted: Deletion = Deletion()) -> Dataset | None:  # noqa: B008
         """This site's dataset of the same name, once it has given way to an older equal."""
@@ -210,7 +231,7 @@ class Catalogues:
             if len(new := np.flatnonzero(unknown & (numbers == MAX_COLUMNS))):
                 numbers[new] = first + np.arange(len(new))
                 packed = await self._host.compute(_pack, texts.take(new))
-                file = await self._store.save(np.frombuffer(packed, np.uint8), digest_of(packed))
+                file = await self._save(packed)
                 change = Await(name, ledger.dataset.generation, first, first + len(new), file)
                 await self._store.table.propose(change)
         return [None if number == MAX_COLUMNS else number for number in numbers.tolist()]
@@ -312,8 +333,11 @@ class Catalogues:
         return list(pieces)
 
     async def _append(self, new: Dataset, old: Dataset, packed: bytes) -> Dataset:
-        file = await self._store.save(np.frombuffer(packed, np.uint8), digest_of(packed))
+        file = await self._save(packed)
         return await self._store.table.propose(Declare(new, old.columns, file), Dataset)
+
+    async def _save(self, packed: bytes) -> File:
+        return await self._store.save(np.frombuffer(packed, np.uint8), digest_of(packed))
 
     async def _slice(self, pieces: Sequence[Piece], start: int, stop: int) -> Texts:
         needed = [piece for piece in pieces if max(start, piece.first) < min(stop, piece.stop)]
@@ -338,6 +362,16 @@ class Catalogues:
 
     def _drop_cache(self) -> None:
         self._cache, self._awaited_columns = {}, {}
+
+
+def _decode(site: str, payload: bytes) -> Declaration:
+    try:
+        step = msgspec.msgpack.decode(payload, type=Declaration)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise BadInput(f"site {site} sent a malformed declaration: {error}") from None
+    if step.version != _VERSION:
+        raise BadInput(f"the declaration has format {step.version}, not {_VERSION}")
+    return step
 
 
 def _piece_at(pieces: Sequence[Piece], column: int) -> int:

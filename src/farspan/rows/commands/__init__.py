@@ -16,6 +16,7 @@ from farspan.rows.commands.datasets import (
     Declare,
     Delete,
     Merge,
+    Recut,
     SetApart,
     Transfer,
     Unlearn,
@@ -41,6 +42,7 @@ Command = (
     Declare
     | Yield
     | Merge
+    | Recut
     | Delete
     | Unlearn
     | SetApart

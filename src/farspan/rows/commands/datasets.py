@@ -73,6 +73,30 @@ class Declare(Change):
         return False
 
 
+class Recut(Change):
+    """Hold a catalogue's last items in other pieces, which gives them other digests."""
+
+    before: Dataset
+    first: int  # the column at which the first piece starts
+    pieces: list[tuple[File, int, str]]  # each with its end and digest
+
+    def apply(self, state: State, entry: Entry) -> None:
+        ledger = state.ledger(self.before.name)
+        if ledger.dataset != self.before:
+            raise Unavailable(f"dataset {self.before.name} has just changed; try again")
+        for file, _, _ in self.pieces:
+            check_fresh(state, file)
+        while ledger.pieces and ledger.pieces[-1].stop > self.first:
+            del state.files[ledger.pieces.pop().file]
+        first = self.first
+        for file, stop, digest in self.pieces:
+            ledger.pieces.append(Piece(add_file(state, file), first, stop, digest))
+            ledger.dataset, first = (
+                replace(self.before, columns=stop, catalogue_digest=digest),
+                stop,
+            )
+
+
 class Yield(Change):
     """Only in the logs of releases whose datasets had no ids. `Merge` has taken its place."""
 
