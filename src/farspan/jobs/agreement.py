@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from farspan.border.meter import BACKGROUND_BULK_SHARE
 from farspan.errors import Conflict, NotReady, Refused
 from farspan.jobs import model_rules
 from farspan.jobs.api import Finding
@@ -92,6 +93,24 @@ def _pending_deletion(site: SiteServices, dataset: Dataset) -> Iterator[Finding]
             return
 
 
+def excess_bytes(site: SiteServices, dataset: str, peer: str) -> int:
+    """The size of the piece of a catalogue that a site lacks next, if no day has room for it."""
+    state, had = site.rows.store.state, site.deliveries("dataset", dataset).get(peer)
+    lacking = (
+        each for each in state.ledger(dataset).pieces if each.stop > (had.size if had else 0)
+    )
+    size_bytes = next((state.files[piece.file].size_bytes for piece in lacking), 0)
+    room_bytes = BACKGROUND_BULK_SHARE * site.host.config.limits.max_background_bytes_per_day
+    return size_bytes if size_bytes > room_bytes and site.identity("dataset", dataset) else 0
+
+
+def _undeliverable(site: SiteServices, name: str) -> Iterator[Finding]:
+    if size_bytes := max((excess_bytes(site, name, peer) for peer in site.peers), default=0):
+        cause = f"a piece of dataset {name}'s catalogue has {size_bytes:,} bytes, too many to send"
+        advice = f"Raise max_background_bytes_per_day at site {site.name}."
+        yield Finding("site", f"dataset {name}", cause, advice)
+
+
 def disputes(site: SiteServices) -> Iterator[Finding]:
     """What keeps this site's datasets and models from being every site's."""
     cause = f"site {site.name} shares no {{}} with the others"
@@ -109,6 +128,7 @@ def disputes(site: SiteServices) -> Iterator[Finding]:
     for dataset in site.rows.datasets():
         yield from _pending_deletion(site, dataset)
         yield from _rejections(site, "dataset", dataset.name)
+        yield from _undeliverable(site, dataset.name)
     for name, model in site.state.models.items():
         yield from _rejections(site, "model", name)
         used = model.spec.dataset

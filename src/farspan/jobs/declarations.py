@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from farspan.concurrency import Backoff, race
 from farspan.errors import Conflict, FarspanError, Forbidden, Unavailable
+from farspan.jobs.agreement import excess_bytes
 from farspan.jobs.api import Model, ModelStatus, Spread
 from farspan.jobs.commands import Ask, Declare, Delivered, Measured
 from farspan.jobs.protocol import Capacity
@@ -78,6 +79,12 @@ class Declarations:
             if lacks("model", name, model.revision):
                 yield "model", name
 
+    def _sendable(self, peer: str) -> Iterator[tuple[str, str]]:
+        """One that no day's limit has room for must not hold up the others."""
+        for kind, name in self._due(peer):
+            if kind == "model" or not excess_bytes(self._site, name, peer):
+                yield kind, name
+
     async def _spread(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             for peer in self._site.host.config.peers:
@@ -87,10 +94,10 @@ class Declarations:
         backoff = Backoff(RETRY_S)
         while True:
             await self._site.host.log.until(
-                lambda: self._site.agrees(peer) and any(self._due(peer))
+                lambda: self._site.agrees(peer) and any(self._sendable(peer))
             )
             try:
-                for kind, name in list(self._due(peer)):
+                for kind, name in list(self._sendable(peer)):
                     if (own := self._site.identity(kind, name)) is None:
                         continue  # deleted meanwhile
                     before = self._site.rows.datasets()
