@@ -11,6 +11,16 @@
 | Repeated on emptied folders, or on a backup from before 0.3.0, an erasure got today's day and barred the lines since. | The secret behind the others' records was lost with the log. | They keep it, sealed with each node's key (AES key wrap). |
 | The same happened if the other site had been restored earlier. | Each erasure was told once. | A site that has lost some of its past is told all again. |
 
+An independent, model-run test of these fixes found more:
+
+| how it showed | fix |
+| --- | --- |
+| An unchanged list that `ingest --op erase` ran again kept its first time. | Without an id or a day, it is a new erasure. |
+| Mending met a sum of older and newer added lines, and erased both or neither. | Where such sums may exist, it refuses. |
+| Mending back left the second erasure at the wrong day, and mending forward barred nobody whose marks a list had taken. | Both move, and the marks are given back. |
+| Repeating an erasure of 0.3.0 erased users who had come back that day. | Its time is no later than its first request. |
+| Lines that were left out by their file's time came back once they were fetched again, or corrected. | A load inherits that time from earlier loads of its lines or its id. |
+
 - **Weighed and dropped.** Records under a public hash of the id would let other sites confirm a guessed id. Reading 0.3.0's times differently would change how its log entries replay,
   so such an erasure gets its time when it is repeated with `--as-of`.
 - **Tests.** tests/rows/test_erasure_dates.py, tests/jobs/test_erasure_days.py and tests/inputs/test_erasing_loads.py.

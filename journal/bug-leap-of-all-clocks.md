@@ -12,7 +12,7 @@
 twice the true rate, so they add up to no leap. It stands still while all machines are off. That, and a true correction of the clocks, look like a leap, so one that has stood for a week is taken over.
 Nightly loads end the wait sooner. They are counted by days, not by the newest date, which a loader with the same wrong clock could have given.
 
-- **Earlier attempts.** A tie-break by the last leap picked the wrong site when that leap had set a clock right. Carried times go wrong only if both sites have been wrong alike from their start, or for a week.
+- **Earlier attempts.** A tie-break by the last leap picked the wrong site when that leap had set a clock right. Carried times first did too, as an independent, model-run test showed: after a power cut of both sites they had stood still, and sided with a clock that had stopped. So they now vote only against a leap that a running node saw.
 - **Tests.** tests/jobs/test_carried_time.py.
 - **Cost.** One log entry in five minutes. After a true step forward or a power cut of a whole site, days stay up to a week longer, or about a day with nightly loads.
   Moving a simulation's wall clocks no longer expires days by itself.

@@ -9,7 +9,7 @@ import pytest
 from farspan import Client, failpoints, steady
 from farspan.border.accounts import DAY_US
 from farspan.jobs.api import JobRequest
-from farspan.jobs.calendar import Calendar, SiteTime, _SitePoll
+from farspan.jobs.calendar import TIME, Calendar, SiteTime, _SitePoll
 from farspan.jobs.carried_time import Carried
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
@@ -153,6 +153,34 @@ def test_of_two_sites_the_one_is_right_whose_time_both_have_carried_on(
         assert poll.for_jobs() == pytest.approx((100 * DAY_US,) * 2, abs=10)
     else:
         assert poll.for_jobs().width_us >= DAY_US
+
+
+@on_stage()
+async def test_a_leap_that_no_running_node_saw_breaks_no_tie(stage):
+    """The site may have been off for that long."""
+
+    async def time_of(site):
+        leader = await stage.cluster[site].leader()
+        return (
+            await stage.cluster[site]
+            .services[leader]
+            .jobs.site.border.call("a", TIME, None, timeout_s=30)
+        )
+
+    await carried(stage)
+    await stage.stop("a")
+    pass_days(2)
+    await stage.start("a")
+    poll = _SitePoll(lambda: NOW, 2)
+    after_outage = await time_of("b")
+    stood_us = after_outage.carried_us
+
+    async def read(time):
+        return poll.note(time)
+
+    times = after_outage, SiteTime(stood_us, stood_us, stood_us, carried_us=stood_us)
+    await poll.ask([partial(read, time) for time in times], lambda: False)
+    assert poll.for_jobs().width_us > DAY_US
 
 
 def test_a_windows_job_runs_while_one_of_two_sites_is_days_off(tmp_path):

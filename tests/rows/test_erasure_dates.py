@@ -25,7 +25,7 @@ async def load(site, batch, as_of=None, written_us=None):
     """Returns how many of its rows were left out."""
     site.exports += 1
     content = f"{site.exports:016x}"
-    request = LoadRequest(op="replace", content=content, bounds=[0, BUCKETS], columns=3)
+    request = LoadRequest(op=batch.op, content=content, bounds=[0, BUCKETS], columns=3)
     intent = Intent(written_us=written_us)
     begun = await site.rows.begin("d", replace(request, as_of=as_of), intent=intent)
     return (await site.rows.put("d", f"{begun.id}:0", batch)).erased_rows
@@ -67,9 +67,6 @@ def test_an_erasure_covers_tomorrows_export_for_those_who_are_in_it(at_a_site):
 @pytest.mark.parametrize("window_days", [None, 9])
 def test_mending_a_day_erases_the_lines_that_came_in_meanwhile(at_a_site, window_days):
     async def story(site):
-        def ago(days):
-            return today() - timedelta(days)
-
         async def put(key, days):
             if window_days:
                 return await site.rows.put("d", f"{key}{days}", one(key), day=ago(days))
@@ -88,8 +85,72 @@ def test_mending_a_day_erases_the_lines_that_came_in_meanwhile(at_a_site, window
         await eventually(lambda: not disks_with(site.site, b"ann\0"))
         await put("cy", 0)
         if window_days:  # else the newer line has replaced the older one, which may be gone
-            with pytest.raises(Conflict, match="1 of its users have since been given both"):
+            with pytest.raises(Conflict, match="1 of its users may since have got both"):
                 await erase(2)
         assert await keys(site) == {"bo", "cy"}
 
     at_a_site(story, window_days)
+
+
+def ago(days):
+    return today() - timedelta(days)
+
+
+@pytest.mark.parametrize("order", [(4, 1), (1, 4)])
+def test_a_sum_of_old_and_new_lines_is_neither_kept_nor_erased_in_silence(at_a_site, order):
+    @at_a_site
+    async def story(site):
+        await site.rows.put("d", "e", ANN, as_of=ago(5))
+        for days in order:
+            await load(site, one("ann", op="add"), ago(days))
+        await site.rows.put("d", "other", Batch.erasing(["bo"]), 0)
+        await eventually(lambda: site.rows.holdings("d").segments == 1)
+        await site.rows.put("d", "e", ANN, as_of=ago(5))
+        with pytest.raises(Conflict, match="both older and newer"):
+            await site.rows.put("d", "e", ANN, as_of=ago(3))
+        assert await keys(site) == {"ann"}
+
+
+def test_mending_back_moves_the_sequel_too(at_a_site):
+    async def story(site):
+        await site.rows.put("d", "e", ANN, as_of=ago(5))
+        await site.rows.put("d", "old", one("ann"), day=ago(4))
+        for days in 0, 3:
+            await site.rows.put("d", "e", ANN, as_of=ago(days))
+        assert not (await site.rows.put("d", "new", one("ann"), day=ago(1))).erased_rows
+
+    at_a_site(story, 9)
+
+
+def test_a_mended_erasure_bars_the_keys_that_a_list_has_taken_over(at_a_site):
+    async def story(site):
+        await site.rows.put("d", "e", ANN, as_of=ago(5))
+        listed = Batch.erasing(["ann", *map(str, range(1000))])
+        await site.rows.put("d", "list", listed, as_of=ago(4))
+        await site.rows.put("d", "e", ANN, as_of=ago(1))
+        assert (await site.rows.put("d", "old", one("ann"), day=ago(2))).erased_rows
+
+    at_a_site(story, 9)
+
+
+def test_repeating_an_erasure_of_0_3_keeps_a_user_who_came_back_that_day(at_a_site):
+    @at_a_site
+    async def story(site):
+        await site.rows.put("d", "e", ANN, as_of=ago(1))
+        await site.rows.store.table.propose(Remember("d", 0, "e", b"", today()))
+        set_day(0.1)
+        await load(site, one("ann"), written_us=failpoints.now_us())
+        set_day(0.2)
+        await site.rows.put("d", "e", ANN, as_of=today())
+        assert await keys(site) == {"ann"}
+
+
+def test_old_lines_stay_old_when_they_are_fetched_again(at_a_site):
+    @at_a_site
+    async def story(site):
+        written_us = failpoints.now_us() - HOUR_US
+        await site.rows.put("d", "e", ANN)
+        assert await load(site, one("ann"), written_us=written_us)
+        await site.rows.put("d", "other", one("bo"))
+        site.exports = 0
+        assert await load(site, one("ann"), written_us=written_us + 2 * HOUR_US)

@@ -29,6 +29,7 @@ class SiteTime(Struct, frozen=True, array_like=True):
     leap_us: int = 0  # by which its time has lately been set
     carried_us: int = 0  # see `CarriedTime`
     full: bool = False  # it has no room for rows; told only while that time is behind its clocks
+    unseen: bool = False  # as of `Carried`
 
 
 TIME: Method[None, SiteTime] = Method("jobs.time", None, SiteTime)
@@ -79,9 +80,14 @@ class _SitePoll(Poll):
         return median(self.readings(), self._voters)
 
     def for_jobs(self) -> Span:
-        """In a tie, the times that the sites have carried on vote too."""
+        """In a tie, the times that the sites have carried on vote too.
+
+        One that may have stood still while its site was off does not.
+        """
         found, readings = self.median(), self.readings()
         if len(readings) < self._voters or found.width_us <= TOLERANCE_US:
+            return found
+        if any(each.unseen for each in self.answers):
             return found
         carried = [Span(each.carried_us, each.carried_us) for each in self.answers]
         vote = median([*readings, *carried], 2 * self._voters)
@@ -207,4 +213,6 @@ class Calendar:
         carried = await self._carried.read(now.least_us)
         full = carried.leap_us > 0 and await site.rows.store.reserves.lack_room()
         needed_us = min([now.least_us, *map(_needed_from_us, site.state.undecided(site.name))])
-        return SiteTime(*now, needed_us, site.host.clock.leapt_us(), carried.time_us, full)
+        return SiteTime(
+            *now, needed_us, site.host.clock.leapt_us(), carried.time_us, full, carried.unseen
+        )

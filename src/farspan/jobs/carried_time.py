@@ -22,8 +22,9 @@ class Carried(Struct, frozen=True):
     at: Instant
     leap_us: int = 0  # from there to the wall clocks' time, if they differ
     stood_us: int = 0  # for how long they have differed like that
+    unseen: bool = False  # that began while the site may have been off, so its clocks may be right
 
-    def later(self, now: Instant, elapsed_us: int, wall_us: int) -> "Carried":
+    def later(self, now: Instant, elapsed_us: int, wall_us: int, seen: bool = True) -> "Carried":
         """It follows small steps, so slowly that many of them make no leap."""
         time_us = self.time_us + elapsed_us
         leap_us = wall_us - time_us
@@ -33,7 +34,7 @@ class Carried(Struct, frozen=True):
         stood_us = self.stood_us + elapsed_us if same else 0
         if stood_us >= DOUBT_US:
             return Carried(wall_us, now)
-        return Carried(time_us, now, leap_us, stood_us)
+        return Carried(time_us, now, leap_us, stood_us, self.unseen or not (seen or same))
 
 
 def _replace(state: list[Carried], carried: Carried, _entry: Entry) -> None:
@@ -46,6 +47,7 @@ class CarriedTime:
     def __init__(self, host: Host, clocks: Clocks) -> None:
         self._host = host
         self._clocks = clocks
+        self._started_us = host.steady().us
         self._table = host.log.table("carried_time", list[Carried], Carried, [], _replace)
         host.log.while_leader("jobs.carry_time", self._keep_recorded)
 
@@ -54,8 +56,9 @@ class CarriedTime:
         if not self._table.state:
             return Carried(wall_us, self._host.steady())
         (last,) = self._table.state
-        since, now = await self._clocks.passed_by(last.at), self._host.steady()
-        return last.later(now, now.us - since.us, wall_us)
+        since, now = await self._clocks.related(last.at), self._host.steady()
+        seen = since is not None and since.us >= self._started_us
+        return last.later(now, now.us - (since or now).us, wall_us, seen)
 
     async def _keep_recorded(self) -> None:
         while True:

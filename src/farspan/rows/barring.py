@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from farspan.errors import BadInput, Refused, Unavailable
 from farspan.rows import erasures, segment
+from farspan.rows.api import Receipt
 from farspan.rows.expiry import day_of, start_us
 from farspan.rows.records import SLOTS, longs
 from farspan.rows.retention import Period
@@ -147,14 +148,26 @@ def _after(ledger: Ledger, day: date) -> dict[date, Lines]:
 
 
 def _batches_since(ledger: Ledger, erasure: Erased, since_us: int) -> tuple[Lines, Lines]:
-    """Those that are older than an erasure, and the others. Forgotten ones may be either."""
+    """Those that may have lines which an erasure bars, and the others.
+
+    A forgotten batch may be either, and so may a sum of both kinds.
+    """
+
+    def is_barred(receipt: Receipt) -> bool:
+        in_time = receipt.time_us <= erasure.mended_us and receipt.op != "erase"
+        return in_time and erasures.is_older(ledger, receipt.batch_id)(erasure)
+
     receipts = [each for each in ledger.receipts.values() if each.time_us > since_us]
-    some_forgotten = receipts and len(receipts) == len(ledger.receipts)
-    unknown = [(since_us + 1, receipts[0].time_us - 1)] if some_forgotten else []
+    folded = [each for each in receipts if each.time_us <= ledger.horizon_us and each.op != "erase"]
+    unknown = []
+    if receipts and len(receipts) == len(ledger.receipts):
+        unknown.append((since_us + 1, min(receipts[0].time_us - 1, erasure.mended_us)))
+    if any(each.op == "add" for each in folded) and len(set(map(is_barred, folded))) > 1:
+        unknown.append((since_us + 1, ledger.horizon_us))
     periods = {True: [*unknown], False: [*unknown]}
-    for older, run in groupby(receipts, lambda r: erasures.is_older(ledger, r.batch_id)(erasure)):
+    for barred, run in groupby(receipts, is_barred):
         stamps = [each.time_us for each in run]
-        periods[older].append((stamps[0], stamps[-1]))
+        periods[barred].append((stamps[0], stamps[-1]))
     return Lines(None, periods[True]), Lines(None, periods[False])
 
 

@@ -49,9 +49,32 @@ def remember(ledger: Ledger, new: Erased) -> None:
     ledger.erased.append(replace(new, took_from=tuple(sources)))
 
 
+def mend(ledger: Ledger, receipt: Receipt, marks: bytes, day: date, asked_us: int) -> None:
+    """Move an erasure and its sequels. It gets back any marks that a later one has taken."""
+    first, *others = records_of(ledger, receipt)
+    sequels = (each for each in ledger.erased if each.batch_id.startswith(sequel_id(receipt)))
+    own = [first, *others, *sequels]
+    check_may_move(ledger, own, day)
+    for each in own:
+        at = ledger.erased.index(each)
+        if day != first.day:
+            each = replace(
+                each, day=day, batch_id=each.batch_id or receipt.batch_id, backdated=True
+            )
+        ledger.erased[at] = replace(each, asked_us=asked_us)
+    at = ledger.erased.index(records_of(ledger, receipt)[0])
+    ledger.erased[at] = replace(ledger.erased[at], marks=marks, mended_us=ledger.clock_us)
+
+
+def sequel_id(receipt: Receipt, number: int | str = "") -> str:
+    """Of an erasure of those users whose old lines came in before a day was mended."""
+    return f"{receipt.batch_id.replace(':', '.')}.again{number}"
+
+
 def check_may_move(ledger: Ledger, own: list[Erased], day: date) -> None:
     """An erasure cannot go back before one whose keys it has taken over."""
     stamps = {time_us for each in own for time_us in each.took_from}
+    stamps -= {each.time_us for each in own}
     for other in ledger.erased:
         if other.time_us in stamps and other.day and other.day > day:
             raise Conflict(

@@ -120,10 +120,14 @@ class Intake:
         self, dataset: Dataset, receipt: Receipt, barred: list[Erased], as_of: date | None
     ) -> None:
         """For an erasure that is sent again."""
-        own = erasures.records_of(self._store.state.ledger(dataset.name), receipt)
+        ledger = self._store.state.ledger(dataset.name)
+        own, purge = erasures.records_of(ledger, receipt), ledger.purges.get(receipt.batch_id)
         # Of a day that was given, 0.3.0 kept the start as its time.
         if not own or (as_of and (as_of != own[0].day or own[0].asked_us == start_us(as_of))):
-            marks, when = b"".join(each.marks for each in barred), (as_of, barred[0].asked_us)
+            first_us, asked_us = purge.asked_us if purge else receipt.time_us, barred[0].asked_us
+            if day_of(first_us) == as_of:  # so users who came back that day stay
+                asked_us = min(asked_us, first_us)
+            marks, when = b"".join(each.marks for each in barred), (as_of, asked_us)
             change = Remember(dataset.name, dataset.generation, receipt.batch_id, marks, *when)
             await self._store.table.propose(change)
 
@@ -135,16 +139,17 @@ class Intake:
         Returns the receipt of the last erasure that this has taken.
         """
         dataset, ledger = first.dataset, self._store.state.ledger(first.dataset)
-        last, names = first, (f"{first.batch_id.replace(':', '.')}.again{n}" for n in count(1))
+        last, names = first, (erasures.sequel_id(first, number) for number in count(1))
         while again := ledger.receipts.get(name := next(names)):
             last = again
         hashes = await self._host.io(segment.hash_keys, batch.keys)
-        erasure = erasures.records_of(ledger, first)[0]
+        if not (erasure := erasures.records_of(ledger, first)[0]).mended_us:
+            return last
         old, new = await self.barring.loaded_since(dataset, hashes, erasure, first.time_us)
         if both := int((old & new).sum()):
             raise Conflict(
-                f"erasure {first.batch_id} is now of {as_of}, but {both} of its users have since "
-                "been given both older and newer lines; erase them under a new id with the same "
+                f"erasure {first.batch_id} is now of {as_of}, but {both} of its users may since "
+                "have got both older and newer lines; erase them under a new id with the same "
                 "--as-of, and then load the newer lines again under new ids"
             )
         if not old.any():

@@ -89,6 +89,7 @@ class Erased(Struct, frozen=True, array_like=True):
     first_us: int = 0  # its receipt's stamp, if the marks came later
     asked_us: int = 0  # by the site's clocks; the start of `day` if only that is known
     took_from: tuple[int, ...] = ()  # the stamps of earlier ones whose marks it now holds
+    mended_us: int = 0  # lines that it bars may have come in up to this stamp
 
 
 class Write(Struct, frozen=True, array_like=True):

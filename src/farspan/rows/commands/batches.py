@@ -198,7 +198,7 @@ class Remember(Change):
     batch_id: str
     marks: bytes
     as_of: date | None
-    asked_us: int = 0  # within that day; earlier releases took its start
+    asked_us: int = 0  # within that day; without it, the rule is that of earlier releases
 
     def apply(self, state: State, entry: Entry) -> None:
         ledger = state.ledger(self.dataset)
@@ -211,12 +211,13 @@ class Remember(Change):
             stamp = ledger.stamp(entry.time_us)
             own = [Erased(stamp, day, self.marks, self.batch_id, first_us=receipt.time_us)]
             ledger.erased += own
-        if self.as_of and (self.as_of != own[0].day or self.asked_us):
+        if self.as_of and self.asked_us:
+            erasures.mend(ledger, receipt, self.marks, self.as_of, self.asked_us)
+        elif self.as_of and self.as_of != own[0].day:
             erasures.check_may_move(ledger, own, self.as_of)
             for each in own:
-                moved = replace(each, day=self.as_of, batch_id=self.batch_id, backdated=True)
-                dated = each if self.as_of == own[0].day else moved
-                dated = replace(dated, asked_us=self.asked_us or start_us(self.as_of))
+                dated = replace(each, day=self.as_of, batch_id=self.batch_id, backdated=True)
+                dated = replace(dated, asked_us=start_us(self.as_of))
                 ledger.erased[ledger.erased.index(each)] = dated
 
 

@@ -87,6 +87,9 @@ class Begin(Change):
         loads = [load, *others]
         days = [each.exported or each.as_of for each in loads]
         first_us = min(each.first_us for each in loads)
+        if self.redoes and not load.as_of:
+            times_us = (each.written_us for each in loads)
+            load = replace(load, written_us=min(filter(None, times_us), default=None))
         return replace(load, first_us=first_us, exported=min(filter(None, days), default=None))
 
     def _as_asked(self, load: Load) -> Load:
@@ -130,6 +133,7 @@ class Begin(Change):
             is_later = (new.as_of or date.min) > (last.as_of or date.min)
             anew = (is_later and last.progress.erased_rows) or self._would_keep_others(ledger, last)
             mixed = self.redoes and progress.was_overlapped(ledger, last)
+            anew = anew or (self.redoes and new.op == "erase" and last.finished and not new.as_of)
             if new.op == "add" or (latest and not anew and not mixed):
                 return last
         former_id = self.request.former_id
