@@ -1,9 +1,15 @@
 """A load that erases is dated like any other erasure."""
 
+import time
 from datetime import timedelta
+from email.utils import formatdate
+from types import SimpleNamespace
 
 import pytest
 
+from farspan.client import rows
+from farspan.client.loading import ingest
+from tests.inputs.test_outages import Bucket, store  # noqa: F401
 from tests.inputs.test_reruns import TODAY, YESTERDAY, at_a_site  # noqa: F401
 
 
@@ -24,3 +30,28 @@ def test_a_list_that_is_run_again_is_a_new_erasure(at_a_site):  # noqa: F811
         site.load([("ann", "a", 1)], op="erase", as_of=TODAY - timedelta(3))
         site.load([("ann", "a", 1)], op="erase")
         assert site.load([("ann", "a", 1)], day=YESTERDAY).erased_rows == 1
+
+
+def set_loaders_clock(monkeypatch, offset_s):
+    clock = vars(time) | {"time_ns": lambda: time.time_ns() + offset_s * 10**9}
+    monkeypatch.setattr(rows, "time", SimpleNamespace(**clock))
+
+
+@pytest.mark.parametrize(("offset_s", "written_s"), [(-7200, -600), (7200, 600)])
+def test_a_loaders_clock_does_not_date_a_stores_files(
+    at_a_site,  # noqa: F811
+    store,  # noqa: F811
+    monkeypatch,
+    offset_s,
+    written_s,
+):
+    stamp = formatdate(time.time() + written_s, usegmt=True)
+    monkeypatch.setattr(Bucket, "date_time_string", lambda *_: stamp)
+    set_loaders_clock(monkeypatch, offset_s)
+
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", items=["a"])
+        site.client.erase("d", ["u"])
+        loaded = ingest(site.connection, "d", "s3://b/plain/a.parquet")
+        assert loaded.erased_rows == (written_s < 0)

@@ -162,6 +162,7 @@ def _open_found(options: ReadOptions, named: File, found: Found) -> Source:
     elif not any(map(states_day, [above, *source.partitions])) and (day := date_in(folder)):
         above = {"folder's date": day} | above
     partitions, places = [above, *source.partitions], (str(file.path), str(named.path))
+    source = replace(source, in_store=not file.is_local)
     return replace(source, partitions=partitions, identity=identity, places=places)
 
 

@@ -9,8 +9,11 @@ from farspan.rows.texts import Texts
 
 
 def ahead_us(site_us: int, loader_us: int) -> int:
-    """How far the site's clocks are ahead of a loader's. A request's own delay is no difference."""
-    return site_us - loader_us if abs(site_us - loader_us) > CLOSE_US else 0
+    """How far the site's clocks are ahead of a loader's. A request's own delay is no difference.
+
+    A loader gives 0 for the clock of a store, which is taken to be right.
+    """
+    return site_us - loader_us if loader_us and abs(site_us - loader_us) > CLOSE_US else 0
 
 
 def erased_in(
