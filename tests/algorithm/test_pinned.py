@@ -30,9 +30,9 @@ PINNED = {  # cold, then warm
     "crowded binary": ["63a29b37079ab922", "f02054eff7fc5fe4"],
     "crowded private": ["b18c1a866775814b", "129440dd848ef1f8"],
     "thin": ["af3d8d8b8501295d", "7b65c28de2edf0a1"],
-    "thin private": ["56c70967e389e040", "c2e4e45e0cb72712"],
+    "thin private": ["107a19fd6d7ebfe7", "4f19ed3636844307"],
     "thin wide": ["69f5918423ff69e2", "cbe7fe1c07764deb"],
-    "thin wide private": ["e584d15b6d35ca8e", "2a8ee3d7ceb4f134"],
+    "thin wide private": ["8257022a90fae2a2", "0d834bff74172734"],
 }
 NEW_ROWS = 60
 SETTINGS = SolverSettings(max_privacy_cost=1)

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.algorithm.job import Job, Source
-from farspan.algorithm.privacy import dose, passes, shrink
+from farspan.algorithm.privacy import dose, passes, ratings, shrink
 from farspan.algorithm.privacy.lines import Inherited, State, first_block, measured, noted
 from farspan.algorithm.privacy.noise import LEAST_SIGMA, with_sketches
 from farspan.algorithm.privacy.pace import Pace
@@ -115,7 +115,21 @@ async def refine(
     scales[-1, -1] = 1
     spares = cached(site, "average", rows.split.holders, mixed(stored, scales))
     history, errors = history[pace.opening :], _constant(rows, error)
-    return State(basis, ritz, errors, trail, history, None, sigma, last, spares)
+    most = _cosines(rows, spares, ratings.agreement(rows.columns, capped[:k], ritz.values[:k]))
+    return State(basis, ritz, errors, trail, history, None, sigma, last, spares, most=most)
+
+
+def _cosines(rows: Rows, stored: Block, agreement: float) -> Block:
+    """Of the lines of an average, as a version keeps it."""
+
+    def rate(make: Deferred) -> Array:
+        squares = np.square(make()[:, :-1] / _STORED_NOISE, dtype=np.float64)
+        return ratings.averaged(rows.columns, squares.mean(axis=1, keepdims=True), agreement)
+
+    async def part(strip: int) -> Deferred:
+        return partial(rate, await stored.part(strip))
+
+    return Block(1, part)
 
 
 def _passes(exposure: float) -> int:

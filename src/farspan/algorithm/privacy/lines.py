@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.algorithm.parent import Packed, Parent
-from farspan.algorithm.privacy import dose, mean
+from farspan.algorithm.privacy import dose, mean, ratings
 from farspan.algorithm.privacy.basis import Basis, Ritz, best, extended
 from farspan.algorithm.privacy.noise import LEAST_SIGMA, Trail
 from farspan.algorithm.privacy.sizes import Guard
@@ -29,7 +29,6 @@ _STORED = 256  # times a kept line, as float16 would round a rare item's away
 _EMPTY = 3  # deviations of its noise: a spread that no row need have given
 _STANDING = 18  # times its errors: a line's large squares, which need no rows to vouch for them
 _UNDENIABLE, _OWNING = 100, 1e-3  # the same for one loading, and the least sum of their squares
-_JUST_RESOLVED = MIN_RELIABILITY * 1.01
 _DROWNED = 2  # times its noise: a value whose direction is arbitrary, and so is not rated
 _NEARLY_ALL = 0.98
 _EMPTY_COUNT = -0.22  # deviations; noise alone has a mean of -0.29 below one
@@ -54,6 +53,7 @@ class State(NamedTuple):
     round: int  # of the last Gram matrix
     spares: Block | None = None  # to publish, in place of the weaker Ritz vectors
     precision: float = 0.0  # the sum over passes of one over the variance of a line's noise
+    most: Block | None = None  # the highest cosine that an average bears out for each line
 
 
 async def measured(
@@ -88,13 +88,17 @@ async def resolve(
         taught = _most_signal(rows, strip, lines, _even(values)[0], doubt, known) * state.precision
         return np.asarray(np.minimum(seen, 1 - (1 - known) / (1 + (1 - known) * taught)))
 
-    def rate(strip: int, make: Deferred, error: Deferred, old: Parent | None) -> Array:
+    def rate(
+        strip: int, old: Parent | None, make: Deferred, error: Deferred, *most: Deferred
+    ) -> Array:
         """The cosines, and the part of each line to keep."""
         lines, known = make()[:, :live], _known(rows, strip, old) if old else np.zeros((1, 1))
         power, doubt = power_of(rows, lines, values if state.spares else _even(values)), error()
         share = shares(strip, lines, power, doubt, known)
         if (stray := _stray_errors(rows, strip, power, share, known)).any():
             share = shares(strip, lines, power, doubt := np.maximum(doubt, stray), known)
+        vouched = ratings.vouched(rows.columns, rows.layout.span(strip), old)[:, None]
+        share = np.min([share, vouched, *(each() for each in most)], axis=0)
         seen = power * reciprocal(power + doubt)
         kept = np.sqrt(share * (1 - seen) * reciprocal(seen * (1 - share)))
         share = np.maximum(share, _least_cosine(lines, doubt / (rows.columns.rows * values)))
@@ -103,7 +107,8 @@ async def resolve(
 
     async def rating(strip: int) -> Deferred:
         old = await parent(rows.layout.span(strip)) if parent else None
-        return partial(rate, strip, await w.part(strip), await errors.part(strip), old)
+        blocks = [w, errors, *([state.most] if state.most else [])]
+        return partial(rate, strip, old, *await parts_of(blocks, strip))
 
     async def reliability_part(strip: int) -> Deferred:
         make = await rated.part(strip)
@@ -155,7 +160,7 @@ def _least_cosine(lines: Array, variances: Array) -> Array:
     """
     squares = np.square(lines, dtype=np.float64)
     sure = (squares * (squares > _UNDENIABLE * variances)).sum(axis=1, keepdims=True)
-    return np.asarray(np.where(sure > _OWNING, sure.clip(_JUST_RESOLVED, 1), 0))
+    return np.asarray(np.where(sure > _OWNING, sure.clip(ratings.JUST_RESOLVED, 1), 0))
 
 
 def _most_signal(

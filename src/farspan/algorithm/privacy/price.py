@@ -19,7 +19,7 @@ from farspan.algorithm.privacy import loaded, probing, spikes, trace
 from farspan.algorithm.privacy.basis import Ritz
 from farspan.algorithm.privacy.lines import State
 from farspan.algorithm.privacy.noise import count_noise, price_exposure, probes_exposure
-from farspan.algorithm.privacy.report import SLIGHT, Asked, Report, reporter
+from farspan.algorithm.privacy.report import BLUR, Asked, Report, reporter, sum_cover
 from farspan.algorithm.privacy.scores import Scores
 from farspan.algorithm.privacy.sizes import Guard
 from farspan.algorithm.probes import random_bytes
@@ -39,6 +39,7 @@ _NEAREST = 32  # spares, with which spikes are compared
 _SURE = 1.5  # times the probes' error, which is added, as understating is the worse fault
 _NOISE_ADDED = 0.6  # of that, for the error that their noise makes, or cheap nights are refused
 _FAR = 3  # deviations
+_SLIGHT = 1 / 16  # a relative error
 _MOST_PROBED = 2  # a square over what the probes show of it
 _NEGLIGIBLE, _ROUGH = 0.003, 0.25  # residuals
 # Variances that are further off than this make a job as dear as the default limit, or dearer.
@@ -62,6 +63,7 @@ class Price(NamedTuple):
     cost: float  # the share of exact PCA's variance that is missed
     misplaced: float  # the largest relative error that noise and hiding loud rows leave in a value
     resolved_entries: float  # their share
+    removed: float  # the most that scaling rows down has surely taken from an item's sum
 
 
 class Origin(NamedTuple):
@@ -114,11 +116,13 @@ async def price(
         values, residuals, *scalars = _appraised(
             reports, probed, columns, rows.layout.settings.centre, along, beside, astray, state
         )
-        return pack(values, residuals, np.array(scalars))
+        removed = sum(report.scalars[4] for report in reports)
+        removed -= 2 * sum_cover(columns, outlet) * math.sqrt(columns.private_sites)
+        return pack(values, residuals, np.array([*scalars, max(removed, 0)]))
 
     async def answer(messages: list[Message]) -> bytes:
         each = "f8", k
-        forms = each, each, ("u8", agreed.shown, k), each, each, ("f8", 1), ("f8", 3), ("f8", 4)
+        forms = each, each, ("u8", agreed.shown, k), each, each, ("f8", 3), ("f8", 3), ("f8", 5)
         rest = ("f8", spikes.SPIKES), ("i1", spikes.SPIKES, p), ("f8", checked), ("f8", 1)
         reports = [Report(*m.arrays(*forms, *rest)) for m in messages]
         near = (
@@ -137,10 +141,11 @@ async def price(
     probed = loaded.on_directions(rows, guard, "probes", probes)
     search = spikes.Search(rows, guard, w, places, scores, probed, along)
     inside = agreed.shown >= _PROBES[0]  # with fewer, no residual is reported
-    asked = Asked(pooled_values, agreed, inside, checked, origin.sums, origin.resolved_entries)
+    own = origin.sums, origin.resolved_entries
+    asked = Asked(pooled_values, state.ritz.noise, agreed, inside, checked, *own)
     report = reporter(search, outlet, asked)
     answered = await pooled(site, ("variance", "price"), 0, send, answer)
-    values, residuals, scalars = answered.arrays(("f8", k), ("f8", range(0, k + 1, k)), ("f8", 4))
+    values, residuals, scalars = answered.arrays(("f8", k), ("f8", range(0, k + 1, k)), ("f8", 5))
     return Price(values, residuals, *scalars.tolist())
 
 
@@ -232,7 +237,7 @@ def _appraised(
     headroom = max(least - chance, _LEAST_HEADROOM * least)
     settled, missed = state.missed is not None and state.round >= _MANY_PASSES, state.missed or 0
     way = np.interp(effective / columns.used_count, _EVENNESS, _GAPS[settled])
-    scaled = joint.scalars[3] > SLIGHT * whole
+    scaled = joint.scalars[3] > _SLIGHT * whole
     rivals = _unbounded_spares(values, state.ritz) if scaled else np.zeros(0)
     gaps = np.maximum(values - least, 0) + np.clip(least - rivals.max(initial=0), 0, headroom * way)
     slopes = 2 * reciprocal(gaps + np.sqrt(gaps * gaps + 4 * squares))
@@ -254,14 +259,17 @@ def _appraised(
     cost = min(1, (gain + astray) / (captured + gain)) if captured > 0 else 1.0
     squares = (lengths - joint.variances).clip(0) + loud
     clear = (joint.variances <= _MOST_NOISE * squares).all() and len(along) >= _PROBES[0]
-    clear &= loud.sum() <= SLIGHT * squares.min() + _NEGLIGIBLE**2 * least * least
+    clear &= loud.sum() <= _SLIGHT * squares.min() + _NEGLIGIBLE**2 * least * least
     # The mean's error shows in the probes as far as the scores do not sum to zero.
     astray_rows = max(joint.scalars[0] - (whole - values.sum()), 0) / n
     clear &= (centre * np.square(joint.sums) * astray_rows <= _MOST_NOISE * squares).all()
     noised = state.ritz.values[: len(values)]  # each value's noise follows that
     clear &= (values >= 2 * doubt * noised / np.linalg.norm(noised))[along.any(axis=0)].all()
-    misplaced = float(joint.misplaced[0])
-    cost = max(cost, min(misplaced * _MISPLACED_COST, 1) * (misplaced > _MOST_MISPLACED))
+    inflation = (noised * reciprocal(values)).max().clip(1, _MOST_ERROR)
+    misplaced, unsure = joint.misplaced[0] + joint.misplaced[1] * inflation, joint.misplaced[2]
+    dear = misplaced - _FAR * math.sqrt(unsure) > _MOST_MISPLACED
+    cost = max(cost, min(misplaced * _MISPLACED_COST, 1) * dear)
+    misplaced = max(misplaced, 0) * (1 + _FAR * BLUR) + 2 * math.sqrt(unsure)
     blur = 1.5 * doubt * noised / np.linalg.norm(noised) * along.any(axis=0)  # three deviations
     misplaced += float((blur * reciprocal(np.maximum(values - blur, blur / _MOST_ERROR))).max())
     entries = float(np.clip(joint.scalars[2] / max(columns.entries, 1), 0, 1))

@@ -13,31 +13,33 @@ from typing import NamedTuple
 
 import numpy as np
 
+from farspan.algorithm.columns import Columns
 from farspan.algorithm.privacy import sizes, spikes, trace
 from farspan.algorithm.privacy.noise import LEAST_SIGMA, Outlet
 from farspan.algorithm.privacy.probing import Probing
 from farspan.algorithm.privacy.scores import Chunks
 from farspan.algorithm.privacy.sizes import RowSizes
-from farspan.arrays import Array
+from farspan.algorithm.rows import Rows
+from farspan.arrays import Array, reciprocal
 from farspan.dataflow.blocks import Deferred, combine, inner
 from farspan.dataflow.parts import total
 from farspan.kernels.dense import column_squares, weighted_sum
 
-SLIGHT = 1 / 16  # a relative error
 _OFFSETS = 0.75  # their share of the exposure
 # The other fields have no line for an item, and would drown in a pass's noise. Theirs covers a
 # whole usual row, and grows with the paid noise once that is this many times as large.
 _DILUTION = 20
 _USUAL = 0.9  # the quantile of the rows whose parts the noise covers
 _BEYOND, _MOST_PART = 2, 4  # the longest row that counts: times the company's, and the covered one
-_BLUR = 0.03  # the noise on a sum of what lies beyond, relative to it
-_FAR = 5  # deviations
+BLUR = 0.03  # the noise on a sum of what lies beyond, relative to it
+_SURE, _FAR = 3, 5  # deviations
 
 
 class Asked(NamedTuple):
     """What a site reports on, beside the components."""
 
     values: Array  # their pooled sums of squares
+    doubt: float  # the deviation of the noise on a weak one
     probing: Probing
     inside: bool  # whether the probes keep their parts within the components
     checked: int  # along how many probes the rows' sums leave
@@ -53,10 +55,11 @@ class Report(NamedTuple):
     probed: Array  # (probes, k), as `Probing` sends it
     variances: Array  # of the noise on each column of that
     loud: Array  # the lengths of the residuals that its cap leaves out
-    misplaced: Array  # as in `price.Price`
+    misplaced: Array  # as from `_misplaced`
     spread: Array  # the fields of `trace.Spread`, and the variance of the noise on each
     scalars: Array  # the rows' squares outside the components or more, the variance of the noise
-    # on the sum of `squares`, the entries of published items, and the squares that bounding removed
+    # on the sum of `squares`, the entries of published items, the squares that bounding removed,
+    # and the most that it took from an item's sum
     spikes: Array
     marks: Array
     offsets: Array  # the rows' sums along a few probes, if the mean is to be checked
@@ -103,11 +106,43 @@ def _bounds(outlet: Outlet, counts: Array, usual_length: float) -> _Bounds:
     return _Bounds(covered, caps) if outlet.private else _Bounds(0 * caps, np.full(2, np.inf))
 
 
+def sum_cover(columns: Columns, paid: Outlet) -> float:
+    """The noise on a site's figure of what bounding took from a sum. It covers a bounded value."""
+    unit: float = columns.sum_noise * columns.scale / columns.count_noise
+    return _diluted(paid).sigma * sizes.MOST_VALUE * unit / math.sqrt(columns.private_sites)
+
+
+def _diluted(paid: Outlet) -> Outlet:
+    return replace(paid, sigma=max(LEAST_SIGMA, paid.sigma / _DILUTION))
+
+
+def _misplaced(
+    rows: Rows, outlet: Outlet, asked: Asked, own: Array, excess: Array, noise: Array
+) -> Array:
+    """The largest relative error that spreading the `excess` leaves in a value.
+
+    A weak pooled value may be nearly all noise, so the site's `own` tell how low it may be.
+    A site of too few rows has none, and its figure comes second. Last is the noise's variance.
+    """
+    n, values, few = rows.columns.rows, asked.values, not noise.any()
+    if not outlet.private or not rows.count:
+        return np.zeros(3)
+    surely = (values - _SURE * asked.doubt) / 2  # if other sites' rows alone may have given it
+    least = values if few else np.maximum(own * n / rows.count, surely).clip(None, values)
+    weights = reciprocal(np.maximum(least, noise))
+    spread = excess.sum() * values / values.sum()
+    errors = abs(excess - spread) + _SURE * BLUR * spread
+    error = (errors * weights / (1 + np.minimum(excess, spread) * weights)).max()
+    cover = outlet.sigma * len(values) / n if few else (noise / values).max()
+    error = outlet.noised("misplaced", np.array([error]), math.hypot(BLUR * error, cover))[0]
+    return np.array([error * (not few), error * few, cover * cover])
+
+
 def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], Awaitable[Report]]:
     """Call it at all nodes."""
     rows, guard, _, _, scores, probes, along = search
     site, survey, k, p = rows.site, guard.survey, len(scores.centre), probes.width
-    outlet = replace(paid, sigma=max(LEAST_SIGMA, paid.sigma / _DILUTION))
+    outlet = _diluted(paid)
     scales, tiers = asked.probing.scales, (len(spikes.TIERS), p + 1, p + 1)
     shapes = (k,), (k,), (p, k), (k,), (p, k), (5,), (sizes.RUNGS,), (p,), (k,), tiers
 
@@ -173,7 +208,7 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
         return await site.compute(spikes.hinted, sweep.tiers, means, share, longest)
 
     def blurred(name: str, value: float) -> float:
-        return float(outlet.noised(name, np.array([value]), _BLUR * value)[0])
+        return float(outlet.noised(name, np.array([value]), BLUR * value)[0])
 
     def summarise(sweep: _Sweep, covered: Array, found: tuple[Array, Array]) -> Report:
         (length, white), sigma = covered, outlet.sigma
@@ -183,9 +218,10 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
         if outlet.private and not white and rows.layout.settings.centre:  # it tells no `sums`
             excess = (excess - np.square(sweep.scores) / max(rows.count, 1)).clip(0)
         squares = outlet.noised("squares", sweep.squares, noise)
+        between = np.square(sweep.sums) / max(rows.count, 1)
+        own = sweep.squares - between * rows.layout.settings.centre
         shares = asked.values / asked.values.sum()
-        misplaced = (abs(excess - excess.sum() * shares) / asked.values).max()
-        misplaced = blurred("misplaced", misplaced)
+        taken = np.array([blurred("taken", asked.sums.removed)])
         gaps = asked.values - asked.values.min() / 2  # by which a residual's square is priced
         lost = math.sqrt(np.square(sweep.lost).mean(axis=0) @ (1 / gaps))
         square = sigma * length * length
@@ -203,13 +239,14 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
             asked.probing.sent(sweep.probed),
             np.square(asked.probing.units) * outlet.private,
             abs(blurred("lost", lost)) * np.sqrt(gaps / k),
-            sizes.rounded_up(np.array([misplaced * (misplaced > SLIGHT)])),
+            _misplaced(rows, outlet, asked, own, excess, noise),
             np.r_[outlet.noised("trace", spread, square), square * square],
             np.r_[
                 outlet.noised("outside", np.array([outside]), out),
                 np.square(noise).sum(),
                 outlet.noised("entries", np.array([asked.resolved_entries]), sigma * guard.long),
                 outlet.noised("removed", np.array([blurred("removed", removed)]), square),
+                outlet.noised("taken", taken, sum_cover(rows.columns, paid)),
             ],
             *found,
             outlet.noised("offsets", sweep.offsets[: asked.checked], cover),

@@ -23,7 +23,7 @@ _ROOTS = np.cumprod(np.r_[0.5, np.full(_STEPS - 1, np.sqrt(np.sqrt(np.sqrt(2.0))
 USUAL_VALUES = 0.99  # the quantile of the rows' amplitudes that the moments' noise covers
 _WHOLE = 0.999  # of the rows
 COMPANY = 8  # the fewest rows above a bound
-_MOST_VALUE = 2  # times the unit of that noise; a row with a larger value is scaled down
+MOST_VALUE = 2  # times the unit of that noise; a row with a larger value is scaled down
 _PEAK = 3  # times a row's amplitude: the most that one of its values may be
 _LONG = 0.99
 DIGEST_WORDS = 16
@@ -148,7 +148,7 @@ class Survey(NamedTuple):
     def usual_amplitude(self) -> float:
         """What the moments' noise must cover. It is up to doubled, to leave more rows whole."""
         usual = quantile(self.amplitudes, USUAL_VALUES)
-        return min(max(accompanied(self.peaks, _WHOLE) / _MOST_VALUE, usual), 2 * usual)
+        return min(max(accompanied(self.peaks, _WHOLE) / MOST_VALUE, usual), 2 * usual)
 
     @property
     def unit(self) -> float:
@@ -159,7 +159,7 @@ class Survey(NamedTuple):
     @property
     def value_bound(self) -> float | None:
         """What to scale rows down to, if any need it. No noise that fits the others hides them."""
-        most = _MOST_VALUE * self.unit
+        most = MOST_VALUE * self.unit
         return most if quantile(self.peaks, 1) > most else None
 
 

@@ -94,6 +94,7 @@ async def solve(
     _check(job, measured.cost, measured.cost)
 
     order, history = np.argsort(-measured.values, kind="stable"), np.array(state.history)
+    astray = math.hypot(whole.columns.sum_noise, measured.removed / whole.columns.scale)
     quality = Quality(
         missed_estimate=state.missed,
         residuals=measured.residuals[order].tolist() if len(measured.residuals) else [],
@@ -103,7 +104,7 @@ async def solve(
         resolved_items=resolved / job.columns,
         resolved_entries=measured.resolved_entries,
         variance_error=measured.misplaced,
-        mean_noise=whole.columns.sum_noise / whole.columns.rows * job.settings.centre,
+        mean_noise=astray / whole.columns.rows * job.settings.centre,
     )
     return Components(
         _columns(w, order),

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.algorithm.columns import Columns
+from farspan.algorithm.privacy import sizes
 from farspan.algorithm.privacy.sizes import Guard, RowSizes
 from farspan.algorithm.rounding import EXACT
 from farspan.algorithm.rows import Rows
@@ -34,10 +35,11 @@ class Spread(NamedTuple):
 
 
 class OwnSums(NamedTuple):
-    """The squares of a site's mean, over its rows. They never leave it."""
+    """Of a site's mean, over its rows. They never leave it as they are."""
 
-    stored: float  # as its entries are stored
+    stored: float  # its squares, as its entries are stored
     apart: float
+    removed: float  # the most that scaling rows down has taken from any item's sum
 
     def spread(self, squares: float) -> Spread:
         """Given the squares of its stored entries."""
@@ -48,7 +50,7 @@ async def own_sums(rows: Rows, guard: Guard) -> OwnSums:
     """It takes a product with all items, for the rows as loaded and as bounded."""
     site, columns, count = rows.site, rows.columns, max(rows.count, 1)
     if not rows.layout.settings.centre:
-        return OwnSums(0, 0)
+        return OwnSums(0, 0, 0)
 
     async def weights(shard: int) -> Deferred:
         factors = RowSizes(*await guard.sizes(shard)).factors
@@ -56,27 +58,31 @@ async def own_sums(rows: Rows, guard: Guard) -> OwnSums:
         return lambda: (both * unit).astype(rows.float_type)
 
     async def restored_term(shard: int) -> Deferred:
-        make = await weights(shard)
-        return lambda: make().sum(axis=0, dtype=np.float64) / unit
+        make, own = await weights(shard), RowSizes(*await guard.sizes(shard))
+        further = (1 / own.factors - _MOST_RESTORED).clip(0) @ own.peaks
+        return lambda: np.append(make().sum(axis=0, dtype=np.float64) / unit, further)
 
     def squares(strip: int, make: Deferred, restored: Array) -> Array:
         span, (loaded, bounded) = rows.layout.span(strip), make().T.astype(np.float64) / unit
         mean = columns.mean[span] * columns.scale
-        loaded += columns.centre(strip) * rows.count + mean * (restored[0] - restored[1])
+        loaded += mean * (restored[0] - restored[1])
+        removed = sizes.histogram(abs(loaded - bounded).max(keepdims=True))
+        loaded += columns.centre(strip) * rows.count
         bounded -= (columns.noised_mean[span] * columns.scale - mean) * rows.count
-        return np.asarray(np.square([loaded, bounded]).sum(axis=1) / count)
+        return np.append(np.square([loaded, bounded]).sum(axis=1) / count, removed)
 
     async def term(strip: int) -> Deferred:
         return partial(squares, strip, await product.strips.part(strip), await restored())
 
     async def make() -> bytes:
-        return pack(await summed(), compress=False)
+        sums, further = await summed(), (await restored())[2]
+        return pack(np.append(sums[:2], sizes.quantile(sums[2:], 1) + further), compress=False)
 
     unit = _SMALL / 2 ** (count.bit_length() // 2)
     product = rows.loadings("own sums", Block(2, weights), count, EXACT)
     restored = total(site, "restored rows", guard.sizes.units, restored_term)
     summed = total(site, "squares of own sums", rows.own_strips, term)
-    (sums,) = (await note(site, "own sums", 0, make)).arrays(("f8", 2))
+    (sums,) = (await note(site, "own sums", 0, make)).arrays(("f8", 3))
     product.scores.drop()
     return OwnSums(*sums.tolist())
 

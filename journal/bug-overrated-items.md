@@ -1,0 +1,34 @@
+# Overrated items under `private`
+
+**Found by** the project's own records, and its sweep against exact PCA.
+
+## Where noise drowns most items
+
+Gowalla's ratings under 0.5 were 0.2 too high, and those of short, evenly spread rows 0.5. The averaging loop rated each line by its length after denoising.
+
+- Noise that happens to point along a guide stays long, and a guide, which is one line in 16, vouches for itself.
+- Where the capped values are alike and hardly top chance, exact PCA has quite other directions, however well the lines are known.
+
+A rating is now at most the product of two logistic curves. One is of the job: the deviation of its capped values' logarithms, and their strength over chance.
+The other is of the line: its share of signal before denoising, and the rows' mean length. Both were fitted by least squares to the true cosines of 131 first jobs,
+on both real sets and on generated rows, with k from 1 to 200. Features that need the counts did a little better, but a night's counts are too noisy for them.
+
+It is a fit, not a measurement. In four of five of those jobs, the published items' mean error is between -0.17 and 0.20; the extremes are -0.49, at k = 3, and 0.40, on heavy-tailed counts.
+So that a wrong guess empties no model, a line with 85% of signal is rated 0.3 at least.
+
+## Items of no row
+
+The start, rounding and Rayleigh-Ritz leave something in every line, and a line that stood out of its errors was believed. No single count can tell an empty item from a rare one,
+but all counts together can: a first job fits a mixture to them, and rates no item over its chance of having rows. A night's counts are too noisy, so it gives
+an item that they do not show at most half of what its rating lacks.
+
+Believing only lines that also stood out before the last Rayleigh-Ritz changed nothing: the false ones did.
+
+**Cost.** Fewer items are published, and recall falls. docs/privacy.md has today's figures.
+
+| k = 64 | resolved before | recall@20 before | outside the top tenth before |
+| --- | --- | --- | --- |
+| CiteULike-a | 45 to 71% | 0.91 to 0.97 | 0.85 to 0.90 |
+| Gowalla | 30 to 46% | 0.86 to 0.91 | 0.79 to 0.86 |
+
+**Tests.** `tests/privacy/test_ratings.py`.

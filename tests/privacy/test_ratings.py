@@ -1,0 +1,50 @@
+"""`reliability_` is about the cosine with the exact loadings, even where noise drowns most."""
+
+import numpy as np
+import pytest
+
+from farspan.algorithm.privacy import ratings
+from farspan.report.accuracy import exact_pca
+from tests.algorithm import sweep
+from tests.privacy.test_figures import private
+from tests.privacy.test_price import generated
+
+DROWNED = {
+    "short rows": (16, (6000, 8000, 8, "equal"), {"tastes": 100}),
+    "many short rows": (8, (20_000, 8000, 8, "equal"), {"tastes": 10}),
+    "a long tail": (32, (10_000, 15_000, 6), {}),
+}
+
+
+def cosines(sites, result):
+    """Of each item's loadings with the exact ones, once those are turned to fit."""
+    w = result.components.T
+    exact = exact_pca(sites, w.shape[1]).components[: w.shape[1]].T
+    left, _, right = np.linalg.svd(w.T @ exact)
+    exact = exact @ (left @ right).T
+    lengths = np.linalg.norm(w, axis=1) * np.linalg.norm(exact, axis=1)
+    return (w * exact).sum(axis=1) / lengths.clip(1e-30)
+
+
+@pytest.mark.parametrize("name", DROWNED)
+def test_short_rows_are_rated_truly(name):
+    k, shape, more = DROWNED[name]
+    sites, result = generated(*shape, sites=6, values="binary", **more), None
+    for _ in range(2):
+        result = private(sites, k, result)
+        published = np.flatnonzero(result.reliability)
+        excess = (result.reliability - cosines(sites, result))[published]
+        halves = np.array_split(excess[np.argsort(result.reliability[published])], 2)
+        assert len(published) > 50 and max(abs(each.mean()) for each in halves) < 0.2
+
+
+@pytest.mark.parametrize("seed", [82, 153, 157, 162])
+def test_hardly_any_item_of_no_row_is_rated_reliable(seed):
+    assert not [each for each in sweep.outcomes("private", seed) if "unused" in each.remark]
+
+
+def test_counts_together_tell_empty_items_from_rare_ones():
+    noise, popular = np.random.default_rng(0).normal(size=2000), np.full(500, 50.0)
+    empty, rare = (ratings._having_rows(np.r_[noise + rows, popular]) for rows in (0, 1.5))
+    assert np.quantile(empty[:2000], 0.99) < 0.3 and np.quantile(rare[:2000], 0.1) > 0.8
+    assert (empty[2000:] == 1).all()
