@@ -24,6 +24,11 @@ or the owner was restored or retired, rows that the owner had not heard of count
 
 **Tests.** `tests/jobs/test_unseen.py`.
 
+## A repeated load
+
+An independent, model-run test of the fix loaded the same export again at the site that was cut off. The site confirmed it from its old receipts and logged nothing, so the rows counted as older than the deletion.
+A load, batch or quarantine that has logged no change of its own now logs that it was repeated, at most four times a second on a node.
+
 ## A site that was down
 
 An independent, model-run test of the operator's tools lost rows without any cut link: loaders that retried got their receipts as the site came back, before its first trade of views.

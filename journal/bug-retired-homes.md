@@ -11,6 +11,9 @@
 A held rollback may be a member's, so "latest" is `NotReady` for that model meanwhile. Holding choices after every restart would also cover snapshots of whole machines,
 but then any restart while a site is away would turn a rollback into an outage.
 
+An independent, model-run test of the last fix found that the site to be retired, which need not hear of a withdrawal, could count the old consent itself. Only a site that has a say now makes a change.
+A restored site also forgets the others' consents until they show them again.
+
 **Cost.** A job of a retired home stays open while a remaining site is away.
 
 **Tests.** `tests/jobs/test_retired_homes.py`.

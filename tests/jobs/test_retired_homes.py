@@ -116,3 +116,22 @@ async def test_a_withdrawal_is_confirmed_only_once_no_site_can_count_the_consent
     await eventually(lambda: not stage.table("b").membership.heard["a"].consents)
     await stage.operator["a"].withdraw(change)
     assert "c" in (await stage.operator["b"].consent(change)).members
+
+
+@pytest.mark.parametrize("site", "bc")
+@on_stage()
+async def test_a_retiree_or_a_restored_site_counts_no_withdrawn_consent(stage, site):
+    change = SiteChange(action="retire", sites=("c",), heir="a")
+    await stage.operator["a"].consent(change)
+    await eventually(lambda: stage.table(site).membership.heard["a"].consents)
+    await (stage.back_up("b") if site == "b" else stage.stop("c"))
+    await stage.operator["a"].withdraw(change)
+    await stage.stop("a")
+    if site == "b":
+        await stage.lose("b")
+        await eventually(lambda: stage.table("b").history.losses)
+    await stage.operator["b"].consent(change)
+    if site == "c":
+        await stage.start("c")
+        await eventually(lambda: stage.table("c").membership.heard["b"].consents)
+    assert not stage.table(site).membership.changes

@@ -134,3 +134,15 @@ async def test_a_site_that_comes_back_asks_before_it_takes_rows(stage, monkeypat
     (receipt,) = await asyncio.gather(stage.put("c", "new"), return_exceptions=True)
     manifest = await stage.commit("j")
     assert manifest.solution.rows == (not isinstance(receipt, NotReady | NotFound))
+
+
+@on_stage()
+async def test_a_batch_that_a_cut_off_site_confirms_again_is_a_loss_too(stage):
+    await stage.stop("c")
+    await clean_up(stage, "a")
+    await declare(stage, "a", wait=False)
+    await alone(stage, "c")
+    await stage.put("c", "first")
+    await together(stage)
+    with pytest.raises(Refused, match="deleted while site c was away"):
+        await stage.commit("j")

@@ -41,6 +41,13 @@ class DropDataset(Struct, tag=True):
     began: tuple[str, Instant] | None = None  # with its key in `Jobs.drops`
 
 
+class NoteRepeat(Struct, tag=True):
+    """This site confirms rows of a dataset again that it already has."""
+
+    dataset: str
+    proposed: Instant
+
+
 class Obey(Struct, tag=True):
     """Take in the deletions of models that a member knows of."""
 
@@ -157,6 +164,7 @@ class CheckMark(Struct, tag=True):
     remembered: Remembered
     peers: list[str]
     backup_us: int = 0  # a job from before then may have committed in the history that is lost
+    forgets: bool = False  # after a loss, the other sites' consents must be heard again
 
 
 class Restored(Struct, tag=True):
@@ -165,6 +173,7 @@ class Restored(Struct, tag=True):
     site: str
     peers: list[str]
     backup_us: int  # the time of a copy's last entry
+    forgets: bool = False  # as in `CheckMark`
 
 
 class Forfeit(Struct, tag=True):
@@ -205,7 +214,8 @@ class HearView(Struct, tag=True):
     wary: bool = False  # the deletions wait for `Obey`
     joining: tuple[str, ...] = ()  # if this site is no member yet: it, and others like it
     doubted: tuple[SiteChange, ...] = ()  # its consents to these may have come from a backup
-    patient: bool = False  # a retired home's job ends once all sites have said what they know of it
+    # Only a site that has a say makes a change, and a retired home's jobs wait for all sites' word.
+    patient: bool = False
 
 
 class HoldChoices(Struct, tag=True):
@@ -312,6 +322,7 @@ Command = (
     Declare
     | Create
     | DropDataset
+    | NoteRepeat
     | Obey
     | Ask
     | Redeliver

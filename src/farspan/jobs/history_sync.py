@@ -125,7 +125,8 @@ class HistorySync:
                 peer, HISTORY, request, job=job, timeout_s=CALL_TIMEOUT_S, backoff=backoff
             )
             failpoint("jobs.after_tell_history")
-            await site.propose(CheckMark(site.name, peer, answer, site.peers, site.started()[0]))
+            backup_us = site.started()[0]
+            await site.propose(CheckMark(site.name, peer, answer, site.peers, backup_us, True))
         self._checked.add(peer)
         site.changed.fire()
 

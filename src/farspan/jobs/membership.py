@@ -157,11 +157,15 @@ class Membership(Struct):
             self.sites = tuple(configured)
 
     def make_agreed_changes(
-        self, site: str, configured: list[str], but: tuple[SiteChange, ...] = ()
+        self, site: str, configured: list[str], but: tuple[SiteChange, ...] = (), own: bool = False
     ) -> None:
-        while agreed := [
-            p for p in self.pending(site, configured) if not (p.waiting_for or p.change in but)
-        ]:
+        """With `own`, only those that this site has a say in: it hears of no other's withdrawal."""
+
+        def is_due(pending: PendingChange) -> bool:
+            has_say = not own or site in self.deciders(pending.change, configured)
+            return has_say and not (pending.waiting_for or pending.change in but)
+
+        while agreed := list(filter(is_due, self.pending(site, configured))):
             due = agreed[:1]
             if len(self.deciders(due[0].change, configured)) < 2 and due[0].change.heir:
                 due.insert(0, self._replacement(due[0].change, site, configured))

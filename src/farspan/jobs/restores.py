@@ -115,7 +115,7 @@ class Restores:
             if len(origins) - origins.count(None) < 2:
                 raise Unavailable("no other node can say whether it was restored too")
             if origins.count("copy") > origins.count("own"):
-                await site.propose(Restored(site.name, site.peers, self._backup_us))
+                await site.propose(Restored(site.name, site.peers, self._backup_us, True))
             await host.log.sync()  # another node may have said so
         self._judged_s = min(self._judged_s, monotonic())
         site.changed.fire()

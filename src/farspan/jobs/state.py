@@ -91,6 +91,7 @@ class Jobs(Struct):
     deleted_ids: dict[str, tuple[str, ...]] = field(default_factory=dict)  # by name, oldest first
     dropped: dict[str, str] = field(default_factory=dict)  # by name: the last deleted `dataset_key`
     drops: dict[str, Drop] = field(default_factory=dict)  # by `drop_key`, oldest first
+    repeats: dict[str, tuple[int, Instant]] = field(default_factory=dict)  # by dataset: the last
     apart: list[str] = field(default_factory=list)  # the models from before this site joined
     # Given up since its last loss: datasets by name, and models by `topic`.
     retaken: list[str] = field(default_factory=list)

@@ -31,6 +31,7 @@ from farspan.jobs.commands import (
     HoldChoices,
     KeepBlocks,
     Measured,
+    NoteRepeat,
     Obey,
     OfferMark,
     Promise,
@@ -84,6 +85,8 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             model_rules.drop_dataset(state, name, dataset)
             if began:
                 _note_drop(state, *began)
+        case NoteRepeat(dataset, proposed):
+            state.repeats[dataset] = entry.time_us, proposed
         case Obey(deleted_ids, first_versions):
             for name, ids in deleted_ids.items():
                 model_rules.forget(state, name, ids)
@@ -109,13 +112,13 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             state.history.offer(peer, entry.time_us, site_us)
         case HearMark(peer, told, losses):
             state.history.hear(peer, told, losses)
-        case CheckMark(site, peer, remembered, peers, backup_us):
+        case CheckMark(site, peer, remembered, peers, backup_us, forgets):
             if state.history.check(site, peer, remembered, entry.time_us):
-                _follow_loss(state, peers, backup_us, entry)
+                _follow_loss(state, peers, backup_us, forgets, entry)
             _refuse_after_loss(state, backup_us)
-        case Restored(site, peers, backup_us):
+        case Restored(site, peers, backup_us, forgets):
             if state.history.note_restore(site, backup_us, entry.time_us):
-                _follow_loss(state, peers, backup_us, entry)
+                _follow_loss(state, peers, backup_us, forgets, entry)
                 _refuse_after_loss(state, backup_us)
         case Forfeit(site, deleted, refuses):
             state.history.forfeit(site, deleted, entry.time_us)
@@ -171,10 +174,14 @@ def _note_drop(state: Jobs, key: str, began: Instant) -> None:
         del state.drops[next(iter(state.drops))]
 
 
-def _follow_loss(state: Jobs, peers: list[str], backup_us: int, entry: Entry) -> None:
+def _follow_loss(
+    state: Jobs, peers: list[str], backup_us: int, forgets: bool, entry: Entry
+) -> None:
     state.ask(peers)
     state.deliveries.clear()
     state.retaken.clear()
+    for peer, view in state.membership.heard.items() if forgets else ():
+        state.membership.heard[peer] = replace(view, consents=())
     for consent in state.membership.consents:
         if consent.time_us <= backup_us:  # its admin may have withdrawn it since
             state.membership.withdraw(consent.change, entry.time_us)
@@ -201,7 +208,7 @@ def _change_sites(state: Jobs, command: GiveConsent | HearView, entry: Entry) ->
         for name, first_version in command.view.first_versions.items():
             model_rules.forget_before(state, name, first_version)
     doubted = command.doubted if isinstance(command, HearView) else ()
-    membership.make_agreed_changes(site, configured, doubted)
+    membership.make_agreed_changes(site, configured, doubted, command.patient)
     if new := membership.changes[made:]:
         _follow_change(state, site, membership.members(configured), new[-1], command.patient)
 

@@ -9,18 +9,20 @@ import contextlib
 from msgspec import Struct
 
 from farspan.concurrency import Backoff, together, wait_at_most
-from farspan.errors import Conflict, FarspanError
+from farspan.errors import Conflict, FarspanError, Unavailable
 from farspan.jobs.api import Model
 from farspan.jobs.clocks import READ_TIMEOUT_S
-from farspan.jobs.commands import Forfeit
+from farspan.jobs.commands import Forfeit, NoteRepeat
 from farspan.jobs.site import CALL_TIMEOUT_S, LONGEST_PAUSE_S, RETRY_S, SiteServices
 from farspan.jobs.state import drop_key
 from farspan.rows.api import Dataset
-from farspan.steady import Span
+from farspan.steady import Instant, Span
 from farspan.transport.api import Method
 
 ASK_TIMEOUT_S = 2.0
 GRACE_S = 2.0  # a deletion lasts this long, unless every site has obeyed it
+REPEAT_EVERY_US = 250_000  # with the error of relating two clocks, no more than that grace
+RECENT_STAMPS = 64
 
 
 class LastChange(Struct, frozen=True):
@@ -57,11 +59,12 @@ async def await_obedience(site: SiteServices, dataset: Dataset) -> None:
 
 
 class Unseen:
-    """Runs on the leader."""
+    """The leader judges and answers."""
 
     def __init__(self, site: SiteServices) -> None:
         self._site = site
         self.backoff = Backoff(RETRY_S, LONGEST_PAUSE_S)
+        site.rows.catalogues.after_loading = self._note_repeat
         site.host.rpc.serve(USERS, self._ask_peers)
         site.serve(USERS, self._answer)
         site.serve(PRECEDES, self._precedes)
@@ -73,6 +76,19 @@ class Unseen:
             self._is_in_use(dataset) or not await self._was_meant(dataset)
         ):
             await site.propose(Forfeit(site.name, dataset.name))
+
+    async def _note_repeat(self, dataset: Dataset, began: Instant) -> None:
+        """On any node. A loader that is told its rows are saved may mean the next dataset."""
+        site, name = self._site, dataset.name
+        ledger = site.rows.store.state.ledgers.get(name)
+        logged = [stamp.proposed for stamp in ledger.stamps[-RECENT_STAMPS:]] if ledger else []
+        logged += site.state.repeats.get(name, ())[1:]
+        if any(each.follows({began.clock: began.us - REPEAT_EVERY_US}) for each in logged):
+            return
+        await site.propose(NoteRepeat(name, site.host.steady()))
+        if site.rows.dataset(name).generation != dataset.generation:
+            raise Unavailable(f"dataset {name} was declared anew meanwhile; try again")
+        site.rows.check_wanted(dataset)  # its rows may have been judged already
 
     def _is_in_use(self, dataset: Dataset) -> bool:
         """Another site's model without versions may be of the next dataset of the name."""
@@ -86,6 +102,9 @@ class Unseen:
         site, time_us = self._site, self._site.rows.last_change_us(dataset.name)
         stamps = site.rows.store.state.ledger(dataset.name).stamps
         proposed = stamps[-1].proposed if stamps and stamps[-1].time_us >= time_us else None
+        repeat_us, repeated = site.state.repeats.get(dataset.name, (0, None))
+        if repeat_us > time_us:
+            time_us, proposed = repeat_us, repeated
         passed = await site.clocks.passed_by(proposed)
         change = LastChange(dataset, time_us, site.host.steady().us - passed.us)
         owner = site.state.membership.successor(dataset.owner)

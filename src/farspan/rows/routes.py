@@ -1,7 +1,7 @@
 """The HTTP endpoints under /v1/datasets."""
 
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
 from datetime import date
 from typing import TYPE_CHECKING, Annotated
 
@@ -109,6 +109,14 @@ def add_routes(rows: "RowService") -> None:
             rows.check_wanted(rows.dataset(dataset))
         return await generation(request, dataset)
 
+    @asynccontextmanager
+    async def loading(request: web.Request, dataset: str) -> AsyncIterator[int | None]:
+        """`loadable`, around a request that confirms rows."""
+        began, meant = host.steady(), await loadable(request, dataset)
+        held = rows.dataset(dataset) if rows.has_dataset(dataset) else None
+        yield meant
+        await catalogues.after_loading(held or rows.dataset(dataset), began)
+
     async def read_batch(request: web.Request) -> Batch:
         if request.content_type == "application/json":
             limit = min(MAX_BATCH_BYTES, host.config.limits.max_json_bytes)
@@ -215,7 +223,8 @@ def add_routes(rows: "RowService") -> None:
         if load.columns > MAX_COLUMNS:  # not in its type, which old log entries must still fit
             raise BadInput(f"the load has {load.columns} columns; the limit is {MAX_COLUMNS}")
         intent = query(request, Intent)
-        return await rows.begin(dataset, load, await loadable(request, dataset), intent)
+        async with loading(request, dataset) as meant:
+            return await rows.begin(dataset, load, meant, intent)
 
     @route("POST", "/loads/{load}/undo", "loader")
     async def undo(request: web.Request, dataset: str) -> object:
@@ -226,17 +235,18 @@ def add_routes(rows: "RowService") -> None:
     async def put_batch(request: web.Request, dataset: str) -> object:
         batch_id, options = _batch_id(request), query(request, _PutQuery)
         batch = await read_batch(request)
-        return await rows.put(
-            dataset,
-            batch_id,
-            batch,
-            options.erase_within_s,
-            options.day,
-            options.full_from,
-            options.waiting,
-            generation=await loadable(request, dataset),
-            as_of=options.as_of,
-        )
+        async with loading(request, dataset) as meant:
+            return await rows.put(
+                dataset,
+                batch_id,
+                batch,
+                options.erase_within_s,
+                options.day,
+                options.full_from,
+                options.waiting,
+                generation=meant,
+                as_of=options.as_of,
+            )
 
     @route("GET", "/batches/{batch}", "loader")
     async def get_receipt(request: web.Request, dataset: str) -> object:
@@ -262,8 +272,8 @@ def add_routes(rows: "RowService") -> None:
     @route("POST", "/quarantines", "admin")
     async def quarantine(request: web.Request, dataset: str) -> object:
         wanted = await read_json(request, QuarantineRequest)
-        await loadable(request, dataset)
-        return await rows.quarantine(dataset, wanted, caller(request).name)
+        async with loading(request, dataset):
+            return await rows.quarantine(dataset, wanted, caller(request).name)
 
 
 def _meant(request: web.Request) -> Meant | None:
