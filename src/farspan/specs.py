@@ -136,6 +136,13 @@ class Quality(Struct, frozen=True, kw_only=True):
         return (cost or None) if self.missed_estimate is None else self.missed_estimate + cost
 
 
+class Outside(Struct, frozen=True):
+    """The largest variances outside a job's components, over that of the last one."""
+
+    sites: dict[str, list[float]]  # each site's part, along directions of its own
+    spares: list[float]
+
+
 class Solution(Struct, frozen=True, kw_only=True):
     """The small part of a job's result. Every site computes the same one."""
 
@@ -161,6 +168,7 @@ class Solution(Struct, frozen=True, kw_only=True):
     sketch: bytes | None = None
     # Under noise, how far the sites' own sums fall short of the mean. The next night compares it.
     shortfall: float | None = None
+    outside: Outside | None = None  # under noise, that of the last job that searched well
 
 
 class RoundTimes(Struct, kw_only=True):

@@ -20,7 +20,7 @@ from farspan.dataflow.parts import on_every_node, total
 from farspan.dataflow.site import Arrays
 from farspan.kernels import dense
 from farspan.parameters import Parameters
-from farspan.specs import Quality, Solution
+from farspan.specs import Outside, Quality, Solution
 
 FLOAT32_RANGE = 1e3  # of variances, beyond which float32 leaves the first in the last's residual
 _SAME_AXIS = 0.5  # a component this close to one of the parent's takes its sign
@@ -48,6 +48,7 @@ class Components(NamedTuple):
     along_parent: Array | None = None  # like `values`, on the parent's components, if measured
     sketch: Array | None = None  # as in `Solution`, before the signs are fixed
     shortfall: float | None = None  # as in `Solution`
+    outside: Outside | None = None  # the same
     counts: Array | None = None  # all items' rows, which are kept with that
 
     @staticmethod
@@ -151,6 +152,7 @@ async def publish(
         site_rows=dict(zip(site.sites, columns.site_rows, strict=True)),
         sketch=None if found.sketch is None else _signed(found.sketch, signs).tobytes(),
         shortfall=found.shortfall,
+        outside=found.outside,
     )
     return solution, receipts
 

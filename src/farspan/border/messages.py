@@ -28,6 +28,7 @@ CROSSING_KINDS = (  # a kind's position is its code on the wire, so only append
     "total",
     "price",
     "shortfall",
+    "outside",
 )
 ROUND_KINDS = ("gram", "ritz", "residual", "step", "caps", "bound", "masked", "total")
 """Those that come again in each round, with the same parts from the same sites."""

@@ -26,11 +26,17 @@ _STEEP = 0.85  # the last spare's value over the kth, below which earlier steps 
 
 
 async def refine(
-    rows: Rows, guard: Guard, job: Job, source: Source, first: State, parent: Inherited | None
+    rows: Rows,
+    guard: Guard,
+    job: Job,
+    source: Source,
+    first: State,
+    parent: Inherited | None,
+    hunting: bool = False,
 ) -> State:
     """Make passes until they no longer pay, or the job's allowance is spent."""
     site, k, (basis, ritz, errors, trail, history, *_) = rows.site, job.model.k, first
-    m, spent, pace = len(ritz.values), list[Directions](), Pace(job, rows.columns)
+    m, spent, pace = len(ritz.values), list[Directions](), Pace(job, rows.columns, hunting)
     moved, before, precision = np.full(m, DRIFT), ritz.mix, 0.0
     if pace.can_wait(values := ritz.values[:k]):
         errors = cached(site, "inherited errors", rows.split.holders, errors)

@@ -233,12 +233,13 @@ def spread_out(rows: Rows, name: str, w: Block) -> Directions:
     return Directions(strips._replace(drop=rounded.drop), scores)
 
 
-def first_block(rows: Rows, m: int, parent: Inherited | None) -> Block:
+def first_block(rows: Rows, m: int, parent: Inherited | None, hunting: bool = False) -> Block:
     """Random directions that favour the widest items, or else the parent's and some scouts.
 
     Unless the job may average, rare items get little but in scouts, as only noisy steps remove it.
     One of the first is the mean, near which the strongest component lies if rows differ in length.
     One scout follows the mean's move, which shows a trend that is too thin for any one site.
+    A night that is `hunting` for a trend has scouts in place of all spares.
     """
     site, layout, columns = rows.site, rows.layout, rows.columns
     weakest = np.full(layout.k, columns.kth_spread() / 2 or 1)
@@ -268,7 +269,9 @@ def first_block(rows: Rows, m: int, parent: Inherited | None) -> Block:
 
     def continued(strip: int, w: Array, old: Parent, length: Array) -> Array:
         # An average of products is far longer than directions, which would be rounded away.
-        spares = old.spares[:, : 0 if is_averaged(old) else max(m - layout.k - SCOUTS, 0)]
+        spares = old.spares[
+            :, : 0 if hunting or is_averaged(old) else max(m - layout.k - SCOUTS, 0)
+        ]
         known = np.hstack([old.components, spares])
         w[:, : known.shape[1]] = known + (w[:, : known.shape[1]] if m == layout.columns else 0)
         if m > known.shape[1]:

@@ -29,6 +29,7 @@ _CHECKS_SHARE, _SHORTFALL_SHARE = 0.05, 0.002  # of a job's usual exposure; the 
 # paid noise once that is this many times as large.
 _SHORTFALL_DILUTION = 200
 _PROBES_SHARE, _MOST_FOR_PROBES = 0.15, 0.1  # of a job's usual exposure, and in all
+_LOOKOUT_SHARE = 0.0005  # which the passes leave over
 _SURE = 3  # deviations
 
 
@@ -75,6 +76,11 @@ def pack_tally(job: Job, survey: Survey, kind: str, own: Tally, span: slice, siz
     total = noised("sum", own.total / unit) * unit
     squares = noised("squares", moments.squares_of(own) / unit**2, 2) * unit**2
     return moments.pack_tally(Tally(count, total, squares), size, kind == "fill", unit, deviation)
+
+
+def lookout_exposure(job: Job) -> float:
+    """Of each "outside" message. A night may send two."""
+    return _LOOKOUT_SHARE * job.allowance.usual / 2
 
 
 def price_exposure(job: Job) -> float:

@@ -29,6 +29,8 @@ _NEAR_THE_LIMIT = 0.35 * MAX_PRIVACY_COST  # a cost of noise, at which all costs
 _REACH = 3  # a spare may rise by this many times its last rise
 _CLEAR = 1e-3  # of eigenvalue k: noise that cannot hide a rise
 _MOST_PASSES = 40
+_HUNTS, _HUNT_SHARE = 6, 0.6  # narrow passes for a trend, and their share of the spare exposure
+_HUNT_NOISE = 0.03, 1.0  # before shrinking: what they aim at, and the most at which they succeed
 _STALENESS = 0.06  # of what chance gives a component: what waiting costs, at 2% of new rows a night
 
 
@@ -48,7 +50,7 @@ class Pace:
     SEARCHED = 28  # directions, which a product's narrowest form holds
     TURNS = 4  # nights, among which a large job shares out its components
 
-    def __init__(self, job: Job, columns: Columns) -> None:
+    def __init__(self, job: Job, columns: Columns, hunting: bool = False) -> None:
         self._job, self._columns, self._warm = job, columns, job.layout.inherited > 0
         self._least = dose.least_sigma(columns, job)
         self.opening = 1 if self._warm else _OPENING
@@ -64,6 +66,21 @@ class Pace:
         self._calm = False  # whether the spares clearly stood still
         self.quiet = False  # whether the components take turns
         self._gain = self._blur = 0.0
+        self._hunts = _HUNTS * hunting  # that are yet to be made
+
+    def hunt_exposure(self, weakest: float) -> float:
+        """Of each pass in a hunt for a trend above that value, or 0 if that is too dear."""
+        job, values = (
+            self._job,
+            np.full(self.SEARCHED, weakest)[: dose.width(self._job) - self._job.model.k + 2],
+        )
+        noise = dose.noise_share(self._columns, values, 1, True)
+        most = (
+            (job.allowance.most - job.allowance.usual) * _HUNT_SHARE / with_sketches(_HUNTS, _HUNTS)
+        )
+        if job.settings.rounds is not None or noise > _HUNT_NOISE[1] * most:
+            return 0.0
+        return min(max(noise / _HUNT_NOISE[0], self._exposure * _SEARCH_SHARE), most)
 
     def phase(self, number: int) -> tuple[str, int | None]:
         """Of a pass. As in the manifest, rounds are counted after the opening."""
@@ -88,7 +105,11 @@ class Pace:
         """Whether components may take turns, if a pass over all is expected to gain `news`."""
         chance = self._columns.trace / self._columns.rows / np.median(values)
         wide = self._warm and len(values) > self.SEARCHED and not self._job.layout.small
-        return bool(wide and max(_STALENESS * chance, news) < self._job.settings.loss / 2)
+        return bool(
+            wide
+            and not self._hunts
+            and max(_STALENESS * chance, news) < self._job.settings.loss / 2
+        )
 
     def next(self, ritz: Ritz, moved: Array, spent: float) -> Turn | None:
         """`moved` is the share of each direction that the last pass changed."""
@@ -120,7 +141,15 @@ class Pace:
             return None
         paying = within or self._gains[-1] > share * self._blur  # or it only averages noise
         if opening or (paying and (self.missed or 0) > worth * (1 + self.quiet)):
+            self._hunts -= self._hunts > 0 and not within  # it serves for one
             return self._turn(ritz, everything, exposure)
+        if self._hunts:
+            self._hunts -= 1
+            wanted = np.union1d(spares, np.flatnonzero(moved > 0.02))
+            most = (job.allowance.most - spent) / 2
+            exposure = min(self.hunt_exposure(ritz.values[k - 1]) or exposure, most)
+            turn = self._turn(ritz, wanted, exposure, False)
+            return turn._replace(masked=turn.masked or self._columns.private_sites > 2)
         if not self._share and self._gain > worth:
             return self._turn(ritz, np.union1d(spares, np.flatnonzero(moved > 0.02)), exposure)
         due = searching and self._searches < self.SEARCHES - (self.quiet and self._calm)

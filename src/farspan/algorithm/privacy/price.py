@@ -22,7 +22,7 @@ from farspan.algorithm.privacy.noise import count_noise, price_exposure, probes_
 from farspan.algorithm.privacy.report import BLUR, Asked, Report, reporter, sum_cover
 from farspan.algorithm.privacy.scores import Scores
 from farspan.algorithm.privacy.sizes import Guard
-from farspan.algorithm.probes import random_bytes
+from farspan.algorithm.probes import fixed_probes
 from farspan.algorithm.publish import Places
 from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array, reciprocal
@@ -30,7 +30,6 @@ from farspan.codec.exact import pack
 from farspan.dataflow.blocks import Block, Deferred, inner
 from farspan.dataflow.messages import Message, pooled
 from farspan.dataflow.parts import total
-from farspan.kernels.products import Narrow
 from farspan.specs import COLD_ALLOWANCE
 
 _PROBES = 124, 252  # in a large job and a small one; a length comes out within 6% and 4%
@@ -50,6 +49,9 @@ _MOST_NOISE = 0.5  # on the probes, over a residual's square
 # the items share the variance, unless many passes have drawn out what lies near that eigenvalue.
 _EVENNESS, _GAPS, _LEAST_HEADROOM = (0.3, 0.75), ((0.9, 0.45), (0.9, 0.62)), 0.15
 _MANY_PASSES = 6
+# Large values whose rows were scaled down by this share of the variance may pile up on an item.
+_SOME_SCALED = 0.002
+_DEAR = 0.008, 0.02  # costs. Below them, lone rows would make a job dear for nothing.
 # Where further passes would gain about this much, residuals point above that eigenvalue.
 _UNSETTLED, _UNSETTLED_SHARE = 0.02, 0.6
 
@@ -64,6 +66,7 @@ class Price(NamedTuple):
     misplaced: float  # the largest relative error that noise and hiding loud rows leave in a value
     resolved_entries: float  # their share
     removed: float  # the most that scaling rows down has surely taken from an item's sum
+    unevenness: float  # of the weaker components: 1 if all sites share them, more as they do not
 
 
 class Origin(NamedTuple):
@@ -80,18 +83,7 @@ class Origin(NamedTuple):
 
 def probes_for(rows: Rows) -> Directions:
     """Random signs. They are the same in every job, so that jobs cannot add up to more of them."""
-    width = _PROBES[rows.layout.small]
-    dtype = np.dtype(np.float64 if rows.layout.textbook else np.int8)
-
-    def make(strip: int) -> Narrow:
-        used = rows.columns.used[rows.layout.span(strip)]
-        signs = random_bytes((len(used), width), 2, strip) >> 7 | 1
-        return Narrow(signs.astype(dtype, copy=False), used.astype(np.float32))
-
-    async def part(strip: int) -> partial[Narrow]:
-        return partial(make, strip)
-
-    return rows.rounded_directions("probes", width, dtype, part, backward=False)
+    return fixed_probes(rows, "probes", _PROBES[rows.layout.small])
 
 
 async def price(
@@ -118,7 +110,9 @@ async def price(
         )
         removed = sum(report.scalars[4] for report in reports)
         removed -= 2 * sum_cover(columns, outlet) * math.sqrt(columns.private_sites)
-        return pack(values, residuals, np.array([*scalars, max(removed, 0)]))
+        return pack(
+            values, residuals, np.array([*scalars, max(removed, 0), _unevenness(reports, columns)])
+        )
 
     async def answer(messages: list[Message]) -> bytes:
         each = "f8", k
@@ -145,8 +139,22 @@ async def price(
     asked = Asked(pooled_values, state.ritz.noise, agreed, inside, checked, *own)
     report = reporter(search, outlet, asked)
     answered = await pooled(site, ("variance", "price"), 0, send, answer)
-    values, residuals, scalars = answered.arrays(("f8", k), ("f8", range(0, k + 1, k)), ("f8", 5))
+    values, residuals, scalars = answered.arrays(("f8", k), ("f8", range(0, k + 1, k)), ("f8", 6))
     return Price(values, residuals, *scalars.tolist())
+
+
+def dearness(cost: float) -> float:
+    """How far a job of that cost is charged for what it cannot rule out, but seldom has."""
+    return float(np.interp(cost, _DEAR, (0, 1)))
+
+
+def _unevenness(reports: list[Report], columns: Columns) -> float:
+    """As in `Price`."""
+    rows = np.array(columns.site_rows).clip(1)[:, None]
+    each = np.array([report.squares for report in reports]).clip(0)
+    crowded = (np.square(each) / rows).sum(axis=0) * columns.rows * reciprocal(each.sum(axis=0))
+    weakest = np.argsort(each.sum(axis=0), kind="stable")[: (each.shape[1] + 1) // 2]
+    return max(float(crowded[weakest].sum() / (each[:, weakest].sum() or 1)), 1)
 
 
 def _astray(reports: list[Report], columns: Columns, first_noise: float) -> float:
@@ -254,6 +262,9 @@ def _appraised(
     gain += spikes.gain(values, others, couplings) - displaced
     gain += spikes.gain(values, rivals, np.zeros(len(values)))
     gain += _UNSETTLED_SHARE * missed * missed / (missed + _UNSETTLED) * values.sum()
+    if joint.scalars[3] > max(_SOME_SCALED * whole, _FAR * np.sqrt(joint.spread[2])):
+        dear = dearness(gain / (values.sum() + gain or 1))
+        gain += dear * spikes.piled(values, np.array([r.spikes for r in reports]))
     doubt = 2 * np.sqrt(joint.scalars[1])
     captured, gain = values.sum() - doubt, min(gain, _MOST_PROBED * joint.scalars[0])
     cost = min(1, (gain + astray) / (captured + gain)) if captured > 0 else 1.0

@@ -11,6 +11,7 @@ from farspan.algorithm.parent import Parent, read_parent
 from farspan.algorithm.privacy import averaging, davidson, dose, lines, mean, sizes, trace
 from farspan.algorithm.privacy.counting import Counted
 from farspan.algorithm.privacy.departures import forgotten
+from farspan.algorithm.privacy.lookout import Watch
 from farspan.algorithm.privacy.noise import Trail
 from farspan.algorithm.privacy.pace import Pace
 from farspan.algorithm.privacy.price import Origin, price, probes_for
@@ -68,7 +69,11 @@ async def solve(
     known = await site.compute(sizes.digest, whole.columns.level, whole.columns.counts, *items)
     arithmetic, warm = source.arithmetic.partition("-")[0], job.layout.inherited > 0
     trail = Trail.of(job, source, guard.survey, spent, arithmetic, known, *site.sites)
-    state, left = await _refine(rows, guard, own_job, source, trail, parent if warm else None)
+    watch = await Watch.of(rows, guard, own_job, source, trail, parent) if warm else Watch()
+    state, left = await _refine(
+        rows, guard, own_job, source, trail, parent if warm else None, watch.hunting
+    )
+    watch = await watch.after(rows, guard, own_job, state)
 
     source.begin("price")
     state, reliability = await lines.resolve(rows, guard, state, parent if warm else None)
@@ -91,7 +96,8 @@ async def solve(
     measured = await price(whole, guard, origin, _columns(w, np.arange(k)), scores, probes)
     for block in probes.scores, *scores.blocks:
         block.drop()
-    _check(job, measured.cost, measured.cost)
+    cost = watch.cost(measured, whole.columns.rows)
+    _check(job, cost, cost)
 
     order, history = np.argsort(-measured.values, kind="stable"), np.array(state.history)
     astray = math.hypot(whole.columns.sum_noise, measured.removed / whole.columns.scale)
@@ -99,7 +105,7 @@ async def solve(
         missed_estimate=state.missed,
         residuals=measured.residuals[order].tolist() if len(measured.residuals) else [],
         history=(history / history[-1] * measured.values.sum() / (measured.trace or 1)).tolist(),
-        privacy_cost=measured.cost,
+        privacy_cost=cost,
         exposure=state.trail.spent,
         resolved_items=resolved / job.columns,
         resolved_entries=measured.resolved_entries,
@@ -116,24 +122,35 @@ async def solve(
         places=places,
         along_parent=left * measured.values.sum() / ritz.values[:k].sum(),
         counts=counted.counts,
+        outside=watch.kept,
         shortfall=await shortfall(),
     )
 
 
 async def _refine(
-    rows: Rows, guard: Guard, job: Job, source: Source, trail: Trail, parent: lines.Inherited | None
+    rows: Rows,
+    guard: Guard,
+    job: Job,
+    source: Source,
+    trail: Trail,
+    parent: lines.Inherited | None,
+    hunting: bool,
 ) -> tuple[lines.State, Array]:
     """The first Ritz values tell which loop the noise calls for.
 
     They also give the most that the first k directions, which are any parent's, may have.
     """
     source.begin("local SVD")
-    pace, first = Pace(job, rows.columns), lines.first_block(rows, dose.width(job), parent)
+    pace, first = Pace(job, rows.columns), lines.first_block(rows, dose.width(job), parent, hunting)
     basis, ritz, trail = await lines.measured(rows, guard, trail, 0, first, pace.sigma, True)
     errors, values = lines.inherited_errors(rows, basis, ritz, parent), ritz.values[: job.model.k]
     state = lines.State(basis, ritz, errors, trail, [float(values.sum())], None, pace.sigma, 0)
     old = await parent(rows.layout.span(0)) if parent else None
-    refine = averaging.refine if _averages(rows, values, old) else davidson.refine
+    refine = (
+        averaging.refine
+        if _averages(rows, values, old)
+        else partial(davidson.refine, hunting=hunting)
+    )
     # A parent's component is short by the items that have gone, and has lost their variance.
     along = ritz.values @ np.square(ritz.mix.T @ basis.overlap) / basis.overlap.diagonal().clip(1)
     refined = await refine(rows, guard, job, source, state, parent)

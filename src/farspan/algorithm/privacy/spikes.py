@@ -31,7 +31,9 @@ _STRONG = 0.25, 0.6  # of the site's share of eigenvalue k: for several rows, an
 _GROUPS = 1.5, 4  # times the longest row's square: the variance of a few rows, and of many
 _MARKS = 0, 120  # signs, of what may be one row and of a few. Many rows show all probes, rounded.
 _ALONE = 0.1  # of eigenvalue k: the variance from which a spike without marks may matter
+_MOST_ALONE = 8  # such spikes of a site
 _UNMARKED = 0.25  # of it, which is taken to be the strongest trend's
+_PILED = 0.75  # of the other sites' spikes, which is taken to lie along the largest
 _FEW_ITEMS = 50, 300  # among which all of it is, and from which no more than that is
 _BLUR = 0.1, 0.004  # the noise on a variance, relative to it: without marks, and with them
 _ALIKE = 2.0  # deviations by which marks must agree
@@ -209,7 +211,9 @@ def _shown(
     marks *= np.arange(seen.shape[1]) < np.r_[_MARKS, seen.shape[1]][size, None]
     matters = (size == 0) & (values > _ALONE * weakest)
     values = outlet.noised("spikes", values, np.where(size > 0, *_BLUR[::-1]) * values)
-    return values * ((size > 0) | (matters & (matters.cumsum() == 1))), marks.astype(np.int8)
+    return values * ((size > 0) | (matters & (matters.cumsum() <= _MOST_ALONE))), marks.astype(
+        np.int8
+    )
 
 
 def joined(
@@ -250,7 +254,7 @@ def joined(
     )
     joint += chances.sum() - chances[np.unique(site)] @ (shares / least)
     # Nothing shows whether a site's spike without marks is the strongest one's like.
-    top, unmarked = joint.argmax(), own @ (spikes[some] * ~marks.any(axis=1))
+    top, unmarked = joint.argmax(), (own * spikes[some] * ~marks.any(axis=1)).max(axis=1)
     unmarked = (unmarked - chances[np.unique(site)]).clip(0) * (1 - shares / least)[:, top]
     # The fewer items there are, the more of a lone row lies along the strongest.
     crowding = np.clip((_FEW_ITEMS[1] / items - 1) / (_FEW_ITEMS[1] / _FEW_ITEMS[0] - 1), 0, 1)
@@ -260,6 +264,17 @@ def joined(
         joint[top] += crowding * beside.clip(0) @ (1 - shares / least)[:, top]
     joint *= _SURE + _BESIDE * spared * (1 - spared) * (spared < _SPARED)
     return joint, ways[:, joint.argmax()] * np.sqrt(len(ways))
+
+
+def piled(values: Array, spikes: Array) -> float:
+    """What more the spikes (sites, any) would add if the sites' largest lay along each other.
+
+    Large values in a few rows at each site may be one item's, and have no marks to show it.
+    """
+    ranked, none = np.sort(spikes.clip(0), axis=1), np.zeros(len(values))
+    largest = ranked.max(axis=0)
+    together = largest + _PILED * (ranked.sum(axis=0) - largest)
+    return gain(values, together, none) - gain(values, largest, none)
 
 
 def gain(values: Array, others: Array, couplings: Array) -> float:

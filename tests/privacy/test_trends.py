@@ -1,0 +1,81 @@
+"""A night finds a trend in rows of usual length whose signs cancel, or else it prices it."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+import scipy.sparse as sp
+
+from farspan.report.accuracy import check
+from farspan.sim.inprocess import NIGHTLY_ALLOWANCE
+from farspan.specs import Allowance
+from tests.algorithm import sweep, tables
+from tests.privacy.test_figures import private
+from tests.privacy.test_price import generated
+
+NOTHING_SPARE = Allowance(NIGHTLY_ALLOWANCE.usual, NIGHTLY_ALLOWANCE.usual)
+
+
+def excess(sites, result):
+    """Of the true miss over its bound."""
+    solution = result.solution
+    missed = check(sites, result.components, solution.explained_variance, result.mean).missed
+    return missed - 1.25 * solution.quality.privacy_cost - 2e-3
+
+
+@cache
+def calm():
+    sites = generated(24_000, 4000, 100, sites=6)
+    return sites, private(sites, 16)
+
+
+def with_a_trend(strength, places=range(6)):
+    """240 new rows of usual length vary along 200 items, `strength` times the last component."""
+    (sites, parent), trend = calm(), np.zeros(4000)
+    trend[np.random.default_rng(0).choice(4000, 200, replace=False)] = 200**-0.5
+    size = np.sqrt(strength * parent.solution.explained_variance[-1] * 24_000 / 240)
+    fans = sp.csr_array(np.outer([size, -size] * (120 // len(places)), trend))
+    return [sp.vstack([x, fans], "csr") if i in places else x for i, x in enumerate(sites)], trend
+
+
+@pytest.mark.parametrize("places", [range(6), [1]], ids=["at all sites", "at one"])
+def test_a_night_finds_a_trend_near_its_last_component(places):
+    sites, trend = with_a_trend(2, places)
+    night = private(sites, 16, calm()[1])
+    assert np.square(night.components @ trend).sum() > 0.8 and excess(sites, night) <= 0
+    assert night.solution.quality.exposure <= NIGHTLY_ALLOWANCE.most
+    assert private(sites, 16, night).solution.quality.exposure < 0.05
+
+
+def test_a_night_that_cannot_afford_to_hunt_prices_the_trend_until_one_can():
+    sites, trend = with_a_trend(2)
+    night = private(sites, 16, calm()[1], allowance=NOTHING_SPARE)
+    assert np.square(night.components @ trend).sum() < 0.5 and excess(sites, night) <= 0
+    assert night.solution.quality.exposure <= NOTHING_SPARE.most
+    assert np.square(private(sites, 16, night).components @ trend).sum() > 0.8
+
+
+@pytest.mark.parametrize("strength", [0, 0.7], ids=["no trend", "a weak one at one site"])
+def test_a_night_pays_nothing_for_what_stays_under_its_components(strength):
+    sites, parent = with_a_trend(strength, [1])[0], calm()[1]
+    night = private(sites, 16, parent, allowance=NOTHING_SPARE)
+    assert night.solution.quality.privacy_cost < parent.solution.quality.privacy_cost + 0.005
+
+
+def test_a_night_keeps_its_bound_when_new_users_bring_new_items():
+    rng, result = np.random.default_rng(3), None
+    old, new = tables.counts(rng, 40_000, 400), tables.counts(rng, 2000, 60)
+    for x in old, sp.csr_array(sp.block_diag([old, new])):
+        x = sp.csr_array(sp.diags(x.power(2).sum(axis=1) ** -0.5) @ x)
+        assert excess([x[::2], x[1::2]], result := private([x[::2], x[1::2]], 16, result)) <= 0
+
+
+def test_a_dear_job_prices_directions_that_its_components_do_not_touch():
+    _, (sites, *_), k, *_ = sweep.case("private", 1059)
+    assert excess(sites, private(sites, k, secret=1059)) <= 0
+
+
+@pytest.mark.parametrize("seed", [380, 181], ids=["one item's at two sites", "two at one site"])
+def test_a_dear_job_prices_a_few_large_values(seed):
+    _, (sites, *_), k, *_ = sweep.case("private", seed)
+    assert excess(sites, private(sites, k, secret=seed)) <= 0
