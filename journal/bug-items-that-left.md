@@ -10,12 +10,13 @@ tell by itself, as an item may live at other sites alone.
 
 **Fix.** A private version keeps its pooled counts, and the sites' *shortfall*: how far their own counts lie below 0.4 of their even parts, summed over all items.
 Each night first measures that against its parent's counts. A rise that a night's new rows do not explain makes the sites send their moments again with a first job's noise,
-or as near as the spare exposure allows. Items that have then lost most of their rows are forgotten: line, rating and mean. Smaller rises add up over the nights.
+or as near as the spare exposure allows. An item that has then lost most of its rows has its line and mean scaled down to match, and is forgotten if it may have none. Smaller rises add up over the nights.
 Popular items are forgotten on any night. The first job after a private version of an earlier release is cold.
 
 | tried | why it failed |
 | --- | --- |
 | The shortfall of sums, from the published mean | Where values vary, 40 rows were 2.3 deviations of a first job's sums, but 9 of its counts. Models without a mean had nothing. |
+| Forgetting every item that fell to a quarter | An independent, model-run test found seasonal items with up to 300 rows published as zero for many nights. |
 | 0.75 of the even part | Usual nights moved it 15 times as much as at 0.4, and three of seven chains sent their moments again for nothing. |
 
 A site could name the items that it lacks, but one row's erasure would then show its items. A cold job after each erasure would end the budget in days.

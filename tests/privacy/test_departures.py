@@ -103,6 +103,18 @@ def test_a_night_replaces_a_component_whose_items_have_all_gone(kind):
     assert sweep.faults(sites, night, ANY_COST) == []
 
 
+def test_items_that_only_fade_stay_published():
+    parent, rng, sites = first("alike"), np.random.default_rng(0), []
+    for x in rows_of("alike", 0):
+        sites.append(x := x.copy())
+        x.data[(x.indices % 5 == 0) & (rng.random(x.nnz) > 0.2)] = 0
+        x.eliminate_zeros()
+    night, counts = private(sites, 8, parent), sp.vstack(sites).sum(axis=0)
+    seasonal = (np.arange(ITEMS) % 5 == 0) & (counts >= 50)
+    assert seasonal.sum() > 30 and (night.reliability[seasonal] > 0.5).mean() > 0.95
+    assert sweep.faults(sites, night, ANY_COST) == []
+
+
 def test_a_model_without_a_mean_forgets_them_too():
     settings, gone = replace(ANY_COST, centre=False), middling("alike")
     parent = fit(sites := rows_of("alike", 0), 8, settings, policy="private")

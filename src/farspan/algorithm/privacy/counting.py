@@ -20,7 +20,7 @@ class Counted(NamedTuple):
     """Beside a private job's columns."""
 
     counts: Array  # each item's rows, by tonight's moments and the parent; 0 unless it has some
-    gone: Array  # whether each item has left the rows that the parent knew it from
+    left: Array  # as by `departures.left`, of the rows that the parent knew each item from
     recounted: float  # the exposure of the moments, if they were sent a second time
     shortfall: departures.Shortfall
     share: float  # the site's, of the rows
@@ -56,7 +56,7 @@ async def count(
         return pooled, None
 
     shortfall = departures.Shortfall(site, job, source, survey, pooled.own_counts)
-    old, before, finer, gone, unexplained = None, None, None, np.zeros(job.columns, bool), 0.0
+    old, before, finer, left, unexplained = None, None, None, np.ones(job.columns, np.float32), 0.0
     if job.layout.inherited:
         parent, (old, before) = (
             await source.parent_solution(),
@@ -71,16 +71,16 @@ async def count(
             pooled = await pooling.moments(finer, 1, tallies, size, survey)
             columns = pooled.columns
         looked, growth = finer is not None or mean.is_fine(job), columns.rows / parent.rows
-        gone = await site.compute(
-            departures.gone, columns, before * min(growth, 1), sure and looked
+        left = await site.compute(
+            departures.left, columns, before * min(growth, 1), sure and looked
         )
-        old, unexplained = np.where(gone, 0, old), unexplained * (not looked)
-        before = None if looked else np.where(gone, 0, before * growth)
+        old, unexplained = old * left, unexplained * (not looked)
+        before = None if looked else before * growth * left
     if job.settings.centre and columns.sum_noise:
         columns.mean = await mean.estimate(site, job, columns, old)
     counts = await site.compute(_counts, columns, before)
     recounted = noise.tally_exposure(finer, "moments") if finer else 0.0
-    return pooled, Counted(counts, gone, recounted, shortfall, own_rows / columns.rows, unexplained)
+    return pooled, Counted(counts, left, recounted, shortfall, own_rows / columns.rows, unexplained)
 
 
 def _counts(columns: Columns, before: Array | None) -> Array:

@@ -16,8 +16,9 @@ from farspan.algorithm.columns import Columns
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.parent import Parent
 from farspan.algorithm.privacy import noise, sizes
+from farspan.algorithm.privacy.lines import is_averaged
 from farspan.algorithm.privacy.sizes import Survey
-from farspan.arrays import Array
+from farspan.arrays import Array, reciprocal
 from farspan.codec.exact import pack
 from farspan.dataflow.blocks import Deferred
 from farspan.dataflow.messages import Message, consult, note
@@ -90,15 +91,24 @@ def rise(job: Job, columns: Columns, before: float | None, tonight: Array) -> tu
     return max(more - _USUAL * deviation, 0), more > _SURE * deviation
 
 
-def gone(columns: Columns, before: Array, expected: bool) -> Array:
-    """Whether each item has lost most of those rows."""
-    left = np.clip((EMPTY + 1) * columns.count_noise, before / 4, before / 2)
-    fallen = before - columns.counts > _FALLEN[expected] * columns.count_noise
-    return np.asarray(fallen & (columns.counts < left) & (before > 0))
+def left(columns: Columns, before: Array, expected: bool) -> Array:
+    """The share of those rows that each item still has, if it has lost most, and else 1.
+
+    It is 0 if the item may have none.
+    """
+    counts, deviation = columns.counts, columns.count_noise
+    fallen = before - counts > np.maximum(_FALLEN[expected] * deviation, before / 2)
+    shares = counts * (counts > (EMPTY + 1) * deviation) * reciprocal(before)
+    return np.where(fallen & (before > 0), shares, 1).astype(np.float32)
 
 
-def forgotten(old: Parent, items: Array) -> Parent:
-    """As if those had been in no row."""
-    if not items.any():
+def faded(old: Parent, shares: Array) -> Parent:
+    """As if its items had been in those shares of their rows. Fewer rows say less of a line."""
+    if (shares == 1).all():
         return old
-    return Parent(*(np.where(items.reshape(-1, *[1] * (a.ndim - 1)), 0, a) for a in old))
+    known, lines = old.reliability * np.sqrt(shares), shares[:, None]
+    rating = np.where(shares < 1, known * reciprocal(known + 1 - old.reliability), old.reliability)
+    spares = (old.spares * lines).astype(old.spares.dtype)
+    if is_averaged(old):
+        spares[:, -1] = old.spares[:, -1]
+    return Parent(old.components * lines, old.mean * shares, rating, spares)

@@ -10,7 +10,7 @@ from farspan.algorithm.job import Job, Source
 from farspan.algorithm.parent import Parent, read_parent
 from farspan.algorithm.privacy import averaging, davidson, dose, lines, mean, sizes, trace
 from farspan.algorithm.privacy.counting import Counted
-from farspan.algorithm.privacy.departures import forgotten
+from farspan.algorithm.privacy.departures import faded
 from farspan.algorithm.privacy.lookout import Watch
 from farspan.algorithm.privacy.noise import Trail
 from farspan.algorithm.privacy.pace import Pace
@@ -40,9 +40,7 @@ async def solve(
     site, k, probes, spent = whole.site, job.model.k, probes_for(whole), counted.recounted
 
     async def picked(strip: int, places: Array | slice) -> Parent:
-        old = await read_parent(site, job.layout, source, strip)
-        gone = counted.gone[job.layout.span(strip)][places]
-        return await site.compute(lambda: forgotten(old.take(places), gone))
+        return await site.compute((await read_parent(site, job.layout, source, strip)).take, places)
 
     async def inherited(strip: int) -> Arrays:
         assert chosen is not None
@@ -51,7 +49,8 @@ async def solve(
     async def parent(span: slice) -> Parent:
         strip = span.start // rows.layout.strip_width
         old = Parent(*await parents(strip)) if chosen else await picked(strip, slice(None))
-        return lines.unresolved(old, dose.width(own_job))
+        shares = counted.left[chosen.items[span] if chosen else span]
+        return await site.compute(faded, lines.unresolved(old, dose.width(own_job)), shares)
 
     def probe() -> Awaitable[object]:
         return site.each(whole.tiles.units, probes.scores.part)
