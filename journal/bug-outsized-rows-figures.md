@@ -16,6 +16,7 @@ variance is a small difference there. The exact ones are used, and only the nois
 **Not bugs.** Open fits of narrow tables can report residuals several times too low, but only within rounding: in 66 tables
 the error beyond half of the residual was under 4e-7 √(θ₁/θ). Up to 100 empty rows for each full one did not raise the cost of five kinds of table.
 Where only 1,000 rows had entries it was 14 to 22%, and truly 17 to 19%.
+Ten empty rows beside a column of years, or 50 full rows among empty ones, are outsized rows: their jobs are refused because variances are truly 7 to 190 times off.
 
 **Cost.** 24 bytes in each `variance` message. More jobs with a mistyped value are refused by default.
 

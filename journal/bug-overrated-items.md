@@ -14,6 +14,7 @@ The other is of the line: its share of signal before denoising, and the rows' me
 on both real sets and on generated rows, with k from 1 to 200. Features that need the counts did a little better, but a night's counts are too noisy for them.
 
 It is a fit, not a measurement. In four of five of those jobs, the published items' mean error is between -0.17 and 0.20; the extremes are -0.49, at k = 3, and 0.40, on heavy-tailed counts.
+On 34 fresh jobs, the median error fell from 0.17 to 0.00 and the largest from 0.56 to 0.29. Three were over 0.2 too high, for twelve. One published only 16 items, rated 0.30 for a true 0.96.
 So that a wrong guess empties no model, a line with 85% of signal is rated 0.3 at least.
 
 ## Items of no row
@@ -22,6 +23,7 @@ The start, rounding and Rayleigh-Ritz leave something in every line, and a line 
 but all counts together can: a first job fits a mixture to them, and rates no item over its chance of having rows. A night's counts are too noisy, so it gives
 an item that they do not show at most half of what its rating lacks.
 
+Where many items truly have as few rows as the counts' noise, the mixture cannot help: a job that missed nearly all of the variance still rated 31 of 75 empty items over 0.6.
 Believing only lines that also stood out before the last Rayleigh-Ritz changed nothing: the false ones did.
 
 **Cost.** Fewer items are published, and recall falls. docs/privacy.md has today's figures.

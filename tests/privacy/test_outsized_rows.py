@@ -58,3 +58,12 @@ def test_a_mean_that_lost_nothing_has_only_its_noise():
     result = private(thirds(x), 4)
     error = np.sqrt(np.square(result.mean - x.mean(axis=0)).mean())
     assert result.solution.quality.mean_noise == pytest.approx(error, rel=0.3)
+
+
+def test_nights_beside_a_column_of_years_keep_their_total_variance():
+    """Their noise once hid that the column needs centring."""
+    _, (sites, *_), k, *_ = sweep.case("private", 5041)
+    true, result = sp.vstack(sites).toarray().var(axis=0, ddof=1).sum(), None
+    for secret in range(15):
+        result = private(sites, k, result, secret=secret)
+        assert result.solution.total_variance == pytest.approx(true, rel=0.1)

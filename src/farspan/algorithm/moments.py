@@ -27,6 +27,7 @@ from farspan.specs import MAX_SITES
 
 UNUSED = -(2**15)  # the level of a column that does not vary
 OFF_CENTRE = 16  # a column's squared mean over its variance, past which it is centred explicitly
+_SURE = 4  # deviations
 # Entries for each column, up to which a shard keeps them rather than their sums.
 _LOOSE_ENTRIES, _LOOSE_ONES = 4, 2
 _NO_VALUES = np.empty(0, np.bool_)  # stands for ones
@@ -217,7 +218,10 @@ def pack_mean(sizes: Array, joint: Tally, centre: bool) -> bytes:
     spread[spread <= 1e-26 * square] = 0  # a constant column, but for the rounding of its mean
     fraction, exponent = np.frexp(spread)
     level = np.where(spread > 0, 2 * exponent - (fraction < 0.7071), UNUSED).astype(np.int16)
-    full = total * (total / max(rows, 1)) > OFF_CENTRE * spread
+    # Noise may be nearly all of a spread, so a column that most rows surely have gets the doubt.
+    filled = count - _SURE * deviations[0] > rows / 2
+    doubt = _SURE * 2 * deviations[1] * (deviations[1] / (deviations[0] or 1)) * filled
+    full = total * (total / max(rows, 1)) > OFF_CENTRE * np.maximum(spread - doubt, 0)
     smallest = sizes[sizes[:, 1] > 0, 0].min(initial=rows)
     return pack(
         np.array([rows, entries, smallest, *policies, *sizes[:, 0]]),
