@@ -74,3 +74,9 @@ def test_the_base_of_an_svmlight_file_is_recorded_for_readers(tmp_path, size):
     assert (
         Staged(open_sources(path, ReadOptions(index_base=1)), Columns(4, None, 1)).index_base == 1
     )
+
+
+def test_an_arrow_pivot_s_unnamed_index_is_no_item():
+    pivot = pd.DataFrame(X[:3], [7, 2, 9], list(map(str, range(40))))
+    scorer = model_of(np.eye(40, 2), np.zeros(40), np.ones(2), list(pivot.columns))
+    assert scorer.fraud_score(pa.table(pivot)).tolist() == scorer.fraud_score(pivot).tolist()

@@ -2,6 +2,7 @@
 
 import pytest
 
+from farspan import failpoints
 from farspan.errors import NotReady
 from tests.jobs.stage import SITES, on_stage
 from tests.jobs.test_unserved import NIGHT, renewed, seal
@@ -44,3 +45,11 @@ async def test_but_not_for_one_that_has_its_rows_or_waits_for_the_next_night(sta
     await held_job(stage, "by-hand")
     night_ends.set()
     assert not (await stage.wait("night")).held_back
+
+
+@on_stage()
+async def test_nor_for_one_whose_cutoff_is_still_to_come(stage):
+    await stage.jobs["a"].submit(NIGHT, "night")
+    await stage.submit("noon", cutoff_us=failpoints.now_us() + 3600 * 10**6, deadline_s=7200)
+    await seal(stage)
+    assert not (await stage.jobs["a"].wait("night", timeout_s=30)).held_back

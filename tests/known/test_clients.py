@@ -1,5 +1,6 @@
 """Open bugs of loading and reading. Each is described in the README's known issues."""
 
+import bz2
 from contextlib import suppress
 
 import numpy as np
@@ -8,8 +9,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from farspan.client.loading import save
-from farspan.errors import BadInput, Conflict, Unavailable
+from farspan.client.loading import ingest, save
+from farspan.errors import BadInput, Conflict, NotReady, Unavailable
 from farspan.inputs.columns import Columns
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.sources import open_sources
@@ -20,6 +21,10 @@ from tests.inputs.support import read
 from tests.inputs.test_added_among_many import backfill
 from tests.inputs.test_added_before import add_as_0_2_0
 from tests.inputs.test_grown import NEW, OLD, add, crash, table, write_csv
+from tests.inputs.test_old_files import ANN, BO, aged, erase
+from tests.jobs.stage import SITES, on_stage
+from tests.jobs.test_unserved import NIGHT, seal
+from tests.support.site import eventually
 
 at_a_site = test_reruns.at_a_site
 
@@ -86,3 +91,46 @@ def test_the_file_of_a_sorted_arrow_table_keeps_the_users_of_its_range_index(tmp
     pq.write_table(pa.table(frame).sort_by("item"), path := tmp_path / "sorted.parquet")
     with suppress(BadInput):
         assert read(path) == {"0": {"b": 1}, "1": {"a": 1}}
+
+
+@pytest.mark.xfail(strict=True, reason="only its files' times date a line", raises=AssertionError)
+def test_a_copy_of_lines_that_left_an_erased_user_out_does_so_too(at_a_site, tmp_path_factory):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", 4)
+        folder, other = tmp_path_factory.mktemp("input"), ("cy", 2, 1)
+        aged(write_csv(folder / "0.csv", [ANN]), 3600)
+        erase(site, "ann")
+        write_csv(folder / "1.csv", [BO])
+        ingest(site.connection, "d", folder)
+        site.load([other])
+        for path in folder.iterdir():
+            path.touch()
+        ingest(site.connection, "d", folder)
+        site.check([BO, other])
+
+
+@pytest.mark.xfail(strict=True, reason="Arrow's reader stops there", raises=AssertionError)
+def test_a_bz2_file_with_an_empty_stream_is_read(tmp_path):
+    parts = b"user,item\nu,a\n", b"", b"v,a\n"
+    (path := tmp_path / "a.csv.bz2").write_bytes(b"".join(map(bz2.compress, parts)))
+    found = None
+    with suppress(BadInput):
+        found = read(path)
+    assert found == {"u": {"a": 1}, "v": {"a": 1}}
+
+
+@pytest.mark.xfail(strict=True, reason="a status lacks other sites' cuts", raises=AssertionError)
+@on_stage()
+async def test_a_night_waits_for_a_sealed_job_that_a_site_has_cut_for(stage):
+    await stage.jobs["a"].submit(NIGHT, "night")
+    await stage.rows["b"].seal("d", "monday")
+    await stage.submit("monday", wait_for_seal="monday")
+    await eventually(lambda: "monday" in stage.services("b").rows.store.state.pins)
+    await stage.put("b", "night")
+    await seal(stage)
+    await eventually(lambda: stage.latest() == [1] * len(SITES))
+    served = False
+    with suppress(NotReady):
+        served = not (await stage.jobs["a"].wait("night", timeout_s=5)).held_back
+    assert not served

@@ -122,7 +122,8 @@ class JobsClient:
             return []
         cuts = VersionsClient(self._connection).open(model, status.version).manifest.cuts.values()
         last_us = max(cut.cutoff_us for cut in cuts)
-        return [other.job for other in later if other.submitted_us < last_us]
+        earliest_us = {o.job: max(o.submitted_us, o.request.cutoff_us or 0) for o in later}
+        return [job for job, cut_us in earliest_us.items() if cut_us < last_us]
 
     def _wait(
         self,

@@ -21,6 +21,7 @@ from farspan.inputs.columns import Columns
 from farspan.inputs.earlier import earlier_states, former_readings, older_versions
 from farspan.inputs.entries import Source
 from farspan.inputs.fingerprint import lines_in
+from farspan.inputs.folders import may_have_failed
 from farspan.inputs.options import ReadOptions, UnknownItems
 from farspan.inputs.partitions import check_day
 from farspan.inputs.pool import Pool
@@ -190,6 +191,10 @@ def ingest(
         if not earlier.any_sampled and min(map(lines_in, unsampled)) < sum(staged.lines):
             on_reading(UNCOMPARED)
             chosen.append(UNCOMPARED)
+    if correct and (empty := next((each.beside_empty for each in sources), "")):
+        trial = _begin(client, dataset, staged, replace(run, intent=replace(intent, trial=True)))
+        if trial.corrects and not trial.finished:  # it would take that folder's rows back
+            raise may_have_failed(empty)
     # Unknown items would stay for good, though the load were refused.
     if unfinished or (staged.width > columns.count and unknown_items != "refuse"):
         try:

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from farspan.client.items import Item, ItemNames
 from farspan.client.long_table import LongTable, column_labels, column_values, usual_roles
 from farspan.errors import BadInput
+from farspan.inputs.roles import pandas_index
 
 Rows = Any
 """Raw values: a sparse matrix or 2-D array (rows, D), one `{item: value}` for each row, a table
@@ -128,6 +129,7 @@ def _read(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
         if labels == list(range(len(labels))):
             _one_reading(_table_values(rows), names)
         users = [label for label, role in usual_roles(rows).items() if role == "user"]
+        users += pandas_index(getattr(rows, "schema", None))[0]
         # A pivot may have its users beside its items, and they are no unknown item.
         are_items = (columns < names.width) | np.array([x not in users for x in labels], bool)
         given, columns = (

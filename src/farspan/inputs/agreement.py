@@ -59,6 +59,11 @@ def _numbered(sources: Sequence[Source], count: int | None, base: int | None) ->
             spans = [span for some in pool.map(_spans, unstated) for span in some]
         if base is None:
             base = int(svmlight and all(lowest > 0 for lowest, _ in spans))
+            if base and (sized := [each.name for each in sources if each.counts_from_0]):
+                raise BadInput(
+                    f"{sized[0]} has a size line, and so counts its items from 0, but the other "
+                    "svmlight files have no item 0; say how all of them count with --index-base"
+                )
         if count is None:
             count = min(max((top for _, top in spans), default=0) + 1 - base, MAX_COLUMNS)
     return Columns(count, index_base=base)

@@ -60,13 +60,17 @@ def open_delta(
         # One partition gives one order, on which `Staged.digest` depends.
         settings = {"datafusion.execution.target_partitions": 1}
         with _naming_faults():
-            scan = table.scan(columns, " AND ".join(map(_equals, chosen.items())) or None, settings)
+            where = " AND ".join(_equals(schema.field(key), text) for key, text in chosen.items())
+            scan = table.scan(columns, where or None, settings)
             rows, seen = max(1, table.count()), 0
         for batch in pa.RecordBatchReader.from_stream(scan):
             seen += len(batch)
             yield batch, min(1.0, seen / rows)
 
     table = DeltaTable(folder.url, version)
+    commit = folder / "_delta_log" / f"{table.version():020}.json"
+    if version is None and folder.system.get_file_info(str(commit.path)).size == 0:
+        raise BadInput(f"{commit} is empty, as a crash of its writer leaves; write it again")
     metadata = table.metadata()
     # Another format's log beside it may be the newer one, unless the table itself writes that.
     mirrors = metadata.configuration.get("delta.universalFormat.enabledFormats", "")
@@ -137,7 +141,8 @@ def _files(table: Any, chosen: Mapping[str, str | None]) -> dict[str, _Added]:
     if not len(actions) or not {f"partition.{key}" for key in chosen} <= {*actions.column_names}:
         return {}
     for column, value in chosen.items():
-        actions = actions.filter(pc.equal(actions[f"partition.{column}"].cast(pa.string()), value))
+        values = actions[f"partition.{column}"]
+        actions = actions.filter(pc.equal(values, pa.scalar(value).cast(values.type)))
     fields = {"path", "modification_time", "num_records", DELETED}.intersection(
         actions.column_names
     )
@@ -156,7 +161,8 @@ def _rewrites(commit: Mapping[str, Any]) -> bool:
     return mode == "overwrite" or bool(re.search("REPLACE|TRUNCATE", commit.get("operation", "")))
 
 
-def _equals(pair: tuple[str, str | None]) -> str:
-    """In SQL, with both as quoted text."""
-    column, value = pair[0].replace('"', '""'), str(pair[1]).replace("'", "''")
-    return f"\"{column}\" = '{value}'"
+def _equals(field: pa.Field, text: str | None) -> str:
+    """In SQL, which takes quoted text for a value of any type but a boolean."""
+    column, value = field.name.replace('"', '""'), str(text).replace("'", "''")
+    cast = "::BOOLEAN" if pa.types.is_boolean(field.type) else ""
+    return f"\"{column}\" = '{value}'{cast}"

@@ -56,6 +56,9 @@ class File:
     def url(self) -> str:
         return Path(self.path).as_uri() if self.is_local else _escape(self.name)
 
+    def real_path(self) -> str:
+        return os.path.realpath(self.path) if self.is_local else str(self.path)
+
     def identity(self) -> object:
         """The same under each of its names and links."""
         if not self.is_local:

@@ -63,7 +63,7 @@ class Walker:
         self._denied: set[str] = set()  # folders that may have a Delta log for all that is known
         self._arriving: dict[str, dict[str, str]] = {}
         self._hidden: File | None = None  # passed over in this walk, though it may hold rows
-        self._empty: File | None = None  # a folder without a marker
+        self.empty: File | None = None  # a folder without a marker
         self._needs_markers = full  # or else its writer is seen to leave them
 
     def walk(self, root: File) -> list[Found]:
@@ -77,11 +77,8 @@ class Walker:
             raise BadInput(f"the folder {root} has no files")
         if not found and self._hidden:
             raise _only_hidden(root, self._hidden)
-        if self._empty and self._needs_markers:
-            raise BadInput(
-                f"the folder {self._empty} has no files and no {SUCCESS}, as a failed export "
-                "leaves; write it again, or if it has no rows, remove it"
-            )
+        if self.empty and self._needs_markers:
+            raise may_have_failed(str(self.empty))
         if all(each.delta is None for each in found):
             self._check_surroundings(root, kind)
         unmarked = (each.place for each in found if not each.place.finished)
@@ -150,7 +147,7 @@ class Walker:
             if hidden and not (shown or named):
                 raise _only_hidden(place, folder / hidden[-1])
             if not (shown or finished):
-                self._empty = place
+                self.empty = place
             for name, kind in shown.items():
                 yield from self._walk(replace(folder / name, finished=finished), kind)
         else:
@@ -206,6 +203,13 @@ class Walker:
                     check_plain(folder, found)
             self._markers[folder.url] = found
         return self._markers[folder.url]
+
+
+def may_have_failed(folder: str) -> BadInput:
+    return BadInput(
+        f"the folder {folder} has no files and no {SUCCESS}, as a failed export leaves; "
+        "write it again, or if it has no rows, remove it"
+    )
 
 
 def _only_hidden(folder: File, example: File) -> BadInput:

@@ -74,7 +74,7 @@ def open_sources(
     check_same_roles(sources)
     check_same_headers(sources)
     check_all_or_no_values(sources)
-    return sources
+    return [replace(each, beside_empty=str(walker.empty or "")) for each in sources]
 
 
 def readings(sources: Sequence[Source]) -> list[str]:
@@ -161,7 +161,7 @@ def _open_found(options: ReadOptions, named: File, found: Found) -> Source:
         above = {"date": file.dated} | above
     elif not any(map(states_day, [above, *source.partitions])) and (day := date_in(folder)):
         above = {"folder's date": day} | above
-    partitions, places = [above, *source.partitions], (str(file.path), str(named.path))
+    partitions, places = [above, *source.partitions], (file.real_path(), named.real_path())
     source = replace(source, in_store=not file.is_local)
     return replace(source, partitions=partitions, identity=identity, places=places)
 

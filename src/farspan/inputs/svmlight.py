@@ -41,7 +41,7 @@ def open_svmlight(file: File, options: ReadOptions) -> Source:
         if seen != rows:
             raise BadInput(f"{file}, line 1: it promises {rows} rows, but the file has {seen}")
 
-    return matrix_source(file.name, columns, read_sized)
+    return replace(matrix_source(file.name, columns, read_sized), counts_from_0=True)
 
 
 def _read(file: File, encoding: str, skip_lines: int) -> Iterator[Entries]:

@@ -1,0 +1,21 @@
+# Parts of an input were misread, and a night waited for nothing
+
+**Found by** an independent, model-run test of the loaders' fixes.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| nightly.sh took a partition whose writer had died for a correction, and dropped its users. | Only `--full` refused an empty folder. | So does a load that corrects another. |
+| A Delta partition by a timestamp brought an erased user back, and was added twice. | Its files were sought by the text of the value, so it had none, and no time. | They are sought by the value. |
+| One by a boolean was refused. | SQL takes no text for a boolean. | It is cast. |
+| A Delta table whose last commit was empty loaded without those rows. | The library takes it for a commit of nothing. | It is refused. |
+| Short files were added again through a link. | They are known by their paths. | The paths are the real ones. |
+| `fit` read one svmlight file from 0 and another from 1. | Only the first had a size line. | That needs `--index-base`. |
+| An Arrow pivot's unnamed index raised `fraud_score`. | It counted as an unknown item. | It is left out. |
+| `job wait` hung on a job with a future `--cutoff`. This was new. | Only its submission was compared with the night's cut. | So is its cutoff. |
+
+**Not a bug.** `fit` takes one site with values and one without, as a federation does, and prints both readings.
+
+**Open, and not tried.** Lines that are copied or compacted after an erasure count as new, even if a load had left the user out of them. A bz2 file with an empty stream is refused.
+`job wait` passes over a later job that waits for its own seal, though a site may have cut for it. Only the home knows that.
+
+**Tests.** `tests/inputs/test_doubtful_parts.py`, the last ones of `test_two_readings.py` and `test_later_job.py`, and `tests/known/test_clients.py`.
