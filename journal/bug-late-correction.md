@@ -6,3 +6,5 @@
 - **Fix.** Compaction keeps a fence before the newest named load, until another load rules its correction out. Only an erasure reaches behind that fence.
 - **Test.** The first two of tests/inputs/test_late_repairs.py. An older test that expected the refusal now gets it only for history that an earlier release folded.
 - **Cost.** The rows that the newest named load replaced stay on disk until the next load: at most one more copy.
+- **Later,** an independent, model-run test found a second correction refused half way, if the first export had only erased users. History was kept from before the first batch with rows,
+  and looked for from before the first batch. The undoing now skips batches without rows (tests/inputs/test_erasing_loads.py).

@@ -9,6 +9,7 @@ import pytest
 
 from farspan.client import rows
 from farspan.client.loading import ingest
+from tests.inputs.test_late_repairs import erase_now
 from tests.inputs.test_outages import Bucket, store  # noqa: F401
 from tests.inputs.test_reruns import TODAY, YESTERDAY, at_a_site  # noqa: F401
 
@@ -55,3 +56,17 @@ def test_a_loaders_clock_does_not_date_a_stores_files(
         site.client.erase("d", ["u"])
         loaded = ingest(site.connection, "d", "s3://b/plain/a.parquet")
         assert loaded.erased_rows == (written_s < 0)
+
+
+def test_an_export_of_only_erased_users_can_be_corrected_twice(at_a_site):  # noqa: F811
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", items=["a", "b"])
+        site.load(before := [("bo", "a", 1), ("cy", "a", 1)])
+        site.client.erase("d", ["ann"])
+        night = {"load_id": "night", "correct": True, "as_of": YESTERDAY}
+        assert site.load([("ann", "a", 1)], **night).erased_rows == 1
+        site.load([("bo", "b", 2), ("cy", "b", 2)], **night)
+        erase_now(site, "nobody")
+        site.load([("bo", "b", 3)], **night)
+        site.check([("bo", "b", 3), before[1]])

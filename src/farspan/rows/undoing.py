@@ -75,7 +75,19 @@ def _exports(ledger: Ledger, correction: Load) -> list[Period]:
         for each in ledger.receipts.values()
         if each.load_id == correction.name and each.load_id not in ledger.loads
     ]
-    return sorted([*periods, (unrecorded[0], unrecorded[-1])] if unrecorded else periods)
+    periods = sorted([*periods, (unrecorded[0], unrecorded[-1])] if unrecorded else periods)
+    from_us = _first_rows_us(ledger, correction, periods[0][0]) if periods else 0
+    return [
+        (max(first_us, from_us), last_us) for first_us, last_us in periods if last_us >= from_us
+    ]
+
+
+def _first_rows_us(ledger: Ledger, correction: Load, began_us: int) -> int:
+    """History is kept from before the first batch with rows. Earlier ones may have had none."""
+    if began_us < next(iter(ledger.receipts.values())).time_us:  # those are forgotten
+        return began_us
+    own = (each for each in ledger.receipts.values() if each.load_name == correction.name)
+    return next((each.time_us for each in own if each.rows), began_us)
 
 
 def _batches(exports: list[Period], erased: list[Erased], runs: Runs) -> list[Batch]:
