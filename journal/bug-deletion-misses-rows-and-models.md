@@ -18,7 +18,7 @@ committed without those rows or any loss. And `dataset delete` succeeded althoug
 Wall clocks would have been simpler, but one that is behind would hide the loss. Marks alone would report a loss whenever a site had loaded anything while cut off, even before the deletion.
 
 **Cost.** With a site away, `dataset delete` takes up to 4 s longer. A site keeps the rows until it can ask the owner. If all machines of either site have booted since,
-or the owner was restored or retired, rows that the owner had not heard of count as a loss.
+rows that the owner had not heard of count as a loss. All do if the owner has since been restored or retired, or deleted under an earlier release, since nobody can then date the deletion.
 
 **Left.** A model that only an absent site has does not stop the deletion: the owner cannot tell that site from one without a model, and refusing would keep it from freeing its disks while any site is away.
 

@@ -12,3 +12,5 @@
 - **Weighed and dropped.** Releasing the reserve at the log's first failed write: jobs could then fill it before an erasure comes.
 - **Tests.** The last two of tests/rows/test_disks.py, and tests/jobs/test_full_disks.py.
 - **Cost.** None.
+
+A later independent, model-run test found that full disks took no revocation, so the certificate went on working. A revocation now releases the reserve too (`tests/node/test_full_site.py`).

@@ -29,6 +29,9 @@ backups from before the note existed went unnoticed, and that other sites never 
 and in the machine's cache folder. A log that is behind either counts as a copy. The finding is written down at once, since new entries would hide it after another restart.
 Revocations and seals now send a mark to the other sites.
 
+An independent, model-run test of that restored the snapshots on new machines, whose cache folders were empty. A node now also notes the identity of its `$CACHE_DIRECTORY`, and another one makes its data a copy.
+A cache in the home folder cannot count like that, or every restart of a site's containers would stop jobs.
+
 A file whose name holds the time would need no attributes, but its renaming would make files vanish under every backup. The time of a file's last change moves with `chown`.
 
 **Cost.** Up to 20 small unsynced writes a second on each node, and one small file outside the data folder.

@@ -173,3 +173,15 @@ async def test_a_site_that_noticed_its_own_restore_is_told_again(stage):
     await stage.lose("a")
     await eventually(lambda: stage.table("a").history.losses)
     await eventually(lambda: heard_us() > receipt.time_us, 30)
+
+
+@on_stage()
+async def test_a_snapshot_on_new_machines_is_noticed(stage, monkeypatch):
+    await asyncio.gather(*map(stage.stop, SITES))
+    await stage.start("b")
+    notes = [folder / restores.CACHE_NOTE_FILE for folder in folders(stage, "b")]
+    await eventually(lambda: all(note.exists() for note in notes))
+    await stage.stop("b")
+    monkeypatch.setenv("CACHE_DIRECTORY", str(notes[0].parent.with_name("new cache")))
+    await stage.start("b")
+    await eventually(lambda: stage.table("b").history.losses, 30)

@@ -9,6 +9,9 @@ from farspan.specs import ModelSpec
 from tests.border.test_leases import ALLOWANCE, Accounts, gateway
 from tests.jobs.conftest import by_snapshot  # noqa: F401
 from tests.jobs.stage import SITES, on_stage
+from tests.jobs.test_pasts import clean_up, commit_and_close
+from tests.jobs.test_site_changes import retire
+from tests.support.site import eventually
 
 
 def known(reason):
@@ -47,3 +50,17 @@ def test_bytes_that_a_crashed_gateway_never_sent_do_not_count_against_the_cap():
         return gateway(table).affords(ALLOWANCE * 3 // 4, Purpose.MESSAGES)
 
     assert asyncio.run(crash_before_sending())
+
+
+@known("only the owner that made a deletion knows when")
+@on_stage()
+async def test_a_site_that_took_no_rows_since_a_retired_owner_s_deletion_records_no_loss(stage):
+    await commit_and_close(stage, "j")
+    await stage.stop("c")
+    await clean_up(stage, "a")
+    await eventually(lambda: not stage.services("b").rows.has_dataset("d"))
+    await stage.stop("a")
+    await stage.start("c")
+    await retire(stage, "a", heir="b")
+    await eventually(lambda: not stage.services("c").rows.has_dataset("d"))
+    assert not stage.table("c").history.losses

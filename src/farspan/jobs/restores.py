@@ -16,16 +16,17 @@ from time import monotonic
 from typing import BinaryIO, Literal
 
 from farspan.concurrency import together, wait_at_most
-from farspan.disk import write_durably
+from farspan.disk import make_folder, write_durably
 from farspan.errors import NotReady, Unavailable
 from farspan.jobs.choices import outweighs
 from farspan.jobs.commands import Restored
 from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, SiteServices
-from farspan.jobs.tidemark import Tidemark
+from farspan.jobs.tidemark import Tidemark, lasting_folder
 from farspan.sitelog.store import log_path
 from farspan.transport.api import Method
 
 NOTE_FILE = "log-identity"
+CACHE_NOTE_FILE = "cache-identity"  # of the folder that has its tidemark, if that is to last
 DOUBT_FILE = "log-restored"  # has the backup's time, until the site has judged it
 NOTE_EVERY_S = 0.05
 LOOK_EVERY_S = 1.0
@@ -44,6 +45,8 @@ class Restores:
         self._log_file = log_path(site.host.config.data_dir)
         self._note = site.host.config.data_dir / NOTE_FILE
         self._doubt = site.host.config.data_dir / DOUBT_FILE
+        self._cache_note = site.host.config.data_dir / CACHE_NOTE_FILE
+        self._cache = _cache_identity()
         self._origin = self._look()
         self._tidemark = Tidemark(self._log_file, self._origin == "empty")
         self._passed = self._tidemark.read()
@@ -68,7 +71,9 @@ class Restores:
             return "empty"
         with self._log_file.open("rb") as log:
             copied = self._note.exists() and self._note.read_bytes() != _identity(log)
-        return "copy" if copied else "own"
+        noted = self._cache_note.read_bytes() if self._cache_note.exists() else b""
+        moved = noted and self._cache and noted != self._cache  # its tidemark stayed behind
+        return "copy" if copied or moved else "own"
 
     async def _answer(self, ago_s: float) -> Origin:
         """A node that has caught up only since then may have done so from the copies."""
@@ -95,6 +100,7 @@ class Restores:
             with contextlib.suppress(Unavailable):
                 await self._judge()
                 await host.io(self._doubt.unlink, True)
+                await host.io(write_durably, self._cache_note, self._cache)
                 await host.io(write_durably, self._note, _identity(log))
                 break
             await asyncio.sleep(RETRY_S)
@@ -157,8 +163,21 @@ def _is_at(file: BinaryIO, path: Path) -> bool:
     return os.path.samestat(os.fstat(file.fileno()), path.stat())
 
 
-def _identity(file: BinaryIO) -> bytes:
-    generation = b""
+def _cache_identity() -> bytes:
+    """Empty unless there is a cache folder that is meant to last."""
+    with contextlib.suppress(OSError):
+        if folder := lasting_folder():
+            make_folder(folder)
+            descriptor = os.open(folder, os.O_RDONLY)
+            try:
+                return _identity(descriptor)
+            finally:
+                os.close(descriptor)
+    return b""
+
+
+def _identity(file: BinaryIO | int) -> bytes:
+    descriptor, generation = file if isinstance(file, int) else file.fileno(), b""
     with contextlib.suppress(OSError):  # not every file system has generations
         generation = fcntl.ioctl(file, FS_IOC_GETVERSION, bytes(8))
-    return f"{os.fstat(file.fileno()).st_ino} {generation.hex()}\n".encode()
+    return f"{os.fstat(descriptor).st_ino} {generation.hex()}\n".encode()

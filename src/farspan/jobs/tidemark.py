@@ -52,8 +52,11 @@ class Tidemark:
         return [name for name in os.listxattr(self._log_file) if name.startswith(ATTRIBUTE)]
 
 
+def lasting_folder() -> Path | None:
+    """A cache folder that is meant to last, as systemd gives one. A home may be a container's."""
+    return Path(folder) if (folder := os.environ.get("CACHE_DIRECTORY")) else None
+
+
 def _cache_folder() -> Path:
-    """systemd sets the first for a unit that has a `CacheDirectory`."""
-    if folder := os.environ.get("CACHE_DIRECTORY"):
-        return Path(folder)
-    return Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "farspan")
+    home = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
+    return lasting_folder() or Path(home, "farspan")

@@ -53,7 +53,7 @@ class Credentials:
 
     def __init__(self, host: Host, make_room: Callable[[], Awaitable[None]] | None = None) -> None:
         self._host = host
-        self._make_room = make_room  # on full disks, for a deletion's first entry
+        self._make_room = make_room  # on full disks, for a deletion or a revocation
         self._identity = host.rpc.identity
         self._table = host.log.table("revoked", dict[str, Revocation], Revocation, {}, _apply)
         self._identity.is_revoked = self._is_revoked
@@ -91,7 +91,7 @@ class Credentials:
             if not log.caught_up or log.left_for_its_disk or log.differs:
                 raise Unavailable(log.trouble() or f"node {self._host.config.node} is catching up")
             if route.roles <= {"admin", "submitter"}:  # which may log nothing, or not from here
-                if self._make_room and route.verb == "DELETE":
+                if self._make_room and (route.verb == "DELETE" or route.path == "/v1/revocations"):
                     await self._make_room()
                 await log.log_attempt()
             return

@@ -96,7 +96,8 @@ def _become_node(start: Start) -> NoReturn:
         os.dup2(log, 2)
         with suppress(OSError):  # so that `top` tells the nodes apart
             Path("/proc/self/comm").write_text(start.name)
-        os.environ["CACHE_DIRECTORY"] = str(Path(start.arguments[0]).with_name("cache"))
+        os.environ.pop("CACHE_DIRECTORY", None)  # so that nodes write only into their own folder
+        os.environ["XDG_CACHE_HOME"] = str(Path(start.arguments[0]).with_name("cache"))
         if start.environment:
             command = [sys.executable, "-P", "-m", "farspan.node", *start.arguments]
             os.execve(sys.executable, command, os.environ | start.environment)
