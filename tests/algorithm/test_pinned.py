@@ -28,11 +28,11 @@ from tests.engine.harness import Run
 PINNED = {  # cold, then warm
     "crowded": ["4e5cd2e4bf164090", "03702521f19e6b76"],
     "crowded binary": ["63a29b37079ab922", "f02054eff7fc5fe4"],
-    "crowded private": ["b18c1a866775814b", "129440dd848ef1f8"],
+    "crowded private": ["837af19a195fb545", "109020af3975f254"],
     "thin": ["af3d8d8b8501295d", "7b65c28de2edf0a1"],
-    "thin private": ["107a19fd6d7ebfe7", "4f19ed3636844307"],
+    "thin private": ["cf94c5bf87a93115", "77ca4b32fa375c24"],
     "thin wide": ["69f5918423ff69e2", "cbe7fe1c07764deb"],
-    "thin wide private": ["8257022a90fae2a2", "0d834bff74172734"],
+    "thin wide private": ["8b82bb4ad235f0cf", "26185d66d5dd8b17"],
 }
 NEW_ROWS = 60
 SETTINGS = SolverSettings(max_privacy_cost=1)

@@ -72,6 +72,11 @@ class Sketcher:
             self._price = rows, await whole(w, rows.layout.strips)
             self.probes = await whole(probes.strips, rows.layout.strips)
 
+    @property
+    def scale(self):
+        """Of the values, in the job's messages."""
+        return self._price[0].columns.scale
+
     def on_reporter(self, search, outlet, asked):
         if search.rows.site.name == OBSERVER:
             self._probing = asked.probing

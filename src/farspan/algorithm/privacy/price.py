@@ -37,6 +37,7 @@ _MEAN_PROBES = 32  # the mean's squared error comes out within a quarter
 _NEAREST = 32  # spares, with which spikes are compared
 _SURE = 1.5  # times the probes' error, which is added, as understating is the worse fault
 _NOISE_ADDED = 0.6  # of that, for the error that their noise makes, or cheap nights are refused
+_MARKED = 0.64  # the squared cosine of a trend's probes with their signs
 _FAR = 3  # deviations
 _SLIGHT = 1 / 16  # a relative error
 _MOST_PROBED = 2  # a square over what the probes show of it
@@ -52,6 +53,7 @@ _MANY_PASSES = 6
 # Large values whose rows were scaled down by this share of the variance may pile up on an item.
 _SOME_SCALED = 0.002
 _DEAR = 0.008, 0.02  # costs. Below them, lone rows would make a job dear for nothing.
+_NEAR_TIES = 0.6  # of a dear job's residuals: what they miss of a flat spectrum
 # Where further passes would gain about this much, residuals point above that eigenvalue.
 _UNSETTLED, _UNSETTLED_SHARE = 0.02, 0.6
 
@@ -193,13 +195,11 @@ def _outside(probed: Array, along: Array) -> tuple[Array, int, Array]:
 
 
 def _couplings(trend: Array, probed: Array, squares: Array) -> Array:
-    """The residuals' parts along a trend, by the probes of both.
-
-    Half of what chance gives those is taken off: all of it understates, where the two nearly tie.
-    """
+    """The residuals' parts along a trend, by the probes of both, beyond what chance gives."""
+    trend = trend * math.sqrt(np.count_nonzero(trend) / (trend @ trend or 1))
     seen = trend @ probed / (trend @ trend or 1)
     chance = np.square(probed - trend[:, None] * seen).mean(axis=0) / (trend @ trend or 1)
-    return np.asarray(np.sqrt((seen * seen - chance / 2).clip(0, squares)))
+    return np.asarray(np.sqrt(((seen * seen - chance) / _MARKED).clip(0, squares)))
 
 
 def _appraised(
@@ -256,11 +256,14 @@ def _appraised(
     # Rough components that hardly top chance touch the true ones too little to show how strong.
     rough = min(squares.sum() / (_ROUGH**2 * (values @ values) or 1), 1)
     gain *= 1 + rough * min(chance / (values.mean() or 1), 1)
+    # Noisy Gram matrices mix in near ties, which hardly shows in a residual.
+    gain *= 1 + _NEAR_TIES * min(chance / (least or 1), 1) * dearness(gain / (values.sum() or 1))
     # A trend that clearly displaces the weakest component leaves nothing of that one to mend.
-    mended = (slopes * (signed - np.square(couplings)))[values.argmin()].clip(0)
+    added = _SURE * errors * errors / (np.sqrt(errors @ errors) or 1)
+    mended = (slopes * (signed - np.square(couplings)) + added)[values.argmin()].clip(0)
     displaced = np.clip(others.max(initial=0) - values.min() - mended, 0, mended)
     gain += spikes.gain(values, others, couplings) - displaced
-    gain += spikes.gain(values, rivals, np.zeros(len(values)))
+    gain += spikes.gain(values / (1 + max(joint.misplaced[0], 0)), rivals, np.zeros(len(values)))
     gain += _UNSETTLED_SHARE * missed * missed / (missed + _UNSETTLED) * values.sum()
     if joint.scalars[3] > max(_SOME_SCALED * whole, _FAR * np.sqrt(joint.spread[2])):
         dear = dearness(gain / (values.sum() + gain or 1))

@@ -18,7 +18,7 @@ from farspan.algorithm.privacy.noise import Outlet
 from farspan.algorithm.privacy.scores import Scores
 from farspan.algorithm.privacy.sizes import Guard, RowSizes
 from farspan.algorithm.rows import Rows
-from farspan.arrays import Array, reciprocal
+from farspan.arrays import Array
 from farspan.sums.masked import Masks
 
 _FEWEST = 32
@@ -26,6 +26,8 @@ _AFFORDABLE = 3e-4  # the deviation that the noise may give the cost
 _CAP_SQUARED = 40  # about, for each component, in usual entries: it leaves most long rows whole
 _WHOLE, _BEYOND = 0.98, 2  # the least share of rows under the cap, and its most over the eighth row
 _QUANTILE, _VALUES = 0.02, 0.96  # shares of the exposure; there are two quantiles
+# Where even the fewest probes would leave the cost to chance, the noise is up to halved, unpaid.
+_EASED, _LEAST_EASED = 2, 3.2  # that factor, and the sigma below which it does not go
 _MOST_SPARED = 4  # times the cap
 _STEPS = 16  # of rounding, in one deviation of the noise
 
@@ -36,9 +38,8 @@ def _entry_parts(own: RowSizes, white: Array, shown: int) -> Array:
     Exact PCA follows long rows. One with more entries than there are probes cannot be solved for
     even without noise, so it counts for less.
     """
-    entries = np.square(own.lengths * reciprocal(own.amplitudes))
     parts = sizes.row_lengths(white) * own.amplitudes / np.square(own.factors)
-    return np.asarray(parts / (entries / shown).clip(1, _MOST_SPARED))
+    return np.asarray(parts / (own.unknowns / shown).clip(1, _MOST_SPARED))
 
 
 class Probing(NamedTuple):
@@ -66,13 +67,16 @@ class Probing(NamedTuple):
         return np.asarray(np.sum(sent, axis=0).view(np.int64) * (self.units / _STEPS))
 
 
-def _afforded(columns: Columns, values: Array, sigma: float, most: int) -> tuple[int, float]:
-    """The number of probes and the cap, by figures that all sites know. `sigma` is one site's."""
+def _afforded(columns: Columns, values: Array, paid: float, most: int) -> tuple[int, float, float]:
+    """The number of probes, the cap and one site's sigma, by figures that all sites know."""
+    share = dose.own_share(columns, True)
     slope = np.linalg.norm(values / (values - values.min() / 2)) / (values.sum() * columns.rows)
-    each = sigma * sigma * max(columns.private_sites, 1) * math.sqrt(2) * slope / _AFFORDABLE
-    usual = _CAP_SQUARED * len(values) * columns.trace / max(columns.entries, 1)
-    shown = int(np.clip((each * usual or 1) ** -2, _FEWEST, most))
-    return shown, float(each * math.sqrt(shown)) ** -0.5
+    each = max(columns.private_sites, 1) * share * math.sqrt(2) * slope / _AFFORDABLE
+    usual = _CAP_SQUARED * len(values) * columns.trace / max(columns.entries, 1) or 1
+    least = min(max(paid / _EASED, _LEAST_EASED), paid)
+    sigma = float(np.clip((each * usual * math.sqrt(_FEWEST)) ** -0.5, least, paid))
+    shown = int(np.clip((sigma * sigma * each * usual) ** -2, _FEWEST, most))
+    return shown, float(each * math.sqrt(shown)) ** -0.5 / sigma, sigma * math.sqrt(share)
 
 
 async def agree(
@@ -83,9 +87,8 @@ async def agree(
     The outlet's key must depend on all that decides the site's sums.
     """
     site, columns, secret = rows.site, rows.columns, outlet.key.derive("masks")
-    sigma = outlet.deviation(_VALUES) * math.sqrt(dose.own_share(columns, True))
     scales = np.sqrt(values / columns.rows)
-    shown, afforded = _afforded(columns, values, sigma, most)
+    shown, afforded, sigma = _afforded(columns, values, outlet.deviation(_VALUES), most)
 
     def histogram(own: RowSizes, white: Array) -> Array:
         return sizes.histogram(_entry_parts(own, white, shown))

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.algorithm.columns import Columns
-from farspan.algorithm.privacy import sizes, spikes, trace
+from farspan.algorithm.privacy import peaks, sizes, spikes, trace
 from farspan.algorithm.privacy.noise import LEAST_SIGMA, Outlet
 from farspan.algorithm.privacy.probing import Probing
 from farspan.algorithm.privacy.scores import Chunks
@@ -32,6 +32,7 @@ _DILUTION = 20
 _USUAL = 0.9  # the quantile of the rows whose parts the noise covers
 _BEYOND, _MOST_PART = 2, 4  # the longest row that counts: times the company's, and the covered one
 BLUR = 0.03  # the noise on a sum of what lies beyond, relative to it
+_PEAKS = 1 / 3  # of sigma: the noise on a component's squares, over a row's largest part
 _SURE, _FAR = 3, 5  # deviations
 
 
@@ -71,6 +72,7 @@ class _Bounds(NamedTuple):
 
     covered: Array
     caps: Array
+    peaks: Array  # on each component
 
 
 class _Sweep(NamedTuple):
@@ -95,7 +97,11 @@ def _measures(scales: Array, own: RowSizes, z: Array) -> Array:
 
 
 def _bounds(outlet: Outlet, counts: Array, usual_length: float) -> _Bounds:
-    """From histograms of the `_measures`."""
+    """From histograms of the `_measures`, and of the peaks."""
+    counts, own = (
+        counts[: 2 * sizes.RUNGS].reshape(2, -1),
+        peaks.caps(outlet, counts[2 * sizes.RUNGS :]),
+    )
     usual, top = (
         np.array([outlet.quantile("bound", 1, each, share) for each in counts])
         for share in (_USUAL, 1)
@@ -103,7 +109,9 @@ def _bounds(outlet: Outlet, counts: Array, usual_length: float) -> _Bounds:
     caps = top * _BEYOND
     covered = np.maximum(usual, caps / _MOST_PART)
     covered[0] = usual[0] or usual_length  # a length names no item, and the entries' count shows it
-    return _Bounds(covered, caps) if outlet.private else _Bounds(0 * caps, np.full(2, np.inf))
+    if not outlet.private:
+        covered, caps = 0 * caps, np.full(2, np.inf)
+    return _Bounds(covered, caps, own)
 
 
 def sum_cover(columns: Columns, paid: Outlet) -> float:
@@ -147,19 +155,24 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
     shapes = (k,), (k,), (p, k), (k,), (p, k), (5,), (sizes.RUNGS,), (p,), (k,), tiers
 
     def histograms(own: RowSizes, z: Array) -> Array:
-        return np.array([sizes.histogram(each) for each in _measures(scales, own, z)])
+        lengths = map(sizes.histogram, _measures(scales, own, z))
+        return np.concatenate([*lengths, peaks.histograms(own, z / scales.astype(z.dtype))])
 
     async def bounds() -> _Bounds:
         entries = survey.entries @ sizes.height(np.arange(sizes.RUNGS)) / max(rows.count, 1)
         return _bounds(outlet, await counted(), survey.unit * math.sqrt(entries))
 
-    def of_chunk(caps: Array, along: Array, own: RowSizes, z: Array, probed: Array) -> _Sweep:
+    def of_chunk(bound: _Bounds, along: Array, own: RowSizes, z: Array, probed: Array) -> _Sweep:
         factors, measures = own.factors, _measures(scales, own, z)
         outside = probed - combine([lambda: z], along.T)
         out = sizes.row_lengths(outside) / np.sqrt(p) / factors
         if len(rows.columns.full):  # whose means were taken from the scaled values
             measures[0, factors < 1] = np.hypot(sizes.row_lengths(z) / factors, out)[factors < 1]
-        (short, kept), parts = map(sizes.weights, measures, caps), asked.probing.weights(own, z)
+        (short, kept), parts = (
+            map(sizes.weights, measures, bound.caps),
+            asked.probing.weights(own, z),
+        )
+        kept = np.minimum(kept, peaks.weights(bound.peaks, own, z / scales.astype(z.dtype)))
         squares, beyond = np.square([measures[0], out]), 1 - np.square(short)
         whole, lost = (np.array([parts, 1 - parts]) / np.square(factors)).astype(z.dtype)[..., None]
         over = np.flatnonzero(parts < 1)
@@ -180,15 +193,17 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
             np.array([inner(a := long[each], a) for each in tiers[tiers[:, 0]].T]),
         )
 
-    def term(caps: Array, along: Array, chunks: Callable[[], Chunks], probe: Deferred) -> Array:
+    def term(bound: _Bounds, along: Array, chunks: Callable[[], Chunks], probe: Deferred) -> Array:
         probed, flat = probe(), np.zeros(sum(map(math.prod, shapes)))
         for span, own, z in chunks():
-            flat += np.concatenate([a.ravel() for a in of_chunk(caps, along, own, z, probed[span])])
+            flat += np.concatenate(
+                [a.ravel() for a in of_chunk(bound, along, own, z, probed[span])]
+            )
         return flat
 
     async def of_shard(shard: int) -> Deferred:
-        caps, chunks = (await bounds()).caps, await scores.chunks(guard, shard)
-        return partial(term, caps, await along(), chunks, await probes.part(shard))
+        bound, chunks = await bounds(), await scores.chunks(guard, shard)
+        return partial(term, bound, await along(), chunks, await probes.part(shard))
 
     async def swept() -> _Sweep:
         parts = np.split(await summed(), np.cumsum([math.prod(shape) for shape in shapes[:-1]]))
@@ -210,10 +225,12 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
     def blurred(name: str, value: float) -> float:
         return float(outlet.noised(name, np.array([value]), BLUR * value)[0])
 
-    def summarise(sweep: _Sweep, covered: Array, found: tuple[Array, Array]) -> Report:
-        (length, white), sigma = covered, outlet.sigma
+    def summarise(sweep: _Sweep, bound: _Bounds, found: tuple[Array, Array]) -> Report:
+        (length, white), sigma = bound.covered, outlet.sigma
+        peak = bound.peaks if outlet.private else np.zeros(k)
         whole, longer, outside, further, removed = sweep.scalars
-        noise = sigma * white * white / k * max(math.sqrt(k) / 3, 1) * np.square(scales)
+        usual = max(white * white / k, float(white > 0)) * max(math.sqrt(k) / 3, 1)
+        noise = sigma * np.maximum(usual, _PEAKS * peak * peak) * np.square(scales)
         excess = sweep.excess
         if outlet.private and not white and rows.layout.settings.centre:  # it tells no `sums`
             excess = (excess - np.square(sweep.scores) / max(rows.count, 1)).clip(0)
@@ -235,7 +252,7 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
         cover = paid.deviation(_OFFSETS) * outlet.amplitude(1, survey) * math.sqrt(asked.checked)
         return Report(
             squares + blurred("excess", excess.sum()) * shares,
-            outlet.noised("sums", sweep.sums, sigma * white * scales),
+            outlet.noised("sums", sweep.sums, sigma * np.maximum(white, peak) * scales),
             asked.probing.sent(sweep.probed),
             np.square(asked.probing.units) * outlet.private,
             abs(blurred("lost", lost)) * np.sqrt(gaps / k),
@@ -243,7 +260,7 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
             np.r_[outlet.noised("trace", spread, square), square * square],
             np.r_[
                 outlet.noised("outside", np.array([outside]), out),
-                np.square(noise).sum(),
+                sizes.rounded_up(np.square(noise).sum()),
                 outlet.noised("entries", np.array([asked.resolved_entries]), sigma * guard.long),
                 outlet.noised("removed", np.array([blurred("removed", removed)]), square),
                 outlet.noised("taken", taken, sum_cover(rows.columns, paid)),
@@ -256,7 +273,7 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
     async def report() -> Report:
         sweep = await swept()
         found = await measure(sizes.quantile(sweep.outside, 1), weakest(sweep))
-        return await site.compute(summarise, sweep, (await bounds()).covered, found)
+        return await site.compute(summarise, sweep, await bounds(), found)
 
     counted = scores.sample(site, "final lengths", guard, histograms)
     summed = total(site, "appraisal", guard.sizes.units, of_shard)

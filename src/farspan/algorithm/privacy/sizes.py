@@ -109,6 +109,11 @@ class RowSizes(NamedTuple):
         means = self.lengths * reciprocal(np.sqrt(self.entries.astype(np.float64)))
         return np.asarray(np.maximum(means, self.peaks / _PEAK))
 
+    @property
+    def unknowns(self) -> Array:
+        """How many entries of its amplitude would make each row as long."""
+        return np.asarray(np.square(self.lengths * reciprocal(self.amplitudes)))
+
     def of_rows(self, span: slice) -> "RowSizes":
         """Those of some rows."""
         return RowSizes(*(each[span] for each in self[:-1]), self.digest)  # type: ignore[call-arg]

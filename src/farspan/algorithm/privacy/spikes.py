@@ -3,7 +3,8 @@
 The long rows' probes hint at such directions, but get their variances wrong by a tenth or more. So
 a site that sees a strong hint makes the directions from its own rows, and measures all its rows
 along them. Only those variances leave, with rough probes that match them to other sites'. Those
-get noise as large as any one row's part, and what may be one row's shows none.
+get noise as large as any one row's part, and what may be one row's shows none. No noise that
+leaves them of use would hide a short row, so they are of the other rows alone.
 """
 
 from collections.abc import Awaitable, Callable, Iterator
@@ -30,6 +31,8 @@ _HINTS = 20  # for each tier
 _STRONG = 0.25, 0.6  # of the site's share of eigenvalue k: for several rows, and for one
 _GROUPS = 1.5, 4  # times the longest row's square: the variance of a few rows, and of many
 _MARKS = 0, 120  # signs, of what may be one row and of a few. Many rows show all probes, rounded.
+_SHORT = 32  # entries of about half its largest: with fewer, a row could be solved for from marks
+_POINTING = 0.4  # the cosine with all rows' probes, from which the other rows' are marks
 _ALONE = 0.1  # of eigenvalue k: the variance from which a spike without marks may matter
 _MOST_ALONE = 8  # such spikes of a site
 _UNMARKED = 0.25  # of it, which is taken to be the strongest trend's
@@ -96,31 +99,34 @@ class Search(NamedTuple):
 
         def scored(
             inside: Array, chunks: Callable[[], Chunks], probe: Deferred, score: Deferred
-        ) -> Iterator[tuple[Array, ...]]:
-            """Which rows are long, and their scores on the components, probes and directions."""
+        ) -> Iterator[tuple[Any, ...]]:
+            """Some rows' sizes, and their scores on the components, probes and directions."""
             probed, hinted = probe(), score()
             for span, own, z in chunks():
                 t = hinted[span] - combine([partial(np.asarray, z)], inside)
                 yield (
-                    self.tiers(own)[:, :1],
+                    own,
                     *(a / own.factors[:, None] for a in (z, probed[span], t)),
                 )
 
         def sums(*parts: Any) -> Array:
             summed = np.zeros((k + probes.width + 2 * width + 1, width + 1))
-            for long, z, probed, t in scored(*parts):
-                ones = np.ones((len(t), 1))
+            for own, z, probed, t in scored(*parts):
+                ones, long = np.ones((len(t), 1)), self.tiers(own)[:, :1]
                 summed += inner(np.hstack([z, probed, t * long, t, ones]), np.hstack([t, ones]))
             return summed
 
-        def row_parts(mix: Array, along: Array, *parts: Any) -> Array:
-            """For each spike, a histogram of the rows' parts of its probes."""
-            counts = np.zeros((SPIKES, sizes.RUNGS), np.int64)
-            for _, z, probed, t in scored(*parts):
-                outside = sizes.row_lengths(probed - combine([partial(np.asarray, z)], along.T))
-                each = abs(combine([partial(np.asarray, t)], mix)) * outside[:, None]
-                counts += [sizes.histogram(own / np.sqrt(len(along))) for own in each.T]
-            return counts
+        def row_parts(found: _Found, along: Array, *parts: Any) -> Array:
+            """For each spike, a histogram of the rows' parts of its probes, and the long rows'."""
+            summed = np.zeros((SPIKES, sizes.RUNGS + len(along)))
+            for own, z, probed, t in scored(*parts):
+                outside = probed - combine([partial(np.asarray, z)], along.T)
+                t = combine([partial(np.asarray, t)], found.mix)
+                each = abs(t).T * sizes.row_lengths(outside) / np.sqrt(len(along))
+                many = (own.entries >= _SHORT) & (2 * own.lengths >= _SHORT**0.5 * own.peaks)
+                summed[:, : sizes.RUNGS] += [sizes.histogram(own) for own in each]
+                summed[:, sizes.RUNGS :] += inner(t[many] - found.means, outside[many])
+            return summed
 
         async def inputs(shard: int) -> tuple[Any, ...]:
             parts = await probes.part(shard), await on_hints.part(shard)
@@ -133,18 +139,23 @@ class Search(NamedTuple):
             return await site.compute(_spikes, await summed(), await overlap(), await along())
 
         async def parts_term(shard: int) -> Deferred:
-            mix = (await site.shared.run("spikes", strongest)).mix
-            return partial(row_parts, mix, await along(), *await inputs(shard))
+            spikes = await site.shared.run("spikes", strongest)
+            return partial(row_parts, spikes, await along(), *await inputs(shard))
 
         async def spikes(longest: float, weakest: float) -> tuple[Array, Array]:
             if not (await hints()).any():
                 return np.zeros(SPIKES), np.zeros((SPIKES, probes.width), np.int8)
-            values, long, _, seen = await site.shared.run("spikes", strongest)
-            largest = np.array([sizes.quantile(counts, 1) for counts in await parted()])
+            values, long, _, seen, _ = await site.shared.run("spikes", strongest)
+            counts, shown = np.split(await parted(), [sizes.RUNGS], axis=1)
+            largest = np.array([sizes.quantile(each, 1) for each in counts])
+            noise = largest * (outlet.sigma / LEAST_SIGMA * outlet.private * probes.width**0.5)
+            most = sizes.row_lengths(seen) * np.hypot(sizes.row_lengths(shown), noise)
+            veiled = (seen * shown).sum(axis=1) <= _POINTING * most
             # A site's direction leans to its own rows, so all sites' fall short by a row each.
             values = (values + usual * usual) * (values > 0)
             size = np.searchsorted(np.multiply(_GROUPS, longest * longest), long)
-            return _shown(outlet, values, size, seen, largest, weakest)
+            size *= ~veiled | (2 * long > values)  # usual rows' directions show in the residuals
+            return _shown(outlet, values, size, shown, veiled, largest, weakest)
 
         usual = sizes.quantile(guard.survey.lengths, TIERS[0])
         precision = EXACT if rows.layout.textbook else Precision("int8", 12)
@@ -183,6 +194,7 @@ class _Found(NamedTuple):
     long: Array  # the long rows' part of them
     mix: Array
     probes: Array
+    means: Array  # of the rows' scores
 
 
 def _spikes(sums: Array, overlap: Array, along: Array) -> _Found:
@@ -197,23 +209,33 @@ def _spikes(sums: Array, overlap: Array, along: Array) -> _Found:
     unit = scale[:, None] * axes * reciprocal(np.sqrt(lengths * (lengths > 1e-3)))
     values, turn = (a[..., ::-1][..., :SPIKES] for a in np.linalg.eigh(unit.T @ scatter @ unit))
     mix = unit @ turn
-    return _Found(values, (long @ mix * mix).sum(axis=0), mix, ((probed - along @ scores) @ mix).T)
+    seen, means = ((probed - along @ scores) @ mix).T, sums[-1, :-1] @ mix / max(sums[-1, -1], 1)
+    return _Found(values, (long @ mix * mix).sum(axis=0), mix, seen, means)
 
 
 def _shown(
-    outlet: Outlet, values: Array, size: Array, seen: Array, largest: Array, weakest: float
+    outlet: Outlet,
+    values: Array,
+    size: Array,
+    seen: Array,
+    veiled: Array,
+    largest: Array,
+    weakest: float,
 ) -> tuple[Array, Array]:
-    """The variances and marks that may leave. `largest` is any row's part of each one's probes."""
+    """The variances and marks that may leave. `largest` is any row's part of each one's probes.
+
+    A spike that is `veiled` lies in short rows. Its one mark says that it may be any other.
+    """
     seen = outlet.noised("marks", seen, largest[:, None] * outlet.sigma / LEAST_SIGMA)
     seen *= reciprocal(np.sqrt(np.square(seen).mean(axis=1, keepdims=True)))
     # Odd numbers, which are two for each deviation. Zeros are not shown.
     marks = np.where(size[:, None] < len(_MARKS), np.sign(seen), 2 * np.floor(seen) + 1)
     marks *= np.arange(seen.shape[1]) < np.r_[_MARKS, seen.shape[1]][size, None]
+    marks[veiled & (size > 0)] = np.arange(seen.shape[1]) == 0
     matters = (size == 0) & (values > _ALONE * weakest)
     values = outlet.noised("spikes", values, np.where(size > 0, *_BLUR[::-1]) * values)
-    return values * ((size > 0) | (matters & (matters.cumsum() <= _MOST_ALONE))), marks.astype(
-        np.int8
-    )
+    matters &= matters.cumsum() <= _MOST_ALONE
+    return values * ((size > 0) | matters), marks.astype(np.int8)
 
 
 def joined(
@@ -228,6 +250,8 @@ def joined(
     """
     some = np.flatnonzero(spikes > 0)
     lengths, marks, site = np.sqrt(spikes[some]), marks[some].astype(np.float64), some // SPIKES
+    veiled = np.count_nonzero(marks, axis=1) == 1
+    marks[veiled] = 0
     signs, fine = np.sign(marks), marks[:, -1] != 0
     common = (abs(signs) @ abs(signs).T).clip(1)
     agreement = signs @ signs.T / common
@@ -254,14 +278,17 @@ def joined(
     )
     joint += chances.sum() - chances[np.unique(site)] @ (shares / least)
     # Nothing shows whether a site's spike without marks is the strongest one's like.
-    top, unmarked = joint.argmax(), (own * spikes[some] * ~marks.any(axis=1)).max(axis=1)
-    unmarked = (unmarked - chances[np.unique(site)]).clip(0) * (1 - shares / least)[:, top]
+    top, marked = joint.argmax(), np.count_nonzero(marks, axis=1) > 0
+    unmarked, hidden, beside = (
+        ((own * spikes[some] * kind).max(axis=1) - chances[np.unique(site)]).clip(0)
+        * (1 - shares / least)[:, top]
+        for kind in (~marked, veiled, marked)
+    )
     # The fewer items there are, the more of a lone row lies along the strongest.
     crowding = np.clip((_FEW_ITEMS[1] / items - 1) / (_FEW_ITEMS[1] / _FEW_ITEMS[0] - 1), 0, 1)
-    joint[top] += max(crowding, _UNMARKED) * unmarked.sum()
-    if not marks[abs(axes[:, top]).argmax()].any():  # the strongest is such a row
-        beside = (own * spikes[some] * marks.any(axis=1)).max(axis=1) - chances[np.unique(site)]
-        joint[top] += crowding * beside.clip(0) @ (1 - shares / least)[:, top]
+    joint[top] += np.maximum(max(crowding, _UNMARKED) * unmarked, hidden).sum()
+    if not marked[strongest := abs(axes[:, top]).argmax()]:
+        joint[top] += max(crowding, veiled[strongest]) * beside.sum()
     joint *= _SURE + _BESIDE * spared * (1 - spared) * (spared < _SPARED)
     return joint, ways[:, joint.argmax()] * np.sqrt(len(ways))
 

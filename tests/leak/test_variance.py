@@ -1,4 +1,4 @@
-"""The probes in `variance` are a compressed copy of every line, and other rows do not hide one."""
+"""No field of `variance` shows a row to a reader who can take the other rows out."""
 
 import numpy as np
 import pytest
@@ -6,9 +6,10 @@ import scipy.sparse as sp
 
 from farspan.algorithm.privacy import noise, probing
 from farspan.codec.exact import unpack
-from farspan.specs import Allowance
+from farspan.specs import Allowance, SolverSettings
 from tests.leak.observe import Watcher
-from tests.privacy.test_price import ANY_COST
+from tests.leak.sensing import pursued
+from tests.privacy.test_price import ANY_COST, assert_honest
 
 COMMON, COLUMNS, OWN = 100, 200, 7
 NIGHT = Allowance(0.015, 0.015)
@@ -45,10 +46,17 @@ def test_a_heavy_row_cannot_be_read_off_the_probes_of_a_large_site(value, sites)
     assert np.isin(loudest, items).sum() <= 3
 
 
-@pytest.mark.parametrize("warm", [False, True], ids=["first job", "night"])
+@pytest.mark.parametrize(("warm", "eased"), [(False, True), (True, False), (True, True)])
 @pytest.mark.parametrize(("value", "sites"), [(1, 2), (6, 3), (20, 2), (1e4, 4)])
-def test_the_probes_show_no_more_of_an_entry_than_is_paid_for(monkeypatch, value, sites, warm):
-    """To a reader who knows every other row, and so in any sum or difference of jobs."""
+def test_the_probes_show_no_more_of_an_entry_than_is_paid_for(
+    monkeypatch, value, sites, warm, eased
+):
+    """To a reader who knows every other row, and so in any sum or difference of jobs.
+
+    So few rows cannot afford a night's noise, which is then halved.
+    """
+    if not eased:
+        monkeypatch.setattr(probing, "_EASED", 1)
     matrices, items = beside_few_items(value, sites, 8000)
     for x in matrices[:2]:  # the row has large scores, and a site like it raises the cap
         x.data[np.isin(x.indices, items)] = 2
@@ -66,7 +74,7 @@ def test_the_probes_show_no_more_of_an_entry_than_is_paid_for(monkeypatch, value
     monkeypatch.setattr(probing.Probing, "sent", lambda *a: sums.append(a) or sent(*a))
     _, probed, _ = heard(matrices, **how)
     paid = min(noise._PROBES_SHARE * (NIGHT.usual if warm else 3), noise._MOST_FOR_PROBES)
-    assert paid / 4 < max(parts) / (sites - 1) <= paid
+    assert paid / 4 < max(parts) / (sites - 1) <= paid * (4 if warm and eased else 1)
 
     others = [(own, a[: own.shown]) for own, a in sums if own.masks._place]
     exact = sum(a / own.units for own, a in others) / np.sqrt(sites - 1)
@@ -79,3 +87,36 @@ def test_one_site_s_probes_are_masked():
     for payload in sent:
         bits = np.unpackbits(unpack(payload, 2**30)[2].view(np.uint8)).reshape(-1, 64)
         assert abs((bits[:, 1:] == bits[:, :-1]).mean() - 0.5) < 0.02
+
+
+def test_a_few_heavy_rows_that_overlap_do_not_show_in_their_trend_s_marks():
+    (observer, own), order = beside_few_items(0, rows=20_000)[0], np.arange(COMMON, COLUMNS)
+    items, rows = np.random.default_rng(0).permutation(order)[:13], np.zeros((3, COLUMNS))
+    for row, rest in zip(rows, items[4:].reshape(3, 3), strict=True):
+        row[[*items[:4], *rest]] = 30
+    sites, how, added = [observer, sp.vstack([own, sp.csr_array(rows)], "csr")], {}, 0
+    for _ in range(4):
+        result, _ = (watcher := Watcher()).run(sites, 8, ANY_COST, policy="private", **how)
+        marks = watcher.sketcher.probed(result, watcher.items).marks[1, 0].astype(float)
+        probes = watcher.sketcher.probes[COMMON:].astype(float)
+        added += marks * np.sign(rows.sum(axis=0)[COMMON:] @ probes @ marks)
+        how = {"parent": result, "warm": True, "allowance": NIGHT}
+        assert_honest(sites, result)
+    guess = next(each for each in pursued(probes[:, :120], added[:120]) if len(each) >= len(items))
+    assert np.isin(COMMON + guess, items).sum() <= 6
+
+
+@pytest.mark.parametrize("value", [1, 2, 20])
+def test_a_row_whose_items_are_components_does_not_show_in_their_squares(monkeypatch, value):
+    """The site's other rows have other items, so a reader knows what they add there."""
+    rng, row, told, noised = np.random.default_rng(0), np.zeros((1, 60)), [], noise.Outlet.noised
+    row[0, rng.choice(30, OWN, replace=False)] = value
+    first, second = (ones(rng, 30, 20_000, 3)[:, :60] for _ in range(2))
+    crowd, settings = second[:, ::-1], SolverSettings(centre=False, max_privacy_cost=1)
+    monkeypatch.setattr(noise.Outlet, "noised", lambda *a: told.append(a[1:]) or noised(*a))
+    sites, watcher = [first, sp.vstack([crowd, sp.csr_array(row)], "csr")], Watcher()
+    w = watcher.sketcher.probed(watcher.run(sites, 60, settings, policy="private")[0], None).w
+    known = np.square(crowd @ w * watcher.sketcher.scale).sum(axis=0)
+    others = np.square(w[:30]).sum(axis=0) > 0.5
+    shown = [abs(a - known)[others] / each[others] for name, a, each in told if name == "squares"]
+    assert min(each.max() for each in shown) < 0.2  # a year's nights then show 4 deviations
