@@ -12,7 +12,7 @@
 - A site keeps the hashes of all files. Those of a file under four lines include its path, so that thousands of tiny files refuse no later load by chance.
 - The loader gets the samples of the day's 1,000 smallest additions, and looks for those lines among all of its own.
 - Under four lines count if that load was the last from the same path: a file that only grows has its last state.
-- Releases up to 0.2.0 left no sample, so a file of theirs that was rewritten counted twice too. Until the day has an addition with a sample, the loader sends its rows with the lowest hashes, and the site compares them with
+- Releases up to 0.2.0 left no sample, so a file of theirs that was rewritten counted twice too. So the loader sends its rows with the lowest hashes, and the site compares them with
   the rows that it stores. A load that has seven eighths of those entries, with sums as large, is refused.
 
 **Test.** `tests/inputs/test_added_among_many.py` and `test_unsampled.py`.

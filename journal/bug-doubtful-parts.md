@@ -9,6 +9,7 @@
 | One by a boolean was refused. | SQL takes no text for a boolean. | It is cast. |
 | A Delta table whose last commit was empty loaded without those rows. | The library takes it for a commit of nothing. | It is refused. |
 | Short files were added again through a link. | They are known by their paths. | The paths are the real ones. |
+| After 0.2.0, one small addition let a rewritten export count twice. | The comparison with the stored rows ended at the first addition with a sample. | It goes on for any load with half as many lines as 0.2.0 added, at the cost of sending up to 524,288 entries once more. |
 | `fit` read one svmlight file from 0 and another from 1. | Only the first had a size line. | That needs `--index-base`. |
 | An Arrow pivot's unnamed index raised `fraud_score`. | It counted as an unknown item. | It is left out. |
 | `job wait` hung on a job with a future `--cutoff`. This was new. | Only its submission was compared with the night's cut. | So is its cutoff. |

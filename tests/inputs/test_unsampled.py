@@ -67,3 +67,13 @@ def test_each_day_is_compared_on_its_own(at_a_site):
         add(site, table(NEW + OLD[:100]), day=TODAY)
         with pytest.raises(Conflict, match="name only what is new"):
             add(site, table(NEW + OLD[:100]), day=YESTERDAY)
+
+
+def test_a_small_addition_in_between_does_not_end_the_comparison(at_a_site, tmp_path):
+    @at_a_site
+    def story(site):
+        add_as_0_2_0(site, write_csv(tmp_path / "log.csv", OLD))
+        add(site, write_csv(tmp_path / "small.csv", small := [("small", 1, 1)]))
+        with pytest.raises(Conflict, match="name only what is new"):
+            add(site, write_csv(tmp_path / "log.csv", sorted(OLD + NEW, reverse=True)))
+        site.check(OLD + small)

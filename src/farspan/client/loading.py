@@ -213,7 +213,8 @@ def ingest(
                     ) from refusal
             raise
     is_rerun = staged.content in own or _former_id(staged, day) in earlier.unrecorded
-    if (unsampled or earlier.unrecorded) and not (load_id or is_rerun or earlier.smallest):
+    may_hold = not earlier.smallest or 2 * sum(staged.lines) >= sum(map(lines_in, unsampled))
+    if (unsampled or earlier.unrecorded) and may_hold and not (load_id or is_rerun):
         check_not_grown(client, dataset, day, staged)
     added = _add_unknown(client, dataset, staged) if unknown_items == "add" else 0
     loaded = save(client, dataset, staged, run, on_progress)
