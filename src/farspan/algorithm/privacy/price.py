@@ -36,6 +36,7 @@ _PROBES = 124, 252  # in a large job and a small one; a length comes out within 
 _MEAN_PROBES = 32  # the mean's squared error comes out within a quarter
 _NEAREST = 32  # spares, with which spikes are compared
 _SURE = 1.5  # times the probes' error, which is added, as understating is the worse fault
+_SURE_IF_DEAR = 1.25  # more times the error that their noise makes
 _NOISE_ADDED = 0.6  # of that, for the error that their noise makes, or cheap nights are refused
 _MARKED = 0.64  # the squared cosine of a trend's probes with their signs
 _FAR = 3  # deviations
@@ -52,7 +53,7 @@ _EVENNESS, _GAPS, _LEAST_HEADROOM = (0.3, 0.75), ((0.9, 0.45), (0.9, 0.62)), 0.1
 _MANY_PASSES = 6
 # Large values whose rows were scaled down by this share of the variance may pile up on an item.
 _SOME_SCALED = 0.002
-_DEAR = 0.008, 0.02  # costs. Below them, lone rows would make a job dear for nothing.
+_DEAR = 0.01, 0.03  # costs. Below them, lone rows would make a job dear for nothing.
 _NEAR_TIES = 0.6  # of a dear job's residuals: what they miss of a flat spectrum
 # Where further passes would gain about this much, residuals point above that eigenvalue.
 _UNSETTLED, _UNSETTLED_SHARE = 0.02, 0.6
@@ -253,6 +254,9 @@ def _appraised(
     errors *= slopes * math.sqrt(2 / free)
     gain = max(max(slopes @ signed, slopes @ loud) - slopes @ np.square(couplings), 0)
     gain += _SURE * np.sqrt(errors @ errors)
+    # Noise that dwarfs the residuals also flattens the slopes, so a dear job allows for all of it.
+    blurs = slopes * joint.variances * math.sqrt(2 / free)
+    blurred = _SURE_IF_DEAR * np.sqrt(blurs @ blurs) * dearness(gain / (values.sum() + gain or 1))
     # Rough components that hardly top chance touch the true ones too little to show how strong.
     rough = min(squares.sum() / (_ROUGH**2 * (values @ values) or 1), 1)
     gain *= 1 + rough * min(chance / (values.mean() or 1), 1)
@@ -264,7 +268,7 @@ def _appraised(
     displaced = np.clip(others.max(initial=0) - values.min() - mended, 0, mended)
     gain += spikes.gain(values, others, couplings) - displaced
     gain += spikes.gain(values / (1 + max(joint.misplaced[0], 0)), rivals, np.zeros(len(values)))
-    gain += _UNSETTLED_SHARE * missed * missed / (missed + _UNSETTLED) * values.sum()
+    gain += blurred + _UNSETTLED_SHARE * missed * missed / (missed + _UNSETTLED) * values.sum()
     if joint.scalars[3] > max(_SOME_SCALED * whole, _FAR * np.sqrt(joint.spread[2])):
         dear = dearness(gain / (values.sum() + gain or 1))
         gain += dear * spikes.piled(values, np.array([r.spikes for r in reports]))
