@@ -26,6 +26,12 @@ an item that they do not show at most half of what its rating lacks.
 Where many items truly have as few rows as the counts' noise, the mixture cannot help: a job that missed nearly all of the variance still rated 31 of 75 empty items over 0.6.
 Believing only lines that also stood out before the last Rayleigh-Ritz changed nothing: the false ones did.
 
+## Nights that lost half of their items
+
+An independent, model-run test of answers saw CiteULike-a's published items swing between 10,000 and 5,000 on unchanged rows. The rule that distrusts the lines of seemingly empty items
+asks whether their mean count is that of noise alone, and its margin was in deviations of the noise. On a night that is 14 times as many rows, so real items passed for empty. The margin is now in rows.
+In 24 nights the rule then fired once, and took about 1% of the items.
+
 **Cost.** Fewer items are published, and recall falls. docs/privacy.md has today's figures.
 
 | k = 64 | resolved before | recall@20 before | outside the top tenth before |

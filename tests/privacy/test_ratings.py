@@ -48,3 +48,13 @@ def test_counts_together_tell_empty_items_from_rare_ones():
     empty, rare = (ratings._having_rows(np.r_[noise + rows, popular]) for rows in (0, 1.5))
     assert np.quantile(empty[:2000], 0.99) < 0.3 and np.quantile(rare[:2000], 0.1) > 0.8
     assert (empty[2000:] == 1).all()
+
+
+def test_nights_do_not_take_rare_items_for_empty_ones():
+    """Twelve rows are a small part of a night's noise on a count, and these lines are clear."""
+    sites = generated(3000, 10_000, 40, "equal", sites=6, values="binary", tastes=5)
+    result = private(sites, 4)
+    first = result.solution.quality.resolved_items
+    for secret in range(8):
+        result = private(sites, 4, result, secret=secret)
+        assert result.solution.quality.resolved_items > 0.9 * first > 0.2

@@ -9,7 +9,7 @@ import numpy as np
 from farspan.algorithm.parent import Packed, Parent
 from farspan.algorithm.privacy import dose, mean, ratings
 from farspan.algorithm.privacy.basis import Basis, Ritz, best, extended
-from farspan.algorithm.privacy.noise import LEAST_SIGMA, Trail
+from farspan.algorithm.privacy.noise import LEAST_COUNT_NOISE, LEAST_SIGMA, Trail
 from farspan.algorithm.privacy.sizes import Guard
 from farspan.algorithm.probes import random_bytes
 from farspan.algorithm.rows import Directions, Rows
@@ -31,7 +31,8 @@ _STANDING = 18  # times its errors: a line's large squares, which need no rows t
 _UNDENIABLE, _OWNING = 100, 1e-3  # the same for one loading, and the least sum of their squares
 _DROWNED = 2  # times its noise: a value whose direction is arbitrary, and so is not rated
 _NEARLY_ALL = 0.98
-_EMPTY_COUNT = -0.22  # deviations; noise alone has a mean of -0.29 below one
+_EMPTY_COUNT = -0.288  # deviations: the mean of noise alone, below one
+_FEW_ROWS = 0.068  # what a few rows add to that, under a first job's noise
 _MOSTLY, _MANY_EMPTY, _FEW_ROWS_COSINE = 0.9, 8, 0.68
 _COHERENT = 2  # times what usual items of its spread have: the most that a line holds
 _HOPEFUL = 0.05  # a cosine
@@ -146,7 +147,9 @@ def _stray_errors(rows: Rows, strip: int, power: Array, share: Array, known: Arr
     empty = (counts < 1) & (known < MIN_RELIABILITY) & (power > 0)
     if not empty.any() or np.quantile(share[empty], _MOSTLY) < _FEW_ROWS_COSINE:
         return np.zeros(1)
-    if counts[empty].mean() > _EMPTY_COUNT + 2 / np.sqrt(empty.sum()):  # they do have a few rows
+    first = LEAST_COUNT_NOISE * np.sqrt(rows.columns.private_sites)
+    most = _EMPTY_COUNT + _FEW_ROWS * first / rows.columns.count_noise + 2 / np.sqrt(empty.sum())
+    if counts[empty].mean() > most:  # they do have a few rows
         return np.zeros(1)
     enough = np.quantile(power[empty], _NEARLY_ALL) * (1 / MIN_RELIABILITY - 1)
     return np.asarray(enough * ((counts < _EMPTY) | (empty.sum() >= _MANY_EMPTY)))
