@@ -35,7 +35,8 @@ def test_short_rows_are_rated_truly(name):
         published = np.flatnonzero(result.reliability)
         excess = (result.reliability - cosines(sites, result))[published]
         halves = np.array_split(excess[np.argsort(result.reliability[published])], 2)
-        assert len(published) > 50 and max(abs(each.mean()) for each in halves) < 0.2
+        most = 0.15 if name == "short rows" else 0.2
+        assert len(published) > 50 and max(abs(each.mean()) for each in halves) < most
 
 
 @pytest.mark.parametrize("seed", [82, 153, 157, 162])
