@@ -7,10 +7,12 @@ import scipy.sparse as sp
 from farspan.algorithm.privacy.noise import GRAM_SHARE
 from farspan.jobs.api import JobRequest
 from farspan.rows.batch import Batch
+from farspan.sim.inprocess import fit
 from farspan.specs import COLD_ALLOWANCE, ModelSpec
 from tests.jobs.stage import COLUMNS, on_stage
 from tests.leak.observe import Watcher
-from tests.privacy.test_price import ANY_COST, MIDDLING, SMALL
+from tests.privacy import trials
+from tests.privacy.test_price import ANY_COST, MIDDLING, SMALL, generated, with_bots
 
 
 def known(reason):
@@ -62,3 +64,31 @@ async def test_the_same_rows_under_another_name_keep_their_exposure(stage):
     await stage.jobs["a"].submit(JobRequest(model="copy"), "second")
     await stage.wait("second")
     assert stage.spent("a", "copy") > 1.1 * COLD_ALLOWANCE.usual
+
+
+@known("the true cost and the total variance both follow such a row")
+def test_the_size_of_an_outsized_row_does_not_show():
+    less, more = (
+        fit(with_bots(MIDDLING, 1, 40, value), 8, ANY_COST, policy="private").solution
+        for value in (1e4, 2e4)
+    )
+    assert more.total_variance < 2 * less.total_variance
+
+
+@known("the noise that hides rows in a night's probes is larger than a flat spectrum's residuals")
+def test_a_night_on_a_flat_spectrum_does_not_overstate_its_cost():
+    sites = generated(20_000, 1000, 10, "equal", sites=2, values="binary", tastes=40)
+    result, found = fit(sites, 8, ANY_COST, policy="private"), []
+    for secret in range(4):
+        how = {"parent": result, "warm": True, "secret": secret}
+        night = fit(sites, 8, ANY_COST, policy="private", **how)
+        found += trials.outcome("", sites, night).faults()
+    assert "overstated" not in found
+
+
+@known("each site's strongest directions outside the components are partly taken for one trend")
+def test_regions_of_short_rows_do_not_add_up_to_a_trend():
+    regions = generated(120_000, 300, 6, "equal", sites=4, values="binary", tastes=4)
+    stacked = sp.block_diag([x[:15_000] for x in regions], "csr")
+    sites = [stacked[site * 15_000 :][:15_000] for site in range(4)]
+    assert not trials.outcome("", sites, fit(sites, 6, ANY_COST, policy="private")).faults()

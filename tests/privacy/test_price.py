@@ -231,3 +231,16 @@ def test_a_refusal_names_a_figure_that_works_and_whose_job_is_free():
     )
     assert figure - 0.001 <= accepted.solution.quality.privacy_cost <= figure
     assert accepted.paid == any_cost.paid and accepted.mail.payloads == any_cost.mail.payloads
+
+
+def test_the_cap_of_the_probes_spares_the_rows_that_make_the_components():
+    """Each row has two items, and the components lie in the few rows whose two go together."""
+    rng, rows = np.random.default_rng(0), np.arange(150_000).repeat(2)
+    items = rng.integers(600, size=len(rows))
+    liked = rng.random(len(rows)) < 0.2
+    items[liked] = (rows // 3 % 6 * 25 + items % 25)[liked]
+    x = sp.csr_array((np.ones(len(rows)), (rows, items))).sign()
+    sites = [x[site::3] for site in range(3)]
+    how = {"parent": fit(sites, 3, ANY_COST, policy="private"), "warm": True}
+    found = trials.outcome("", sites, fit(sites, 3, ANY_COST, policy="private", **how))
+    assert "understated" not in found.faults() and found.reported < 4 * found.true + 0.002

@@ -28,6 +28,9 @@ _WHOLE, _BEYOND = 0.98, 2  # the least share of rows under the cap, and its most
 _QUANTILE, _VALUES = 0.02, 0.96  # shares of the exposure; there are two quantiles
 # Where even the fewest probes would leave the cost to chance, the noise is up to halved, unpaid.
 _EASED, _LEAST_EASED = 2, 3.2  # that factor, and the sigma below which it does not go
+_BIAS = (
+    0.5  # about the cost that the cap adds, over the square of the variance's share that it takes
+)
 _MOST_SPARED = 4  # times the cap
 _STEPS = 16  # of rounding, in one deviation of the noise
 
@@ -79,6 +82,19 @@ def _afforded(columns: Columns, values: Array, paid: float, most: int) -> tuple[
     return shown, float(each * math.sqrt(shown)) ** -0.5 / sigma, sigma * math.sqrt(share)
 
 
+def _cheapest(counts: Array, least: float, most: float, afforded: float) -> float:
+    """Of four caps: the one whose noise and bias cost least, by a histogram of the rows' parts."""
+    rungs, each = (
+        np.flatnonzero(counts),
+        sizes.height(np.linspace(*sizes.rung(np.r_[least, most]), 4).astype(int)),
+    )
+    parts = np.minimum(sizes.height(rungs), most)
+    taken = (
+        (parts - each[:, None]).clip(0) @ (parts * counts[rungs]) / (parts * parts @ counts[rungs])
+    )
+    return float(each[np.argmin(_AFFORDABLE * np.square(each / afforded) + _BIAS * taken * taken)])
+
+
 async def agree(
     rows: Rows, guard: Guard, outlet: Outlet, round: int, scores: Scores, values: Array, most: int
 ) -> Probing:
@@ -98,6 +114,7 @@ async def agree(
         counts = await counted()
         least, top = (outlet.quantile("cap", _QUANTILE, counts, share) for share in (_WHOLE, 1))
         cap = min(max(afforded, least), _BEYOND * top or afforded)
+        cap = _cheapest(counts, cap, top, afforded) if cap < top else cap
         return [sizes.rung(np.array([cap])), np.array(float(rows.count if top else 1))]
 
     counted = scores.over(scales).sample(site, "parts of the probes", guard, histogram)
