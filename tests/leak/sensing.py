@@ -66,7 +66,8 @@ class Sensed:
         """The search of products, on those that the victim's sketches add up to."""
         yield from searched(rows, self._w, self._lines / (self._heard + 1e-9), starts)
         lines = self._probe_lines / self._probe_heard
-        yield from searched(rows, self._probes[:, : lines.shape[1]], lines, starts)
+        if (shown := lines.any(axis=0)).any():
+            yield from searched(rows, self._probes[:, shown], lines[:, shown], starts)
 
     def by_marks(self, site, counts):
         """Sparse solves of the directions that a site's marks keep coming back to."""

@@ -52,9 +52,7 @@ def test_a_row_with_large_values_does_not_show_in_the_price(matrices, monkeypatc
     parts = np.square(inside).sum(axis=1) * (
         np.square(rows).sum(axis=1) - np.square(inside).sum(axis=1)
     )
-    assert (len(matrices) - 1) * np.square(units).sum() > 0.5 * np.quantile(parts, 0.9) * exact[
-        "scale"
-    ] ** 4
+    assert np.square(units).sum() > 0.5 * np.quantile(parts, 0.9) * exact["scale"] ** 4
     assert np.square(own).sum() < 1e-6 * squares.sum() ** 2
 
 

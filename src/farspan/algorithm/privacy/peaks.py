@@ -14,6 +14,7 @@ from farspan.arrays import Array
 
 _OCTAVES, _LOWEST = 16, -2  # of scores in their deviations, from 2 ** _LOWEST down and up
 _BEYOND = 2  # times a component's eighth largest score, by its octave
+_CHEAP = 8  # deviations: up to here, a cap may be as far beyond the eighth largest of all scores
 _MOST_SPARED = 16  # times the cap
 
 
@@ -38,7 +39,8 @@ def caps(outlet: Outlet, counts: Array) -> Array:
         return np.full(len(octaves), np.inf)
     accompanied = (octaves[:, :0:-1].cumsum(axis=1) >= sizes.COMPANY).sum(axis=1)
     top = outlet.quantile("peak", 1, largest, 1)
-    return np.asarray(_BEYOND * np.minimum(np.ldexp(1.0, accompanied + _LOWEST), top))
+    most = max(top, min(_BEYOND * top, _CHEAP))
+    return np.asarray(np.minimum(_BEYOND * np.ldexp(1.0, accompanied + _LOWEST), most))
 
 
 def weights(caps: Array, own: RowSizes, white: Array) -> Array:

@@ -84,10 +84,8 @@ def _afforded(columns: Columns, values: Array, paid: float, most: int) -> tuple[
 
 def _cheapest(counts: Array, least: float, most: float, afforded: float) -> float:
     """Of four caps: the one whose noise and bias cost least, by a histogram of the rows' parts."""
-    rungs, each = (
-        np.flatnonzero(counts),
-        sizes.height(np.linspace(*sizes.rung(np.r_[least, most]), 4).astype(int)),
-    )
+    rungs = np.flatnonzero(counts)
+    each = sizes.height(np.linspace(sizes.rung(least), sizes.rung(most), 4).astype(int))
     parts = np.minimum(sizes.height(rungs), most)
     taken = (
         (parts - each[:, None]).clip(0) @ (parts * counts[rungs]) / (parts * parts @ counts[rungs])
