@@ -19,7 +19,7 @@ An independent, model-run test of these fixes found more:
 | Mending met a sum of older and newer added lines, and erased both or neither. | Where such sums may exist, it refuses. |
 | Mending back left the second erasure at the wrong day, and mending forward barred nobody whose marks a list had taken. | Both move, and the marks are given back. |
 | Repeating an erasure of 0.3.0 erased users who had come back that day. | Its time is no later than its first request. |
-| Lines that were left out by their file's time came back once they were fetched again, or corrected. | A load inherits that time from earlier loads of its lines or its id. |
+| Lines that were left out by their file's time came back once they were fetched again. | A load inherits that time from earlier loads of the same lines. A correction does not, since that dropped a returning user's new lines. |
 
 - **Weighed and dropped.** Records under a public hash of the id would let other sites confirm a guessed id. Reading 0.3.0's times differently would change how its log entries replay,
   so such an erasure gets its time when it is repeated with `--as-of`.

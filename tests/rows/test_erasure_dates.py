@@ -154,3 +154,13 @@ def test_old_lines_stay_old_when_they_are_fetched_again(at_a_site):
         await site.rows.put("d", "other", one("bo"))
         site.exports = 0
         assert await load(site, one("ann"), written_us=written_us + 2 * HOUR_US)
+
+
+def test_mending_moves_no_erasure_with_a_similar_id(at_a_site):
+    async def story(site):
+        await site.rows.put("d", "e", ANN)
+        await site.rows.put("d", "e.again1", Batch.erasing(["bo"]))
+        await site.rows.put("d", "e", ANN, as_of=ago(4))
+        assert (await site.rows.put("d", "old", one("bo"), day=ago(2))).erased_rows
+
+    at_a_site(story, 9)

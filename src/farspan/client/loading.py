@@ -164,9 +164,7 @@ def ingest(
     staged = stage(sources)
     undated = not (day or as_of or op == "erase")
     written_us = old_lines.written_us(staged) if undated else None
-    intent = Intent(
-        full=full, seal=seal, written_us=written_us, now_us=old_lines.files_now_us(staged)
-    )
+    intent = Intent(full=full, seal=seal, written_us=written_us)
     run = Run(load_id, day, as_of, any_day, correct, intent, earlier.smallest)
     if earlier.unrecorded and staged.is_chunked and not (load_id or day):
         former = stage(open_sources(data, options, as_in_0_1=True))

@@ -27,18 +27,14 @@ def written_us(staged: Staged) -> int | None:
     return None if None in times else max(filter(None, times), default=None)
 
 
-def files_now_us(staged: Staged) -> int | None:
-    """What the clock that dated the files shows. None: it is this machine's. 0: it is a store's."""
-    return 0 if all(source.in_store for source in staged.sources) else None
-
-
 def leave_out_erased(client: RowsClient, dataset: str, staged: Staged) -> None:
     """Take each user's lines out of the files that are older than that user's erasure."""
     now_us = time.time_ns() // 1000
     times = [each or now_us for each in _times_us(staged.filled)]
-    if len(set(times)) < 2:
+    in_store = any(source.in_store for source in staged.filled)
+    if len(set(times)) < 2 and not in_store:
         return
-    span = min(times), max(times), files_now_us(staged)
+    span = min(times), max(times), in_store
     if client.erased_between(dataset, Texts.of([]), *span) is None:
         return
     erased_us: dict[str, int] = {}

@@ -142,7 +142,7 @@ class RowsClient:
     def begin_load(self, dataset: str, request: LoadRequest, intent: Intent | None = None) -> Load:
         """Find the load that some content is, or record a new one."""
         path = url("datasets", dataset, "loads")
-        query = asdict(intent) | {"now_us": _or_now(intent.now_us)} if intent else None
+        query = asdict(intent) | {"now_us": time.time_ns() // 1000} if intent else None
         return self._call("POST", path, Load, json=request, query=query)
 
     def additions(self, dataset: str, day: date | None = None) -> Additions:
@@ -155,10 +155,11 @@ class RowsClient:
         return self._call("POST", path, bool, body=batch.encode(), query={"day": day, "stop": stop})
 
     def erased_between(
-        self, dataset: str, keys: Texts, after_us: int, until_us: int, now_us: int | None = None
+        self, dataset: str, keys: Texts, after_us: int, until_us: int, in_store: bool = False
     ) -> dict[str, int] | None:
         """When each key was last erased in that span, if it was. None if no key at all was."""
-        span = Span(after_us=after_us, until_us=until_us, now_us=_or_now(now_us))
+        now_us = time.time_ns() // 1000
+        span = Span(after_us=after_us, until_us=until_us, now_us=now_us, in_store=in_store)
         body = Batch(keys, np.zeros(len(keys) + 1, int), [], [], "erase").encode()
         path, answer = url("datasets", dataset, "erased"), dict[str, int] | None
         found: dict[str, int] | None = self._call(
@@ -337,7 +338,3 @@ def _pages(first: int, texts: Texts) -> Iterator[Items]:
         stop = min(max(int(fitting), start + 1), start + MAX_ITEMS)
         yield Items(first=first + start, names=list(texts.slice(start, stop)))
         start = stop
-
-
-def _or_now(time_us: int | None) -> int:
-    return time.time_ns() // 1000 if time_us is None else time_us

@@ -149,6 +149,7 @@ class Span(Spec, frozen=True, kw_only=True):
     after_us: int
     until_us: int
     now_us: int
+    in_store: bool = False  # a store gave those times, so either clock may be the wrong one
 
 
 class Progress(Struct):

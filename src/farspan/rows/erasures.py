@@ -68,7 +68,7 @@ def mend(ledger: Ledger, receipt: Receipt, marks: bytes, day: date, asked_us: in
 
 def sequel_id(receipt: Receipt, number: int | str = "") -> str:
     """Of an erasure of those users whose old lines came in before a day was mended."""
-    return f"{receipt.batch_id.replace(':', '.')}.again{number}"
+    return f"{receipt.batch_id.replace(':', '.')}~again{number}"  # no client's id has a tilde
 
 
 def check_may_move(ledger: Ledger, own: list[Erased], day: date) -> None:

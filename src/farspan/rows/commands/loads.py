@@ -88,7 +88,7 @@ class Begin(Change):
         days = [each.exported or each.as_of for each in loads]
         first_us = min(each.first_us for each in loads)
         if self.redoes and not load.as_of:
-            times_us = (each.written_us for each in loads)
+            times_us = (each.written_us for each in loads if each.content == load.content)
             load = replace(load, written_us=min(filter(None, times_us), default=None))
         return replace(load, first_us=first_us, exported=min(filter(None, days), default=None))
 
