@@ -18,6 +18,7 @@ An independent, model-run test of these fixes found more:
 | An unchanged list that `ingest --op erase` ran again kept its first time. | Without an id or a day, it is a new erasure. |
 | Mending met a sum of older and newer added lines, and erased both or neither. | Where such sums may exist, it refuses. |
 | Mending back left the second erasure at the wrong day, and mending forward barred nobody whose marks a list had taken. | Both move, and the marks are given back. |
+| A batch that was searched before a day was mended, and saved after, kept its erased users. | Its entry is void if any day was mended in between, and it is searched again. |
 | Repeating an erasure of 0.3.0 erased users who had come back that day. | Its time is no later than its first request. |
 | Lines that were left out by their file's time came back once they were fetched again. | A load inherits that time from earlier loads of the same lines. A correction does not, since that dropped a returning user's new lines. |
 

@@ -164,3 +164,20 @@ def test_mending_moves_no_erasure_with_a_similar_id(at_a_site):
         assert (await site.rows.put("d", "old", one("bo"), day=ago(2))).erased_rows
 
     at_a_site(story, 9)
+
+
+def test_a_batch_that_is_under_way_while_a_day_is_mended_is_searched_again(at_a_site, monkeypatch):
+    async def story(site):
+        await site.rows.put("d", "e", ANN, as_of=ago(5))
+        await site.rows.put("d", "later", Batch.erasing(["bo"]))
+        save = site.rows.store.save
+
+        async def mend_first(*arguments, **options):
+            monkeypatch.setattr(site.rows.store, "save", save)
+            await site.rows.put("d", "e", ANN, as_of=ago(3))
+            return await save(*arguments, **options)
+
+        monkeypatch.setattr(site.rows.store, "save", mend_first)
+        assert (await site.rows.put("d", "old", one("ann"), day=ago(4))).erased_rows
+
+    at_a_site(story, 9)

@@ -55,6 +55,7 @@ def mend(ledger: Ledger, receipt: Receipt, marks: bytes, day: date, asked_us: in
     sequels = (each for each in ledger.erased if each.batch_id.startswith(sequel_id(receipt)))
     own = [first, *others, *sequels]
     check_may_move(ledger, own, day)
+    ledger.mends += 1
     for each in own:
         at = ledger.erased.index(each)
         if day != first.day:

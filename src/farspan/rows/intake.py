@@ -73,6 +73,7 @@ class Intake:
             ledger.check_generation(generation)
             later = [] if erasing else erasures.later_than(ledger, batch_id, day, first_us)
             seen_us = FOREVER_US if erasing else later[-1].time_us if later else 0
+            mends_seen = None if erasing else ledger.mends
             kept, erased_rows = (
                 await host.io(erasures.without, batch, later) if later else (batch, 0)
             )
@@ -101,6 +102,7 @@ class Intake:
                 erasures_seen_us=seen_us,
                 bars=tuple(barred),
                 archives_seen=archives_seen,
+                mends_seen=mends_seen,
             )
             failpoint("rows.before_receipt")
             receipt: Receipt | None = await store.table.propose(record, Receipt | None)

@@ -160,6 +160,7 @@ class Ledger(Struct):
     unsealed: list[str] = []  # labels whose load is half done
     barred_us: int = 0  # no job may use a cut before this erasure, whose rows are still stored
     asked_cutoff_us: int = 0  # the latest time of day that a job was cut at
+    mends: int = 0  # how often the day of an erasure was mended
     archives: list[str] = []  # files of the older part of `forgotten`
 
     def digest_at(self, columns: int) -> str | None:

@@ -57,15 +57,18 @@ class Record(Change):
     site_us: int = 0  # see `Stamp`. The entries of earlier releases have none, and are not guarded.
     holds_seals: bool = False
     archives_seen: int | None = None  # that were searched for its id
+    mends_seen: int | None = None
 
     def apply(self, state: State, entry: Entry) -> Receipt | None:
-        """None if an erasure or an archive has come between."""
+        """None if an erasure, a mended day or an archive has come between."""
         ledger = state.ledger(self.dataset)
         if ledger.dataset.generation != self.generation:
             raise Unavailable(f"dataset {self.dataset} was declared anew meanwhile; try again")
         if self.site_us:
             takeover.take_over(ledger)
         if self.archives_seen not in (None, len(ledger.archives)):
+            return None
+        if self.mends_seen not in (None, ledger.mends):
             return None
         if ledger.erased and ledger.erased[-1].time_us > self.erasures_seen_us:
             later = erasures.later_than(ledger, self.batch_id, self.day)
