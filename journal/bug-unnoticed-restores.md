@@ -31,6 +31,7 @@ Revocations and seals now send a mark to the other sites.
 
 An independent, model-run test of that restored the snapshots on new machines, whose cache folders were empty. A node now also notes the identity of its `$CACHE_DIRECTORY`, and another one makes its data a copy.
 A cache in the home folder cannot count like that, or every restart of a site's containers would stop jobs.
+That first made a false restore of a cache that was cleaned away under running nodes, as another such test found. A running node now follows its folder.
 
 A file whose name holds the time would need no attributes, but its renaming would make files vanish under every backup. The time of a file's last change moves with `chown`.
 

@@ -185,3 +185,15 @@ async def test_a_snapshot_on_new_machines_is_noticed(stage, monkeypatch):
     monkeypatch.setenv("CACHE_DIRECTORY", str(notes[0].parent.with_name("new cache")))
     await stage.start("b")
     await eventually(lambda: stage.table("b").history.losses, 30)
+
+
+@on_stage()
+async def test_a_cache_that_is_cleaned_under_running_nodes_is_no_restore(stage, monkeypatch):
+    notes = [folder / restores.CACHE_NOTE_FILE for folder in folders(stage, "b")]
+    await eventually(lambda: all(note.exists() for note in notes))
+    before = notes[0].read_bytes()
+    monkeypatch.setenv("CACHE_DIRECTORY", str(notes[0].parent.with_name("made anew")))
+    await eventually(lambda: all(note.read_bytes() != before for note in notes), 30)
+    await stage.stop("b")
+    await stage.start("b")
+    assert not (await stage.commit("j")).losses

@@ -110,6 +110,10 @@ class Restores:
             if host.log.applied_index != noted and (saved := host.log.saved()):
                 await host.io(self._tidemark.write, saved.time_us)
                 noted = saved.index
+            if (cache := await host.io(_cache_identity)) != self._cache:  # it was cleaned away
+                with contextlib.suppress(Unavailable):
+                    await host.io(write_durably, self._cache_note, cache)
+                    self._cache, noted = cache, 0
             await asyncio.sleep(NOTE_EVERY_S)
 
     async def _judge(self) -> None:
