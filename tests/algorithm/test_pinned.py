@@ -28,11 +28,11 @@ from tests.engine.harness import Run
 PINNED = {  # cold, then warm
     "crowded": ["4e5cd2e4bf164090", "03702521f19e6b76"],
     "crowded binary": ["63a29b37079ab922", "f02054eff7fc5fe4"],
-    "crowded private": ["6712078341d7bfb4", "109020af3975f254"],
+    "crowded private": ["837af19a195fb545", "109020af3975f254"],
     "thin": ["af3d8d8b8501295d", "7b65c28de2edf0a1"],
     "thin private": ["cf94c5bf87a93115", "77ca4b32fa375c24"],
     "thin wide": ["69f5918423ff69e2", "cbe7fe1c07764deb"],
-    "thin wide private": ["37243c6a333419cd", "428edace771f30e7"],
+    "thin wide private": ["d3c68f5e60ea0fa6", "add3fc3cfa4c90d9"],
 }
 NEW_ROWS = 60
 SETTINGS = SolverSettings(max_privacy_cost=1)

@@ -14,7 +14,7 @@ from farspan.arrays import Array
 
 _OCTAVES, _LOWEST = 16, -2  # of scores in their deviations, from 2 ** _LOWEST down and up
 _BEYOND = 2  # times a component's eighth largest score, by its octave
-_CHEAP = 8  # deviations: up to here, a cap may be as far beyond the eighth largest of all scores
+_CHEAP = 12  # deviations: up to here, a cap may be as far beyond the eighth largest of all scores
 _MOST_SPARED = 16  # times the cap
 
 
