@@ -42,13 +42,19 @@ Its scripts then found none. `test_a_dozen_unusual_rows_do_not_stand_out_of_the_
 
 ## Not solved
 
-`gram` and `variance` are booked at less than they can show of the most popular items and the longest rows. In full, a night's price could not be measured below millions of rows.
+`gram` and [parts of `variance`](bug-heavy-row-in-the-probes.md) are booked at less than they can show of the most popular items and the longest rows.
 
 The lines can still give part of a short row. Counting rows of under 12 entries for only that share of the cap raised Gowalla's cost from 19% to 26%, and halved recall outside
 its most popular tenth, since most of its rows are that short. It was not taken, and the search on it was not finished.
 
-Noisier Gram matrices leave the components slightly turned among themselves, which the price counts as a loss: 6 of 100 trial jobs overstated it, for 6 of 1,000 before.
-Projecting all components out of the probes mended both chains in one trial, but lowers every reported cost, and has not been checked for understating.
+A third of the weight for the lines of items with a noised count of 5, and all from 15, was tried too. On a first job of Gowalla at k = 200, redrawn at an exposure of 18, near misses fell
+from 22 to 27 to 7 to 11, and whole short rows from 6 to none, in four draws each. But at k = 64 recall fell from 0.90 to 0.82, and outside the most popular tenth from 0.83 to 0.35.
+The known test still found 36% of the items, for 65% before and 20% by chance. It was not taken: the lines that give rows away are those that recommend rare items.
+
+The size of an outsized row cannot be hidden while the cost and the total variance are true. A row that holds most of the variance sets both, and a refusal must name the cost.
+
+Noisier Gram matrices leave the components slightly turned among themselves, which the price counted as a loss, up to four times the true cost. The components are now taken out of the probes
+(`test_a_turn_among_the_components_does_not_count_as_a_loss`). That had also covered the near ties of dear jobs on flat spectra, which are now priced by themselves.
 
 **Tests.** `tests/leak/test_single_rows.py`. On the code before, its first 17 cases fail but two: the erasure among 1,000 rows, and the nights. `tests/known/test_privacy.py` has what is open.
 
