@@ -10,6 +10,9 @@
 | Two rows of large counts at one site: 54% missed for 43%. | Only a site's strongest lone row was told. | Up to eight are. |
 | One item's large amounts at both sites: 22% for 15%. | Lone rows have no marks to be matched by. | A dear job whose rows were scaled down takes three quarters of the other sites' spikes to lie along the largest. In cheap jobs that overstated up to 60 times. |
 | Beside a column of years, ten components were noise: 28% for 16%. | They did not touch the directions that they missed. | A dear job adds [what the sites see outside](bug-trend-whose-signs-cancel.md), less their lean to their own rows. The real sets' costs stay as they were. |
+| One item's large amounts in a cheap job: 1.3% for 0.3%. | Scaling its rows down left it among the spares. | The first spare counts as up to a quarter stronger, as far as the sites' largest spikes add up. |
+| Three items a row, evenly popular: 1.3% for 0.3%, found by an independent, model-run test. | All spares tied with component k, but residuals were taken to lie far below it. | After a first job's passes, rough residuals are taken to lie on such a plateau. |
+| Nights of Gowalla: 17% for 12%. | The probes' noise dwarfed the residuals, and flattened their slopes. | A dear job allows for more of that noise. |
 | The campaign did not flag a broken bound. | Only its operations checked that. | The validator `accurate` checks every version. |
 
 **Cost.** Dear jobs report more: 59% for 42% on the flattest case tried, where the truth is 55%.
@@ -30,4 +33,5 @@ Some of these seeds guided the fixes, and the check of private variances was eas
 
 ## Still open
 
-**An item whose variance lies in a few large values** at several sites is scaled out of the passes, and a cheap job does not price it. `tests/known/test_answers.py` shows it.
+A dear job can still break its bound: 14.9% for 7.2% on large amounts at k = 1. `tests/known/test_answers.py` shows it.
+Sending the spares' variances on the rows as loaded was tried for large values. Near ties mixed the item over three spares, so it showed half of the gain, and more would have left a site.

@@ -10,7 +10,7 @@ from farspan.report.accuracy import check
 from farspan.sim.inprocess import NIGHTLY_ALLOWANCE
 from farspan.specs import Allowance
 from tests.algorithm import sweep, tables
-from tests.privacy.test_figures import private
+from tests.privacy.test_figures import private, thirds
 from tests.privacy.test_price import generated
 
 NOTHING_SPARE = Allowance(NIGHTLY_ALLOWANCE.usual, NIGHTLY_ALLOWANCE.usual)
@@ -79,3 +79,28 @@ def test_a_dear_job_prices_directions_that_its_components_do_not_touch():
 def test_a_dear_job_prices_a_few_large_values(seed):
     _, (sites, *_), k, *_ = sweep.case("private", seed)
     assert excess(sites, private(sites, k, secret=seed)) <= 0
+
+
+@pytest.mark.parametrize("seed", [380, 12], ids=["bound", "variances"])
+def test_a_dear_job_keeps_its_bound_and_its_variances(seed):
+    assert [each for each in sweep.outcomes("private", seed) if "wrong" in each] == []
+
+
+def test_an_item_whose_variance_lies_in_a_few_large_values_is_priced():
+    _, (sites, *_), k, *_ = sweep.case("private", 50)
+    assert excess(sites, private(sites, k, secret=50)) <= 0
+
+
+def test_a_dear_night_allows_for_noise_that_dwarfs_its_residuals():
+    sites = thirds(tables.ones(np.random.default_rng(1), 3000, 1000, 6))
+    assert excess(sites, private(sites, 16, private(sites, 16))) <= 0
+
+
+def test_a_first_job_keeps_its_bound_where_all_spares_tie_with_its_last_component():
+    """Users of 12 tastes have three items each. Only five tastes top the items' own variance."""
+    rng, shares = np.random.default_rng(0), np.arange(2, 14) ** -0.7
+    taste = rng.choice(12, (200_000, 1), p=shares / shares.sum())
+    items = rng.integers(996, size=(200_000, 3))
+    items = np.where(rng.random(items.shape) < 0.8, items - items % 12 + taste, items)
+    x = sp.csr_array((np.ones(items.size), (np.arange(items.size) // 3, items.ravel())))
+    assert excess(sites := thirds(x.sign()), private(sites, 8)) <= 0

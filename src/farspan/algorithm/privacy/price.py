@@ -17,7 +17,7 @@ from farspan.algorithm.columns import Columns
 from farspan.algorithm.job import Job
 from farspan.algorithm.privacy import loaded, probing, spikes, trace
 from farspan.algorithm.privacy.basis import Ritz
-from farspan.algorithm.privacy.lines import State
+from farspan.algorithm.privacy.lines import SCOUTS, State
 from farspan.algorithm.privacy.noise import count_noise, price_exposure, probes_exposure
 from farspan.algorithm.privacy.report import BLUR, Asked, Report, reporter, sum_cover
 from farspan.algorithm.privacy.scores import Scores
@@ -51,8 +51,10 @@ _MOST_NOISE = 0.5  # on the probes, over a residual's square
 # the items share the variance, unless many passes have drawn out what lies near that eigenvalue.
 _EVENNESS, _GAPS, _LEAST_HEADROOM = (0.3, 0.75), ((0.9, 0.45), (0.9, 0.62)), 0.15
 _MANY_PASSES = 6
+_PLATEAU = 0.05, 0.1  # of eigenvalue k: how far below it the last spares lie on one, and off one
+_STIRRED = 0.015, 0.025  # residuals: from which components may have slid off their peaks there
 # Large values whose rows were scaled down by this share of the variance may pile up on an item.
-_SOME_SCALED = 0.002
+_SOME_SCALED, _MOST_LOWERED = 0.002, 1.25
 _DEAR = 0.01, 0.03  # costs. Below them, lone rows would make a job dear for nothing.
 _NEAR_TIES = 0.6  # of a dear job's residuals: what they miss of a flat spectrum
 # Where further passes would gain about this much, residuals point above that eigenvalue.
@@ -178,6 +180,16 @@ def _unbounded_spares(values: Array, bounded: Ritz) -> Array:
     return np.asarray(spares * max(most, 1))
 
 
+def _on_plateau(values: Array, k: int, gap: float) -> float:
+    """That gap, or less if even the last spares tie with component k: residuals then do too."""
+    if len(values) <= k + SCOUTS + 1:
+        return gap
+    depth = values[k - 1] - values[-2 - SCOUTS]
+    return min(
+        gap, float(np.interp(depth / values[k - 1], _PLATEAU, (_PLATEAU[0] * values[k - 1], gap)))
+    )
+
+
 def _outside(probed: Array, along: Array) -> tuple[Array, int, Array]:
     """The residuals' probes outside the components, their degrees of freedom, and whole squares.
 
@@ -248,7 +260,10 @@ def _appraised(
     way = np.interp(effective / columns.used_count, _EVENNESS, _GAPS[settled])
     scaled = joint.scalars[3] > _SLIGHT * whole
     rivals = _unbounded_spares(values, state.ritz) if scaled else np.zeros(0)
-    gaps = np.maximum(values - least, 0) + np.clip(least - rivals.max(initial=0), 0, headroom * way)
+    usual, stirred = headroom * way, float(np.sqrt(np.median(squares)) / (least or 1))
+    tied = _on_plateau(state.ritz.values, len(values), usual) if settled else usual
+    usual = np.interp(stirred, _STIRRED, (usual, tied))
+    gaps = np.maximum(values - least, 0) + np.clip(least - rivals.max(initial=0), 0, usual)
     slopes = 2 * reciprocal(gaps + np.sqrt(gaps * gaps + 4 * squares))
     errors = squares - np.square(couplings) + _NOISE_ADDED * joint.variances
     errors *= slopes * math.sqrt(2 / free)
@@ -270,8 +285,12 @@ def _appraised(
     gain += spikes.gain(values / (1 + max(joint.misplaced[0], 0)), rivals, np.zeros(len(values)))
     gain += blurred + _UNSETTLED_SHARE * missed * missed / (missed + _UNSETTLED) * values.sum()
     if joint.scalars[3] > max(_SOME_SCALED * whole, _FAR * np.sqrt(joint.spread[2])):
-        dear = dearness(gain / (values.sum() + gain or 1))
-        gain += dear * spikes.piled(values, np.array([r.spikes for r in reports]))
+        each = np.array([r.spikes for r in reports])
+        piled = dearness(gain / (values.sum() + gain or 1)) * spikes.piled(values, each)
+        # Or they are the first spare's, which scaling has lowered.
+        spare = state.ritz.values[len(values) :][:1] * _MOST_LOWERED
+        spare = np.minimum(spare, each.max(axis=1).clip(0).sum())
+        gain += max(piled, spikes.gain(values, spare, np.zeros(len(values))))
     doubt = 2 * np.sqrt(joint.scalars[1])
     captured, gain = values.sum() - doubt, min(gain, _MOST_PROBED * joint.scalars[0])
     cost = min(1, (gain + astray) / (captured + gain)) if captured > 0 else 1.0
