@@ -33,5 +33,5 @@ Some of these seeds guided the fixes, and the check of private variances was eas
 
 ## Still open
 
-A dear job can still break its bound: 14.9% for 7.2% on large amounts at k = 1. `tests/known/test_answers.py` shows it.
+A dear job can still break its bound: 14.9% for 7.2% on large amounts at k = 1. So can a cheap one beside a lone row of 0.8 times its only component, at twelve sites: 11.4% for 0.4%. `tests/known/test_answers.py` shows both.
 Sending the spares' variances on the rows as loaded was tried for large values. Near ties mixed the item over three spares, so it showed half of the gain, and more would have left a site.

@@ -7,6 +7,7 @@ from tests.algorithm import sweep
 from tests.algorithm.test_last_check import drift_between, flat
 from tests.privacy.test_departures import first, middling, rows_of, without
 from tests.privacy.test_figures import private
+from tests.privacy.test_trends import NOTHING_SPARE, excess
 
 
 def known(reason):
@@ -24,8 +25,14 @@ def test_a_dear_job_on_large_amounts_keeps_its_bound():
     assert [each for each in sweep.outcomes("private", 5077) if "wrong" in each] == []
 
 
-@known("so few rows move the shortfall less than its noise does")
-def test_one_item_of_few_rows_that_has_left_is_not_rated_reliable():
-    gone = middling("alike")[:1]
-    night = private([without(x, gone) for x in rows_of("alike", 1)], 8, first("alike"))
-    assert night.reliability[gone] < 0.5
+@known("only a recount shows which items they are")
+def test_a_night_without_spare_exposure_forgets_items_that_have_left():
+    gone, parent = middling("alike"), first("alike")
+    sites = [without(x, gone) for x in rows_of("alike", 1)]
+    assert private(sites, 8, parent, allowance=NOTHING_SPARE).reliability[gone].max() < 0.5
+
+
+@known("its direction may not leave, so nothing shows what the other sites have along it")
+def test_a_lone_row_just_under_the_only_component_is_priced():
+    _, (sites, *_), k, *_ = sweep.case("private", 70231)
+    assert excess(sites, private(sites, k, secret=70231)) <= 0

@@ -103,4 +103,5 @@ def test_a_first_job_keeps_its_bound_where_all_spares_tie_with_its_last_componen
     items = rng.integers(996, size=(200_000, 3))
     items = np.where(rng.random(items.shape) < 0.8, items - items % 12 + taste, items)
     x = sp.csr_array((np.ones(items.size), (np.arange(items.size) // 3, items.ravel())))
-    assert excess(sites := thirds(x.sign()), private(sites, 8)) <= 0
+    sites = thirds(x.sign())
+    assert excess(sites, private(sites, 8)) <= 0

@@ -34,6 +34,7 @@ _WHOLE = 0.9  # of the rows. Longer ones are scaled down, and left to `spikes`.
 # The figures name no item, so their noise is a part of the square of such a row. It grows with the
 # paid noise once that is this large.
 _COVER, _DILUTION = 0.25, 500
+_LEFT = 0.25  # of a rise, after a hunt that has found its trend
 _WORTH = 1.5  # times the job's loss: what trends may add before the job hunts for them
 _RISEN, _ELSEWHERE = (
     1.08,
@@ -94,7 +95,8 @@ class Watch(NamedTuple):
         before = np.array([old.sites[site] for site in sites])
         before += np.outer(shares, (spares - old.spares).clip(0))
         unseen = _unseen(now, before, values, True)
-        return Watch(new if unseen <= job.settings.loss / 2 else old, figures, unseen)
+        found = unseen <= max(job.settings.loss / 2, _LEFT * self.unseen * self.hunting)
+        return Watch(new if found else old, figures, unseen)
 
     def cost(self, price: Price, rows: int) -> float:
         """With what lies outside. A dear job's weakest components may miss whole directions.
