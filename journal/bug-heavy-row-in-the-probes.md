@@ -46,7 +46,7 @@ Probes that only a third site could compare would need no such noise, but do not
 | Gowalla, k = 64 | 19%; 0.88 to 0.91 | 18%; 0.77 to 0.78 |
 
 A night's passes have a sixth less exposure, and each job takes one more round trip. `quality.residuals` was empty in all 100 trial jobs, of which 45 cheap ones had it before.
-The old noise also happened to price an item whose variance lies in a few large values, which is now understated again.
+The old noise also happened to price an item whose variance lies in a few large values, which now has [a price of its own](bug-understated-cost.md).
 
 ## Not solved
 
