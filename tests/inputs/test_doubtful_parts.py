@@ -2,6 +2,7 @@
 
 import os
 from datetime import UTC, datetime
+from urllib.parse import quote
 
 import pyarrow as pa
 import pytest
@@ -16,7 +17,7 @@ from tests.inputs import test_reruns
 from tests.inputs.support import read
 from tests.inputs.test_added_among_many import backfill
 from tests.inputs.test_folders import put
-from tests.inputs.test_grown import add
+from tests.inputs.test_grown import NEW, OLD, add, write_csv
 
 at_a_site = test_reruns.at_a_site
 
@@ -74,3 +75,29 @@ def test_svmlight_files_with_and_without_a_size_line_need_a_base(tmp_path):
     with pytest.raises(BadInput, match="--index-base"):
         stage_sites(sites, None, None)
     assert stage_sites(sites, None, 0)[0].count == 3
+
+
+def test_so_is_one_whose_link_now_leads_to_a_grown_export(at_a_site, tmp_path_factory):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", 4)
+        link = tmp_path_factory.mktemp("links") / "latest.csv"
+        link.symlink_to(write_csv(link.with_name("first.csv"), OLD[:3]))
+        add(site, link)
+        link.unlink()
+        link.symlink_to(write_csv(link.with_name("second.csv"), NEW + OLD[:3]))
+        with pytest.raises(Conflict, match="name only what is new"):
+            add(site, link)
+
+
+def test_a_delta_partition_s_time_may_lack_its_zone(tmp_path):
+    times = pa.array([datetime(2027, 1, 1, tzinfo=UTC)])
+    write_deltalake(
+        tmp_path, pa.table({"user": ["u"], "item": ["a"], "at": times}), partition_by=["at"]
+    )
+    (partition,), (log,) = tmp_path.glob("at=*"), tmp_path.glob("_delta_log/*.json")
+    spelt = partition.rename(tmp_path / "at=2027-01-01 00%3A00%3A00")
+    text = log.read_text().replace("2027-01-01T00:00:00.000000Z", "2027-01-01 00:00:00")
+    log.write_text(text.replace(quote(partition.name, "="), quote(spelt.name, "=")))
+    (source,) = open_sources(spelt, ReadOptions(value_column="none"))
+    assert sum(len(entries.items) for entries in source.read()) == len(source.versions.files) == 1

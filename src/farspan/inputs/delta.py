@@ -5,6 +5,7 @@ from bisect import bisect_right
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
+from datetime import datetime
 from functools import partial
 from typing import Any, NamedTuple
 from urllib.parse import unquote
@@ -142,7 +143,9 @@ def _files(table: Any, chosen: Mapping[str, str | None]) -> dict[str, _Added]:
         return {}
     for column, value in chosen.items():
         values = actions[f"partition.{column}"]
-        actions = actions.filter(pc.equal(values, pa.scalar(value).cast(values.type)))
+        # Spark writes a time without its zone, which Arrow's cast of text refuses.
+        given = datetime.fromisoformat(str(value)) if pa.types.is_timestamp(values.type) else value
+        actions = actions.filter(pc.equal(values, pa.scalar(given).cast(values.type)))
     fields = {"path", "modification_time", "num_records", DELETED}.intersection(
         actions.column_names
     )

@@ -72,7 +72,7 @@ class Source:
     as_in_0_2: "Callable[[], Source] | None" = None  # if that release read other lines from it
     skips_lines: bool = False  # it is text, with a header or title
     identity: object = None  # of its file or table, and of the ids or value that folders add
-    places: tuple[str, ...] = ()  # its real path, and that of the folder that was named for it
+    places: tuple[str, ...] = ()  # its real path; then as it is spelt, and the named folder's
     beside_empty: str = ""  # a folder of its load that has no files, and no marker
     counts_from_0: bool = False  # an svmlight file's size line says so, unless an option does
     small: bool = False  # it has a few chunks at most, and is worth a thread of its own

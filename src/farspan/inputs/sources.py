@@ -161,7 +161,8 @@ def _open_found(options: ReadOptions, named: File, found: Found) -> Source:
         above = {"date": file.dated} | above
     elif not any(map(states_day, [above, *source.partitions])) and (day := date_in(folder)):
         above = {"folder's date": day} | above
-    partitions, places = [above, *source.partitions], (file.real_path(), named.real_path())
+    paths = file.real_path(), named.real_path(), str(file.path), str(named.path)
+    partitions, places = [above, *source.partitions], tuple(dict.fromkeys(paths))
     source = replace(source, in_store=not file.is_local)
     return replace(source, partitions=partitions, identity=identity, places=places)
 
