@@ -183,6 +183,14 @@ async def test_a_leap_that_no_running_node_saw_breaks_no_tie(stage):
     assert poll.for_jobs().width_us > DAY_US
 
 
+@on_stage()
+async def test_a_leap_that_a_running_node_saw_is_logged_for_later_leaders(stage):
+    await carried(stage)
+    skew(stage, "b", stage.cluster["b"].nodes, 3)
+    await eventually(lambda: _table(stage, "b").state[0].leap_us, 60)
+    assert not _table(stage, "b").state[0].unseen
+
+
 def test_a_windows_job_runs_while_one_of_two_sites_is_days_off(tmp_path):
     with Federation(tmp_path, ["a", "b"], wan=None, policy="open", threads=1) as federation:
         client, today = Client(federation.connect("a")), datetime.now(UTC).date()

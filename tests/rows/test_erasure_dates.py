@@ -133,14 +133,15 @@ def test_a_mended_erasure_bars_the_keys_that_a_list_has_taken_over(at_a_site):
     at_a_site(story, 9)
 
 
-def test_repeating_an_erasure_of_0_3_keeps_a_user_who_came_back_that_day(at_a_site):
+@pytest.mark.parametrize("ahead", [0, 1])
+def test_repeating_an_erasure_of_0_3_keeps_a_user_who_came_back_that_day(at_a_site, ahead):
     @at_a_site
     async def story(site):
-        await site.rows.put("d", "e", ANN, as_of=ago(1))
-        await site.rows.store.table.propose(Remember("d", 0, "e", b"", today()))
-        set_day(0.1)
+        await site.rows.put("d", "e", ANN, 9 * 86_400, as_of=ago(1))
+        await site.rows.store.table.propose(Remember("d", 0, "e", b"", ago(-ahead)))
+        set_day(ahead + 0.1)
         await load(site, one("ann"), written_us=failpoints.now_us())
-        set_day(0.2)
+        set_day(ahead + 0.2)
         await site.rows.put("d", "e", ANN, as_of=today())
         assert await keys(site) == {"ann"}
 

@@ -7,13 +7,14 @@ from msgspec import Struct
 
 from farspan.border.accounts import DAY_US
 from farspan.errors import Unavailable
-from farspan.jobs.clocks import RECORD_AGAIN_S, RECORD_S, Clocks
+from farspan.jobs.clocks import RECORD_S, Clocks
 from farspan.sitelog.host import Host
 from farspan.sitelog.table import Entry
 from farspan.steady import Instant
 
 TOLERANCE_US = 3600 * 10**6  # clocks that are this close agree
 DOUBT_US = 7 * DAY_US  # a leap that has stood for this long has set the clocks right
+LOOK_S = 2.0
 FIRST_TRY_S = 0.1
 
 
@@ -61,10 +62,15 @@ class CarriedTime:
         return last.later(now, now.us - (since or now).us, wall_us, seen)
 
     async def _keep_recorded(self) -> None:
+        """Also after a leap or a node's restart, so that the next leader can vouch for a leap."""
+        log, recorded, due_us = self._host.log, None, 0
         while True:
-            pause_s = RECORD_AGAIN_S if self._table.state else FIRST_TRY_S
             with contextlib.suppress(Unavailable):
+                processes = [log.node_info(node).incarnation for node in log.live()]
                 if not (now := await self._host.clock.exact()).width_us:
-                    await self._table.propose(await self.read(now.least_us))
-                    pause_s = RECORD_S
-            await asyncio.sleep(pause_s)
+                    carried = await self.read(now.least_us)
+                    news = processes, bool(carried.leap_us)
+                    if news != recorded or carried.at.us >= due_us:
+                        await self._table.propose(carried)
+                        recorded, due_us = news, carried.at.us + int(RECORD_S * 1e6)
+            await asyncio.sleep(LOOK_S if self._table.state else FIRST_TRY_S)

@@ -127,8 +127,9 @@ class Intake:
         # Of a day that was given, 0.3.0 kept the start as its time.
         if not own or (as_of and (as_of != own[0].day or own[0].asked_us == start_us(as_of))):
             first_us, asked_us = purge.asked_us if purge else receipt.time_us, barred[0].asked_us
-            if day_of(first_us) == as_of:  # so users who came back that day stay
-                asked_us = min(asked_us, first_us)
+            if as_of and (day_of(first_us) == as_of or (own and own[0].day == as_of)):
+                # Users who came back that day stay.
+                asked_us = max(start_us(as_of) + 1, min(asked_us, first_us))
             marks, when = b"".join(each.marks for each in barred), (as_of, asked_us)
             change = Remember(dataset.name, dataset.generation, receipt.batch_id, marks, *when)
             await self._store.table.propose(change)
