@@ -146,3 +146,15 @@ async def test_a_batch_that_a_cut_off_site_confirms_again_is_a_loss_too(stage):
     await together(stage)
     with pytest.raises(Refused, match="deleted while site c was away"):
         await stage.commit("j")
+
+
+@on_stage()
+async def test_the_owner_hears_of_a_repeat_so_that_a_later_deletion_is_no_loss(stage):
+    def told_us():
+        return stage.table("c").history.told_to("a").confirmed.time_us
+
+    receipt = await stage.put("c", "once")
+    await eventually(lambda: told_us() > receipt.time_us)
+    await stage.put("c", "once")
+    repeat_us, _ = await eventually(lambda: stage.table("c").repeats.get("d"))
+    await eventually(lambda: told_us() > repeat_us)
