@@ -16,7 +16,8 @@ not of all together, and was drawn anew each night for next to no exposure.
 - **The probes leave as a pass does** (`probing.py`): an agreed cap, noise for what an entry adds to all probes together, masks, and 15% of the job's exposure. That noise grows with their number, so most nights show 32.
   What the cap takes stays at the site, and only its length leaves.
 - **Marks are of rows with 32 entries or more.** A trend in short, outsized rows has none, and is priced as if all sites shared it.
-- **Each component has its own cap** (`peaks.py`), from its eighth largest score. A row that is alone there is scaled down to nearly nothing, and the noise is half of any row's part.
+- **Each component has its own cap** (`peaks.py`), from its eighth largest score. A row that is alone there is scaled down to nearly nothing, and the noise is half of any row's part, up to 0.1% of the variance.
+  Without that limit, the variances of 8,000 rows were 3 to 6% off, and failed the private campaign.
 
 ## What was tried
 
@@ -51,7 +52,7 @@ The old noise also happened to price an item whose variance lies in a few large 
 ## Not solved
 
 - Marks can show rows of 32 entries or more over many nights, and a short row's popular items through the longer rows that have them. No search has tried either.
-- Among rows with the same items, the squares show a row at up to 2 deviations a night.
+- Among rows with the same items, the squares show a row at up to 2 deviations a night, and on small data at as many as before.
 - A night on a flat spectrum can overstate its cost about threefold. Regions whose short rows have different items can do so twentyfold, as on 0.3.0.
 
 **Tests.** `tests/leak/test_variance.py`, and `test_the_cap_of_the_probes_spares_the_rows_that_make_the_components`. `tests/known/test_privacy.py` has what is open.

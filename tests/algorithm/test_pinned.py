@@ -28,11 +28,11 @@ from tests.engine.harness import Run
 PINNED = {  # cold, then warm
     "crowded": ["4e5cd2e4bf164090", "03702521f19e6b76"],
     "crowded binary": ["63a29b37079ab922", "f02054eff7fc5fe4"],
-    "crowded private": ["837af19a195fb545", "109020af3975f254"],
+    "crowded private": ["308c9856dcbdf76e", "01deb5d21981f770"],
     "thin": ["af3d8d8b8501295d", "7b65c28de2edf0a1"],
-    "thin private": ["cf94c5bf87a93115", "77ca4b32fa375c24"],
+    "thin private": ["f961eb5458da94b3", "85990a16644c058d"],
     "thin wide": ["69f5918423ff69e2", "cbe7fe1c07764deb"],
-    "thin wide private": ["d3c68f5e60ea0fa6", "add3fc3cfa4c90d9"],
+    "thin wide private": ["6e90e3d4abd25572", "b5dca0342638cb32"],
 }
 NEW_ROWS = 60
 SETTINGS = SolverSettings(max_privacy_cost=1)

@@ -33,6 +33,7 @@ _USUAL = 0.9  # the quantile of the rows whose parts the noise covers
 _BEYOND, _MOST_PART = 2, 4  # the longest row that counts: times the company's, and the covered one
 BLUR = 0.03  # the noise on a sum of what lies beyond, relative to it
 _PEAKS = 1 / 3  # of sigma: the noise on a component's squares, over a row's largest part
+_MOST_PEAKS = 1e-3  # of a value: the most that all sites' such noise may be
 _SURE, _FAR = 3, 5  # deviations
 
 
@@ -230,7 +231,9 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
         peak = bound.peaks if outlet.private else np.zeros(k)
         whole, longer, outside, further, removed = sweep.scalars
         usual = max(white * white / k, float(white > 0)) * max(math.sqrt(k) / 3, 1)
-        noise = sigma * np.maximum(usual, _PEAKS * peak * peak) * np.square(scales)
+        most = _MOST_PEAKS * rows.columns.rows / math.sqrt(rows.columns.private_sites)
+        noise = np.maximum(sigma * usual, (sigma * _PEAKS * peak * peak).clip(0, most))
+        noise *= np.square(scales)
         excess = sweep.excess
         if outlet.private and not white and rows.layout.settings.centre:  # it tells no `sums`
             excess = (excess - np.square(sweep.scores) / max(rows.count, 1)).clip(0)
