@@ -149,7 +149,9 @@ async def test_a_batch_that_a_cut_off_site_confirms_again_is_a_loss_too(stage):
 
 
 @on_stage()
-async def test_the_owner_hears_of_a_repeat_so_that_a_later_deletion_is_no_loss(stage):
+async def test_the_owner_hears_of_a_repeat_so_that_a_later_deletion_is_no_loss(stage, monkeypatch):
+    monkeypatch.setattr(unseen, "REPEAT_EVERY_US", 0)
+
     def told_us():
         return stage.table("c").history.told_to("a").confirmed.time_us
 

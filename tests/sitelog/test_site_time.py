@@ -1,6 +1,7 @@
 """The site's time, when one node's clock is wrong."""
 
 import asyncio
+import math
 from types import SimpleNamespace
 
 import pytest
@@ -33,12 +34,13 @@ def test_the_last_agreed_time_stands_in_for_a_node_that_is_down(tmp_path, days):
 
 
 @pytest.mark.parametrize("days", [-2, 2])
-def test_a_leader_whose_clock_is_days_off_hands_over(tmp_path, days):
+def test_a_leader_whose_clock_voids_its_certificate_hands_over(tmp_path, days):
     async def main():
         async with Cluster(tmp_path) as cluster:
             site = cluster.site
             wrong = site.hosts[leader := await site.leader()]
             wrong.now_us = lambda: failpoints.now_us() + days * DAY_US
+            wrong.rpc.identity._valid_from_s = math.inf
             await eventually(lambda: wrong.log.leader not in (None, leader))
 
     asyncio.run(main())

@@ -5,6 +5,7 @@ import contextlib
 import http.client
 import io
 import socket
+import ssl
 import struct
 from collections.abc import Callable
 from time import monotonic
@@ -31,6 +32,7 @@ GOODBYE_BYTES = 64  # a TLS alert that may follow a failed attempt, or `JOINED`
 LONGEST_GUESS_S = 2.0  # of the round trip: the answer may have waited for an election
 TIMEOUT_S = 3600.0  # long, because waiting is free and trying again is not
 
+UNTIMELY = 9, 10  # OpenSSL's codes for a certificate that is not yet valid, or has expired
 FAILURES = (OSError, EOFError, ValueError, http.client.HTTPException, FarspanError)
 
 _TCP_INFO_BYTES = struct.Struct("=120xQQ")  # Linux's tcpi_bytes_acked and tcpi_bytes_received
@@ -92,13 +94,17 @@ class Handshake:
 
     async def _greet(self, sock: socket.socket) -> Connected | Declined:
         peer = self._sender.peer
-        reader, writer = await asyncio.open_connection(
-            sock=sock.dup(),
-            ssl=self._identity.client_context(peer),
-            server_hostname="",
-            ssl_handshake_timeout=TIMEOUT_S,
-            limit=READ_BUFFER_BYTES,
-        )
+        try:
+            reader, writer = await asyncio.open_connection(
+                sock=sock.dup(),
+                ssl=self._identity.client_context(peer),
+                server_hostname="",
+                ssl_handshake_timeout=TIMEOUT_S,
+                limit=READ_BUFFER_BYTES,
+            )
+        except ssl.SSLCertVerificationError as error:
+            self._identity.met_untimely |= error.verify_code in UNTIMELY
+            raise
         with contextlib.ExitStack() as on_failure:
             on_failure.callback(writer.transport.abort)
             tls = writer.get_extra_info("ssl_object")

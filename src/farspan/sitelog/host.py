@@ -80,7 +80,12 @@ class Host:
     async def start(self) -> None:
         """Load the site log from disk and start taking part. Does not wait for a leader."""
         await self.log.start()
-        self.keep_running("clock", lambda: self.clock.keep_current(self.log.note_clock))
+        self.keep_running("clock", lambda: self.clock.keep_current(self._note_clock))
+
+    def _note_clock(self, astray: bool) -> None:
+        identity = self.rpc.identity
+        identity.met_untimely &= astray
+        self.log.note_clock(astray and identity.has_untimely())
 
     async def stop(self) -> None:
         """End background tasks and the log. For a planned stop, call `log.hand_over` first."""

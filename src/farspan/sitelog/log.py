@@ -292,7 +292,7 @@ class SiteLog:
         await wait_at_most(self.until(lambda: not self.is_leader), HAND_OVER_TIMEOUT_S)
 
     def note_clock(self, astray: bool) -> None:
-        """A node whose clock is far off leads only if no other can."""
+        """A node whose clock keeps it from other sites leads only if no other can."""
         self._replica.core.astray = astray
 
     async def _watch_disk(self) -> None:

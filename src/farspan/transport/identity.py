@@ -33,6 +33,7 @@ class Identity:
         self._files: list[bytes] = []
         self.is_revoked: Callable[[Caller], bool] = lambda caller: False
         self.trouble: str | None = None  # why the files, as they are now, are not in use
+        self.met_untimely = False  # another site's certificate was not valid by this node's clock
         self.reload()
 
     def reload(self) -> bool:
@@ -59,6 +60,7 @@ class Identity:
         except (OSError, ValueError) as error:
             raise BadInput(f"cannot load {path}: {error}") from error
         self.me = self._check_own(own, authorities)
+        self._valid_from_s = own.not_valid_before_utc.timestamp()
         server.num_tickets = 0
         self.server_context = server
         self.authorities = authorities
@@ -68,6 +70,10 @@ class Identity:
         )
         self._files = files
         return True
+
+    def has_untimely(self) -> bool:
+        """Whether this node's clock has made a certificate too new or too old."""
+        return self.met_untimely or not self._valid_from_s <= time.time() <= self.me.expires_s
 
     def client_context(self, site: str) -> ssl.SSLContext:
         """For calling a site: it accepts that site's nodes, at any address, and nobody else."""
