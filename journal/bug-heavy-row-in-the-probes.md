@@ -49,6 +49,8 @@ Probes that only a third site could compare would need no such noise, but do not
 A night's passes have a sixth less exposure, and each job takes one more round trip. `quality.residuals` was empty in all 100 trial jobs, of which 45 cheap ones had it before.
 The old noise also happened to price an item whose variance lies in a few large values, which now has [a price of its own](bug-understated-cost.md).
 
+The squares' noise also raises `variance_error`: a clean table's night reported 0.14 for a true 0.004, so that test's ceiling went from 0.1 to 0.12.
+
 ## Not solved
 
 - Marks can show rows of 32 entries or more over many nights, and a short row's popular items through the longer rows that have them. No search has tried either.

@@ -33,6 +33,6 @@ def test_a_night_without_spare_exposure_forgets_items_that_have_left():
 
 
 @known("its direction may not leave, so nothing shows what the other sites have along it")
-def test_a_lone_row_just_under_the_only_component_is_priced():
+def test_a_lone_row_just_under_the_only_component_is_priced_under_any_noise():
     _, (sites, *_), k, *_ = sweep.case("private", 70231)
-    assert excess(sites, private(sites, k, secret=70231)) <= 0
+    assert all(excess(sites, private(sites, k, secret=secret)) <= 0 for secret in (3, 4, 7))

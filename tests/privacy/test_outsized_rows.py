@@ -28,7 +28,7 @@ def test_a_mistyped_cell_shows_in_the_variances_error(typo, secret):
     for _ in range(2):
         result = private(thirds(x), 6, result, secret=secret)
         quality, true = result.solution.quality, off(x, result)
-        assert true <= quality.variance_error < 0.25 + 10 * true
+        assert true <= quality.variance_error < 0.12 + 10 * true
         assert true < 0.25 or quality.privacy_cost >= 0.01
         assert typo > 1 or quality.privacy_cost < 0.01
 

@@ -105,3 +105,9 @@ def test_a_first_job_keeps_its_bound_where_all_spares_tie_with_its_last_componen
     x = sp.csr_array((np.ones(items.size), (np.arange(items.size) // 3, items.ravel())))
     sites = thirds(x.sign())
     assert excess(sites, private(sites, 8)) <= 0
+
+
+def test_a_lone_row_just_under_the_only_component_is_priced():
+    _, (sites, *_), k, *_ = sweep.case("private", 70231)
+    for secret in 70231, 0, 2:
+        assert excess(sites, private(sites, k, secret=secret)) <= 0

@@ -17,7 +17,7 @@ WITHOUT_MARKS = ("fb59941", "040411f")  # so their erasures are to be repeated a
 
 
 @pytest.mark.parametrize("years", [-5, 20])
-@pytest.mark.parametrize("release", [*WITHOUT_MARKS, "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", [*WITHOUT_MARKS, "0.2.0", "0.3.0", "0.4.0"])
 def test_loads_and_erasures_that_were_under_way_end_right(release, years, tmp_path, monkeypatch):
     monkeypatch.setattr(staging, "BATCH_BYTES", BATCH_BYTES)
     for name, content in files(Path(__file__).parent / "crashed" / f"{release}.tar.xz").items():

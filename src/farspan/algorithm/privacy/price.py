@@ -243,13 +243,14 @@ def _appraised(
     (probed, free, lengths), loud = _outside(probed, along), np.square(joint.loud)
     signed = np.square(probed).sum(axis=0) / free - joint.variances + loud
     squares = np.maximum(signed, loud)
+    outsized = joint.scalars[3] > max(_SOME_SCALED * whole, _FAR * np.sqrt(joint.spread[2]))
     others, couplings = np.zeros(0), np.zeros(len(values))
     if (found := np.concatenate([r.spikes for r in reports])).any():
         marks = np.concatenate([r.marks for r in reports])
         own = np.array([r.spread[:2].sum() for r in reports]).clip(0)
         chances = (whole - values.sum()) / columns.used_count * own / (own.sum() or 1)
         others, strongest = spikes.joined(
-            found, marks, beside, whole / n, chances, columns.used_count
+            found, marks, beside, whole / n, chances, columns.used_count, outsized
         )
         couplings = _couplings(strongest[: len(along)], probed, squares)
     least = max(values.min(), 1e-6 * values.max())
@@ -284,7 +285,7 @@ def _appraised(
     gain += spikes.gain(values, others, couplings) - displaced
     gain += spikes.gain(values / (1 + max(joint.misplaced[0], 0)), rivals, np.zeros(len(values)))
     gain += blurred + _UNSETTLED_SHARE * missed * missed / (missed + _UNSETTLED) * values.sum()
-    if joint.scalars[3] > max(_SOME_SCALED * whole, _FAR * np.sqrt(joint.spread[2])):
+    if outsized:
         each = np.array([r.spikes for r in reports])
         piled = dearness(gain / (values.sum() + gain or 1)) * spikes.piled(values, each)
         # Or they are the first spare's, which scaling has lowered.
