@@ -13,3 +13,15 @@ A job that is submitted afterwards with an earlier `--cutoff` is meant to bring 
 **Test.** `tests/jobs/test_later_job.py`.
 
 **Cost.** Two more requests, and such a wait lasts as long as the other job.
+
+## A later job with a seal of its own
+
+**How it showed.** One site had sealed another label and cut for a later job, before it loaded the night. `job wait` of the night exited 0, and that job later took the night's rows away.
+The same held for a job with a `--cutoff` in the future, whose `wait` looked for no later job at all.
+
+**Cause.** The client guessed from statuses, which lack the sites' cuts.
+
+**Fix** (`jobs/rivals.py`). Each site says whether its cut for the later job is, or can still be, earlier than the night's. For a site that does not answer, the times of submission decide, as they did before.
+Waiting for every later job would hold a night up until tomorrow's, if that is submitted in advance.
+
+**Cost.** While a later job is unfinished, one small call to each site, repeated every 5 s of the wait. While a site is away, a night also waits for a job that was submitted in advance.

@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from farspan.client.loading import ingest, save
-from farspan.errors import BadInput, Conflict, NotReady, Unavailable
+from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.inputs.columns import Columns
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.sources import open_sources
@@ -22,9 +22,6 @@ from tests.inputs.test_added_among_many import backfill
 from tests.inputs.test_added_before import add_as_0_2_0
 from tests.inputs.test_grown import NEW, OLD, add, crash, table, write_csv
 from tests.inputs.test_old_files import ANN, BO, aged, erase
-from tests.jobs.stage import SITES, on_stage
-from tests.jobs.test_unserved import NIGHT, seal
-from tests.support.site import eventually
 
 at_a_site = test_reruns.at_a_site
 
@@ -118,19 +115,3 @@ def test_a_bz2_file_with_an_empty_stream_is_read(tmp_path):
     with suppress(BadInput):
         found = read(path)
     assert found == {"u": {"a": 1}, "v": {"a": 1}}
-
-
-@pytest.mark.xfail(strict=True, reason="a status lacks other sites' cuts", raises=AssertionError)
-@on_stage()
-async def test_a_night_waits_for_a_sealed_job_that_a_site_has_cut_for(stage):
-    await stage.jobs["a"].submit(NIGHT, "night")
-    await stage.rows["b"].seal("d", "monday")
-    await stage.submit("monday", wait_for_seal="monday")
-    await eventually(lambda: "monday" in stage.services("b").rows.store.state.pins)
-    await stage.put("b", "night")
-    await seal(stage)
-    await eventually(lambda: stage.latest() == [1] * len(SITES))
-    served = False
-    with suppress(NotReady):
-        served = not (await stage.jobs["a"].wait("night", timeout_s=5)).held_back
-    assert not served

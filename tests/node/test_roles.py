@@ -60,6 +60,7 @@ ALLOWED = {
         "GET /v1/jobs/{job}",
         "POST /v1/jobs/{job}/cancel",
         "POST /v1/jobs/{job}/renewal",
+        "GET /v1/jobs/{job}/rivals",
         "GET /v1/jobs/{job}/why",
     ],
     "submitter reader admin": [

@@ -6,7 +6,6 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from farspan.client.connection import Connection, url
-from farspan.client.versions import VersionsClient
 from farspan.errors import Conflict, FarspanError, NotReady, Refused
 from farspan.jobs.api import JobRequest, JobStatus, ModelStatus, Prediction, Spread, Why
 from farspan.specs import ModelSpec
@@ -98,32 +97,17 @@ class JobsClient:
         """
         deadline_s = time.monotonic() + (float("inf") if timeout_s is None else timeout_s)
         status = self._wait(job, deadline_s, on_status, linger_s)
-        if status.held_back or not status.request.wait_for_seal:
+        cuts_late = status.request.wait_for_seal or status.request.cutoff_us is not None
+        if status.held_back or not cuts_late:
             return status
-        for rival in self._rivals(status):
-            while not self.status(rival, _clamp(deadline_s - time.monotonic(), POLL_S)).ended:
-                if time.monotonic() >= deadline_s:
-                    raise NotReady(
-                        f"job {job} has committed, but job {rival} may yet take its place with "
-                        "older rows; wait again, or cancel that"
-                    )
+        while rivals := self._connection.call("GET", url("jobs", job, "rivals"), list[str]):
+            if time.monotonic() >= deadline_s:
+                raise NotReady(
+                    f"job {job} has committed, but job {rivals[0]} may yet take its place with "
+                    "older rows; wait again, or cancel that"
+                )
+            self.status(rivals[0], _clamp(deadline_s - time.monotonic(), POLL_S))
         return _committed(self.status(job))
-
-    def _rivals(self, status: JobStatus) -> list[str]:
-        """The running jobs that came while it waited for its seal. Their numbers are higher."""
-        model, label = status.request.model, status.request.wait_for_seal
-        later = [
-            other
-            for other in self.jobs(model)
-            if other.version > status.version and other.request.wait_for_seal != label
-            if not (other.ended or (other.request.wait_for_seal and other.state == "waiting"))
-        ]
-        if not later:
-            return []
-        cuts = VersionsClient(self._connection).open(model, status.version).manifest.cuts.values()
-        last_us = max(cut.cutoff_us for cut in cuts)
-        earliest_us = {o.job: max(o.submitted_us, o.request.cutoff_us or 0) for o in later}
-        return [job for job, cut_us in earliest_us.items() if cut_us < last_us]
 
     def _wait(
         self,

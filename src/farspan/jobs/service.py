@@ -24,6 +24,7 @@ from farspan.jobs.inspector import Inspector
 from farspan.jobs.models import create_model, set_limits
 from farspan.jobs.protocol import CANCEL, SUBMIT, Submission
 from farspan.jobs.renewal import RENEW, Renewal, past_deleted
+from farspan.jobs.rivals import RIVALS, Rivals
 from farspan.jobs.runner import JobRunner
 from farspan.jobs.site import Engine, SiteServices
 from farspan.jobs.site_routes import SiteRoutes, who
@@ -70,6 +71,7 @@ class JobService:
         self.erasure_days = ErasureDays(site, site.ask_leader)
         CatchingUp(site)
         Renewal(site)
+        Rivals(site)
         Choices(site)
         repair.serve(site)
         versions.track_jobs(self._parents)
@@ -95,6 +97,7 @@ class JobService:
         route("GET", "/v1/jobs/{job}", "submitter", self._get_job)
         route("POST", "/v1/jobs/{job}/cancel", "submitter", self._cancel)
         route("POST", "/v1/jobs/{job}/renewal", "submitter", self._renewal)
+        route("GET", "/v1/jobs/{job}/rivals", "submitter", self._rivals)
         route("GET", "/v1/jobs/{job}/why", "submitter", self._why)
 
     def models(self) -> list[str]:
@@ -187,6 +190,9 @@ class JobService:
     async def _renewal(self, request: web.Request) -> web.Response:
         asked = path_name(request, "job"), await read_json(request, JobRequest)
         return json_response(await self._site.ask_leader(RENEW, asked))
+
+    async def _rivals(self, request: web.Request) -> web.Response:
+        return json_response(await self._site.ask_leader(RIVALS, path_name(request, "job")))
 
     async def _get_job(self, request: web.Request) -> web.Response:
         name = path_name(request, "job")
