@@ -43,9 +43,11 @@ class Server:
     async def close(self) -> None:
         """Drop every connection and cancel every handler."""
         self.rpc.close()
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+        while self._tasks:  # one more may be accepted before accepting has stopped
+            for task in (tasks := list(self._tasks)):
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+            self._tasks.difference_update(tasks)
         if self._runner.server is not None:
             self._listener.close()
             for connection in self._runner.server.connections:
@@ -68,10 +70,14 @@ class Server:
                 logger.warning("cannot accept a connection: %s", error)
                 await asyncio.sleep(ACCEPT_PAUSE_S)
                 continue
-            task = asyncio.create_task(self._serve(sock))
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
+            self._start_serving(sock)
             await asyncio.sleep(0)
+
+    def _start_serving(self, sock: socket.socket) -> None:
+        task = asyncio.create_task(self._serve(sock))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        task.add_done_callback(lambda _: sock.close())  # it may be cancelled before its first step
 
     async def _serve(self, sock: socket.socket) -> None:
         try:
