@@ -85,12 +85,12 @@ def test_a_delta_table_that_still_has_the_lines_is_refused(at_a_site, tmp_path_f
         site.check(OLD + NEW)
 
 
-def test_the_first_addition_that_cannot_be_compared_says_so(at_a_site):
+def test_additions_whose_entries_are_not_stored_need_no_id(at_a_site):
     @at_a_site
     def story(site):
         add_as_0_2_0(site, table(NEW))
-        assert "no sample" in add(site, table(OLD[:100])).readings[-1]
-        assert "no sample" not in add(site, table(OLD[100:])).readings[-1]
+        add(site, table(OLD[:100])), add(site, table(OLD[100:]))
+        site.check(OLD + NEW)
 
 
 def test_an_svmlight_file_that_has_outgrown_the_sample(at_a_site, tmp_path, monkeypatch):

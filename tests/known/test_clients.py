@@ -9,19 +9,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from farspan.client.loading import ingest, save
 from farspan.errors import BadInput, Conflict, Unavailable
-from farspan.inputs.columns import Columns
-from farspan.inputs.options import ReadOptions
-from farspan.inputs.sources import open_sources
-from farspan.inputs.staging import Staged
 from tests.client.test_lost_axes import groups, span
 from tests.inputs import test_reruns
 from tests.inputs.support import read
-from tests.inputs.test_added_among_many import backfill
-from tests.inputs.test_added_before import add_as_0_2_0
 from tests.inputs.test_grown import NEW, OLD, add, crash, table, write_csv
-from tests.inputs.test_old_files import ANN, BO, aged, erase
 
 at_a_site = test_reruns.at_a_site
 
@@ -35,32 +27,6 @@ def test_an_interrupted_addition_is_finished_from_a_rewritten_file(at_a_site, tm
             add(site, write_csv(tmp_path / "log.csv", OLD), on_progress=crash)
         with pytest.raises(Conflict):
             add(site, write_csv(tmp_path / "log.csv", sorted(OLD + NEW)))
-        site.check(OLD)
-
-
-@pytest.mark.xfail(strict=True, reason="0.2.0 kept no sample of lines", raises=AssertionError)
-def test_one_of_several_additions_of_0_2_0_is_found_in_a_rewritten_file(at_a_site, tmp_path):
-    @at_a_site
-    def story(site):
-        add_as_0_2_0(site, write_csv(tmp_path / "other.csv", OLD[100:]))
-        add_as_0_2_0(site, write_csv(tmp_path / "log.csv", OLD[:100]))
-        with suppress(Conflict):
-            add(site, write_csv(tmp_path / "log.csv", sorted(NEW + OLD[1:100])))
-        site.check(OLD)
-
-
-@pytest.mark.xfail(strict=True, reason="0.3.0 kept 16 hashes of files", raises=AssertionError)
-def test_each_file_that_0_3_0_added_among_many_is_known(at_a_site, tmp_path_factory):
-    @at_a_site
-    def story(site):
-        site.client.create_dataset("d", 4)
-        paths = backfill(tmp_path_factory.mktemp("input"), 5)
-        staged = Staged(open_sources(paths, ReadOptions()), Columns(4), "add")
-        staged.files = staged.places = []
-        save(site.client, "d", staged)
-        for path in paths:
-            with suppress(Conflict):
-                add(site, path)
         site.check(OLD)
 
 
@@ -88,23 +54,6 @@ def test_the_file_of_a_sorted_arrow_table_keeps_the_users_of_its_range_index(tmp
     pq.write_table(pa.table(frame).sort_by("item"), path := tmp_path / "sorted.parquet")
     with suppress(BadInput):
         assert read(path) == {"0": {"b": 1}, "1": {"a": 1}}
-
-
-@pytest.mark.xfail(strict=True, reason="only its files' times date a line", raises=AssertionError)
-def test_a_copy_of_lines_that_left_an_erased_user_out_does_so_too(at_a_site, tmp_path_factory):
-    @at_a_site
-    def story(site):
-        site.client.create_dataset("d", 4)
-        folder, other = tmp_path_factory.mktemp("input"), ("cy", 2, 1)
-        aged(write_csv(folder / "0.csv", [ANN]), 3600)
-        erase(site, "ann")
-        write_csv(folder / "1.csv", [BO])
-        ingest(site.connection, "d", folder)
-        site.load([other])
-        for path in folder.iterdir():
-            path.touch()
-        ingest(site.connection, "d", folder)
-        site.check([BO, other])
 
 
 @pytest.mark.xfail(strict=True, reason="Arrow's reader stops there", raises=AssertionError)

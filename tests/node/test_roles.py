@@ -43,6 +43,7 @@ ALLOWED = {
         "GET /v1/datasets/{dataset}/additions",
         "POST /v1/datasets/{dataset}/additions/held",
         "POST /v1/datasets/{dataset}/erased",
+        "POST /v1/datasets/{dataset}/returning",
         "POST /v1/datasets/{dataset}/loads",
         "POST /v1/datasets/{dataset}/loads/{load}/undo",
     ],

@@ -15,12 +15,10 @@ from msgspec.structs import replace
 from farspan.client import old_lines
 from farspan.client.connection import Connection
 from farspan.client.rows import RowsClient
-from farspan.client.unsampled import check_not_grown
 from farspan.errors import BadInput, Conflict
 from farspan.inputs.columns import Columns
 from farspan.inputs.earlier import earlier_states, former_readings, older_versions
 from farspan.inputs.entries import Source
-from farspan.inputs.fingerprint import lines_in
 from farspan.inputs.folders import may_have_failed
 from farspan.inputs.options import ReadOptions, UnknownItems
 from farspan.inputs.partitions import check_day
@@ -41,13 +39,9 @@ from farspan.rows.api import (
     Sampled,
 )
 from farspan.rows.batch import WAITING, Batch, Op
-from farspan.rows.samples import KEPT_LINES, LEAST_LINES, Sample
+from farspan.rows.samples import KEPT_LINES, LEAST_LINES, Sample, lines_in
 
 SENDERS = 6
-UNCOMPARED = (
-    "warning: the site has no sample of the lines that 0.2.0 added, so if these files were written "
-    "anew and hold some of those lines too, they count again"
-)
 
 OnProgress: TypeAlias = Callable[[Literal["reading", "saving"], float], None]
 """Is told the stage, and the share of it that is done."""
@@ -95,6 +89,7 @@ def ingest(
     day: date | str | None = None,
     as_of: date | str | None = None,
     any_day: bool = False,
+    trust_file_times: bool = False,
     full: bool = False,
     load_id: str | None = None,
     correct: bool = False,
@@ -118,6 +113,8 @@ def ingest(
 
     Without a window, `as_of` is the day of the export. Users who were erased on or after it are
     left out, and the load is refused if a later export has been loaded, unless `any_day`.
+    Without a day, an erased user's lines in a file that was written since the erasure stop the
+    load, since the file may be a copy. With `trust_file_times`, they bring the user back.
 
     Items that the dataset lacks stop the load, unless `unknown_items` says to add them to the
     dataset, which shows their names to every site, or to skip them. Their entries then wait at this
@@ -157,8 +154,9 @@ def ingest(
     def stage(sources: Sequence[Source]) -> Staged:
         columns = Columns(count, items, options.index_base, unknown_items)
         sought = (line for each in earlier.smallest for line in each.sample)
+        reading = partial(on_progress, "reading")
         return Staged(
-            sources, columns, op, key_prefix, partial(on_progress, "reading"), sought=sought
+            sources, columns, op, key_prefix, reading, sought=sought, probing=earlier.unmarked
         )
 
     staged = stage(sources)
@@ -180,40 +178,45 @@ def ingest(
                 staged.heads = sorted({*staged.heads, *former.parts, *former.heads})
     if staged.content not in own:
         check_row_order(sources)
-    if undated:
-        old_lines.leave_out_erased(client, dataset, staged)
+
+    def keep_erased_out(staged: Staged, erased: Collection[str]) -> None:
+        if erased and not trust_file_times:
+            old_lines.check_none_return(client, dataset, _try(client, dataset, staged, run), erased)
+
+    erased = old_lines.leave_out_erased(client, dataset, staged) if undated else ()
     columns = staged.columns
     unfinished = [each for each in earlier.unfinished if (each.name, each.day) == (load_id, day)]
     if unsampled and load_id is None and staged.content not in own:
         _add_older_versions(sources, staged, unsampled, stage)
-        if not earlier.any_sampled and min(map(lines_in, unsampled)) < sum(staged.lines):
-            on_reading(UNCOMPARED)
-            chosen.append(UNCOMPARED)
     if correct and (empty := next((each.beside_empty for each in sources), "")):
-        trial = _begin(client, dataset, staged, replace(run, intent=replace(intent, trial=True)))
+        trial = _try(client, dataset, staged, run)
         if trial.corrects and not trial.finished:  # it would take that folder's rows back
             raise may_have_failed(empty)
     # Unknown items would stay for good, though the load were refused.
     if unfinished or (staged.width > columns.count and unknown_items != "refuse"):
         try:
-            _begin(client, dataset, staged, replace(run, intent=replace(run.intent, trial=True)))
+            _try(client, dataset, staged, run)
         except Conflict as refusal:
             for load in unfinished:
                 wanted = lines_in(load.content)
                 states = (state for way in ways for state in earlier_states(*way, wanted))
                 if as_then := _with_content(load.content, map(stage, states)):
                     if undated:
-                        old_lines.leave_out_erased(client, dataset, as_then)
+                        keep_erased_out(
+                            as_then, old_lines.leave_out_erased(client, dataset, as_then)
+                        )
                     save(client, dataset, as_then, replace(run, intent=Intent()), on_progress)
                     raise Conflict(
                         f"finished the interrupted load {load.id} with its {as_then.entries:,} "
                         "lines; the input has changed since, so add what is new on its own"
                     ) from refusal
             raise
-    is_rerun = staged.content in own or _former_id(staged, day) in earlier.unrecorded
-    may_hold = not earlier.smallest or 2 * sum(staged.lines) >= sum(map(lines_in, unsampled))
-    if (unsampled or earlier.unrecorded) and may_hold and not (load_id or is_rerun):
-        check_not_grown(client, dataset, day, staged)
+    if (earlier.least_unsampled or earlier.unmarked) and not load_id:
+        from farspan.client.unsampled import check_new  # only this needs the nodes' kernels
+
+        if not _try(client, dataset, staged, run).progress.first_us:
+            check_new(client, dataset, day, staged, earlier)
+    keep_erased_out(staged, erased)
     added = _add_unknown(client, dataset, staged) if unknown_items == "add" else 0
     loaded = save(client, dataset, staged, run, on_progress)
     names = dict(enumerate(columns.new.texts.to_pylist(), columns.count))
@@ -330,6 +333,11 @@ def _held(staged: Staged, earlier: Iterable[Sampled]) -> list[int]:
         for each in earlier
         if found.holds(each.sample, LEAST_LINES if places.isdisjoint(each.places) else 1)
     ]
+
+
+def _try(client: RowsClient, dataset: str, staged: Staged, run: Run) -> Load:
+    """The load that `_begin` would give, which the site does not record."""
+    return _begin(client, dataset, staged, replace(run, intent=replace(run.intent, trial=True)))
 
 
 def _begin(

@@ -19,10 +19,12 @@ from farspan.rows.api import (
     MAX_ITEMS,
     MEANT_HEADER,
     Additions,
+    Age,
     BlockingRow,
     Dataset,
     Extension,
     Found,
+    Held,
     Holdings,
     Intent,
     Items,
@@ -149,22 +151,26 @@ class RowsClient:
         path = url("datasets", dataset, "additions")
         return self._call("GET", path, Additions, query={"day": day})
 
-    def is_held(self, dataset: str, day: date | None, batch: Batch, stop: int) -> bool:
-        """Whether a load, of which these are the rows below a slot, has nearly all stored ones."""
+    def held(self, dataset: str, day: date | None, batch: Batch) -> Held:
+        """Which of an addition's entries are stored, if an earlier release may have added them."""
         path = url("datasets", dataset, "additions", "held")
-        return self._call("POST", path, bool, body=batch.encode(), query={"day": day, "stop": stop})
+        return self._call("POST", path, Held, body=batch.encode(), query={"day": day})
+
+    def returning(self, dataset: str, keys: TextsLike, age: Age | None = None) -> list[str] | None:
+        """Those erased keys that a load of that age would bring back. None if no key is erased."""
+        path, texts = url("datasets", dataset, "returning"), Texts.of(keys)
+        slices = list(_slices(texts)) or [texts]
+        pages = [self._ask_about(path, page, age or Age(), list[str] | None) for page in slices]
+        return None if None in pages else [key for page in pages for key in page]
 
     def erased_between(
-        self, dataset: str, keys: Texts, after_us: int, until_us: int, in_store: bool = False
-    ) -> dict[str, int] | None:
-        """When each key was last erased in that span, if it was. None if no key at all was."""
-        now_us = time.time_ns() // 1000
-        span = Span(after_us=after_us, until_us=until_us, now_us=now_us, in_store=in_store)
-        body = Batch(keys, np.zeros(len(keys) + 1, int), [], [], "erase").encode()
-        path, answer = url("datasets", dataset, "erased"), dict[str, int] | None
-        found: dict[str, int] | None = self._call(
-            "POST", path, answer, body=body, query=asdict(span)
-        )
+        self, dataset: str, keys: TextsLike, after_us: int, until_us: int
+    ) -> dict[str, int]:
+        """When each key was last erased in that span, if it was."""
+        path, found = url("datasets", dataset, "erased"), dict[str, int]()
+        for page in _slices(Texts.of(keys)):
+            span = Span(after_us=after_us, until_us=until_us, now_us=time.time_ns() // 1000)
+            found |= self._ask_about(path, page, span, dict[str, int])
         return found
 
     def undo_corrected(self, dataset: str, load_id: str) -> None:
@@ -296,6 +302,10 @@ class RowsClient:
     def _call(self, verb: str, path: str, answer: Any, **options: Any) -> Any:
         return self._connection.call(verb, path, answer, headers=self._headers, **options)
 
+    def _ask_about(self, path: str, keys: Texts, query: Age | Span, answer: Any) -> Any:
+        body = Batch.erasing(keys).encode()
+        return self._call("POST", path, answer, body=body, query=asdict(query))
+
     def _all_names(self, path: str) -> list[str]:
         names: list[str] = []
         while page := self._call("GET", path, Items, query={"first": len(names)}).names:
@@ -332,9 +342,15 @@ class RowsClient:
 
 
 def _pages(first: int, texts: Texts) -> Iterator[Items]:
+    for page in _slices(texts):
+        yield Items(first=first, names=list(page))
+        first += len(page)
+
+
+def _slices(texts: Texts) -> Iterator[Texts]:
     start = 0
     while start < len(texts):
         fitting = np.searchsorted(texts.offsets, texts.offsets[start] + MAX_ITEM_BYTES, "right") - 1
         stop = min(max(int(fitting), start + 1), start + MAX_ITEMS)
-        yield Items(first=first + start, names=list(texts.slice(start, stop)))
+        yield texts.slice(start, stop)
         start = stop

@@ -68,7 +68,6 @@ class Source:
     lineage: str = ""  # the same for versions of a table that may share lines
     versions: Versions | None = None
     written_ns: Callable[[], int] = lambda: 0
-    in_store: bool = False  # so its times are not by this machine's clock
     as_in_0_2: "Callable[[], Source] | None" = None  # if that release read other lines from it
     skips_lines: bool = False  # it is text, with a header or title
     identity: object = None  # of its file or table, and of the ids or value that folders add

@@ -34,11 +34,6 @@ class Fingerprint(NamedTuple):
         return f"{self.total:016x}{self.lines:x}"
 
 
-def lines_in(content: str) -> int:
-    """Of a fingerprint as text."""
-    return int(content[16:], 16)
-
-
 class Lowest:
     """Collects a load's sample, in the form of `rows.samples`, from any number of threads.
 

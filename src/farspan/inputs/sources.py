@@ -163,7 +163,6 @@ def _open_found(options: ReadOptions, named: File, found: Found) -> Source:
         above = {"folder's date": day} | above
     paths = file.real_path(), named.real_path(), str(file.path), str(named.path)
     partitions, places = [above, *source.partitions], tuple(dict.fromkeys(paths))
-    source = replace(source, in_store=not file.is_local)
     return replace(source, partitions=partitions, identity=identity, places=places)
 
 

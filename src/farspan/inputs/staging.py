@@ -34,6 +34,7 @@ from farspan.rows.texts import Texts, offsets_of
 
 HELD_BYTES = min(2**30, machine_memory_bytes() // 32)  # of runs, before the rest go to a file
 BATCH_BYTES = 24 * 2**20
+PROBED_LINES = 96
 ENTRY_BYTES = 12
 ROW_BYTES = 32  # more than a row takes, which also keeps a batch within its limit of rows
 
@@ -58,6 +59,7 @@ class _Sorted(NamedTuple):
     content: Fingerprint
     digests: bytes
     unknown: Counter[int]
+    probe: Batch | None
 
 
 class Staged:
@@ -69,7 +71,7 @@ class Staged:
     An addition also has a `digest` of its lines in their order, by which a site that has no record
     of the load may still find its batches. It has the fields of `Marks` too. Its `sample` finds its
     lines in files that were written anew, and `found` has the `sought` ones of other samples.
-    `lines` counts each source's.
+    `lines` counts each source's, and with `probing`, `probes` has a few of each, by its name.
     """
 
     def __init__(
@@ -81,6 +83,7 @@ class Staged:
         on_progress: Callable[[float], None] = lambda share: None,
         unwanted: Unwanted | None = None,
         sought: Iterable[int] = (),
+        probing: bool = False,
     ) -> None:
         self.sources = sources
         self.op = op
@@ -88,8 +91,9 @@ class Staged:
         self.entries = 0
         self.width = 0  # that its items need, if `columns` lets unknown ones in
         self.unknown: Counter[int] = Counter()
+        self.probes: list[tuple[str, Batch]] = []
         self.columns = columns
-        self._key_prefix = key_prefix
+        self._key_prefix, self._probing = key_prefix, probing
         self._numbers: NDArray[np.int32] | None = None
         self._lowest = Lowest(sought)
         self.is_chunked = False  # a source with skipped lines has several chunks
@@ -115,6 +119,8 @@ class Staged:
                         layouts.append([_append(file, array) for array in chunk.run])
                     content = content.plus(chunk.content)
                     digest.update(chunk.digests)
+                    if chunk.probe and not by_source.get(id(chunk.source), Fingerprint()).lines:
+                        self.probes.append((chunk.source.name, chunk.probe))
                     self.is_chunked |= chunk.source.skips_lines and id(chunk.source) in by_source
                     by_source[id(chunk.source)] = by_source[id(chunk.source)].plus(chunk.content)
                     self.entries += len(chunk.run.indices)
@@ -258,6 +264,7 @@ class Staged:
         if self.columns.unknown_items == "skip" and width > self.columns.count:
             numbers, counts = np.unique(indices[indices >= self.columns.count], return_counts=True)
             unknown.update(dict(zip(numbers.tolist(), counts.tolist(), strict=True)))
+        probe = self._probe(entries, indices) if self._probing else None
         buckets = (hashes // np.uint64(2**64 // BUCKETS)).astype(np.int32)
         row_order = _stable_order(buckets)
         texts = as_texts(keys.take(row_order))
@@ -276,7 +283,16 @@ class Staged:
             plain = (stored if len(stored) else _ones(len(values))).astype(values.dtype, copy=False)
             digests = _digest(run._replace(values=plain))
         row_bytes = np.diff(taken * ENTRY_BYTES + texts.offsets) + ROW_BYTES
-        return _Sorted(source, run, width, row_bytes, content, digests, unknown)
+        return _Sorted(source, run, width, row_bytes, content, digests, unknown, probe)
+
+    def _probe(self, entries: Entries, columns: NDArray[Any]) -> Batch | None:
+        """The first lines, and ever fewer of the later ones, each as a row."""
+        if not len(lines := np.flatnonzero(entries.values)):
+            return None
+        at = lines[np.unique(np.geomspace(1, len(lines), PROBED_LINES).round().astype(int)) - 1]
+        rows = at if entries.indptr is None else entries.indptr.searchsorted(at, "right") - 1
+        keys = as_texts(self._prefixed(entries.keys.take(rows)))
+        return Batch(keys, np.arange(len(at) + 1), columns[at], _ones(len(at)), "add")
 
 
 def _take_rows(array: NDArray[Any], indptr: NDArray[Any], rows: NDArray[Any]) -> NDArray[Any]:

@@ -149,7 +149,13 @@ class Span(Spec, frozen=True, kw_only=True):
     after_us: int
     until_us: int
     now_us: int
-    in_store: bool = False  # a store gave those times, so either clock may be the wrong one
+
+
+class Age(Spec, frozen=True, kw_only=True):
+    """Of an undated load, as in `Load`. By default, it is newer than every erasure."""
+
+    first_us: int = 2**62
+    written_us: int = 2**62
 
 
 class Progress(Struct):
@@ -226,6 +232,21 @@ class Sampled(Struct, frozen=True):
     places: list[int]  # from which it was the latest
 
 
+class Size(Struct, frozen=True):
+    """Of an addition. Entries are counted after summing duplicates."""
+
+    lines: int
+    rows: int
+    entries: int
+
+
+class Held(Struct, frozen=True):
+    """The places of a batch's entries that are stored, among its rows in the slots below `stop`."""
+
+    entries: list[int]
+    stop: int
+
+
 class Additions(Struct, frozen=True):
     """Those that a loader must know of, to find one that it has run before."""
 
@@ -233,8 +254,9 @@ class Additions(Struct, frozen=True):
     unrecorded: list[str]  # the ids that releases before 0.2.0 made from their digests
     # The name, day and content of those that 0.2.0 recorded, which have no sample.
     unsampled: list[tuple[str | None, date | None, str]] = field(default_factory=list)
-    any_sampled: bool = False
     smallest: list[Sampled] = field(default_factory=list)  # of the day that was asked for
+    least_unsampled: Size | None = None  # of that day, no addition without a sample has less
+    unmarked: bool = False  # an earlier release added files to that day that the site does not know
 
 
 class Seal(Struct, frozen=True):

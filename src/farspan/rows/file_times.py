@@ -3,8 +3,10 @@
 import numpy as np
 
 from farspan.errors import BadInput
-from farspan.rows.api import Span
-from farspan.rows.erasures import last_asked_us
+from farspan.rows.api import Age, Span
+from farspan.rows.batch import Batch
+from farspan.rows.erasures import last_asked_us, without
+from farspan.rows.segment import hash_keys
 from farspan.rows.state import CLOSE_US, Erased
 from farspan.rows.texts import Texts
 
@@ -14,18 +16,30 @@ def ahead_us(site_us: int, loader_us: int) -> int:
     return site_us - loader_us if abs(site_us - loader_us) > CLOSE_US else 0
 
 
-def erased_in(
-    span: Span, ahead_us: int, erased: list[Erased], keys: Texts
-) -> dict[str, int] | None:
-    """When each key was last erased in a span, by the loader's clock. None if no key at all was."""
+def erased_in(span: Span, ahead_us: int, erased: list[Erased], keys: Texts) -> dict[str, int]:
+    """When each key was last erased in a span.
+
+    A store or a network disk dates files by a clock of its own, which may agree with either.
+    """
     first_us, last_us = span.after_us + min(0, ahead_us), span.until_us + max(0, ahead_us)
-    if span.in_store and ahead_us and any(first_us < each.asked_us <= last_us for each in erased):
+    asked_us = last_asked_us(keys, [each for each in erased if first_us < each.asked_us <= last_us])
+    if ahead_us and asked_us.any():
         raise BadInput(
             f"the site's clocks are {ahead_us / 1e6:+.0f} s from this loader's, so it cannot tell "
             "whether these files are older than an erasure; set the clocks, or pass --as-of"
         )
-    within = [each for each in erased if span.after_us < each.asked_us - ahead_us <= span.until_us]
-    if not within:
+    return {keys[at]: int(asked_us[at]) for at in np.flatnonzero(asked_us).tolist()}
+
+
+def returning(age: Age, erased: list[Erased], batch: Batch) -> list[str] | None:
+    """The erased keys that no erasure keeps out of a load. None if no key at all is erased."""
+    if not erased:
         return None
-    asked_us = last_asked_us(keys, within)
-    return {keys[at]: int(asked_us[at]) - ahead_us for at in np.flatnonzero(asked_us).tolist()}
+    barring = [
+        each
+        for each in erased
+        if age.first_us < (each.first_us or each.time_us) or age.written_us < each.asked_us
+    ]
+    let_in, _ = without(batch, barring)
+    others = hash_keys(without(let_in, erased)[0].keys)
+    return list(let_in.keys.take(np.flatnonzero(~np.isin(hash_keys(let_in.keys), others))))

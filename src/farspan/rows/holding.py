@@ -1,62 +1,62 @@
-"""Whether a load holds the rows that the site has, for additions that left no sample of lines."""
+"""Which of a load's entries the site has, for additions that earlier releases recorded in part."""
 
 from datetime import date
+from functools import partial
 
 import numpy as np
+from numpy.typing import NDArray
 
+from farspan.errors import BadInput
 from farspan.rows import retention, segment
-from farspan.rows.api import RowShard
-from farspan.rows.batch import COLUMN_LIMIT, Batch
+from farspan.rows.additions import additions_of
+from farspan.rows.api import Held
+from farspan.rows.batch import COLUMN_LIMIT, WAITING, Batch
 from farspan.rows.records import SLOTS
-from farspan.rows.samples import HELD_SHARE, LEAST_LINES
 from farspan.rows.segment import Runs
-from farspan.rows.shards import Shards, overlapping, split, stored_bytes
+from farspan.rows.shards import Shards, overlapping, stored_bytes
 from farspan.rows.state import FOREVER_US
 from farspan.rows.store import Store
 from farspan.specs import Cut
 
-PART_BYTES = 2**20  # of stored rows, which are compared
-_ROUNDING = 1e-6
+PART_BYTES = 2**20  # of stored rows, which are compared at once
+PARTS = 64  # in one answer
 
 
-async def holds(
-    store: Store, shards: Shards, dataset: str, day: date | None, batch: Batch, stop: int
-) -> bool:
-    """Given all of the load's rows in the slots below `stop`."""
+async def held(store: Store, shards: Shards, dataset: str, day: date | None, batch: Batch) -> Held:
+    """It goes through the rows in order of slot, and may stop early."""
     await store.host.log.sync()
     ledger = store.state.ledger(dataset)
-    files = retention.segments_of(ledger, Cut(dataset, 0, FOREVER_US, 0))
-    files = {name: part for name, part in files.items() if part.day in (day, None)}
-    size_bytes = stored_bytes(store.state, overlapping(files, 0, stop), 0, stop)
-    stop, columns = split(0, stop, size_bytes, PART_BYTES)[0][1], ledger.dataset.columns
+    if not ((earlier := additions_of(ledger, day)).least_unsampled or earlier.unmarked):
+        raise BadInput(f"dataset {dataset} has no addition that only its rows could show")
+    slots, pairs = await store.host.io(lambda: (slots_of(batch), pairs_of(batch)))
+    hashes = np.repeat(segment.hash_keys(batch.keys), np.diff(batch.indptr))
+    order = np.argsort(of_entries := np.repeat(slots, np.diff(batch.indptr)))
+    ascending, found, at = of_entries[order], [order[:0]], 0
 
-    def compare(runs: Runs) -> bool:
+    def compare(own: NDArray[np.intp], runs: Runs) -> NDArray[np.intp]:
         parts = segment.rows_at(runs, FOREVER_US)
         segment.unpack(parts, stored := segment.shard_for(parts), 0, COLUMN_LIMIT)
-        return _has_nearly_all(batch, stored, columns)
+        keys = np.repeat(stored.key_hashes, np.diff(stored.indptr))
+        same = np.isin(pairs[own], keys + stored.indices.astype(np.uint64))
+        return own[same | np.isin(hashes[own], keys[stored.indices >= WAITING])]  # of any item
 
-    files = overlapping(files, 0, stop)
-    return bool(files) and await shards.process(files, 0, stop, compare, list(ledger.full_loads))
+    while at < len(order) and len(found) <= PARTS:
+        files = retention.segments_of(ledger, Cut(dataset, 0, FOREVER_US, 0))
+        files = {name: part for name, part in files.items() if part.day in (day, None)}
+        width = SLOTS * PART_BYTES // max(1, stored_bytes(store.state, files, 0, SLOTS))
+        end = int(ascending.searchsorted(ascending[at] + width, "right"))
+        start, stop, own = int(ascending[at]), int(ascending[end - 1]) + 1, order[at:end]
+        work, ended = partial(compare, own), list(ledger.full_loads)
+        near, at = overlapping(files, start, stop), end
+        found.append(await shards.process(near, start, stop, work, ended) if near else own[:0])
+    return Held(np.concatenate(found).tolist(), int(ascending[at]) if at < len(order) else SLOTS)
 
 
-def first_rows(batch: Batch, stop: int, most: int) -> tuple[Batch, int]:
-    """Its rows in the slots below `stop`, which is halved until they have only `most` entries."""
-    slots, lengths = segment.hash_keys(batch.keys) // (2**64 // SLOTS), np.diff(batch.indptr)
-    while stop > 1 and np.maximum(lengths, 1)[slots < stop].sum() > most:
-        stop //= 2
-    return batch.take(np.flatnonzero(slots < stop)), stop
+def slots_of(batch: Batch) -> NDArray[np.int64]:
+    return (segment.hash_keys(batch.keys) // (2**64 // SLOTS)).astype(np.int64)
 
 
-def _has_nearly_all(batch: Batch, stored: RowShard, columns: int) -> bool:
-    """A stored entry is held if the load's sum for it is as large. Those that wait are left out."""
-    known = stored.indices < columns
-    wanted = (np.repeat(stored.key_hashes, np.diff(stored.indptr)) + stored.indices.astype("u8"))[
-        known
-    ]
-    own = np.repeat(segment.hash_keys(batch.keys), np.diff(batch.indptr)) + batch.indices.astype(
-        "u8"
-    )
-    pairs, at = np.unique(np.concatenate([wanted, own]), return_inverse=True)
-    sums = np.bincount(at[len(wanted) :], batch.values, len(pairs))[at[: len(wanted)]]
-    held = np.count_nonzero(sums / stored.values[known] > 1 - _ROUNDING)
-    return bool(len(wanted) >= LEAST_LINES and held >= HELD_SHARE * len(wanted))
+def pairs_of(batch: Batch) -> NDArray[np.uint64]:
+    """A hash of each entry's key and column."""
+    hashes = np.repeat(segment.hash_keys(batch.keys), np.diff(batch.indptr))
+    return hashes + batch.indices.astype(np.uint64)

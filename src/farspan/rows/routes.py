@@ -18,6 +18,7 @@ from farspan.rows.api import (
     MAX_ITEM_BYTES,
     MAX_PARTS,
     MEANT_HEADER,
+    Age,
     BatchId,
     Found,
     Intent,
@@ -67,10 +68,6 @@ class _PutQuery(Spec, frozen=True, kw_only=True):
 
 class _DayQuery(Spec, frozen=True, kw_only=True):
     day: date | None = None
-
-
-class _HeldQuery(_DayQuery, frozen=True, kw_only=True):
-    stop: Annotated[int, Meta(gt=0, le=SLOTS)]
 
 
 class _LookupQuery(Spec, frozen=True, kw_only=True):
@@ -206,8 +203,7 @@ def add_routes(rows: "RowService") -> None:
 
     @route("POST", "/additions/held", "loader")
     async def held(request: web.Request, dataset: str) -> object:
-        asked = query(request, _HeldQuery)
-        return await rows.is_held(dataset, asked.day, await read_batch(request), asked.stop)
+        return await rows.held(dataset, query(request, _DayQuery).day, await read_batch(request))
 
     @route("POST", "/erased", "loader")
     async def erased(request: web.Request, dataset: str) -> object:
@@ -216,6 +212,13 @@ def add_routes(rows: "RowService") -> None:
         ahead_us = file_times.ahead_us((await host.clock.exact()).most_us, span.now_us)
         records = list(rows.store.state.ledger(dataset).erased)
         return await host.io(file_times.erased_in, span, ahead_us, records, batch.keys)
+
+    @route("POST", "/returning", "loader")
+    async def returning(request: web.Request, dataset: str) -> object:
+        age, batch = query(request, Age), await read_batch(request)
+        await host.log.sync()
+        records = list(rows.store.state.ledger(dataset).erased)
+        return await host.io(file_times.returning, age, records, batch)
 
     @route("POST", "/loads", "loader")
     async def begin_load(request: web.Request, dataset: str) -> object:

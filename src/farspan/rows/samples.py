@@ -13,6 +13,11 @@ LEAST_LINES = 4  # fewer may well occur again by chance
 HELD_SHARE = 7 / 8  # since a table that grows may also lose some lines
 
 
+def lines_in(content: str) -> int:
+    """Of a load's fingerprint as text."""
+    return int(content[16:] or "0", 16)
+
+
 class Sample:
     """Of a new load. A `sought` one has all its lines that the earlier samples have."""
 

@@ -15,6 +15,7 @@ from farspan.rows.api import (
     BlockingRow,
     Dataset,
     Erasure,
+    Held,
     Holdings,
     Intent,
     Load,
@@ -169,13 +170,20 @@ class RowService:
             ahead_us = file_times.ahead_us(now_us, intent.now_us)
             intent = replace(intent, written_us=intent.written_us + ahead_us)
         begin = Begin(
-            dataset, request, generation, intent, day_of(now_us), redoes=True, resumes=True
+            dataset,
+            request,
+            generation,
+            intent,
+            day_of(now_us),
+            redoes=True,
+            resumes=True,
+            dates=True,
         )
         return await self.store.table.propose(begin, Load)
 
-    async def is_held(self, dataset: str, day: date | None, batch: Batch, stop: int) -> bool:
-        """Whether a load, of which these are the rows below a slot, has nearly all stored ones."""
-        return await holding.holds(self.store, self._shards, dataset, day, batch, stop)
+    async def held(self, dataset: str, day: date | None, batch: Batch) -> Held:
+        """Which of an addition's entries are stored."""
+        return await holding.held(self.store, self._shards, dataset, day, batch)
 
     async def undo(self, dataset: str, load_id: str, start: int) -> int | None:
         """One step of taking back the rows that a correction lacks. It returns the next one."""

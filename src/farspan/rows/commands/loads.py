@@ -31,6 +31,7 @@ class Begin(Change):
     today: date | None = None  # by the site's clocks; None in the entries of earlier releases
     redoes: bool = False  # earlier releases reused an overlapped load, or one that put rows back
     resumes: bool = False  # earlier releases took the rest of an unrecorded load for new lines
+    dates: bool = False  # earlier releases let the rest of an undated load ignore its `as_of`
 
     def apply(self, state: State, entry: Entry) -> Load | None:
         ledger, request = state.ledger(self.dataset), self.request
@@ -99,6 +100,8 @@ class Begin(Change):
             dated = progress.is_plausible(request.as_of, self.today)
             if not load.dated or (dated and load.as_of and load.as_of < request.as_of):
                 load = replace(load, as_of=request.as_of, dated=dated)
+        if self.dates and load.progress.unsent and not load.exported:
+            load = replace(load, exported=request.as_of)
         full = load.full if intent.full is None or load.progress.dropped else intent.full
         return replace(load, any_day=request.any_day, full=full, seal=intent.seal or load.seal)
 
