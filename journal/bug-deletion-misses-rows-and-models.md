@@ -20,8 +20,6 @@ Wall clocks would have been simpler, but one that is behind would hide the loss.
 **Cost.** With a site away, `dataset delete` takes up to 4 s longer. A site keeps the rows until it can ask the owner. If all machines of either site have booted since,
 rows that the owner had not heard of count as a loss. All do if the owner has since been restored or retired, or deleted under an earlier release, since nobody can then date the deletion.
 
-**Left.** A model that only an absent site has does not stop the deletion: the owner cannot tell that site from one without a model, and refusing would keep it from freeing its disks while any site is away.
-
 **Tests.** `tests/jobs/test_unseen.py`.
 
 ## A repeated load
@@ -33,3 +31,15 @@ A load, batch or quarantine that has logged no change of its own now logs that i
 
 An independent, model-run test of the operator's tools lost rows without any cut link: loaders that retried got their receipts as the site came back, before its first trade of views.
 Such a site now gives the owner up to 5 s before it takes a batch. It waits for its own mark to be confirmed, since a view that arrives unasked may have been queued before the deletion.
+
+## A model that only an absent site had
+
+A site could create a model while the dataset's owner was away. If it was then away itself, the owner deleted the dataset under that model.
+
+**Fix** (`jobs/claims.py`). One of the two has to wait for the other. Were it the deletion, no site could free its disks while any other is away. A model runs no job until all sites are there, so its creation waits:
+the owner logs a claim first, unless it is deleting the dataset. A deletion needs the answer of just those sites whose claimed models have not arrived. If such a model does not exist, its home logs it as deleted,
+so a creation that is still under way fails. A restored owner or an heir has no claims, but learns every site's models before it deletes.
+
+**Cost.** Away from the owner, `model create` takes one more round trip, and exits with 75 while the owner is away.
+
+**Tests.** `tests/jobs/test_claims.py`.

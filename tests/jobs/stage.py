@@ -12,6 +12,7 @@ import inspect
 import shutil
 from collections import defaultdict
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 
@@ -24,6 +25,7 @@ from farspan.client.rows import RowsClient
 from farspan.client.versions import VersionsClient
 from farspan.exposure.service import Budget
 from farspan.jobs.api import JobRequest
+from farspan.jobs.declarations import Declarations
 from farspan.jobs.service import JobService
 from farspan.parameters import Parameters
 from farspan.rows.batch import Batch
@@ -158,6 +160,12 @@ class Stage:
         number = (await self.wait(job)).version
         await eventually(lambda: self.latest() == [number] * len(SITES))
         return self.manifest("b", number)
+
+    async def create_undelivered(self, site, spec):
+        """Create a model, and stop the other sites before any of them gets it."""
+        with mock.patch.object(Declarations, "_sendable", lambda _self, _peer: iter(())):
+            await self.jobs[site].create_model(spec)
+            await asyncio.gather(*(self.stop(other) for other in SITES if other != site))
 
     def spent(self, site, dataset="d"):
         return self.services(site).jobs.site.engine.budget.standing(dataset).spent

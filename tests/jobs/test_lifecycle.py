@@ -299,9 +299,7 @@ async def test_a_disk_error_while_a_site_takes_a_directive_ends_no_job(stage, po
 
 @on_stage()
 async def test_rival_declarations_are_reported_and_never_mixed(stage):
-    await stage.stop("a")
-    await stage.stop("b")
-    await stage.jobs["c"].create_model(ModelSpec(name="x", dataset="d", k=3))
+    await stage.create_undelivered("c", ModelSpec(name="x", dataset="d", k=3))
     assert (await stage.jobs["c"].models())[-1].pending_sites == ["a", "b"]
     await stage.stop("c")
     await stage.start("a")

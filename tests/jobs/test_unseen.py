@@ -102,7 +102,9 @@ async def test_a_model_that_a_site_has_yet_to_deliver_keeps_its_dataset(stage, m
 
 
 @on_stage()
-async def test_a_site_that_was_away_with_such_a_model_reports_it_and_its_rows(stage):
+async def test_a_site_that_was_away_with_such_a_model_reports_it_and_its_rows(stage, monkeypatch):
+    """Earlier releases created one without the owner's word."""
+    monkeypatch.setattr("farspan.jobs.models.claim", lambda *_: asyncio.sleep(0))
     await stage.jobs["a"].delete_model("m")
     await alone(stage, "b")
     await stage.jobs["b"].create_model(NEW)

@@ -5,7 +5,6 @@ import asyncio
 import pytest
 
 from farspan.border.api import Purpose
-from farspan.specs import ModelSpec
 from tests.border.test_leases import ALLOWANCE, Accounts, gateway
 from tests.jobs.conftest import by_snapshot  # noqa: F401
 from tests.jobs.stage import SITES, on_stage
@@ -28,18 +27,6 @@ async def test_a_restore_of_every_site_from_snapshots_is_noticed(stage, by_snaps
     await asyncio.gather(*map(stage.lose, SITES))
     manifest = await stage.commit("j")
     assert manifest.losses or manifest.solution.rows == 4
-
-
-@known("an owner deletes a dataset without waiting for a site that is away")
-@on_stage()
-async def test_a_dataset_is_not_deleted_under_a_model_that_only_an_absent_site_has(stage):
-    await stage.jobs["a"].delete_model("m")
-    await stage.stop("a")
-    await stage.jobs["b"].create_model(ModelSpec(name="n", dataset="d", k=1))
-    await stage.stop("b")
-    await stage.start("a")
-    await asyncio.gather(stage.rows["a"].delete_dataset("d"), return_exceptions=True)
-    assert await stage.rows["a"].datasets()
 
 
 @known("nobody knows how much of what a dead gateway had paid for had left it")

@@ -33,12 +33,26 @@ class Create(Struct, tag=True):
     dataset: str  # as in `Jobs.dropped`
 
 
+class Claim(Struct, tag=True):
+    """At a dataset's owner: another site is about to create a model on it."""
+
+    model: Model
+    dataset: str  # as in `Jobs.dropped`
+
+
+class Forgo(Struct, tag=True):
+    """At the home: count a model as deleted, unless it has been created by now."""
+
+    model: Model
+
+
 class DropDataset(Struct, tag=True):
     """At the owner: let no model use a dataset from now on, unless one does."""
 
     name: str
     dataset: str  # as in `Jobs.dropped`
     began: tuple[str, Instant] | None = None  # with its key in `Jobs.drops`
+    void: tuple[str, ...] = ()  # the ids of claims whose models their homes have forgone
 
 
 class NoteRepeat(Struct, tag=True):
@@ -321,6 +335,8 @@ class Close(_OnJob):
 Command = (
     Declare
     | Create
+    | Claim
+    | Forgo
     | DropDataset
     | NoteRepeat
     | Obey

@@ -6,6 +6,7 @@ from farspan.concurrency import wait_at_most
 from farspan.errors import Conflict, Forbidden, NotReady, Unavailable
 from farspan.jobs import model_rules
 from farspan.jobs.agreement import check_wanted, forked_sites
+from farspan.jobs.claims import Claims, void_claims
 from farspan.jobs.commands import Ask, Delete, Disown, DropDataset, Forfeit, Obey
 from farspan.jobs.membership import View
 from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, SiteServices
@@ -69,8 +70,9 @@ async def delete_dataset(site: SiteServices, name: str) -> Dataset:
         _check_is_no_repeat(site, "dataset", name)
         disputed = _rejecting(site, "dataset", name)
         await check_unused(site, dataset)
+        void = await void_claims(site, name)
         began = drop_key(dataset), site.host.steady()
-        await site.propose(DropDataset(name, dataset_key(dataset), began))
+        await site.propose(DropDataset(name, dataset_key(dataset), began, void))
         await site.rows.delete(name, dataset.generation + 1, id=dataset.id)
         if disputed:
             await site.propose(Ask(site.peers))
@@ -170,6 +172,7 @@ class Deletions:
     def __init__(self, site: SiteServices) -> None:
         self._site = site
         self._unseen = Unseen(site)
+        Claims(site)
         site.host.log.while_leader("jobs.drop_deleted", self._run)
         site.rows.check_wanted = lambda dataset: check_wanted(site, dataset)
         site.host.rpc.serve(FORK, self._ask_owner)

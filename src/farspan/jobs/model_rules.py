@@ -47,6 +47,7 @@ def declare(state: Jobs, model: Model) -> None:
         state.count(name, model.first_version - 1)
     if model.revision >= known.revision:
         state.models[name] = model
+    state.claims.pop(model.id, None)
 
 
 def _check_deletion_heard(state: Jobs, model: Model) -> None:
@@ -57,23 +58,48 @@ def _check_deletion_heard(state: Jobs, model: Model) -> None:
         raise Unavailable(f"this site has yet to hear that model {name} was deleted")
 
 
-def create(state: Jobs, model: Model, dataset: str) -> None:
-    spec = model.spec
+def _check_not_dropped(state: Jobs, spec: ModelSpec, dataset: str) -> None:
     if state.dropped.get(spec.dataset) == dataset:
         raise Conflict(
             f"dataset {spec.dataset} is being deleted; if that was cut short, run "
             "`farspan dataset delete` again"
         )
+
+
+def claim(state: Jobs, model: Model, dataset: str) -> None:
+    _check_not_dropped(state, model.spec, dataset)
+    if not state.shares(model.spec.name, model.id):
+        state.claims[model.id] = model
+    if len(state.claims) > MAX_MODELS:  # only creations that failed add up
+        del state.claims[next(iter(state.claims))]
+
+
+def open_claims(state: Jobs, dataset: str) -> list[Model]:
+    """The models that other sites may have on a dataset, and have not delivered."""
+    claims = (model for model in state.claims.values() if model.spec.dataset == dataset)
+    retired = state.membership.retired()
+    return [model for model in claims if model.home not in retired and not state.is_deleted(model)]
+
+
+def create(state: Jobs, model: Model, dataset: str) -> None:
+    spec = model.spec
+    _check_not_dropped(state, spec, dataset)
     if spec.name in state.apart:
         raise Conflict(f"this site cannot declare model {spec.name}: {apart_words(spec.name)}")
     known = state.models.get(spec.name)
     declare(state, known if known and known.spec == spec and known.is_like(model) else model)
 
 
-def drop_dataset(state: Jobs, name: str, dataset: str) -> None:
+def drop_dataset(state: Jobs, name: str, dataset: str, void: tuple[str, ...]) -> None:
     users = {m for m, model in state.models.items() if model.spec.dataset == name}
     if users := users.difference(state.apart):
         raise Conflict(f"model {', '.join(sorted(users))} uses dataset {name}; delete that first")
+    for model in open_claims(state, name):
+        if model.id not in void:
+            raise Conflict(
+                f"site {model.home} is creating model {model.spec.name} on dataset {name}"
+            )
+    state.claims = {i: model for i, model in state.claims.items() if model.spec.dataset != name}
     state.dropped[name] = dataset
 
 

@@ -6,6 +6,7 @@ import msgspec
 
 from farspan.errors import BadInput, Conflict, Forbidden
 from farspan.jobs.api import LIMITS, Model
+from farspan.jobs.claims import claim
 from farspan.jobs.commands import Create, Revise
 from farspan.jobs.site import SiteServices
 from farspan.jobs.state import dataset_key
@@ -38,6 +39,8 @@ async def create_model(site: SiteServices, spec: ModelSpec) -> None:
                 f"model {spec.name} exists with {limits}; `farspan model set` at its home, site "
                 f"{known.home}, changes its limits"
             )
+    else:
+        await claim(site, model, dataset)
     await site.propose(Create(model, dataset_key(dataset)))
 
 

@@ -90,6 +90,7 @@ class Jobs(Struct):
     first_versions: dict[str, int] = field(default_factory=dict)  # of deleted models without ids
     deleted_ids: dict[str, tuple[str, ...]] = field(default_factory=dict)  # by name, oldest first
     dropped: dict[str, str] = field(default_factory=dict)  # by name: the last deleted `dataset_key`
+    claims: dict[str, Model] = field(default_factory=dict)  # by id: announced, and not yet here
     drops: dict[str, Drop] = field(default_factory=dict)  # by `drop_key`, oldest first
     repeats: dict[str, tuple[int, Instant]] = field(default_factory=dict)  # by dataset: the last
     apart: list[str] = field(default_factory=list)  # the models from before this site joined

@@ -10,6 +10,7 @@ from farspan.jobs.commands import (
     Ask,
     CatchUp,
     CheckMark,
+    Claim,
     Close,
     Command,
     Create,
@@ -24,6 +25,7 @@ from farspan.jobs.commands import (
     FixPlan,
     Follow,
     Forfeit,
+    Forgo,
     GiveConsent,
     Grant,
     HearMark,
@@ -81,8 +83,13 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             for key, answers in state.deliveries.items():
                 if site in answers and (answers[site].conflict or key.startswith("dataset/")):
                     del answers[site]
-        case DropDataset(name, dataset, began):
-            model_rules.drop_dataset(state, name, dataset)
+        case Claim(model, dataset):
+            model_rules.claim(state, model, dataset)
+        case Forgo(model):
+            if not state.shares(model.spec.name, model.id):
+                model_rules.forget(state, model.spec.name, (model.id,))
+        case DropDataset(name, dataset, began, void):
+            model_rules.drop_dataset(state, name, dataset, void)
             if began:
                 _note_drop(state, *began)
         case NoteRepeat(dataset, proposed):

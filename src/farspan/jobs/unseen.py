@@ -9,8 +9,9 @@ import contextlib
 from msgspec import Struct
 
 from farspan.concurrency import Backoff, together, wait_at_most
-from farspan.errors import Conflict, FarspanError, Unavailable
+from farspan.errors import FarspanError, Unavailable
 from farspan.jobs.api import Model
+from farspan.jobs.claims import in_use
 from farspan.jobs.clocks import READ_TIMEOUT_S
 from farspan.jobs.commands import Forfeit, NoteRepeat
 from farspan.jobs.site import CALL_TIMEOUT_S, LONGEST_PAUSE_S, RETRY_S, SiteServices
@@ -42,10 +43,7 @@ PRECEDES: Method[LastChange, bool] = Method("jobs.precedes", LastChange, bool)
 async def check_unused(site: SiteServices, dataset: Dataset) -> None:
     for model in await site.ask_leader(USERS, dataset, CALL_TIMEOUT_S):
         if not site.state.is_deleted(model):
-            raise Conflict(
-                f"model {model.spec.name} uses dataset {dataset.name}; delete that first, at "
-                f"site {model.home}"
-            )
+            raise in_use(model)
 
 
 async def await_obedience(site: SiteServices, dataset: Dataset) -> None:
