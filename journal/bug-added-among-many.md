@@ -29,5 +29,5 @@ Each has a test in `tests/known/test_clients.py`.
 - **An interrupted addition whose file was rewritten** with more lines. The site has no line of the unsent batches, and only a 64-bit sum of all. Which of the new file's lines were the old ones is a subset sum with countless solutions.
   Keeping the lines at the loader would leave rows on its disk that no erasure reaches. The load is refused, and nothing counts twice.
   Taking the saved batches back would be another way on. It was not built: compaction sums them with other rows, and would have to keep every unfinished addition apart.
-- **What earlier releases did not record.** 0.2.0 kept no sample, and 0.3.0 only 16 hashes of files. The stored rows are sums over all loads, so they cannot stand in for one among several:
-  a file with that load's lines looks like a day on which some users repeat themselves.
+
+What earlier releases did not record has [its own entry](bug-additions-of-earlier-releases.md).

@@ -16,7 +16,7 @@
 
 **Not a bug.** `fit` takes one site with values and one without, as a federation does, and prints both readings.
 
-**Open, and not tried.** Lines that are copied or compacted after an erasure count as new, even if a load had left the user out of them. A bz2 file with an empty stream is refused.
+Its other finds, [copied lines](bug-copied-files-undid-erasures.md) and [a bz2 file](bug-two-readings-left.md), were fixed later.
 `job wait` passes over a later job that waits for its own seal, though a site may have cut for it. Only the home knows that.
 
 **Tests.** `tests/inputs/test_doubtful_parts.py`, the last ones of `test_two_readings.py` and `test_later_job.py`, and `tests/known/test_clients.py`.

@@ -6,5 +6,4 @@
 - **Fix.** A store's files are refused if the clocks differ and an erasure lies near enough to their times for that to matter.
 - **Undone.** Taking a store's times as they are misdated them when the site's clocks were the wrong ones.
 - **Test.** `test_a_stores_files_are_not_dated_by_clocks_that_differ` in tests/inputs/test_erasing_loads.py.
-- **Still open.** A network disk looks like a local one, so its times are shifted (tests/known/test_rows.py). Reading its server's clock would take a write to the input's folder.
-  Refusing wherever the two readings differ would stop sound loads from local disks. `--as-of` avoids it.
+- **Later,** a network disk, which looks like a local one, got [the same rule](bug-copied-files-undid-erasures.md).

@@ -39,6 +39,4 @@ These were in the project's own records. The tests are in `tests/client/test_two
 | `LongTable` took an Arrow table's items for its users, where `ingest` did not. | Arrow stores a frame's index last, and only `ingest` knew that. | Both use `pandas_index`. |
 | A table of an svmlight file's indices was scored with every item shifted. | Only tables recorded their `--index-base`. | Every load does. |
 
-**No fix is possible** for a *file* that was written from such a sorted table. It has the same columns and metadata as the file of a frame whose users really are in that order, which is how pandas saves any
-named `RangeIndex`, and pandas reads both alike. Refusing it would refuse every such sound file. `tests/known/test_clients.py` shows it.
-Nor can a transposed matrix from before the last items be told from a matrix of as many users, if the dataset was once that narrow.
+The *file* of such a table, and a transposed matrix from before the last items, have [their own entry](bug-two-readings-left.md).

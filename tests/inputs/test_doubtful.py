@@ -1,7 +1,10 @@
 """Input that may be a failed export, or mean something else, is refused."""
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.feather
+import pyarrow.parquet as pq
 import pytest
 
 from farspan import LongTable
@@ -81,3 +84,38 @@ def test_0_1_may_be_pandas_header(tmp_path):
         read(path)
     assert read(path, header=True) == {"500": {"2": 1}}
     assert read(path, header=False) == {"0": {"1": 1}, "500": {"2": 1}}
+
+
+@pytest.mark.parametrize("save", [pq.write_table, pyarrow.feather.write_feather])
+@pytest.mark.parametrize("order", ["ascending", "descending"])
+@pytest.mark.parametrize("by", ["item", "created_at", "score_time"])
+def test_the_file_of_a_sorted_arrow_table_has_a_wrong_range_index(tmp_path, save, order, by):
+    frame = pd.DataFrame(
+        {
+            "item": list("badcfe"),
+            "value": 1,
+            "created_at": pd.to_datetime([2, None, 3, 1, 5, 4], unit="D"),
+            "score_time": [1.0, np.nan, 3, 5, 2, 4],
+            "kind": pd.Categorical(list("xyxzxy")),
+        },
+        pd.RangeIndex(6, name="user"),
+    )
+    path = tmp_path / ("a.parquet" if save is pq.write_table else "a.arrow")
+    save(pa.table(frame), path, **({} if save is pq.write_table else {"chunksize": 1}))
+    assert read(path, value_column="value") == {str(n): {x: 1} for n, x in enumerate("badcfe")}
+    table = pa.table(frame).sort_by([("value", order), (by, order)])
+    save(table, path, **({} if save is pq.write_table else {"chunksize": 1}))
+    with pytest.raises(BadInput, match=f"in the order of '{by}'.*reset_index"):
+        read(path, value_column="value")
+
+
+def test_durations_in_microseconds_are_no_times():
+    rng = np.random.default_rng(0)
+    frame = pd.DataFrame({"user": range(200), "item": "a"})
+    played = np.where(rng.random(200) < 0.7, rng.uniform(20, 25, 200), rng.uniform(0, 20, 200))
+    assert len(read(frame.assign(play_time=(played * 60e6).round()))) == 200
+    for first, last in (1.7e9, 1.8e9), (8.5e8, 1.04e9):
+        times = rng.integers(first, last, 200)
+        times[:60] = [0, -1, 1, 9_999_999_999] * 15
+        with pytest.raises(BadInput, match="may be times"):
+            read(frame.assign(play_time=times))

@@ -150,8 +150,9 @@ def test_loads_from_before_the_site_recorded_them_count_once(at_a_site):
         site.check([("u", "a", 4)])
         site.client.put("d", "plain:0", Batch(["v"], [0, 1], [0], [1]))
         assert not site.load([("v", "a", 1)], load_id="plain", correct=True).corrected
-        assert site.load([("w", "a", 1)], load_id="plain", correct=True).corrected
-        site.check([("u", "a", 4), ("w", "a", 1)])
+        with pytest.raises(Conflict, match="give the load another --id"):  # it may be a program's
+            site.load([("w", "a", 1)], load_id="plain", correct=True)
+        site.check([("u", "a", 4), ("v", "a", 1)])
         site.client.put("d", "last:0", Batch(["x"], [0, 1], [0], [1]))
         site.client.erase("d", ["x"])
         assert site.load([("x", "a", 1)]).erased_rows == 1

@@ -67,3 +67,13 @@ def test_a_correction_that_saves_nothing_leaves_its_load_half_done(at_a_site, di
         assert not sealed(site, "night")
         site.load(OTHER, day=TODAY, load_id="x", correct=True)
         assert sealed(site, "night")
+
+
+def test_a_load_says_that_another_holds_its_label(at_a_site, die_at):
+    @at_a_site
+    def story(site):
+        declare(site)
+        die_at(":2", site.load, LINES, load_id="first", seal="night")
+        assert site.load(OTHER, load_id="late", seal="night").seal_held
+        assert not site.load(OTHER, load_id="late").seal_held
+        assert not site.load(LINES, load_id="first", seal="night").seal_held

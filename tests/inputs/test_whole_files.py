@@ -1,5 +1,6 @@
 """A file that is unfinished, cut short or changed is never loaded as whole, and a sound one is."""
 
+import bz2
 import io
 import math
 import random
@@ -19,6 +20,7 @@ from farspan.errors import BadInput, Unavailable
 from farspan.inputs import agreement, delimited, lines
 from farspan.inputs.columns import Columns
 from farspan.inputs.entries import Source
+from farspan.inputs.folders import Walker
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.sources import open_sources
 from farspan.inputs.staging import Staged
@@ -207,3 +209,41 @@ def test_a_busy_user_s_duplicates_are_summed_exactly_before_they_are_sent(values
     exact = sum(map(Fraction, given[:count:100].tolist()))
     assert sum(map(Fraction, sent.values[sent.indices == 0].tolist())) == exact
     assert math.isclose(rows_of(staged)["ann"][0], values[0])
+
+
+@pytest.mark.parametrize("at", range(3))
+def test_a_bz2_file_may_have_empty_streams(tmp_path, at):
+    streams = [bz2.compress(part) for part in (TEXT.encode(), b"v,a\n" * 50_000)]
+    streams[at:at] = [bz2.compress(b"")] * 2
+    (path := tmp_path / "a.csv.bz2").write_bytes(b"".join(streams))
+    assert read(path) == {"u": {"a": 1}, "v": {"a": 50_000}}
+
+
+@pytest.mark.parametrize("damage", [lambda s: s[:-1], lambda s: s[:2], lambda s: b"?" + s[1:]])
+def test_but_none_that_is_damaged(tmp_path, damage):
+    streams = bz2.compress(TEXT.encode()), damage(bz2.compress(b"v,a\n"))
+    (path := tmp_path / "a.csv.bz2").write_bytes(b"".join(streams))
+    with pytest.raises(BadInput, match="cannot be read"):
+        read(path)
+
+
+@pytest.mark.parametrize("names", [["0.csv", "1.csv"], ["1.csv"]])
+def test_a_folder_that_is_swapped_after_its_listing_is_not_read_in_part(
+    tmp_path, monkeypatch, names
+):
+    for folder, own in ("old", ["0.csv"]), ("new", names):
+        (tmp_path / folder).mkdir()
+        for name in own:
+            (tmp_path / folder / name).write_text(TEXT)
+    (link := tmp_path / "current").symlink_to("old")
+    walk = Walker.walk
+
+    def swapped(*arguments):
+        found = walk(*arguments)
+        link.unlink(), link.symlink_to("new")
+        return found
+
+    monkeypatch.setattr(Walker, "walk", swapped)
+    with pytest.raises(Unavailable, match="changed while it was read"):
+        read(link)
+    assert read(link) == {"u": {"a": len(names)}}

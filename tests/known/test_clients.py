@@ -1,6 +1,5 @@
 """Open bugs of loading and reading. Each is described in the README's known issues."""
 
-import bz2
 from contextlib import suppress
 
 import numpy as np
@@ -11,6 +10,7 @@ import pytest
 
 from farspan.errors import BadInput, Conflict, Unavailable
 from tests.client.test_lost_axes import groups, span
+from tests.client.test_two_readings import X, model
 from tests.inputs import test_reruns
 from tests.inputs.support import read
 from tests.inputs.test_grown import NEW, OLD, add, crash, table, write_csv
@@ -48,19 +48,17 @@ def test_one_group_that_replaces_most_of_its_items_keeps_its_axis():
     assert new.aligned_to(old).kept_.sum() > 5.5
 
 
-@pytest.mark.xfail(strict=True, reason="the metadata does not show a sort", raises=AssertionError)
-def test_the_file_of_a_sorted_arrow_table_keeps_the_users_of_its_range_index(tmp_path):
-    frame = pd.DataFrame({"item": ["b", "a"]}, pd.RangeIndex(2, name="user"))
-    pq.write_table(pa.table(frame).sort_by("item"), path := tmp_path / "sorted.parquet")
+@pytest.mark.xfail(strict=True, reason="it is also a sound matrix", raises=AssertionError)
+def test_a_transposed_matrix_from_when_the_dataset_was_under_half_as_wide_is_not_scored():
+    scores = None
     with suppress(BadInput):
-        assert read(path) == {"0": {"b": 1}, "1": {"a": 1}}
+        scores = model(first_width=1).transform(X[:, :8].T)
+    assert scores is None
 
 
-@pytest.mark.xfail(strict=True, reason="Arrow's reader stops there", raises=AssertionError)
-def test_a_bz2_file_with_an_empty_stream_is_read(tmp_path):
-    parts = b"user,item\nu,a\n", b"", b"v,a\n"
-    (path := tmp_path / "a.csv.bz2").write_bytes(b"".join(map(bz2.compress, parts)))
-    found = None
+@pytest.mark.xfail(strict=True, reason="nothing shows a shuffle", raises=AssertionError)
+def test_the_file_of_a_shuffled_arrow_table_keeps_the_users_of_its_range_index(tmp_path):
+    frame = pd.DataFrame({"item": ["a", "b", "c"]}, pd.RangeIndex(3, name="user"))
+    pq.write_table(pa.table(frame).take([1, 0, 2]), path := tmp_path / "shuffled.parquet")
     with suppress(BadInput):
-        found = read(path)
-    assert found == {"u": {"a": 1}, "v": {"a": 1}}
+        assert read(path) == {"0": {"a": 1}, "1": {"b": 1}, "2": {"c": 1}}

@@ -72,6 +72,7 @@ def ingest_files(
     Everything is checked before anything is saved. After a crash, run the same command again.
     """
     from farspan.client.loading import ingest
+    from farspan.client.rows import half_done
 
     with connect(profile) as connection, Steps(quiet=as_json) as steps:
         loaded = ingest(
@@ -116,3 +117,5 @@ def ingest_files(
             + ("; to add the same content again, give it a new --id" if op == "add" else "")
         )
     show(loaded, as_json, "\n".join(lines))
+    if seal and loaded.seal_held:
+        note(f"jobs still wait for {seal}: {half_done(dataset, seal)}")

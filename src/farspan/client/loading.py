@@ -62,6 +62,7 @@ class Loaded(Struct, frozen=True):
     columns_added: int = 0
     erased_rows: int = 0  # left out, since they are older than their erasure
     corrected: bool = False  # it took the place of other content of its id
+    seal_held: bool = False  # its label does not count yet, since another load for it is half done
 
 
 class Run(Struct, frozen=True):
@@ -306,8 +307,8 @@ def save(
         client.put(dataset, end, Batch([], [0], [], []), day=run.day, full_from=first)
     elif load.corrects and not load.finished:
         client.undo_corrected(dataset, load.id)
-    if run.intent.seal is not None:
-        client.seal(dataset, run.intent.seal, load.id)
+    if (label := run.intent.seal) is not None:
+        client.seal(dataset, label, load.id)
     counts: list[Progress | Receipt] = [
         before,
         *(each for number, each in receipts.items() if not before.has(number)),
@@ -322,6 +323,7 @@ def save(
         batches_found=sum(map(before.has, range(len(staged)))),
         erased_rows=sum(each.erased_rows for each in counts),
         corrected=load.corrects,
+        seal_held=label is not None and not client.sealed(dataset, label),
     )
 
 

@@ -271,13 +271,13 @@ class RowsClient:
     def seal_if_whole(self, dataset: str, label: str) -> Seal:
         """As `seal`, but raises `Conflict` if a load for that label is half done."""
         self.seal(dataset, label, f"{label}:none")  # as at the end of a load that is not the last
-        for seal in self.holdings(dataset).seals:
-            if seal.label == label:
-                return seal
-        raise Conflict(
-            f"a load for {label} of dataset {dataset} is half done; run it again on its files, or "
-            f"to let jobs take the part that is saved, run `farspan rows seal {dataset} {label}`"
-        )
+        if seal := self.sealed(dataset, label):
+            return seal
+        raise Conflict(half_done(dataset, label))
+
+    def sealed(self, dataset: str, label: str) -> Seal | None:
+        """The label's seal, if it counts now."""
+        return next((each for each in self.holdings(dataset).seals if each.label == label), None)
 
     def blocking_rows(self, dataset: str) -> list[BlockingRow]:
         """The rows that lately made this site refuse a job."""
@@ -339,6 +339,14 @@ class RowsClient:
         return self._call(
             "POST", path, Found, json=lookup, query={"pinned": pinned or None}, hedge=small
         )
+
+
+def half_done(dataset: str, label: str) -> str:
+    """Why a label is not sealed, and the ways on."""
+    return (
+        f"a load for {label} of dataset {dataset} is half done; run it again on its files, or "
+        f"to let jobs take the part that is saved, run `farspan rows seal {dataset} {label}`"
+    )
 
 
 def _pages(first: int, texts: Texts) -> Iterator[Items]:

@@ -1,17 +1,19 @@
 """A file or folder, on a local disk or in an object store."""
 
+import io
 import os
 import re
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path, PurePosixPath
-from typing import NamedTuple
+from typing import Any, NamedTuple
 from urllib.parse import quote
 
 import pyarrow as pa
 import pyarrow.fs
 
 from farspan.errors import BadInput
+from farspan.inputs import bzip2
 from farspan.inputs.partitions import Partition
 
 COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
@@ -91,6 +93,12 @@ class File:
         """The bytes as they are stored."""
         return self.system.open_input_file(str(self.path))
 
+    def unpacked(self, raw: pa.NativeFile, buffer_size: int = io.DEFAULT_BUFFER_SIZE) -> Any:
+        """What `open` has given, without any compression."""
+        if self.compression == "bz2":
+            return io.BufferedReader(bzip2.Streams(raw), buffer_size)
+        return pa.input_stream(raw, self.compression, buffer_size)
+
     def names(self) -> Collection[str]:
         """What a folder holds, without a look at each."""
         return set(os.listdir(self.path)) if self.is_local else self.list()
@@ -111,7 +119,7 @@ class File:
         if not self.compression:
             return False
         with self.open() as raw:
-            return not pa.input_stream(raw, self.compression).read(1)
+            return not self.unpacked(raw).read(1)
 
 
 def shown(place: str | os.PathLike[str]) -> str:

@@ -41,7 +41,7 @@ def read_blocks(
 ) -> Iterator[LineBlock]:
     """Read a file in blocks of about this size. A block does not end inside double quotes."""
     with file.open() as raw:
-        stream = pa.input_stream(raw, file.compression, buffer_size=characters)
+        stream = file.unpacked(raw, characters)
         try:
             lines = io.TextIOWrapper(stream, encoding)
             skipped = list(map(len, islice(iter(lines.readline, ""), skip_lines)))

@@ -46,6 +46,8 @@ MOMENT = (
 )
 PERIOD = r"(.*_)?(year|month|week|day|night|hour|dt|ds)"  # as the name of a partition
 SETTING = r"n|data|val|tf|cnt|count|freq|frequency|units|weight|score"  # as in `trials/n=1000`
+TIMES = 6e8, 2.2e9  # in Unix's seconds: 1989 to 2039
+DEFAULT_TIMES = 4  # such as 1 and 9999999999, which stand for none
 UNITS = (1, 1e3, 1e6, 1e9)  # in a second
 LINE_NUMBER = r"index|unnamed_0|level_0|index_level_\d+"
 
@@ -88,11 +90,17 @@ def check_stored(name: str, chosen: Sequence[str], ranges: Collection[str]) -> N
 def check_no_times(
     name: str, roles: Sequence[str], values: NDArray[Any], options: ReadOptions
 ) -> None:
-    """`view_time` may be how long, or when. Durations are far below Unix's times, in any unit."""
+    """`view_time` may be how long, or when. Unix's times lie close together, in any unit.
+
+    Durations in a fine unit may lie among them, but also all around. A few others may be defaults.
+    """
     if len(roles) < 3 or options.value_column or not _letters(roles[2]).endswith("time"):
         return
-    times = sum(np.count_nonzero((1e9 * n <= values) & (values < 2.2e9 * n)) for n in UNITS)
-    if 2 * times > len(values):
+    are_times = np.any([(TIMES[0] * n <= values) & (values < TIMES[1] * n) for n in UNITS], axis=0)
+    if 2 * np.count_nonzero(are_times) <= len(values):
+        return
+    others = len(np.unique(values[~are_times & (values > 0)]))
+    if others <= max(DEFAULT_TIMES, len(np.unique(values[are_times])) / 20):
         raise BadInput(
             f"{name}: the column {roles[2]!r} holds what may be times, such as {values.max():.0f}; "
             f"count lines with --value-column {NO_COLUMN}, or name the value with that option"

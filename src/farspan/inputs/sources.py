@@ -145,10 +145,24 @@ def _open(
     else:
         with _naming_damage(shown(data), "a file or folder"):
             found = walker.walk(named := replace(locate(data), **shared))
-        if not found:
-            yield _no_rows(shown(data))
         alone = all(each.place.is_local for each in found)
-        yield from map_ahead(partial(_open_found, options, named), found, alone)
+        try:
+            sources = list(map_ahead(partial(_open_found, options, named), found, alone))
+        except BadInput:
+            _check_same_files(walker, named, found)
+            raise
+        _check_same_files(walker, named, found)
+        yield from sources or [_no_rows(shown(data))]
+
+
+def _check_same_files(walker: Walker, named: File, found: Sequence[Found]) -> None:
+    """Each file is watched only since it was opened. Before that, the folder may have changed."""
+    paths = [each.place.path for each in found]
+    with _naming_damage(named.name, "a folder"):
+        if paths != [named.path] and paths != [each.place.path for each in walker.walk(named)]:
+            raise Unavailable(
+                f"{named} changed while it was read; load it again once it is written"
+            )
 
 
 def _open_found(options: ReadOptions, named: File, found: Found) -> Source:

@@ -15,6 +15,7 @@ from farspan.inputs.files import File
 from farspan.inputs.folders import not_plain
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.partitions import Partition
+from farspan.inputs.ranges import check_unsorted, sortable
 from farspan.inputs.roles import ROLES, check_no_times, check_stored, pandas_index
 from farspan.inputs.spelling import spellings_for
 from farspan.inputs.threads import map_ahead
@@ -124,7 +125,12 @@ def open_frame(frame: Any, options: ReadOptions, name: str = "the table") -> Sou
             "the value. With a sparse column for each item, pass frame.sparse.to_coo()"
         ) from None
     source = open_batches(
-        name, table.schema, lambda _: ((b, 1.0) for b in table.to_batches()), options, {}
+        name,
+        table.schema,
+        lambda _: ((b, 1.0) for b in table.to_batches()),
+        options,
+        {},
+        in_memory=True,
     )
     if not hasattr(frame, "iloc"):
         check_stored(name, source.roles, pandas_index(table.schema)[1])
@@ -139,6 +145,7 @@ def open_batches(
     partitions: Mapping[str, Partition],
     idle: Sequence[str] = (),
     small: bool = False,
+    in_memory: bool = False,
 ) -> Source:
     """Any typed table. The columns named in `idle` get no role unless an option gives them one.
 
@@ -183,12 +190,15 @@ def open_batches(
         return entries
 
     def read() -> Iterator[Entries]:
+        if (ranged := ranges.keys() & chosen) and not in_memory:
+            keys = sortable(schema)
+            check_unsorted(name, ranged, keys, (batch for batch, _ in batches(keys)))
         rows = 0
         parts = ((batch.select(stored), done) for batch, done in batches(stored))
         for entries in map_ahead(chunk, enumerate(_regroup(parts)), alone=small):
             yield entries
             rows += len(entries.keys)
-        for label in ranges.keys() & chosen:
+        for label in ranged:
             if len(ranges[label]) != rows:
                 raise BadInput(f"{name} has {rows} rows, but pandas' index {label!r} does not")
 

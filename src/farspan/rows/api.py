@@ -213,6 +213,7 @@ class Load(Struct, frozen=True, kw_only=True):
     exported: date | None = None  # the earliest `as_of` of its content, or of what it corrects
     written_us: int | None = None  # when its files were last changed, by the site's clocks
     alone_from_us: int = 0  # a correction would undo any other load's batch from this stamp on
+    checked_us: int = 2**62  # after this stamp, a batch is of its name only if a load has it
     full: bool | None = None
     seal: str | None = None  # which does not count while this load is half done
     progress: Progress = field(default_factory=Progress)

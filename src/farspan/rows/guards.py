@@ -35,6 +35,24 @@ def check_partial_correction(ledger: Ledger, correction: Load) -> None:
         )
 
 
+def check_only_own_batches(ledger: Ledger, correction: Load) -> None:
+    """A program may have given its batches ids like a load's. They are not the load's to take back.
+
+    Those from before the first recorded load of the name were taken for its own by a correction.
+    """
+    first = next(iter(progress.named(ledger, correction.name)), None)
+    since_us = progress.written(ledger, correction.day).full_since_us
+    for each in ledger.receipts.values():
+        alike = (each.load_name, each.day) == (correction.name, correction.day)
+        counts = not first or (each.index > first.index and each.time_us >= since_us and each.rows)
+        if alike and counts and each.op != "erase" and not progress.load_of(ledger, each.batch_id):
+            raise Conflict(
+                f"batch {each.batch_id} of dataset {ledger.dataset.name} is of no load that the "
+                f"site has a record of, and correcting load {correction.name} would undo it; give "
+                "the load another --id, and a program's batches ids that do not start with a load's"
+            )
+
+
 def out_of_order(ledger: Ledger, load: Load) -> str | None:
     """A late export must not put old rows over newer ones."""
     newest = ledger.newest_export

@@ -54,6 +54,8 @@ def stranger(ledger: Ledger, load: Load, since_us: int, alike: bool = False) -> 
         load_id = write.batch_id.rpartition(":")[0]
         other = ledger.loads.get(load_id) if alike else None
         same = other is not None and (other.op, other.content) == (load.op, load.content)
+        if write.time_us > load.checked_us and not load_of(ledger, write.batch_id):
+            return False
         return same or load_id.partition(":")[0] == load.id.partition(":")[0]
 
     day = written(ledger, load.day)

@@ -178,6 +178,7 @@ class RowService:
             redoes=True,
             resumes=True,
             dates=True,
+            spares=True,
         )
         return await self.store.table.propose(begin, Load)
 

@@ -32,6 +32,7 @@ class Begin(Change):
     redoes: bool = False  # earlier releases reused an overlapped load, or one that put rows back
     resumes: bool = False  # earlier releases took the rest of an unrecorded load for new lines
     dates: bool = False  # earlier releases let the rest of an undated load ignore its `as_of`
+    spares: bool = False  # earlier releases corrected any batch whose id began with the load's
 
     def apply(self, state: State, entry: Entry) -> Load | None:
         ledger, request = state.ledger(self.dataset), self.request
@@ -48,6 +49,9 @@ class Begin(Change):
         new = self._as_old_as(new, alike)
         load = self._named(ledger, new) if request.name else self._unnamed(ledger, new, alike)
         load = self._as_asked(load)
+        if self.spares and load.corrects and not load.finished:
+            guards.check_only_own_batches(ledger, load)
+            load = replace(load, checked_us=min(load.checked_us, ledger.clock_us))
         if load.progress.unsent:
             guards.check(ledger, load, sending=True)
         elif not load.finished:
@@ -147,7 +151,8 @@ class Begin(Change):
                 raise Conflict(
                     f"load {each.id} of dataset {self.dataset} has added part of an earlier "
                     "version of these files, and is unfinished; run it again on the lines that it "
-                    "had, and then name only what is new"
+                    "had, and then name only what is new; if those are gone, but these files have "
+                    "all lines of their users, load them with --op replace"
                 )
             if each.progress.first_us:
                 raise Conflict(
