@@ -217,3 +217,27 @@ def test_a_first_line_of_data_is_not_dropped_as_a_comment(tmp_path):
 def test_verbatim_ids_are_not_joined_by_trimming(tmp_path):
     with pytest.raises(BadInput, match="would be one"):
         read(write(tmp_path, "a.csv", 'user,item\n"ann",a\n"ann ",a\n'), verbatim_ids=True)
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        "isbn10,user_id",
+        "isbn10,email",
+        "B10,user_id",
+        "2024,user_id",
+        "email_sha256,sku",
+        "id,ga360",
+    ],
+)
+def test_a_header_with_digits_is_not_taken_for_data(tmp_path, header):
+    path = write(tmp_path, "a.csv", f"{header}\nB1234,ann@example.com\n030640615X,bo@example.com\n")
+    with pytest.raises(BadInput, match="--header or --no-header"):
+        read(path)
+
+
+def test_long_numbers_that_are_items_show_swapped_columns(tmp_path):
+    books = [f"97803064061{n:02}" for n in range(9)]
+    path = write(tmp_path, "a.csv", "".join(f"{book},u{book[-1]}\n" for book in books))
+    with pytest.raises(BadInput, match="--user-column and --item-column"):
+        Staged(open_sources(path, ReadOptions()), Columns(len(books), books, None, "add"))

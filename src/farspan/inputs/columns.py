@@ -102,11 +102,13 @@ class Columns:
         return columns.take(positions), hashes.take(positions)
 
     def _check_not_swapped(self, entries: Entries) -> None:
-        """Users' ids must not become items. Numbers are no sign of that, as they meet by chance."""
+        """Users' ids must not become items. Short numbers are no sign: they meet by chance."""
         users, rows = distinct_in_any_order(entries.keys)
         users = users.cast(pa.large_string())
         are_items = self._known.find(Names.of(users)) >= 0
-        are_items &= ~pc.ascii_is_decimal(users).to_numpy(zero_copy_only=False)
+        are_items &= ~pc.match_substring_regex(users, r"^[0-9]{1,8}$").to_numpy(
+            zero_copy_only=False
+        )
         if are_items.mean() > 0.5:
             cause = (
                 "the user {!r} is an item of the dataset, as most users here are and most items "

@@ -20,6 +20,7 @@ DELIMITERS = ("\t", ";", ",", "|")
 ONLY_BY_OPTION = ("::", "\x01", ":", " ")  # names hold these too often for a file to prove them
 SAMPLE_LINES = 1000
 COMMENT = r"[#%]+\s.*|sep=.?"
+WORDS = r"[^\W\d]{2}[^\d@]*(\d{1,3}([_ -]\D*)?)?"  # as in `isbn10`, or `ga360_id`
 NUMBER = r"(?i)[+-]?([.,]?\d([\d.,]|[ '\xa0\u202f]\d{3})*(e[+-]?\d+)?|nan|inf(inity)?)"
 
 Sample: TypeAlias = Sequence[tuple[int, list[str]]]
@@ -172,20 +173,24 @@ def _is_header(place: str, first: list[str], rest: list[list[str]], options: Rea
     """Whether a first record that names fewer than two roles is a header all the same."""
     columns = [(name, {fields[at] for fields in rest}) for at, name in enumerate(first) if name]
     digits = max(sum(map(str.isdigit, name)) for name in first)
+    roles = {role_of(name) for name, below in columns if name not in below} - {None}
     if any(map(is_number, first)):
         # pandas calls unnamed columns 0, 1, 2, and a pivot's items may be numbers.
         from_pandas = first == [*map(str, range(len(first)))]
-        if first[0] and not from_pandas and role_of(first[0]) != "user":
+        if first[0] and not from_pandas and "user" not in {*roles, role_of(first[0])}:
             return False
     elif any(stem(name) in map(stem, below) for name, below in columns):
-        return False
+        if "user" not in roles:
+            return False
     elif any(name in asked_columns(options).values() for name in first) or any(
         below and all(is_number(text) if digits else stem(text) != text for text in below)
         for _, below in columns
     ):
         return True
     elif digits > 1 or (digits and not rest):  # `col1` may be a name, but `B001E4` is not
-        return False
+        may_be_names = roles or all(re.fullmatch(WORDS, name) for name in first)
+        if not (rest and may_be_names):
+            return False
     raise BadInput(f"{place}: is {first!r:.80} a header? Say so with --header or --no-header")
 
 
