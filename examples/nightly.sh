@@ -3,7 +3,6 @@
 # Usage: nightly.sh DATASET FOLDER NIGHT [MODEL], with the night's files in FOLDER/NIGHT.
 # NIGHT should be a date, as in 2027-01-05, and must be one if the dataset has a window. It is safe
 # to run again, and if the night's files have changed, they take the place of the first ones.
-# Under any other name, a night can bring an erased user back only with TRUST_FILE_TIMES=1.
 # Exit code 3: the job was refused. 4: its version is held back, so readers keep the last one.
 set -eu
 dataset=$1 folder=$2 night=$3 model=${4:-}
@@ -29,7 +28,7 @@ quiet() {
 
 load() {
     persist farspan ingest "$dataset" "$files" --id "$night" --correct --seal "$night" \
-        ${dated:+"$dated" "$night"} ${TRUST_FILE_TIMES:+--trust-file-times} --unknown-items "$1"
+        ${dated:+"$dated" "$night"} --unknown-items "$1"
 }
 
 if quiet; then

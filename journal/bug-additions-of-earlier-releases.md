@@ -16,4 +16,4 @@ The warning that a load could not be compared is gone.
 **Test.** `tests/inputs/test_unsampled.py`. One older case took a load with half of the stored lines for new, though each of three earlier loads had a third. It now expects the refusal, and the right rows with an `--id`.
 
 **Cost.** Where users repeat themselves, or an addition of 0.2.0 was small, sound additions need an `--id` until a `--full` load, or on days with such an addition. On those datasets an unnamed addition reads
-the stored rows of up to 524,288 of its entries, and a loader can learn whether a user has an item.
+the stored rows of up to 524,288 of its entries. The site tells the loader only a count, or which file it doubts.

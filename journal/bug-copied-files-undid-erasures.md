@@ -5,19 +5,29 @@
 **How it showed.** With exit 0, an undated load put an erased user's old lines back: from a copy of an export, a compacted Delta table, a correction of an export that had left the user out,
 or a network disk while the loader's clock was behind. With that clock ahead, a returning user's new lines were left out.
 
-**Cause.** A file that was written after an erasure counted as new lines. Its time only proves the opposite case.
+So did a log file that had grown, and a folder that was copied and had gained a file.
 
-**Fix.**
-- The loader asks which of its keys were ever erased. If one has lines in a newer file, and the site would let them in, the load is refused before anything is sent or added.
-  `--as-of` dates the lines. `--trust-file-times` is the loader's word that such files are new, for a user who returns on the same day, or a folder with old and new files.
-- Any file may have been dated by another machine. So if the clocks differ and a user of the load was erased near its files' times, it is refused, as it was for stores.
-- The rest of an interrupted, undated load ignored an `--as-of` that its rerun gave, which is what the refusal asks for. It now takes that day.
+**Cause.** A file that was written after an erasure counted as new lines, unless the whole load was one that the site had seen.
 
-**Weighed and dropped.** Refusing only with evidence of a copy, such as an earlier load's sample or a Delta log's `OPTIMIZE`, misses the commonest case: an export that is fetched after the erasure and loaded for the first time.
-Keeping a hash of the erased row would let a reader of the disks confirm its items.
+**Fix.** The loader asks which of its keys were erased, and would be let in. If there are any, it looks for evidence that their lines are old.
 
-**Not covered.** A table in memory, like a batch, has no time and counts as new.
+| evidence | result |
+| --- | --- |
+| A stretch of its lines has the fingerprint of an earlier load. | Those lines have that load's age, so a user who has come back gets the new lines alone. |
+| An earlier run of those lines left more users out, or the export that it corrects left this one out. | It is refused. |
+| A Delta table's files from before the erasure have gone, and most of the user's lines in them are in newer ones. If they are vacuumed, the log has an `OPTIMIZE` and no deletion. | It is refused. |
+| The clocks differ, and the user was erased near the files' times. Any file may have been dated by another machine. | It is refused, as it was for stores. |
+
+The rest of an interrupted, undated load ignored an `--as-of` that its rerun gave, which is what these refusals ask for. It now takes that day.
+
+**Undone.** The first fix refused every undated load that had an erased user in a newer file, and had an option to overrule that. It broke the promise that such lines bring a user back, and one returning user stopped a whole load.
+
+**Weighed and dropped.** A sample of an earlier load's lines also matches each later snapshot, in which a user may truly have returned. A hash of the erased row would let a reader of the disks confirm its items.
+
+**What has no fix.** A copy that the site first sees after the erasure has the bytes and the time of a new export with a returning user, so it counts as new. So do old lines that were mixed with new ones
+outside a Delta table, and a matrix that has grown. `--as-of` dates them. `tests/known/test_clients.py` shows it.
 
 **Test.** `tests/inputs/test_copied_files.py`.
 
-**Cost.** Once a dataset has an erasure, an undated load of files sends its keys twice. A returning user's lines need one of the two options, in every load that has them.
+**Cost.** Once a dataset has an erasure, an undated load of files sends its keys twice. If it has a user who would come back, it fetches up to 10,000 records of loads and reads its input once or twice more,
+and a Delta table's changed files for each version at which such a user was erased.

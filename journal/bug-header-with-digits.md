@@ -8,6 +8,6 @@
 
 **Fix.** Such a line needs `--header` or `--no-header` if it has a usual name, or if all of its fields look like words. Numbers of nine digits or more count as signs of a swap.
 
-**Test.** The last two of `tests/inputs/test_one_reading.py`.
+**Test.** Those of digits and of long numbers in `tests/inputs/test_one_reading.py`.
 
 **Cost.** A file of two columns without a header that starts like `ann85,jazz` needs `--no-header`, as `ann,jazz` did.

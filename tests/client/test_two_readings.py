@@ -80,16 +80,3 @@ def test_an_arrow_pivot_s_unnamed_index_is_no_item():
     pivot = pd.DataFrame(X[:3], [7, 2, 9], list(map(str, range(40))))
     scorer = model_of(np.eye(40, 2), np.zeros(40), np.ones(2), list(pivot.columns))
     assert scorer.fraud_score(pa.table(pivot)).tolist() == scorer.fraud_score(pivot).tolist()
-
-
-@pytest.mark.parametrize(("users", "items"), [(10, 39), (10, 11), (30, 20), (38, 36)])
-def test_so_is_a_transposed_matrix_from_before_the_last_items_were_added(users, items):
-    old = np.random.default_rng(0).integers(2, size=(users, items))
-    with pytest.raises(BadInput, match=r"may be transposed.*pad them"):
-        model(first_width=1).transform(old.T)
-
-
-@pytest.mark.parametrize("users", [1, 19, 35, 41])
-def test_an_older_matrix_is_scored_if_the_dataset_never_had_as_many_items_as_it_has_users(users):
-    old = np.random.default_rng(0).integers(2, size=(users, 38))
-    np.testing.assert_array_equal(model(first_width=36).transform(old), old[:, :2])

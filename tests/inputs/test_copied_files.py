@@ -1,46 +1,64 @@
-"""A file's new time does not make its lines new, so it alone brings no erased user back."""
+"""Lines that are known to be old bring no erased user back, though their file is new."""
 
-import shutil
-from datetime import timedelta
-
+import numpy as np
+import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
 from farspan.client.loading import ingest
 from farspan.errors import BadInput, Unavailable
-from farspan.rows.batch import Batch
-from farspan.rows.commands.batches import Remember
 from tests.inputs import test_reruns
 from tests.inputs.test_erasing_loads import set_loaders_clock
-from tests.inputs.test_grown import OLD, crash, table, write_csv
+from tests.inputs.test_grown import NEW, OLD, crash, table, write_csv
 from tests.inputs.test_old_files import ANN, BACK, BO, aged, erase
-from tests.inputs.test_reruns import TODAY, YESTERDAY
+from tests.inputs.test_reruns import YESTERDAY
 
 at_a_site = test_reruns.at_a_site
 
 
 def refused(site, data, **options):
-    with pytest.raises(BadInput, match=r"were erased .* --as-of .* --trust-file-times"):
+    with pytest.raises(BadInput, match=r"would bring back users .* --as-of"):
         ingest(site.connection, "d", data, **options)
 
 
-@pytest.mark.parametrize("op", ["replace", "add"])
-@pytest.mark.parametrize("age_s", [-1, 10**9], ids=["copied", "unpacked"])
-def test_a_copy_of_an_export_needs_its_day(at_a_site, tmp_path, op, age_s):
+@pytest.mark.parametrize("new", [NEW, [*NEW, BACK]], ids=["gone", "back"])
+@pytest.mark.parametrize("how", ["appended", "file before", "file after", "compacted"])
+def test_an_earlier_load_s_lines_stay_old_among_newer_ones(at_a_site, tmp_path_factory, how, new):
     @at_a_site
     def story(site):
-        site.client.create_dataset("d", 1)
-        export = write_csv(tmp_path / "export.csv", [ANN, BO])
-        erase(site, "ann")
-        copy = aged(shutil.copyfile(export, tmp_path / "copy.csv"), age_s)
-        refused(site, copy, op=op, unknown_items="add")
-        assert site.client.dataset("d").columns == 1
-        loaded = ingest(site.connection, "d", copy, op=op, unknown_items="add", as_of=YESTERDAY)
-        assert loaded.erased_rows == 1
-        site.check([BO])
+        site.client.create_dataset("d", 4)
+        folder, old = tmp_path_factory.mktemp("input"), [*OLD[:170], ANN, *OLD[170:]]
+        options = {"key_prefix": "p"}
+        ingest(site.connection, "d", write_csv(folder / "b.csv", old), **options)
+        erase(site, "pann")
+        if how == "appended":
+            write_csv(folder / "b.csv", old + new)
+        else:
+            write_csv(folder / ("a.csv" if how == "file before" else "d.csv"), new)
+            write_csv(folder / "b.csv", old[::-2] if how == "compacted" else old)
+        if how == "compacted":
+            write_csv(folder / "c.csv", old[1::2])
+        assert ingest(site.connection, "d", folder, **options).erased_rows == 1
+        site.check([(f"p{user}", *rest) for user, *rest in OLD + new])
 
 
-def test_so_does_a_copy_of_lines_that_left_an_erased_user_out(at_a_site, tmp_path_factory):
+@pytest.mark.parametrize("kind", ["parquet", "csv"])
+def test_a_log_that_grows_has_the_lines_since_each_user_s_last_erasure(at_a_site, tmp_path, kind):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", items=["i0"])
+        rng, path, lines, wanted = np.random.default_rng(0), tmp_path / f"log.{kind}", [], []
+        for _ in range(4):
+            more = [(f"u{u}", f"i{i}", v / 2) for u, i, v in 1 + rng.integers(30, size=(110, 3))]
+            lines, wanted = lines + more, wanted + more
+            write_csv(path, lines) if kind == "csv" else pq.write_table(table(lines), path)
+            ingest(site.connection, "d", path, unknown_items="add", full=True)
+            site.check(wanted)
+            erase(site, *(gone := {f"u{user}" for user in rng.integers(30, size=8)}))
+            wanted = [line for line in wanted if line[0] not in gone]
+
+
+def test_a_copy_of_lines_that_left_an_erased_user_out_is_refused(at_a_site, tmp_path_factory):
     @at_a_site
     def story(site):
         site.client.create_dataset("d", 4)
@@ -56,19 +74,42 @@ def test_so_does_a_copy_of_lines_that_left_an_erased_user_out(at_a_site, tmp_pat
         site.check([BO, other])
 
 
-def test_and_a_delta_table_that_was_compacted(at_a_site, tmp_path_factory):
+@pytest.mark.parametrize("how", ["compacted", "vacuumed", "another deleted"])
+def test_so_is_a_delta_table_that_has_moved_the_lines(at_a_site, tmp_path_factory, how):
     @at_a_site
     def story(site):
         site.client.create_dataset("d", 4)
-        write_deltalake(folder := tmp_path_factory.mktemp("input"), table([ANN]))
+        write_deltalake(folder := tmp_path_factory.mktemp("input"), table([ANN, ("cy", 1, 1)]))
         erase(site, "ann")
         write_deltalake(folder, table([BO]), mode="append")
-        DeltaTable(folder).optimize.compact()
+        if how == "another deleted":
+            DeltaTable(folder).delete("\"user\" = 'cy'")
+        else:
+            DeltaTable(folder).optimize.compact()
+        if how == "vacuumed":
+            assert DeltaTable(folder).vacuum(0, dry_run=False, enforce_retention_duration=False)
         refused(site, folder)
         site.check([])
+        assert ingest(site.connection, "d", folder, as_of=YESTERDAY).erased_rows == 1
 
 
-def test_and_a_correction_of_an_export_that_left_the_user_out(at_a_site, tmp_path):
+@pytest.mark.parametrize("vacuumed", [False, True])
+def test_but_not_one_that_has_only_the_user_s_new_lines(at_a_site, tmp_path_factory, vacuumed):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", 4)
+        write_deltalake(folder := tmp_path_factory.mktemp("input"), table([ANN, BO]))
+        erase(site, "ann")
+        DeltaTable(folder).delete("\"user\" = 'ann'")
+        write_deltalake(folder, table([BACK]), mode="append")
+        DeltaTable(folder).optimize.compact()
+        if vacuumed:
+            DeltaTable(folder).vacuum(0, dry_run=False, enforce_retention_duration=False)
+        ingest(site.connection, "d", folder)
+        site.check([BO, BACK])
+
+
+def test_a_correction_of_an_export_that_left_the_user_out_is_refused(at_a_site, tmp_path):
     @at_a_site
     def story(site):
         site.client.create_dataset("d", 4)
@@ -82,16 +123,7 @@ def test_and_a_correction_of_an_export_that_left_the_user_out(at_a_site, tmp_pat
         site.check([("bo", 1, 2)])
 
 
-def test_and_a_file_whose_user_was_erased_at_an_unknown_time(at_a_site, tmp_path):
-    @at_a_site
-    def story(site):
-        site.client.create_dataset("d", 4)
-        site.client.put("d", "e", Batch.erasing(["ann"]))
-        site.call(site.service.store.table.propose(Remember("d", 0, "e", b"", YESTERDAY)))
-        refused(site, write_csv(tmp_path / "copy.csv", [ANN, BO]))
-
-
-def test_that_day_holds_for_the_rest_of_an_interrupted_load(at_a_site, tmp_path_factory):
+def test_a_day_holds_for_the_rest_of_an_interrupted_load(at_a_site, tmp_path_factory):
     @at_a_site
     def story(site):
         site.client.create_dataset("d", 4)
@@ -107,32 +139,24 @@ def test_that_day_holds_for_the_rest_of_an_interrupted_load(at_a_site, tmp_path_
         site.check([*OLD[1::2], BO])
 
 
-def test_a_copy_of_lines_that_the_site_had_before_the_erasure_needs_nothing(at_a_site, tmp_path):
+def test_a_user_who_has_come_back_stops_no_load(at_a_site, tmp_path_factory):
     @at_a_site
     def story(site):
         site.client.create_dataset("d", 4)
-        site.load([ANN, BO])
-        erase(site, "ann")
-        assert ingest(site.connection, "d", write_csv(tmp_path / "a.csv", [BO, ANN])).erased_rows
-        site.check([BO])
+        folder = tmp_path_factory.mktemp("input")
+        ingest(site.connection, "d", write_csv(folder / "all.csv", [*OLD, ANN]))
+        erase(site, "ann", "cy")
+        ingest(site.connection, "d", write_csv(folder / "all.csv", [*OLD, BACK]))
+        aged(write_csv(folder / "old.csv", [("cy", 1, 1)]), 3600)
+        for _ in range(2):
+            assert ingest(site.connection, "d", folder).erased_rows == 1
+            site.load([BO])
+        site.check([*OLD, BACK, BO])
 
 
-@pytest.mark.parametrize("word", [{"as_of": TODAY + timedelta(1)}, {"trust_file_times": True}])
-def test_a_user_who_has_come_back_is_loaded_on_the_loader_s_word(at_a_site, tmp_path, word):
-    @at_a_site
-    def story(site):
-        site.client.create_dataset("d", 4)
-        erase(site, "ann")
-        refused(site, path := write_csv(tmp_path / "new.csv", [BACK, BO]))
-        ingest(site.connection, "d", path, **word)
-        assert ingest(site.connection, "d", path).batches_found
-        site.check([BACK, BO])
-
-
-@pytest.mark.parametrize("trust", [False, True])
 @pytest.mark.parametrize(("offset_s", "age_s"), [(-3600, 600), (3600, -600)])
 def test_a_network_disk_s_files_are_not_dated_by_a_wrong_clock(
-    at_a_site, tmp_path, monkeypatch, offset_s, age_s, trust
+    at_a_site, tmp_path, monkeypatch, offset_s, age_s
 ):
     set_loaders_clock(monkeypatch, offset_s)
 
@@ -142,6 +166,6 @@ def test_a_network_disk_s_files_are_not_dated_by_a_wrong_clock(
         erase(site, "ann")
         path = aged(write_csv(tmp_path / "a.csv", [ANN, BO]), age_s)
         with pytest.raises(BadInput, match="set the clocks, or pass --as-of"):
-            ingest(site.connection, "d", path, trust_file_times=trust)
-        ingest(site.connection, "d", aged(write_csv(path, [BO]), age_s), trust_file_times=trust)
+            ingest(site.connection, "d", path)
+        ingest(site.connection, "d", aged(write_csv(path, [BO]), age_s))
         site.check([BO])

@@ -59,7 +59,7 @@ def test_a_stores_files_are_not_dated_by_clocks_that_differ(
         with pytest.raises(BadInput, match="set the clocks, or pass --as-of"):
             ingest(site.connection, "d", "s3://b/plain/a.parquet")
         set_loaders_clock(monkeypatch, 0)
-        loaded = ingest(site.connection, "d", "s3://b/plain/a.parquet", trust_file_times=True)
+        loaded = ingest(site.connection, "d", "s3://b/plain/a.parquet")
         assert loaded.erased_rows == (written_s < 0)
 
 
@@ -88,6 +88,5 @@ def test_a_correction_may_have_a_users_new_lines(at_a_site, tmp_path):  # noqa: 
         site.client.create_dataset("d", items=["a"])
         site.client.erase("d", ["ann"])
         for user, written_s in ("bo", -600), ("ann", 600):
-            night = {"load_id": "night", "correct": True, "trust_file_times": True}
-            ingest(site.connection, "d", export(user, written_s), **night)
+            ingest(site.connection, "d", export(user, written_s), load_id="night", correct=True)
         site.check([("ann", "a", 1)])

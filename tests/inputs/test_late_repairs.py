@@ -120,8 +120,7 @@ def test_a_file_from_before_an_erasure_brings_no_user_back(at_a_site, tmp_path):
         for item, age_s, erased_rows in ("a", 3600, 1), ("b", -1, 0):
             (path := tmp_path / "export.csv").write_text(f"user,item\nann,{item}\n")
             os.utime(path, (time.time() - age_s,) * 2)
-            loaded = ingest(site.connection, "d", path, trust_file_times=age_s < 0)
-            assert loaded.erased_rows == erased_rows
+            assert ingest(site.connection, "d", path).erased_rows == erased_rows
 
 
 def test_a_correction_removes_a_row_whose_earlier_version_was_erased(at_a_site):

@@ -50,10 +50,9 @@ def test_each_file_has_its_own_age(at_a_site, tmp_path, op, new, in_memory):
         old = aged(write_csv(tmp_path / "old.csv", [ANN, *OLD]), 3600)
         erase(site, "ann")
         both = [old, table(new) if in_memory else aged(write_csv(tmp_path / "new.csv", new), -1)]
-        options = {"op": op, "trust_file_times": BACK in new and not in_memory}
         with pytest.raises(Unavailable):
-            ingest(site.connection, "d", both, on_progress=crash, **options)
-        loaded = ingest(site.connection, "d", both, **options)
+            ingest(site.connection, "d", both, op=op, on_progress=crash)
+        loaded = ingest(site.connection, "d", both, op=op)
         assert (loaded.erased_rows, loaded.entries) == (1, len(OLD + new))
         site.check(OLD + new)
 
@@ -88,7 +87,7 @@ def test_so_has_each_file_of_a_delta_table(at_a_site, tmp_path_factory, new):
         erase(site, "ann")
         if new:
             write_deltalake(folder, table(new, day="c"), mode="append")
-        assert ingest(site.connection, "d", folder, trust_file_times=BACK in new).erased_rows == 1
+        assert ingest(site.connection, "d", folder).erased_rows == 1
         site.check([BO, *new])
 
 
@@ -120,5 +119,5 @@ def test_any_run_of_files_and_erasures_leaves_the_lines_since_each_user_s_last(
             write_csv(folder / f"{name}.csv", lines)
             erase(site, *(gone := {f"u{user}" for user in rng.integers(60, size=15)}))
             wanted = [line for line in wanted + lines if line[0] not in gone]
-        ingest(site.connection, "d", folder, op=op, unknown_items="add", trust_file_times=True)
+        ingest(site.connection, "d", folder, op=op, unknown_items="add")
         site.check(wanted)

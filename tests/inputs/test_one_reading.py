@@ -241,3 +241,16 @@ def test_long_numbers_that_are_items_show_swapped_columns(tmp_path):
     path = write(tmp_path, "a.csv", "".join(f"{book},u{book[-1]}\n" for book in books))
     with pytest.raises(BadInput, match="--user-column and --item-column"):
         Staged(open_sources(path, ReadOptions()), Columns(len(books), books, None, "add"))
+
+
+def test_a_matrix_s_parts_are_not_numbered_in_a_locale_s_order(tmp_path):
+    for number in 1, 2, 10:
+        np.save(tmp_path / f"part-{number}.npy", np.eye(1))
+
+    def check(*numbers):
+        paths = [tmp_path / f"part-{number}.npy" for number in numbers]
+        sources.check_row_order(open_sources(paths, ReadOptions()))
+
+    with pytest.raises(BadInput, match="after it by number"):
+        check(10, 1, 2)
+    check(1, 2, 10), check(2, 1)

@@ -398,3 +398,24 @@ def test_a_load_that_another_overlapped_wins_when_it_is_run_again(at_a_site, bef
         assert not site.load(LINES, full=full).batches_found
         site.check(LINES)
         assert site.load(LINES, full=full).batches_found
+
+
+@with_and_without_days
+@pytest.mark.parametrize("had_run", [False, True])
+def test_a_run_that_read_first_does_not_correct_one_that_read_later(at_a_site, day, had_run):
+    @at_a_site
+    def story(site):
+        declare(site, day)
+        night, later = {"load_id": "night", "correct": True, "day": day}, [OTHER]
+        if had_run:
+            site.load(OTHER, **night)
+
+        def overtaken(stage, share):
+            while later:
+                site.load(later.pop(), **night)
+
+        with pytest.raises(Unavailable, match="another run of load night"):
+            site.load(LINES, on_progress=overtaken, **night)
+        site.check(OTHER)
+        site.load(LINES, **night)
+        site.check(LINES)

@@ -247,3 +247,11 @@ def test_a_folder_that_is_swapped_after_its_listing_is_not_read_in_part(
     with pytest.raises(Unavailable, match="changed while it was read"):
         read(link)
     assert read(link) == {"u": {"a": len(names)}}
+
+
+def test_duckdb_s_unfinished_rewrite_does_not_load_beside_its_file(tmp_path):
+    other = write(tmp_path, "tmp_plays.csv", TEXT)
+    assert read(tmp_path) == {"u": {"a": 1}}
+    for data in tmp_path, [write(tmp_path, "plays.csv", TEXT), other]:
+        with pytest.raises(BadInput, match=r"holds tmp_plays\.csv, so a write to it is unfinished"):
+            read(data)

@@ -1,5 +1,6 @@
 """Open bugs of loading and reading. Each is described in the README's known issues."""
 
+import shutil
 from contextlib import suppress
 
 import numpy as np
@@ -8,12 +9,14 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from farspan.client.loading import ingest
 from farspan.errors import BadInput, Conflict, Unavailable
 from tests.client.test_lost_axes import groups, span
 from tests.client.test_two_readings import X, model
 from tests.inputs import test_reruns
 from tests.inputs.support import read
 from tests.inputs.test_grown import NEW, OLD, add, crash, table, write_csv
+from tests.inputs.test_old_files import ANN, BO, erase
 
 at_a_site = test_reruns.at_a_site
 
@@ -49,10 +52,10 @@ def test_one_group_that_replaces_most_of_its_items_keeps_its_axis():
 
 
 @pytest.mark.xfail(strict=True, reason="it is also a sound matrix", raises=AssertionError)
-def test_a_transposed_matrix_from_when_the_dataset_was_under_half_as_wide_is_not_scored():
+def test_a_transposed_matrix_from_before_the_last_items_were_added_is_not_scored():
     scores = None
     with suppress(BadInput):
-        scores = model(first_width=1).transform(X[:, :8].T)
+        scores = model(first_width=1).transform(X[:, :39].T)
     assert scores is None
 
 
@@ -62,3 +65,14 @@ def test_the_file_of_a_shuffled_arrow_table_keeps_the_users_of_its_range_index(t
     pq.write_table(pa.table(frame).take([1, 0, 2]), path := tmp_path / "shuffled.parquet")
     with suppress(BadInput):
         assert read(path) == {"0": {"a": 1}, "1": {"b": 1}, "2": {"c": 1}}
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like a user's return", raises=AssertionError)
+def test_a_copy_of_an_export_that_the_site_has_not_seen_brings_no_user_back(at_a_site, tmp_path):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", 4)
+        export = write_csv(tmp_path / "export.csv", [ANN, BO])
+        erase(site, "ann")
+        ingest(site.connection, "d", shutil.copyfile(export, tmp_path / "copy.csv"))
+        site.check([BO])

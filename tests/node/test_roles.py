@@ -42,6 +42,8 @@ ALLOWED = {
         "GET /v1/datasets/{dataset}/awaited",
         "GET /v1/datasets/{dataset}/additions",
         "POST /v1/datasets/{dataset}/additions/held",
+        "POST /v1/datasets/{dataset}/additions/files",
+        "GET /v1/datasets/{dataset}/loads",
         "POST /v1/datasets/{dataset}/erased",
         "POST /v1/datasets/{dataset}/returning",
         "POST /v1/datasets/{dataset}/loads",

@@ -37,13 +37,6 @@ def ingest_files(
         bool,
         Option("--any-day", help="Accept folders that name another day, or an --as-of gone by."),
     ] = False,
-    trust_file_times: Annotated[
-        bool,
-        Option(
-            "--trust-file-times",
-            help="Without a day, let files written since a user's erasure bring that user back.",
-        ),
-    ] = False,
     full: Annotated[
         bool, Option("--full", help="Then drop the rows that it lacks (from that day, if given).")
     ] = False,
@@ -83,7 +76,6 @@ def ingest_files(
             day=day,
             as_of=as_of,
             any_day=any_day,
-            trust_file_times=trust_file_times,
             full=full,
             load_id=load_id,
             correct=correct,

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from farspan.client import old_lines
 from farspan.client.connection import Connection
 from farspan.client.rows import RowsClient
-from farspan.errors import BadInput, Conflict
+from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.inputs.columns import Columns
 from farspan.inputs.earlier import earlier_states, former_readings, older_versions
 from farspan.inputs.entries import Source
@@ -90,7 +90,6 @@ def ingest(
     day: date | str | None = None,
     as_of: date | str | None = None,
     any_day: bool = False,
-    trust_file_times: bool = False,
     full: bool = False,
     load_id: str | None = None,
     correct: bool = False,
@@ -114,8 +113,6 @@ def ingest(
 
     Without a window, `as_of` is the day of the export. Users who were erased on or after it are
     left out, and the load is refused if a later export has been loaded, unless `any_day`.
-    Without a day, an erased user's lines in a file that was written since the erasure stop the
-    load, since the file may be a copy. With `trust_file_times`, they bring the user back.
 
     Items that the dataset lacks stop the load, unless `unknown_items` says to add them to the
     dataset, which shows their names to every site, or to skip them. Their entries then wait at this
@@ -132,6 +129,7 @@ def ingest(
     day, as_of, declared = _day(day), _day(as_of), RowsClient(connection).dataset(dataset)
     client = RowsClient(connection, declared.meant)
     declared.check_day(day, op)
+    run_index = _run_index(client, dataset, load_id) if correct else None
     sources = open_sources(data, options, full=full)
     earlier = client.additions(dataset, day) if op == "add" else Additions([], [])
     unsampled = {content for _, its_day, content in earlier.unsampled if its_day == day}
@@ -163,7 +161,7 @@ def ingest(
     staged = stage(sources)
     undated = not (day or as_of or op == "erase")
     written_us = old_lines.written_us(staged) if undated else None
-    intent = Intent(full=full, seal=seal, written_us=written_us)
+    intent = Intent(full=full, seal=seal, written_us=written_us, run_index=run_index)
     run = Run(load_id, day, as_of, any_day, correct, intent, earlier.smallest)
     if earlier.unrecorded and staged.is_chunked and not (load_id or day):
         former = stage(open_sources(data, options, as_in_0_1=True))
@@ -180,11 +178,11 @@ def ingest(
     if staged.content not in own:
         check_row_order(sources)
 
-    def keep_erased_out(staged: Staged, erased: Collection[str]) -> None:
-        if erased and not trust_file_times:
-            old_lines.check_none_return(client, dataset, _try(client, dataset, staged, run), erased)
+    def leave_out_erased(staged: Staged) -> None:
+        if undated:
+            trial = partial(_try, client, dataset, staged, run)
+            old_lines.leave_out_erased(client, dataset, staged, trial)
 
-    erased = old_lines.leave_out_erased(client, dataset, staged) if undated else ()
     columns = staged.columns
     unfinished = [each for each in earlier.unfinished if (each.name, each.day) == (load_id, day)]
     if unsampled and load_id is None and staged.content not in own:
@@ -202,10 +200,7 @@ def ingest(
                 wanted = lines_in(load.content)
                 states = (state for way in ways for state in earlier_states(*way, wanted))
                 if as_then := _with_content(load.content, map(stage, states)):
-                    if undated:
-                        keep_erased_out(
-                            as_then, old_lines.leave_out_erased(client, dataset, as_then)
-                        )
+                    leave_out_erased(as_then)
                     save(client, dataset, as_then, replace(run, intent=Intent()), on_progress)
                     raise Conflict(
                         f"finished the interrupted load {load.id} with its {as_then.entries:,} "
@@ -217,7 +212,7 @@ def ingest(
 
         if not _try(client, dataset, staged, run).progress.first_us:
             check_new(client, dataset, day, staged, earlier)
-    keep_erased_out(staged, erased)
+    leave_out_erased(staged)
     added = _add_unknown(client, dataset, staged) if unknown_items == "add" else 0
     loaded = save(client, dataset, staged, run, on_progress)
     names = dict(enumerate(columns.new.texts.to_pylist(), columns.count))
@@ -355,7 +350,6 @@ def _begin(
         as_of=run.as_of,
         any_day=run.any_day,
         name=run.name,
-        correct=differs,
         parts=staged.parts[:MAX_PARTS],
         heads=staged.heads[:MAX_PARTS],
         sample=staged.sample,
@@ -366,12 +360,25 @@ def _begin(
         erased_rows=len(staged.left_out),
         former_id=_former_id(staged, run.day),
     )
+    if run.correct and not differs:
+        with suppress(Conflict):
+            return client.begin_load(dataset, request, run.intent)
     try:
-        return client.begin_load(dataset, request, run.intent)
+        return client.begin_load(dataset, replace(request, correct=run.correct), run.intent)
     except Conflict:
-        if differs or not run.correct:
+        if (
+            run.intent.run_index is None
+            or _run_index(client, dataset, run.name) == run.intent.run_index
+        ):
             raise
-    return client.begin_load(dataset, replace(request, correct=True), run.intent)
+    raise Unavailable(
+        f"another run of load {run.name} began while this one read its files, and may have newer "
+        "ones; run this again"
+    )
+
+
+def _run_index(client: RowsClient, dataset: str, name: str | None) -> int:
+    return max((each.run_index for each in client.loads(dataset, name)), default=0)
 
 
 def _send(

@@ -69,10 +69,6 @@ def _one_reading(rows: Any, names: ItemNames) -> Any:
     other = "transposed" if count == names.width else None
     if isinstance(rows, np.ndarray) and not other:
         other = _other_reading(rows, names)
-    # The dataset may once have had an item for each row. A few rows of a wide matrix are no doubt.
-    was_as_wide = names.first_width <= count < names.width
-    if was_as_wide and count != width and (count > width or 2 * count >= names.width):
-        other = other or "transposed"
     if other:
         raise BadInput(
             f"the rows have {width} columns, but the version has {names.width}, so they may be "

@@ -1,24 +1,27 @@
 """Keeps the old lines of an undated load from bringing an erased user back.
 
-A file's time proves that its lines are older than an erasure, but never that they are newer: a copy
-has a new time too. The site knows one time for a load, that of its newest file, and applies the
-erasures since then. Those between its oldest and its newest file are applied here, file by file.
+The site knows one age for a load, and applies the erasures since then. Earlier ones are applied
+here, to the lines that are known to be older: by their file's time, or since an earlier load had
+them. Where it is only known that there are such lines, the load is refused.
 """
 
 import time
-from collections.abc import Collection, Sequence
+from collections import Counter
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from farspan.client import rewrites
 from farspan.client.rows import RowsClient
 from farspan.errors import BadInput
+from farspan.inputs import stretches
 from farspan.inputs.entries import Source
 from farspan.inputs.staging import Staged
 from farspan.inputs.threads import map_ahead
-from farspan.rows.api import Age, Load
+from farspan.rows.api import Age, Load, Seen
 
 EARLIEST_FILE_NS = 10**18  # 2001; archives and builds give files earlier times that mean nothing
 
@@ -29,60 +32,108 @@ def written_us(staged: Staged) -> int | None:
     return None if None in times else max(filter(None, times), default=None)
 
 
-def leave_out_erased(client: RowsClient, dataset: str, staged: Staged) -> set[str]:
-    """Take each user's lines out of the files that are older than that user's erasure.
+def leave_out_erased(
+    client: RowsClient, dataset: str, staged: Staged, trial: Callable[[], Load]
+) -> None:
+    """Take each user's lines out that are older than that user's erasure, or raise BadInput.
 
-    Returns the erased users who may still have lines in a file.
+    `trial` gives the load as the site would record it.
     """
-    if not any(map(_is_stored, staged.filled)) or client.returning(dataset, []) is None:
-        return set()
+    if (
+        not any(each.places or each.versions for each in staged.filled)
+        or client.returning(dataset, []) is None
+    ):
+        return
     batches = map(staged.batch, range(len(staged)))
     erased = {key for batch in batches for key in client.returning(dataset, batch.keys) or ()}
     if not erased:
-        return erased
+        return
     now_us = time.time_ns() // 1000
     times = [each or now_us for each in _times_us(staged.filled)]
-    if not (erased_us := client.erased_between(dataset, [*erased], min(times), max(times))):
-        return erased
-    remaining = erased - erased_us.keys()
-    keys = pa.array(erased_us.keys(), pa.large_string())
-    last_us = np.array([*erased_us.values(), 0])
-
-    def are_old(source: Source, users: pa.Array) -> NDArray[np.bool_]:
-        found = pc.index_in(users, keys).fill_null(-1).to_numpy()
-        old = np.asarray(last_us[found] > (_as_us(source.written_ns()) or now_us))
-        if _is_stored(source):
-            remaining.update(users.filter((found >= 0) & ~old).unique().to_pylist())
-        return old
-
-    cuts_ns = sorted({each * 1000 for each in erased_us.values()})
-    parts = (each.versions.split(cuts_ns) if each.versions else [] for each in staged.sources)
-    staged.leave_out(
-        [part for whole, own in zip(staged.sources, parts, strict=True) for part in own or [whole]],
-        are_old,
-    )
-    return remaining
-
-
-def check_none_return(client: RowsClient, dataset: str, load: Load, keys: Collection[str]) -> None:
-    """Raise BadInput if only the times of files would let the load bring one of these back."""
-    if load.exported or not load.progress.unsent:
-        return
+    old = _Old(client.erased_between(dataset, [*erased], min(times), max(times)), now_us)
+    load = trial()
     first_us = min(load.first_us, load.progress.first_us or load.first_us)
     age = Age(first_us=first_us, written_us=load.written_us or Age().written_us)
-    if back := client.returning(dataset, [*keys], age):
-        who = f"{min(back)!r}" + (f" and {len(back) - 1:,} more" if back[1:] else "")
+    let_in = client.returning(dataset, [*erased], age) or []
+    earlier = client.loads(dataset) if let_in and not load.exported else []
+
+    def barred_from(other: Seen) -> set[str]:
+        return set(let_in) - set(client.returning(dataset, let_in, Age(load=other.id)) or ())
+
+    held = old.find(staged, earlier, barred_from) if earlier else []
+    old.leave_out(staged)
+    if earlier and load.progress.unsent and (back := set(let_in) - staged.left_out):
+        corrected = [each for each in earlier if load.corrects and each.name == load.name]
+        same = [each for each in earlier if each.content == staged.content]
+        kept_out = len(erased) - len(back)
+        if any(each.left_out > kept_out for each in [*held, *same, *corrected]):
+            _refuse(dataset, back, "an earlier run left more erased users out of these lines")
+        for each in filter(lambda each: each.erased_rows, corrected):
+            _refuse(dataset, back & barred_from(each), "the export that it corrects was older")
+    if let_in and load.progress.unsent and not load.exported:
+        for table in filter(lambda each: each.versions, staged.filled):
+            erased_us = client.erased_between(dataset, let_in, 0, max(times))
+            cause = f"{table.name} has moved lines from before the erasure into newer files"
+            _refuse(dataset, rewrites.moved(staged, table, erased_us), cause)
+
+
+class _Old:
+    """Which lines are. `erased_us` has the erasures between a load's oldest and newest file."""
+
+    def __init__(self, erased_us: Mapping[str, int], now_us: int) -> None:
+        self._erased_us, self._now_us = erased_us, now_us
+        self._stretches: list[tuple[int, int, pa.Array]] = []  # with the keys that are old in each
+        self._starts: dict[int, int] = {}
+
+    def find(
+        self, staged: Staged, earlier: Sequence[Seen], barred_from: Callable[[Seen], set[str]]
+    ) -> list[Seen]:
+        """Takes note of the earlier loads whose lines it has among others, and returns them."""
+        tables = [each for each in staged.filled if each.kind == "table" and not each.versions]
+        contents = {each.content for each in earlier} - {staged.content}
+        found, starts = stretches.find(staged, tables, contents) if contents else ([], [])
+        self._starts = dict(zip(map(id, tables), starts, strict=False))
+        held = [each for each in earlier if any(each.content == own.content for own in found)]
+        for each in held:
+            if keys := barred_from(each):
+                own = (stretch for stretch in found if stretch.content == each.content)
+                self._stretches += [(start, stop, _texts(keys)) for _, start, stop in own]
+        return held
+
+    def leave_out(self, staged: Staged) -> None:
+        if not (self._erased_us or self._stretches):
+            return
+        keys, last_us = _texts(self._erased_us), np.array([*self._erased_us.values(), 0])
+        read = Counter[int]()
+
+        def are_old(source: Source, users: pa.Array) -> NDArray[np.bool_]:
+            found = pc.index_in(users, keys).fill_null(-1).to_numpy()
+            old = np.asarray(last_us[found] > (_as_us(source.written_ns()) or self._now_us))
+            if id(source) in self._starts:
+                first = self._starts[id(source)] + read[id(source)]
+                read[id(source)] += len(users)
+                for start, stop, barred in self._stretches:
+                    if len(users[(part := slice(max(0, start - first), max(0, stop - first)))]):
+                        old[part] |= pc.is_in(users[part], barred).to_numpy(zero_copy_only=False)
+            return old
+
+        cuts_ns = sorted({each * 1000 for each in self._erased_us.values()})
+        parts = (each.versions.split(cuts_ns) if each.versions else [] for each in staged.sources)
+        pairs = zip(staged.sources, parts, strict=True)
+        staged.leave_out([part for whole, own in pairs for part in own or [whole]], are_old)
+
+
+def _refuse(dataset: str, keys: Collection[str], cause: str) -> None:
+    if keys:
+        who = f"{min(keys)!r}" + (f" and {len(keys) - 1:,} more" if len(keys) > 1 else "")
         raise BadInput(
-            f"this load has lines of users who were erased from dataset {dataset} ({who}), in "
-            "files that have been written since; those may be new lines, or old ones that were "
-            "copied or compacted; pass --as-of with the day of the export, or if those users have "
-            "come back and no such file has their old lines, --trust-file-times"
+            f"this load would bring back users who were erased from dataset {dataset} ({who}), "
+            f"though {cause}; delete their old lines, or pass --as-of with the day of the export"
         )
 
 
-def _is_stored(source: Source) -> bool:
-    """A table in memory is as new as a batch is."""
-    return bool(source.places or source.written_ns())
+def _texts(keys: Collection[str]) -> pa.Array:
+    return pa.array(list(keys), pa.large_string())
 
 
 def _times_us(sources: Sequence[Source]) -> list[int | None]:

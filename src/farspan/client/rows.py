@@ -37,6 +37,7 @@ from farspan.rows.api import (
     QuarantineRequest,
     Receipt,
     Seal,
+    Seen,
     Span,
     Width,
 )
@@ -152,9 +153,21 @@ class RowsClient:
         return self._call("GET", path, Additions, query={"day": day})
 
     def held(self, dataset: str, day: date | None, batch: Batch) -> Held:
-        """Which of an addition's entries are stored, if an earlier release may have added them."""
+        """How many of an addition's entries are stored, where an earlier release has added some."""
         path = url("datasets", dataset, "additions", "held")
         return self._call("POST", path, Held, body=batch.encode(), query={"day": day})
+
+    def stored_file(self, dataset: str, day: date | None, probes: Batch) -> int | None:
+        """The first file that such a release may have added. An empty row ends each one's lines."""
+        path, query = url("datasets", dataset, "additions", "files"), {"day": day}
+        number: int | None = self._call("POST", path, int | None, body=probes.encode(), query=query)
+        return number
+
+    def loads(self, dataset: str, name: str | None = None) -> list[Seen]:
+        """The latest ones, or those of a name, oldest first."""
+        return self._call(
+            "GET", url("datasets", dataset, "loads"), list[Seen], query={"name": name}
+        )
 
     def returning(self, dataset: str, keys: TextsLike, age: Age | None = None) -> list[str] | None:
         """Those erased keys that a load of that age would bring back. None if no key is erased."""

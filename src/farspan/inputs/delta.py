@@ -6,7 +6,8 @@ from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
 from datetime import datetime
-from functools import partial
+from functools import cache, partial
+from math import inf
 from typing import Any, NamedTuple
 from urllib.parse import unquote
 
@@ -24,6 +25,7 @@ from farspan.inputs.tables import open_batches
 
 HISTORY = 100  # commits, among which the last overwrite is sought
 PAST_VERSIONS = 1000  # among which that of an interrupted load is sought
+CHANGING = {"DELETE", "UPDATE", "MERGE", "RESTORE"}
 DELETED = "deletion_vector.cardinality"
 
 
@@ -95,10 +97,31 @@ def open_delta(
                 lines = sum(file.lines for file in files)
                 yield lines, partial(open_delta, folder, options, chosen, older)
 
-    def part(paths: Collection[str]) -> Source:
-        read = partial(_read_files, name, table, folder, paths)
+    def part(paths: Collection[str], version: Any = table) -> Source:
+        read = partial(_read_files, name, version, folder, paths)
         source = open_batches(name, schema, read, options, folder.partitions, periods)
         return replace(source, written_ns=lambda: max(written_ns[path] for path in paths))
+
+    @cache
+    @_naming_faults()
+    def commits() -> list[Mapping[str, Any]]:
+        """Newest first."""
+        return [each for each in table.history(PAST_VERSIONS) if each["version"] <= table.version()]
+
+    def at(time_ns: int) -> int | None:
+        before = (each for each in commits() if each.get("timestamp", inf) * 10**6 <= time_ns)
+        return next((each["version"] for each in before), None)
+
+    @_naming_faults()
+    def changes(version: int) -> list[Source | None]:
+        then = _files(older := DeltaTable(folder.url, version), chosen).keys()
+        gone, come = then - written_ns.keys(), written_ns.keys() - then
+        return [part(gone, older) if gone else None, part(come) if come else None]
+
+    def only_compacted(version: int) -> bool:
+        since = [each for each in commits() if each["version"] > version]
+        kinds = {each.get("operation") for each in since}
+        return "OPTIMIZE" in kinds and not (kinds & CHANGING or any(map(_rewrites, since)))
 
     def split(cuts_ns: Sequence[int]) -> list[Source]:
         spans: dict[int, list[str]] = {}
@@ -110,7 +133,9 @@ def open_delta(
         source,
         partitions=held,
         lineage=lineage,
-        versions=Versions(str(metadata.id), written_ns, earlier, split),
+        versions=Versions(
+            str(metadata.id), written_ns, earlier, split, at, changes, only_compacted
+        ),
         written_ns=lambda: max(written_ns.values(), default=0),
     )
 

@@ -47,6 +47,10 @@ class Versions(NamedTuple):
     earlier: Callable[[], Iterator[tuple[int, Callable[[], "Source"]]]]  # newest first, with lines
     # A source for the files of each span between some times, or none if they all share one.
     split: Callable[[Sequence[int]], list["Source"]]
+    at: Callable[[int], int | None]  # the version at a time, if the log reaches back to it
+    # The files that have gone since a version, and those that have come, if there are any.
+    changes: Callable[[int], list["Source | None"]]
+    only_compacted: Callable[[int], bool]  # since a version, it was compacted and lost no rows
 
 
 @dataclass(frozen=True)

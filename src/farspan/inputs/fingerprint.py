@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from farspan.inputs.entries import Entries
 from farspan.inputs.ids import as_texts, hash_texts, scramble
-from farspan.rows.samples import COUNT_BITS, SENT_LINES
+from farspan.rows.samples import COUNT_BITS, SENT_LINES, lines_in
 
 HEAD_LINES = 2**12
 
@@ -26,6 +26,10 @@ _ONE = scramble(np.ones(1).view(np.uint64))[0]
 class Fingerprint(NamedTuple):
     total: int = 0
     lines: int = 0
+
+    @classmethod
+    def of(cls, content: str) -> "Fingerprint":
+        return cls(int(content[:16], 16), lines_in(content))
 
     def plus(self, other: "Fingerprint") -> "Fingerprint":
         return Fingerprint((self.total + other.total) % 2**64, self.lines + other.lines)

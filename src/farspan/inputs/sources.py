@@ -30,6 +30,7 @@ from farspan.inputs.partitions import date_in, states_day
 from farspan.inputs.svmlight import open_svmlight
 from farspan.inputs.tables import open_arrow, open_frame, open_parquet
 from farspan.inputs.threads import map_ahead
+from farspan.inputs.unfinished import check_no_rewrite
 
 FORMATS: dict[Format, tuple[Callable[[File, ReadOptions], Source], tuple[str, ...]]] = {
     "parquet": (open_parquet, (".parquet", ".pq")),
@@ -71,6 +72,7 @@ def open_sources(
     sources = [source for part in parts for source in _open(part, options, walker, shared)]
     _check_each_once(sources)
     _check_no_packed_copies(sources)
+    check_no_rewrite([each.name for each in sources if each.identity])
     check_same_roles(sources)
     check_same_headers(sources)
     check_all_or_no_values(sources)
@@ -119,12 +121,18 @@ def check_row_order(sources: Sequence[Source]) -> None:
         same = next((at for at, (a, b) in enumerate(zip(first, second, strict=False)) if a != b), 0)
         start = len(first[:same].rstrip(digits))
         a, b = (re.match(r"[0-9]+(?![0-9A-Za-z])", name[start:]) for name in (first, second))
-        if first < second and a and b and int(a[0]) > int(b[0]):
+        if _is_sorted(first, second) and a and b and int(a[0]) > int(b[0]):
             raise BadInput(
                 f"{first} comes before {second} by name, but after it by number, and their order "
                 "gives the rows their keys; name the files in order of number, or rename them so "
                 "that both orders agree, as in part-02"
             )
+
+
+def _is_sorted(first: str, second: str) -> bool:
+    """By code point, or as most locales sort, which pass over case and punctuation."""
+    a, b = (re.sub(r"[\W_]", "", name).casefold() for name in (first, second))
+    return first < second or a < b
 
 
 def _flattened(data: Any) -> Iterator[Any]:
@@ -193,7 +201,13 @@ def _open_table(folder: File, options: ReadOptions, chosen: Mapping[str, str | N
     def split(cuts_ns: Sequence[int]) -> list[Source]:
         return [_guarded(folder.name, "a Delta table", part) for part in versions.split(cuts_ns)]
 
-    return replace(source, versions=versions._replace(earlier=earlier, split=split))
+    def changes(version: int) -> list[Source | None]:
+        parts = naming(versions.changes)(version)
+        return [part and _guarded(folder.name, "a Delta table", part) for part in parts]
+
+    naming = _naming_damage(folder.name, "a Delta table")
+    guarded = versions._replace(earlier=earlier, split=split, changes=changes)
+    return replace(source, versions=guarded._replace(at=naming(versions.at)))
 
 
 def _open_file(file: File, options: ReadOptions) -> Source:

@@ -201,6 +201,15 @@ class Staged:
         batch = Batch(Texts.join(keys), indptr, columns, joined, self.op)
         return with_sums(_with_whole_rows(batch)) if self._large[number] else batch
 
+    def fingerprints(
+        self, table: Source, entries: Entries, cuts: NDArray[Any]
+    ) -> Iterator[Fingerprint]:
+        """Of the parts of a table's chunk, if it is cut before these lines."""
+        hashes = hash_texts(as_texts(self.prefixed(entries.keys)))
+        columns = hashes, self.columns.of(table, entries)[1], entries.values
+        for keys, items, values in zip(*(np.split(each, cuts) for each in columns), strict=True):
+            yield fingerprint(keys, np.arange(len(keys) + 1), items, values)
+
     def count_unknown(self) -> int:
         """The entries of unknown items, after summing duplicates and dropping zeros."""
         count = 0
@@ -222,7 +231,7 @@ class Staged:
             raise TooLarge(f"the row {key!r} has {lengths.max():,} entries, so {error}") from None
         return int(lengths.max())
 
-    def _prefixed(self, keys: pa.Array) -> pa.Array:
+    def prefixed(self, keys: pa.Array) -> pa.Array:
         keys = keys.cast(pa.large_string())
         return pc.binary_replace_slice(keys, 0, 0, self._key_prefix) if self._key_prefix else keys
 
@@ -230,7 +239,7 @@ class Staged:
         self, chunks: Iterable[tuple[Source, Entries]], unwanted: Unwanted
     ) -> Iterator[tuple[Source, Entries]]:
         for source, entries in chunks:
-            gone = unwanted(source, keys := self._prefixed(entries.keys))
+            gone = unwanted(source, keys := self.prefixed(entries.keys))
             self.left_out.update(keys.filter(gone).unique().to_pylist())
             if not gone.all():
                 yield source, without(entries, gone) if gone.any() else entries
@@ -247,7 +256,7 @@ class Staged:
                 indptr = offsets_of(np.bincount(rows, minlength=len(keys)))
             else:
                 indptr = rows.searchsorted(np.arange(len(keys) + 1, dtype=rows.dtype))
-        keys = self._prefixed(keys)
+        keys = self.prefixed(keys)
         hashes, unknown = hash_texts(as_texts(keys)), Counter[int]()
         if self.op == "erase":
             content = fingerprint(hashes, indptr)
@@ -291,7 +300,7 @@ class Staged:
             return None
         at = lines[np.unique(np.geomspace(1, len(lines), PROBED_LINES).round().astype(int)) - 1]
         rows = at if entries.indptr is None else entries.indptr.searchsorted(at, "right") - 1
-        keys = as_texts(self._prefixed(entries.keys.take(rows)))
+        keys = as_texts(self.prefixed(entries.keys.take(rows)))
         return Batch(keys, np.arange(len(at) + 1), columns[at], _ones(len(at)), "add")
 
 

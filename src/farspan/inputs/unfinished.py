@@ -62,6 +62,13 @@ def check_no_job(folder: File, listing: Collection[str]) -> None:
                 raise BadInput(f"{folder} still holds {stale[0]}, which {name} removes; delete it")
 
 
+def check_no_rewrite(paths: Iterable[str]) -> None:
+    """DuckDB writes `tmp_plays.csv`, and then moves it over `plays.csv`."""
+    for path in (given := dict.fromkeys(map(PurePosixPath, paths))):
+        if path.name.startswith("tmp_") and path.parent / path.name[4:] in given:
+            raise _unfinished(path.parent, path.name)
+
+
 def arriving(names: Iterable[str]) -> dict[str, str]:
     """The files that are still being copied, by their series."""
     return {_series(final): name for name in names if (final := _final_name(name))}
@@ -83,7 +90,7 @@ def _final_name(name: str) -> str | None:
     return next((found[1] for each in COPIES if (found := re.fullmatch(each, name))), None)
 
 
-def _unfinished(folder: File, name: str) -> BadInput:
+def _unfinished(folder: File | PurePosixPath, name: str) -> BadInput:
     return BadInput(
         f"{folder} holds {name}, so a write to it is unfinished; wait for the writer, or "
         "if it failed, write the folder again"

@@ -140,6 +140,7 @@ class Intent(Spec, frozen=True, kw_only=True):
     seal: Name | None = None
     written_us: int | None = None  # when the last of its files was, if it has no date
     now_us: int | None = None  # by the loader's clock
+    run_index: int | None = None  # that its id's newest load had before it read its files
     trial: bool = False  # only find out whether the load would be refused
 
 
@@ -156,6 +157,7 @@ class Age(Spec, frozen=True, kw_only=True):
 
     first_us: int = 2**62
     written_us: int = 2**62
+    load: BatchId | None = None  # a recorded one, whose age it is instead
 
 
 class Progress(Struct):
@@ -213,6 +215,8 @@ class Load(Struct, frozen=True, kw_only=True):
     exported: date | None = None  # the earliest `as_of` of its content, or of what it corrects
     written_us: int | None = None  # when its files were last changed, by the site's clocks
     alone_from_us: int = 0  # a correction would undo any other load's batch from this stamp on
+    run_index: int = 0  # of the entry of its latest run
+    left_out: int = 0  # the erased users whose old lines its loader left out
     checked_us: int = 2**62  # after this stamp, a batch is of its name only if a load has it
     full: bool | None = None
     seal: str | None = None  # which does not count while this load is half done
@@ -233,6 +237,17 @@ class Sampled(Struct, frozen=True):
     places: list[int]  # from which it was the latest
 
 
+class Seen(Struct, frozen=True):
+    """What a loader is told of an earlier load."""
+
+    id: str
+    name: str | None
+    content: str
+    erased_rows: int
+    left_out: int
+    run_index: int
+
+
 class Size(Struct, frozen=True):
     """Of an addition. Entries are counted after summing duplicates."""
 
@@ -242,9 +257,9 @@ class Size(Struct, frozen=True):
 
 
 class Held(Struct, frozen=True):
-    """The places of a batch's entries that are stored, among its rows in the slots below `stop`."""
+    """How many of a batch's distinct entries are stored, of its rows in the slots below `stop`."""
 
-    entries: list[int]
+    entries: int
     stop: int
 
 

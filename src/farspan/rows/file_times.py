@@ -5,9 +5,9 @@ import numpy as np
 from farspan.errors import BadInput
 from farspan.rows.api import Age, Span
 from farspan.rows.batch import Batch
-from farspan.rows.erasures import last_asked_us, without
+from farspan.rows.erasures import is_older, last_asked_us, without
 from farspan.rows.segment import hash_keys
-from farspan.rows.state import CLOSE_US, Erased
+from farspan.rows.state import CLOSE_US, Erased, Ledger
 from farspan.rows.texts import Texts
 
 
@@ -31,15 +31,21 @@ def erased_in(span: Span, ahead_us: int, erased: list[Erased], keys: Texts) -> d
     return {keys[at]: int(asked_us[at]) for at in np.flatnonzero(asked_us).tolist()}
 
 
-def returning(age: Age, erased: list[Erased], batch: Batch) -> list[str] | None:
-    """The erased keys that no erasure keeps out of a load. None if no key at all is erased."""
-    if not erased:
-        return None
-    barring = [
+def barring(ledger: Ledger, age: Age) -> list[Erased]:
+    """The erasures that a load of that age is older than."""
+    if age.load:
+        return list(filter(is_older(ledger, f"{age.load}:0"), ledger.erased))
+    return [
         each
-        for each in erased
+        for each in ledger.erased
         if age.first_us < (each.first_us or each.time_us) or age.written_us < each.asked_us
     ]
-    let_in, _ = without(batch, barring)
+
+
+def returning(batch: Batch, erased: list[Erased], barred: list[Erased]) -> list[str] | None:
+    """The keys that are erased and not barred. None if no key at all is erased."""
+    if not erased:
+        return None
+    let_in, _ = without(batch, barred)
     others = hash_keys(without(let_in, erased)[0].keys)
     return list(let_in.keys.take(np.flatnonzero(~np.isin(hash_keys(let_in.keys), others))))

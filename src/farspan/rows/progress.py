@@ -6,9 +6,10 @@ from itertools import takewhile
 
 from msgspec.structs import replace
 
-from farspan.rows.api import FULL, UNDO, Load, Progress, Receipt
+from farspan.rows.api import FULL, UNDO, Load, Progress, Receipt, Seen
 from farspan.rows.state import Ledger, Write, Written
 
+LISTED_LOADS = 10_000
 KEPT_WRITERS = 64  # of a day; the older ones count as one stranger
 
 
@@ -38,6 +39,15 @@ def was_saved(load: Load, batch_id: str) -> bool:
 def named(ledger: Ledger, name: str | None) -> list[Load]:
     """A load and its corrections, oldest first."""
     return [load for load in ledger.loads.values() if load.name == name]
+
+
+def seen(ledger: Ledger, name: str | None) -> list[Seen]:
+    """The latest loads, or all of one name, oldest first."""
+    loads = named(ledger, name) if name else [e for e in ledger.loads.values() if e.op != "erase"]
+    return [
+        Seen(e.id, e.name, e.content, e.progress.erased_rows, e.left_out, e.run_index)
+        for e in loads[-LISTED_LOADS:]
+    ]
 
 
 def written(ledger: Ledger, day: date | None) -> Written:

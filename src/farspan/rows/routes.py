@@ -9,7 +9,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from farspan.errors import BadInput, NotFound
-from farspan.rows import file_times, json_batch
+from farspan.rows import file_times, json_batch, progress
 from farspan.rows.additions import additions_of
 from farspan.rows.api import (
     BUCKETS,
@@ -23,6 +23,7 @@ from farspan.rows.api import (
     Found,
     Intent,
     Items,
+    LoadName,
     LoadRequest,
     Lookup,
     Meant,
@@ -68,6 +69,10 @@ class _PutQuery(Spec, frozen=True, kw_only=True):
 
 class _DayQuery(Spec, frozen=True, kw_only=True):
     day: date | None = None
+
+
+class _NameQuery(Spec, frozen=True, kw_only=True):
+    name: LoadName | None = None
 
 
 class _LookupQuery(Spec, frozen=True, kw_only=True):
@@ -205,6 +210,11 @@ def add_routes(rows: "RowService") -> None:
     async def held(request: web.Request, dataset: str) -> object:
         return await rows.held(dataset, query(request, _DayQuery).day, await read_batch(request))
 
+    @route("POST", "/additions/files", "loader")
+    async def stored_file(request: web.Request, dataset: str) -> object:
+        day = query(request, _DayQuery).day
+        return await rows.stored_file(dataset, day, await read_batch(request))
+
     @route("POST", "/erased", "loader")
     async def erased(request: web.Request, dataset: str) -> object:
         span, batch = query(request, Span), await read_batch(request)
@@ -217,8 +227,13 @@ def add_routes(rows: "RowService") -> None:
     async def returning(request: web.Request, dataset: str) -> object:
         age, batch = query(request, Age), await read_batch(request)
         await host.log.sync()
-        records = list(rows.store.state.ledger(dataset).erased)
-        return await host.io(file_times.returning, age, records, batch)
+        ledger = rows.store.state.ledger(dataset)
+        barred = file_times.barring(ledger, age)
+        return await host.io(file_times.returning, batch, list(ledger.erased), barred)
+
+    @route("GET", "/loads", "loader")
+    async def list_loads(request: web.Request, dataset: str) -> object:
+        return progress.seen(rows.store.state.ledger(dataset), query(request, _NameQuery).name)
 
     @route("POST", "/loads", "loader")
     async def begin_load(request: web.Request, dataset: str) -> object:

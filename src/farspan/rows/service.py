@@ -183,8 +183,12 @@ class RowService:
         return await self.store.table.propose(begin, Load)
 
     async def held(self, dataset: str, day: date | None, batch: Batch) -> Held:
-        """Which of an addition's entries are stored."""
+        """How many of an addition's entries are stored."""
         return await holding.held(self.store, self._shards, dataset, day, batch)
+
+    async def stored_file(self, dataset: str, day: date | None, probes: Batch) -> int | None:
+        """The first of some files that may have been added before."""
+        return await holding.stored_file(self.store, self._shards, dataset, day, probes)
 
     async def undo(self, dataset: str, load_id: str, start: int) -> int | None:
         """One step of taking back the rows that a correction lacks. It returns the next one."""

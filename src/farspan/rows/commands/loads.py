@@ -59,7 +59,7 @@ class Begin(Change):
         if self.resumes and load.progress.unsent and 0 < load.progress.first_us <= load.first_us:
             ledger.resumed[load.id] = load.progress.first_us
         if not (load.unchecked or self.intent.trial):
-            self._record(ledger, load)
+            self._record(ledger, replace(load, run_index=entry.index))
         return replace(load, bounds=load.bounds or request.bounds)
 
     def _new(self, ledger: Ledger, entry: Entry) -> Load:
@@ -79,6 +79,7 @@ class Begin(Change):
             index=entry.index,
             first_us=ledger.first_seen.get(request.content, ledger.clock_us),
             as_of=request.as_of,
+            left_out=request.erased_rows,
             written_us=None if request.as_of or request.day else self.intent.written_us,
             progress=Progress(unsent=len(request.bounds) - 1, erased_rows=request.erased_rows),
         )
@@ -211,6 +212,8 @@ class Begin(Change):
             if last or len(new.bounds) == 1:
                 raise Conflict(f"{taken} other content; to put this in its place, pass --correct")
             return progress.with_receipts(replace(new, unchecked=True), saved)
+        if last and self.intent.run_index is not None and last.run_index > self.intent.run_index:
+            raise Conflict(f"{taken} a run that began after this one had started to read")
         if (before.op, new.op) != ("replace", "replace"):
             raise Conflict(f"{taken} other content, and only a `replace` can correct a `replace`")
         if self.intent.full is False and not new.day:
