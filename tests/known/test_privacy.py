@@ -52,15 +52,15 @@ def test_a_gram_matrix_shows_no_more_of_any_entry_than_is_paid_for():
     assert np.quantile(shown, 0.9) <= GRAM_SHARE / seen[0].sigma ** 2
 
 
-@known("the books go by the dataset's name")
+@known("a site knows its rows again by their keys")
 @on_stage()
-async def test_the_same_rows_under_another_name_keep_their_exposure(stage):
+async def test_the_same_rows_under_other_keys_keep_their_exposure(stage):
     stage.script.pays = True
     await stage.rows["a"].create_dataset("copy", columns=COLUMNS)
     await stage.jobs["a"].create_model(ModelSpec(name="copy", dataset="copy", k=3))
     await stage.jobs["a"].wait_declared("copy")
     for dataset in "d", "copy":
-        await stage.rows["a"].put(dataset, "same", Batch(["user"], [0, 2], [1, 2], [1, 1]))
+        await stage.rows["a"].put(dataset, "same", Batch([dataset], [0, 2], [1, 2], [1, 1]))
     await stage.commit("first")
     await stage.jobs["a"].submit(JobRequest(model="copy"), "second")
     await stage.wait("second")

@@ -21,6 +21,7 @@ class Standing(Struct, frozen=True, kw_only=True):
     nightly: float  # what a warm job of each model may spend
     nights_left: int | None  # None: exposure leaves the window as fast as the nights add it
     renewal: Renewal | None = None  # the latest
+    shared_with: tuple[str, ...] = ()  # datasets in which the same rows bore some of `spent`
 
     @property
     def left(self) -> float:
@@ -28,6 +29,8 @@ class Standing(Struct, frozen=True, kw_only=True):
 
     def __str__(self) -> str:
         spent = f"{self.spent:.3g} of {self.limit:g} spent"
+        if self.shared_with:
+            spent += f" (with what the same rows showed in {', '.join(self.shared_with)})"
         if self.nights_left is None:
             return f"{spent}, and the window renews it"
         return f"{spent}, and {self.nights_left} night{'s' * (self.nights_left != 1)} left"

@@ -2,6 +2,7 @@
 
 import hashlib
 import math
+from collections.abc import Mapping
 from datetime import date, timedelta
 from typing import NamedTuple
 
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 from farspan.errors import Refused
 from farspan.exposure.api import Renewal
+from farspan.exposure.twins import Sample, with_sample
 from farspan.specs import Allowance, ModelSpec, SolverSettings
 
 KEPT_BILLS = 64  # the repeat of an older job pays again
@@ -82,6 +84,9 @@ class Books(Struct):
     renewal: Renewal | None = None
     jobs: ByJob = {}  # the recent part of `witnessed`
     unseen_jobs: ByJob = {}  # as the others had witnessed them
+    samples: list[Sample] = []  # of the jobs' rows, oldest first
+    twins: dict[str, date] = {}  # whose samples have its present rows, with the first such's day
+    excused: dict[str, ByDay] = {}  # by its renewals, of what other datasets had paid
 
     def owed(self) -> ByDay:
         """What no renewal has forgiven."""
@@ -119,11 +124,13 @@ class Books(Struct):
         kept: float = 0.0,
         repeat: bool = False,
         by_job: bool = True,
+        beside: float = 0.0,
     ) -> None:
         """Add a pass to a job's bill, or raise `Refused` and change nothing.
 
         A site whose policy is open has no `limit`, and only witnesses the pass. It may not take
         what is `kept` of the limit. `repeat` says that every site has had the same job before.
+        The same rows have borne more `beside`, under other names or days.
         """
         same = (b for b in self.bills if (b.job, b.purpose) == (bill.job, bill.purpose))
         known, digest = next(same, None), digest[:DIGEST_BYTES]
@@ -132,7 +139,7 @@ class Books(Struct):
             return
         free = any(other.passes.get(digest) == exposure for other in self.bills)
         if limit is not None:
-            self._check(bill, exposure, math.inf if free else limit, kept, window)
+            self._check(bill, exposure, math.inf if free else limit, kept, window, beside)
         if not free and not bill.charged:
             self.nights += bill.purpose.warm / (1 + self.models_beside(bill.purpose.model))
             bill.charged = True
@@ -155,14 +162,20 @@ class Books(Struct):
             del self.jobs[oldest]
 
     def _check(
-        self, bill: Bill, exposure: float, limit: float, kept: float, window: Window | None
+        self,
+        bill: Bill,
+        exposure: float,
+        limit: float,
+        kept: float,
+        window: Window | None,
+        beside: float,
     ) -> None:
         if not 0 <= exposure <= bill.allowance.most * SLACK - math.fsum(bill.passes.values()):
             raise Refused(
                 f"a pass of exposure {exposure:.3g} would take the job over the "
                 f"{bill.allowance.most:.3g} that it may spend of the exposure budget"
             )
-        if (spent := self.spent(window)) + exposure > limit * SLACK - kept:
+        if (spent := self.spent(window) + beside) + exposure > limit * SLACK - kept:
             raise used_up(bill.purpose.warm, spent, limit, window)
 
     def renew(self, paid: ByDay, renewal: Renewal) -> None:
@@ -185,27 +198,60 @@ class Books(Struct):
         unseen = self.unseen_jobs | _beyond(seen.jobs, self.testify().jobs)
         self.unseen_jobs = dict(list(unseen.items())[-KEPT_JOBS:])
 
-    def recover(self, seen: Witnessed) -> None:
+    def recover(self, seen: Witnessed, ahead_days: int = 0) -> None:
         """After a loss: pay for whatever another site has witnessed and this one has forgotten.
 
         Job by job first: in the sums, what this site alone had paid would hide as much of the loss.
+        This site's rows may have been `ahead_days` later than the witness's.
         """
         for key, (day, amount) in _beyond(seen.jobs, self.jobs).items():
             forgotten = amount - self.jobs.get(key, (day, 0.0))[1]
-            self._owe(day, forgotten, seen.nights)
+            self._owe(day, forgotten, seen.nights, ahead_days)
             _add(self.witnessed, day, forgotten)
             self.jobs[key] = day, amount
         for day, amount in seen.exposure.items():
             if (forgotten := amount - self.witnessed.get(day, 0.0)) > 0:
-                self._owe(day, forgotten, seen.nights)
+                self._owe(day, forgotten, seen.nights, ahead_days)
                 self.witnessed[day] = amount
         self.window_days = max(self.window_days, seen.window_days)
 
-    def _owe(self, day: date, forgotten: float, nights: float) -> None:
-        _add(self.paid, day, forgotten)
+    def _owe(self, day: date, forgotten: float, nights: float, ahead_days: int) -> None:
+        _add(self.paid, day if day == NO_DAY else day + timedelta(ahead_days), forgotten)
         if day in self.unseen:
             self.unseen[day] = max(self.unseen[day] - forgotten, 0.0)
         self.nights = max(self.nights, nights)
+
+
+def meet(site: dict[str, Books], dataset: str, sample: Sample) -> None:
+    """Before a job: find the datasets, its own too, that have shown its rows."""
+    own = site.setdefault(dataset, Books())
+    own.samples, own.twins = with_sample(own.samples, sample), {}
+    for name, books in site.items():
+        if days := [each.last_day for each in books.samples if each.is_twin(sample)]:
+            own.twins[name] = min(days)
+            books.twins.setdefault(dataset, sample.last_day)  # for its jobs under way
+
+
+def borne(
+    site: Mapping[str, Books], dataset: str, window: Window | None
+) -> tuple[Books, list[str]]:
+    """A dataset's books with all that its rows have borne, and the datasets that add to them.
+
+    Rows that are still there when all of their days have left the window keep their exposure.
+    """
+    own = site.get(dataset, Books())
+    first, owed, sharing = own.first_day(window) if window else date.min, ByDay(), []
+    for name, since in sorted(({dataset: NO_DAY} | own.twins).items()):
+        books, excused, more = site.get(name, own), own.excused.get(name, {}), 0.0
+        stayed = since < (first if window else NO_DAY)
+        kept_from = since - timedelta(books.window_days) if stayed else NO_DAY
+        for day, paid in books.paid.items():
+            amount = paid - max(books.forgiven.get(day, 0.0), excused.get(day, 0.0))
+            if day >= min(kept_from, first):
+                _add(owed, NO_DAY if day >= kept_from else day, amount)
+                more += amount * (name != dataset or day < first)
+        sharing += [name] * (more > 0)
+    return replace(own, paid=owed, forgiven={}), sharing
 
 
 def used_up(warm: bool, spent: float, limit: float, window: Window | None) -> Refused:

@@ -1,5 +1,6 @@
 """The exposure books in the site log."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from datetime import date, timedelta
 from functools import partial
@@ -7,18 +8,35 @@ from typing import NamedTuple
 
 from aiohttp import web
 from msgspec import Struct
+from msgspec.structs import replace
 
-from farspan.errors import Refused
+from farspan.errors import NotReady, Refused, Unavailable
 from farspan.exposure import pacing
 from farspan.exposure.api import Renewal, Standing
-from farspan.exposure.books import NO_DAY, Bill, Books, ByDay, Purpose, Window, Witnessed
+from farspan.exposure.books import (
+    NO_DAY,
+    Bill,
+    Books,
+    ByDay,
+    Purpose,
+    Window,
+    Witnessed,
+    borne,
+    meet,
+)
+from farspan.exposure.sampling import sample_of
+from farspan.exposure.twins import Sample
 from farspan.failpoints import failpoint
+from farspan.rows import erasures
 from farspan.rows.expiry import day_of
 from farspan.rows.service import RowService
+from farspan.rows.state import Erased
 from farspan.sitelog.host import Host
 from farspan.sitelog.table import Entry
 from farspan.specs import Allowance, Cut, ModelSpec, SolverSettings
 from farspan.transport.http import caller, json_response, path_name
+
+RETRY_S = 1.0
 
 Payer = Callable[[bytes, float], Awaitable[None]]
 """Takes a pass's digest and its exposure."""
@@ -50,23 +68,50 @@ class Renew(Struct, tag=True):
     dataset: str
     paid: ByDay
     by: str
+    twins: dict[str, ByDay] = {}  # what those had paid
 
 
 class Recover(Struct, tag=True):
     dataset: str
     seen: Witnessed
     lost: bool = True  # whether this site has lost its past, and so must pay
+    ahead_days: int = 0
 
 
-def _apply(state: dict[str, Books], command: Pay | Renew | Recover, entry: Entry) -> None:
+class Meet(Struct, tag=True):
+    dataset: str
+    sample: Sample
+
+
+class Forget(Struct, tag=True):
+    """Take erased rows out of a sample."""
+
+    dataset: str
+    number: int
+    marks: list[bytes]
+
+
+Command = Pay | Renew | Recover | Meet | Forget
+
+
+def _apply(state: dict[str, Books], command: Command, entry: Entry) -> None:
     books = state.get(command.dataset, Books())
     match command:
-        case Pay(_, bill, digest, exposure, limit, window, last_day, kept, repeat, by_job):
-            books.pay(bill, digest, exposure, limit, window, last_day, kept, repeat, by_job)
-        case Renew(_, paid, by):
+        case Pay(name, bill, digest, exposure, limit, window, last_day, kept, repeat, by_job):
+            beside = borne(state, name, window)[0].spent(window) - books.spent(window)
+            books.pay(bill, digest, exposure, limit, window, last_day, kept, repeat, by_job, beside)
+        case Renew(_, paid, by, twins):
             books.renew(paid, Renewal(by, entry.time_us))
-        case Recover(_, seen, lost):
-            (books.recover if lost else books.hear)(seen)
+            books.excused |= twins
+        case Recover(_, seen, True, ahead_days):
+            books.recover(seen, ahead_days)
+        case Recover(_, seen):
+            books.hear(seen)
+        case Meet(name, sample):
+            state[name] = books
+            meet(state, name, sample)
+        case Forget(_, number, marks):
+            books.samples = [s.without(marks) if s.number == number else s for s in books.samples]
     state[command.dataset] = books
 
 
@@ -78,16 +123,25 @@ class Budget:
         self._rows = rows
         self._limit = host.config.exposure_limit
         self.enforced = host.config.policy != "open"
-        self._table = host.log.table(
-            "exposure", dict[str, Books], Pay | Renew | Recover, {}, _apply
-        )
+        self._table = host.log.table("exposure", dict[str, Books], Command, {}, _apply)
+        host.log.while_leader("exposure.forget", self._keep_forgetting)
         host.api.route("POST", "/v1/datasets/{dataset}/exposure/renew", "admin", self._renew)
 
     def standing(self, dataset: str) -> Standing | None:
         """Today's, unless the site's policy is open."""
         if not self.enforced:
             return None
-        return pacing.standing(self._books(dataset), dataset, self._limit, self._window(dataset))
+        books, sharing = borne(self._table.state, dataset, window := self._window(dataset))
+        standing = pacing.standing(books, dataset, self._limit, window)
+        return replace(standing, shared_with=tuple(sharing))
+
+    async def meet(self, cut: Cut) -> None:
+        """Before a job's offer: learn under which names and days its rows have been shown."""
+        if self.enforced:
+            sample = await sample_of(self._rows, cut, self._last_day(cut))
+            failpoint("exposure.before_meet")
+            await self._table.propose(Meet(cut.dataset, sample))
+            failpoint("exposure.after_meet")
 
     def offer(
         self,
@@ -102,7 +156,7 @@ class Budget:
         `start` is the version that a warm job starts from. Raises `Refused` if there is no room,
         unless the job may be a free repeat.
         """
-        books, purpose = self._books(model.dataset), self._purpose(model, settings, start, cut)
+        books, purpose = self._borne(cut), self._purpose(model, settings, start, cut)
         repeated, window = pacing.repeated(books, purpose), self._window(model.dataset, cut)
         if not self.enforced:
             return Offer(None, repeated)
@@ -111,7 +165,7 @@ class Budget:
         except Refused as error:
             if repeated:  # if it is none, its first new pass is refused
                 return Offer(repeated, repeated)
-            raise self._named(model.dataset, error) from None
+            raise self._named(cut, error) from None
 
     def payer(
         self,
@@ -135,13 +189,11 @@ class Budget:
     async def _pay(
         self, bill: Bill, cut: Cut, repeat: bool, digest: bytes, exposure: float
     ) -> None:
-        window, last_day = self._window(cut.dataset, cut), NO_DAY
-        if window:  # a load may be dated ahead
-            last_day = max([window.today, *self._rows.holdings(cut.dataset).days])
+        window, last_day = self._window(cut.dataset, cut), self._last_day(cut)
         limit = self._limit if self.enforced else None
         kept = 0.0
         if limit is not None and not bill.purpose.warm:
-            kept = pacing.kept_for_nights(self._books(cut.dataset), limit, window)
+            kept = pacing.kept_for_nights(self._borne(cut), limit, window)
         failpoint("exposure.before_pay")
         try:
             await self._table.propose(
@@ -159,7 +211,7 @@ class Budget:
                 )
             )
         except Refused as error:
-            raise self._named(cut.dataset, error) from None
+            raise self._named(cut, error) from None
         failpoint("exposure.after_pay")
 
     async def testify(self) -> dict[str, Witnessed]:
@@ -170,7 +222,44 @@ class Budget:
     async def recover(self, witnessed: dict[str, Witnessed], lost: bool = True) -> None:
         """Take in what another site has witnessed. After a loss, pay for what is new."""
         for dataset, seen in witnessed.items():
-            await self._table.propose(Recover(dataset, seen, lost))
+            await self._table.propose(Recover(dataset, seen, lost, ahead_days=1))
+
+    async def _keep_forgetting(self) -> None:
+        """No sample keeps a row that was erased after its cut."""
+        done: dict[tuple[str, int], int] = {}  # by sample, the latest erasure that it lacks
+
+        def due() -> list[tuple[str, Sample, list[Erased]]]:
+            return [
+                (name, sample, later)
+                for name, books in self._table.state.items()
+                if books.samples and (lists := self._erasures(name))
+                for sample in books.samples
+                if (later := _after(lists, done.get((name, sample.number), sample.cutoff_us)))
+            ]
+
+        while True:
+            await self._host.log.until(due)
+            try:
+                for name, sample, later in due():
+                    if marks := await self._host.io(erasures.among, sample.marks(), later):
+                        await self._table.propose(Forget(name, sample.number, marks))
+                    done[name, sample.number] = max(each.time_us for each in later)
+            except (Unavailable, NotReady):
+                await asyncio.sleep(RETRY_S)
+
+    def _erasures(self, dataset: str) -> list[list[Erased]]:
+        """A deleted dataset has no erasures of its own, so all others' count."""
+        ledgers = self._rows.store.state.ledgers
+        own = [ledgers[dataset]] if dataset in ledgers else ledgers.values()
+        return [ledger.erased for ledger in own if ledger.erased]
+
+    def _borne(self, cut: Cut) -> Books:
+        return borne(self._table.state, cut.dataset, self._window(cut.dataset, cut))[0]
+
+    def _last_day(self, cut: Cut) -> date:
+        """A load may be dated ahead."""
+        window = self._window(cut.dataset, cut)
+        return max([window.today, *self._rows.holdings(cut.dataset).days]) if window else NO_DAY
 
     def _books(self, dataset: str) -> Books:
         return self._table.state.get(dataset, Books())
@@ -194,12 +283,22 @@ class Budget:
             model, settings, start, (rows, site, self._limit, self._books(name).renewal)
         )
 
-    def _named(self, dataset: str, error: Refused) -> Refused:
-        return Refused(f"site {self._host.config.site}, dataset {dataset}: {error}")
+    def _named(self, cut: Cut, error: Refused) -> Refused:
+        name = cut.dataset
+        if sharing := borne(self._table.state, name, self._window(name, cut))[1]:
+            name += f", whose rows were also shown in {', '.join(sharing)}"
+        return Refused(f"site {self._host.config.site}, dataset {name}: {error}")
 
     async def _renew(self, request: web.Request) -> web.Response:
         name, admin = path_name(request, "dataset"), caller(request)
         await self._host.log.sync()
         self._rows.dataset(name)
-        await self._table.propose(Renew(name, self._books(name).paid, f"{admin.name}@{admin.site}"))
+        books = self._books(name)
+        twins = {twin: self._books(twin).paid for twin in books.twins if twin != name}
+        await self._table.propose(Renew(name, books.paid, f"{admin.name}@{admin.site}", twins))
         return json_response(self.standing(name))
+
+
+def _after(lists: list[list[Erased]], time_us: int) -> list[Erased]:
+    """Each list is oldest first."""
+    return [e for own in lists if own[-1].time_us > time_us for e in own if e.time_us > time_us]

@@ -8,7 +8,7 @@ from farspan.jobs.site import SiteServices
 from farspan.specs import Cut, ModelSpec
 
 
-def offer(
+async def offer(
     site: SiteServices,
     job: str,
     model: ModelSpec,
@@ -17,6 +17,7 @@ def offer(
     cut: Cut,
 ) -> Offer:
     """Cold jobs that are ahead of it may not have paid yet, so it leaves room for them."""
+    await site.engine.budget.meet(cut)
     others = (each.definition for each in site.state.undecided())
     ahead = sum(
         other.dataset == model.dataset and not site.starts_from(other.request, other.parent)

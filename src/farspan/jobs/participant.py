@@ -259,7 +259,7 @@ class Participant:
             await self._measure_links()
         if self._job.plan is None:
             asked = self._job.definition
-            self._offer = allowance.offer(
+            self._offer = await allowance.offer(
                 site, self._name, asked.model.spec, asked.request, asked.parent, cut
             )
         self._capacity = site.capacity(cut)

@@ -160,6 +160,12 @@ def without(batch: Batch, erasures: list[Erased]) -> tuple[Batch, int]:
     return (batch.take(np.flatnonzero(~gone)) if gone.any() else batch), len(set(marks[gone]))
 
 
+def among(marks: list[bytes], erasures: list[Erased]) -> list[bytes]:
+    """Those of some keys' marks that these erasures have."""
+    own = _unpacked([Erased(0, None, b"".join(marks))])
+    return [marks[at] for at in np.flatnonzero(np.isin(own, _unpacked(erasures)))]
+
+
 def last_asked_us(keys: Texts, erasures: list[Erased]) -> NDArray[np.int64]:
     """Of the latest among these erasures that each key is in, or 0."""
     counts = [len(each.marks) // MARK_BYTES for each in erasures]
