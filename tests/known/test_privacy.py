@@ -10,7 +10,6 @@ from farspan.rows.batch import Batch
 from farspan.sim.inprocess import fit
 from farspan.specs import COLD_ALLOWANCE, ModelSpec
 from tests.jobs.stage import COLUMNS, on_stage
-from tests.leak import test_variance
 from tests.leak.observe import Watcher
 from tests.privacy import trials
 from tests.privacy.test_price import ANY_COST, MIDDLING, SMALL, generated, with_bots
@@ -93,12 +92,3 @@ def test_regions_of_short_rows_do_not_add_up_to_a_trend():
     stacked = sp.block_diag([x[:15_000] for x in regions], "csr")
     sites = [stacked[site * 15_000 :][:15_000] for site in range(4)]
     assert not trials.outcome("", sites, fit(sites, 6, ANY_COST, policy="private")).faults()
-
-
-@known("on small data a night's probes have half of the noise that is paid for")
-def test_a_small_night_s_probes_show_no_more_than_is_paid_for():
-    sites, _ = test_variance.beside_few_items(1, 2, 8000)
-    how = {"parent": test_variance.heard(sites)[0], "warm": True, "allowance": test_variance.NIGHT}
-    (watcher := Watcher()).run(sites, 8, ANY_COST, policy="private", **how)
-    own = watcher.sketcher._probing
-    assert (own.units >= own.outlet.sigma * own.shown**0.5 * own.cap * own.scales).all()

@@ -36,6 +36,12 @@ def heard(sites, **options):
     return result, probed, watcher.sketcher.probes[:, : len(probed.values)].astype(float)
 
 
+def paid_for_probes(result, usual):
+    """Their payments come last: the `usual` one, and any for less noise."""
+    *_, last = result.paid[-1].values()
+    return usual + last * (last != pytest.approx(usual))
+
+
 @pytest.mark.parametrize("sites", [2, 3])
 @pytest.mark.parametrize("value", [20, 1000])
 def test_a_heavy_row_cannot_be_read_off_the_probes_of_a_large_site(value, sites):
@@ -46,21 +52,20 @@ def test_a_heavy_row_cannot_be_read_off_the_probes_of_a_large_site(value, sites)
     assert np.isin(loudest, items).sum() <= 3
 
 
-@pytest.mark.parametrize(("warm", "eased"), [(False, True), (True, False), (True, True)])
+@pytest.mark.parametrize("spare", [None, 0, 0.003, 0.5])
 @pytest.mark.parametrize(("value", "sites"), [(1, 2), (6, 3), (20, 2), (1e4, 4)])
-def test_the_probes_show_no_more_of_an_entry_than_is_paid_for(
-    monkeypatch, value, sites, warm, eased
-):
+def test_the_probes_show_no_more_of_an_entry_than_is_paid_for(monkeypatch, value, sites, spare):
     """To a reader who knows every other row, and so in any sum or difference of jobs.
 
-    So few rows cannot afford a night's noise, which is then halved.
+    So few rows cannot afford a night's noise, so a night buys less with what is `spare`.
     """
-    if not eased:
-        monkeypatch.setattr(probing, "_EASED", 1)
     matrices, items = beside_few_items(value, sites, 8000)
     for x in matrices[:2]:  # the row has large scores, and a site like it raises the cap
         x.data[np.isin(x.indices, items)] = 2
-    how = {"parent": heard(matrices)[0], "warm": True, "allowance": NIGHT} if warm else {}
+    how = {}
+    if spare is not None:
+        allowance = Allowance(NIGHT.usual, NIGHT.usual + spare)
+        how = {"parent": heard(matrices)[0], "warm": True, "allowance": allowance}
     sums, sent, parts = [], probing.Probing.sent, []
     weights = probing.Probing.weights
 
@@ -72,13 +77,24 @@ def test_the_probes_show_no_more_of_an_entry_than_is_paid_for(
 
     monkeypatch.setattr(probing.Probing, "weights", weighed)
     monkeypatch.setattr(probing.Probing, "sent", lambda *a: sums.append(a) or sent(*a))
-    _, probed, _ = heard(matrices, **how)
-    paid = min(noise._PROBES_SHARE * (NIGHT.usual if warm else 3), noise._MOST_FOR_PROBES)
-    assert paid / 4 < max(parts) / (sites - 1) <= paid * (4 if warm and eased else 1)
+    result, probed, _ = heard(matrices, **how)
+    usual = min(noise._PROBES_SHARE * (NIGHT.usual if how else 3), noise._MOST_FOR_PROBES)
+    paid = paid_for_probes(result, usual)
+    assert paid / 4 < max(parts) / (sites - 1) <= paid
+    assert not how or sum(result.paid[-1].values()) <= how["allowance"].most * (1 + 1e-9)
 
     others = [(own, a[: own.shown]) for own, a in sums if own.masks._place]
     exact = sum(a / own.units for own, a in others) / np.sqrt(sites - 1)
     assert np.std(probed.values / probed.deviations - exact) == pytest.approx(1, abs=0.15)
+
+
+def test_a_small_night_s_probes_show_no_more_than_is_paid_for():
+    sites, _ = beside_few_items(1, 2, 8000)
+    how = {"parent": heard(sites)[0], "warm": True, "allowance": NIGHT}
+    result, _ = (watcher := Watcher()).run(sites, 8, ANY_COST, policy="private", **how)
+    own = watcher.sketcher._probing
+    sigma = paid_for_probes(result, own.outlet.sigma**-2) ** -0.5
+    assert (own.units >= sigma * own.shown**0.5 * own.cap * own.scales).all()
 
 
 def test_one_site_s_probes_are_masked():

@@ -30,6 +30,7 @@ _CHECKS_SHARE, _SHORTFALL_SHARE = 0.05, 0.002  # of a job's usual exposure; the 
 _SHORTFALL_DILUTION = 200
 _PROBES_SHARE, _MOST_FOR_PROBES = 0.15, 0.1  # of a job's usual exposure, and in all
 _LOOKOUT_SHARE = 0.0005  # which the passes leave over
+_SLIGHT = 1e-6  # of a field's exposure: no more than that is worth a payment
 _SURE = 3  # deviations
 
 
@@ -134,6 +135,17 @@ class Outlet:
     key: Key
     private: bool
     sigma: float
+    trail: "Trail | None" = None  # that paid for it
+
+    async def afforded(self, share: float, deviation: float) -> float:
+        """Pays to lower a field's `deviation` to that, or as far as the job's allowance goes."""
+        assert self.trail is not None
+        usual, trail = self.deviation(share), self.trail.after("more")
+        wanted, spare = 1 / deviation / deviation - 1 / usual / usual, trail.most - trail.spent
+        if (more := min(wanted, spare)) < _SLIGHT / usual / usual:
+            return usual
+        await trail.paid(trail.source, 1 / math.sqrt(more))
+        return deviation if wanted <= spare else 1 / math.sqrt(more + 1 / usual / usual)
 
     def deviation(self, share: float) -> float:
         """Of a field's noise, over the most that one row may add to it."""
@@ -176,6 +188,7 @@ class Trail:
     private: bool
     source: Source
     booked: dict[bytes | str, float]  # all of a job's trails share it; names are kinds of message
+    most: float  # that the job may spend
 
     @staticmethod
     def of(job: Job, source: Source, survey: Survey, recounted: float, *public: Label) -> "Trail":
@@ -187,7 +200,7 @@ class Trail:
             "probes": probes_exposure(job),
         }
         booked["moments"] = overhead(job) - sum(booked.values()) + recounted
-        return Trail(key, job.policy != "open", source, booked)
+        return Trail(key, job.policy != "open", source, booked, job.allowance.most)
 
     @property
     def spent(self) -> float:
@@ -210,4 +223,4 @@ class Trail:
         sigma = max(1 / math.sqrt(exposure), LEAST_SIGMA)
         paid = await self.after(kind, *labels).paid(self.source, sigma)
         self.booked.pop(kind, None)
-        return Outlet(paid.key, self.private, sigma)
+        return Outlet(paid.key, self.private, sigma, paid)

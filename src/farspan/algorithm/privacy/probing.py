@@ -8,6 +8,7 @@ That noise grows with their number, so a job shows only as many as its rows can 
 
 import math
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -26,8 +27,8 @@ _AFFORDABLE = 3e-4  # the deviation that the noise may give the cost
 _CAP_SQUARED = 40  # about, for each component, in usual entries: it leaves most long rows whole
 _WHOLE, _BEYOND = 0.98, 2  # the least share of rows under the cap, and its most over the eighth row
 _QUANTILE, _VALUES = 0.02, 0.96  # shares of the exposure; there are two quantiles
-# Where even the fewest probes would leave the cost to chance, the noise is up to halved, unpaid.
-_EASED, _LEAST_EASED = 2, 3.2  # that factor, and the sigma below which it does not go
+# Where even the fewest probes would leave the cost to chance, spare exposure buys less noise.
+_EASED, _LEAST_EASED = 2, 3.2  # the most that it is divided by, and the least sigma
 _BIAS = (
     0.5  # about the cost that the cap adds, over the square of the variance's share that it takes
 )
@@ -70,16 +71,20 @@ class Probing(NamedTuple):
         return np.asarray(np.sum(sent, axis=0).view(np.int64) * (self.units / _STEPS))
 
 
-def _afforded(columns: Columns, values: Array, paid: float, most: int) -> tuple[int, float, float]:
+async def _afforded(
+    columns: Columns, values: Array, outlet: Outlet, most: int
+) -> tuple[int, float, float, Outlet]:
     """The number of probes, the cap and one site's sigma, by figures that all sites know."""
-    share = dose.own_share(columns, True)
+    share, paid = dose.own_share(columns, True), outlet.deviation(_VALUES)
     slope = np.linalg.norm(values / (values - values.min() / 2)) / (values.sum() * columns.rows)
     each = max(columns.private_sites, 1) * share * math.sqrt(2) * slope / _AFFORDABLE
     usual = _CAP_SQUARED * len(values) * columns.trace / max(columns.entries, 1) or 1
     least = min(max(paid / _EASED, _LEAST_EASED), paid)
-    sigma = float(np.clip((each * usual * math.sqrt(_FEWEST)) ** -0.5, least, paid))
+    wanted = float(np.clip((each * usual * math.sqrt(_FEWEST)) ** -0.5, least, paid))
+    if (sigma := await outlet.afforded(_VALUES, wanted)) != wanted:
+        outlet = replace(outlet, key=outlet.key.derive(sigma))  # other sums need other masks
     shown = int(np.clip((sigma * sigma * each * usual) ** -2, _FEWEST, most))
-    return shown, float(each * math.sqrt(shown)) ** -0.5 / sigma, sigma * math.sqrt(share)
+    return shown, float(each * math.sqrt(shown)) ** -0.5 / sigma, sigma * math.sqrt(share), outlet
 
 
 def _cheapest(counts: Array, least: float, most: float, afforded: float) -> float:
@@ -100,9 +105,9 @@ async def agree(
 
     The outlet's key must depend on all that decides the site's sums.
     """
-    site, columns, secret = rows.site, rows.columns, outlet.key.derive("masks")
-    scales = np.sqrt(values / columns.rows)
-    shown, afforded, sigma = _afforded(columns, values, outlet.deviation(_VALUES), most)
+    shown, afforded, sigma, outlet = await _afforded(rows.columns, values, outlet, most)
+    site, secret = rows.site, outlet.key.derive("masks")
+    scales = np.sqrt(values / rows.columns.rows)
 
     def histogram(own: RowSizes, white: Array) -> Array:
         return sizes.histogram(_entry_parts(own, white, shown))
