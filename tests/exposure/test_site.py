@@ -6,6 +6,7 @@ import pytest
 import scipy.sparse
 
 from farspan.errors import Refused
+from farspan.exposure.books import NO_DAY, Witnessed
 from farspan.jobs.api import JobRequest, Resume
 from farspan.rows.batch import Batch
 from farspan.specs import COLD_ALLOWANCE, Allowance, ModelSpec, SolverSettings
@@ -128,3 +129,20 @@ async def test_a_wiped_site_does_not_pay_for_free_repeats(stage):
     await eventually(lambda: stage.table("c").history.open_loss())
     await stage.operator["c"].resume(Resume(rows="lost"))
     await spent(stage, 3, 3, 3)
+
+
+@on_stage()
+@pytest.mark.parametrize("between", ["a renewal", "a poorer repeat"])
+async def test_a_job_that_asks_for_its_old_allowance_is_a_repeat(stage, between):
+    stage.script.pays = True
+    await stage.commit("first")
+    if between == "a renewal":
+        for site in SITES:
+            await stage.operator[site].renew_exposure("d")
+        budget = stage.services("c").jobs.site.engine.budget
+        await budget.recover({"d": Witnessed({NO_DAY: 6.0}, 0, 0.0)})
+    else:
+        await stage.commit("poorer", warm=False, allowance=Allowance(1, 1))
+    await stage.submit("again", warm=False, allowance=COLD_ALLOWANCE)
+    plan = (await stage.wait("again")).plan
+    assert (plan.allowance, plan.repeat) == (COLD_ALLOWANCE, True)

@@ -40,16 +40,22 @@ class Purpose(Struct, frozen=True):
     model: str
     warm: bool
     identity: bytes  # the same for a repeat
+    terms: bytes = b""  # the same while the site's limit is, and nobody has renewed it
 
     @classmethod
     def of(
-        cls, model: ModelSpec, settings: SolverSettings, start: int | None, snapshot: object
+        cls,
+        model: ModelSpec,
+        settings: SolverSettings,
+        start: int | None,
+        snapshot: object,
+        terms: object = None,
     ) -> "Purpose":
         """`start` is the version that a warm job starts from. `snapshot` changes with the rows."""
         warm = start is not None
         settings = replace(settings, max_privacy_cost=None)
         facts = model.k, model.weighting, settings, (model.name, start) if warm else None, snapshot
-        return cls(model.name, warm, hashlib.sha256(msgpack.encode(facts)).digest()[:DIGEST_BYTES])
+        return cls(model.name, warm, _digest(facts), _digest(terms))
 
 
 class Bill(Struct):
@@ -263,6 +269,10 @@ def used_up(warm: bool, spent: float, limit: float, window: Window | None) -> Re
         f"spent{kept}. More passes over the same rows could give some away. {wait} the site's "
         "admin accept that with `farspan exposure renew`"
     )
+
+
+def _digest(facts: object) -> bytes:
+    return hashlib.sha256(msgpack.encode(facts)).digest()[:DIGEST_BYTES]
 
 
 def _beyond(jobs: ByJob, known: ByJob) -> ByJob:

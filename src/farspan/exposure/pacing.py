@@ -17,10 +17,15 @@ THINNEST_NIGHT = 1 / 4  # of the full pace, however much other jobs take; it dou
 THINNEST_COLD = 1 / 16  # of a night at the full pace
 
 
-def repeated(books: Books, purpose: Purpose) -> Allowance | None:
-    """What the same job last had. With that, its repeat has the same bits, and is free."""
-    same = (b for b in reversed(books.bills) if b.purpose.identity == purpose.identity)
-    return next((bill.allowance for bill in same), None)
+def repeated(books: Books, purpose: Purpose, asked: Allowance | None = None) -> Allowance | None:
+    """What the same job has had. With that, its repeat has the same bits, and is free.
+
+    A renewal or another limit may allow more, so a job then gets that only if it has `asked`.
+    """
+    same = [bill for bill in reversed(books.bills) if bill.purpose.identity == purpose.identity]
+    if any(bill.allowance == asked for bill in same):
+        return asked
+    return next((bill.allowance for bill in same if bill.purpose.terms == purpose.terms), None)
 
 
 def offer(

@@ -150,6 +150,7 @@ class Budget:
         start: int | None,
         cut: Cut,
         ahead: int = 0,
+        asked: Allowance | None = None,
     ) -> Offer:
         """What a job may spend, by this site's books.
 
@@ -157,7 +158,7 @@ class Budget:
         unless the job may be a free repeat.
         """
         books, purpose = self._borne(cut), self._purpose(model, settings, start, cut)
-        repeated, window = pacing.repeated(books, purpose), self._window(model.dataset, cut)
+        repeated, window = pacing.repeated(books, purpose, asked), self._window(cut.dataset, cut)
         if not self.enforced:
             return Offer(None, repeated)
         try:
@@ -274,14 +275,12 @@ class Budget:
     def _purpose(
         self, model: ModelSpec, settings: SolverSettings, start: int | None, cut: Cut
     ) -> Purpose:
-        """A renewal or another limit may allow more, so the next job is then no repeat."""
         name, config = model.dataset, self._host.config
         without = self._rows.store.state.ledger(name).quarantined(cut.cutoff_us)
         rows = cut.index, cut.columns, self._window(name, cut), sorted(without)
         site = config.policy, sorted(config.sites), self._host.log.arithmetic()
-        return Purpose.of(
-            model, settings, start, (rows, site, self._limit, self._books(name).renewal)
-        )
+        terms = self._limit, self._books(name).renewal
+        return Purpose.of(model, settings, start, (rows, site), terms)
 
     def _named(self, cut: Cut, error: Refused) -> Refused:
         name = cut.dataset

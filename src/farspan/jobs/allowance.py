@@ -24,4 +24,4 @@ async def offer(
         for other in takewhile(lambda other: other.job != job, others)
     )
     start = parent if site.starts_from(request, parent) else None
-    return site.engine.budget.offer(model, request.settings, start, cut, ahead)
+    return site.engine.budget.offer(model, request.settings, start, cut, ahead, request.allowance)
