@@ -1,10 +1,15 @@
 """Open bugs of privacy. Each test shows one, and fails until it is fixed."""
 
+from contextlib import suppress
+
 import numpy as np
 import pytest
 import scipy.sparse as sp
+from msgspec.structs import replace
 
 from farspan.algorithm.privacy.noise import GRAM_SHARE
+from farspan.errors import Refused
+from farspan.exposure.books import NO_DAY, Witnessed
 from farspan.jobs.api import JobRequest
 from farspan.rows.batch import Batch
 from farspan.sim.inprocess import fit
@@ -64,6 +69,19 @@ async def test_the_same_rows_under_other_keys_keep_their_exposure(stage):
     await stage.jobs["a"].submit(JobRequest(model="copy"), "second")
     await stage.wait("second")
     assert stage.spent("a", "copy") > 1.1 * COLD_ALLOWANCE.usual
+
+
+@known("a version of an earlier release is no parent, and cold jobs may not take the nights' part")
+@on_stage()
+async def test_a_budget_with_room_for_nights_goes_on_after_an_upgrade(stage):
+    stage.script.quality = replace(stage.script.quality, exposure=3.0)
+    await stage.commit("old")
+    budget = stage.services("a").jobs.site.engine.budget
+    await budget.recover({"d": Witnessed({NO_DAY: 8.7}, 0, 0.0)})
+    await stage.submit("night")
+    with suppress(Refused):
+        await stage.wait("night")
+    assert (await stage.jobs["a"].status("night")).state == "committed"
 
 
 @known("the true cost and the total variance both follow such a row")
