@@ -14,6 +14,12 @@ A file that has shrunk now counts as gone, and a running node writes a missing l
 
 **Cost.** Eight `stat` calls a write.
 
-**Left.** Rot inside the file still shows only at the next start, where it counts as one lost disk.
-
 **Tests.** `tests/sitelog/test_vanished.py`.
+
+## Rot inside the file
+
+It showed only at the next start. So the logs of all nodes could rot, months apart and with every node ready, and one power cut then lost the site.
+A node now reads its log from the disk at least once an hour, through a second connection, since the first has pages and the schema in its cache. It writes a damaged one afresh, as it does
+when a write meets damage. Closing and opening the file would be simpler, but gives up the journal's space, which a full disk does not give back.
+
+**Cost.** The node's writes wait for that reading. **Tests.** The last of `tests/sitelog/test_vanished.py`, and the scrubs in `test_store.py`.

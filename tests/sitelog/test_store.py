@@ -1,12 +1,17 @@
 """The log's file: what SQLite leaves unsynced, and the many ways in which it reports damage."""
 
+import os
+import subprocess
+import sys
+from subprocess import PIPE
+
 import pytest
 
 from farspan.errors import Unavailable
 from farspan.sitelog.journal import Write, origin
 from farspan.sitelog.keepers import first_roster
 from farspan.sitelog.messages import Record
-from farspan.sitelog.store import LogFile
+from farspan.sitelog.store import LogFile, Vanished
 from tests.support.syncs import recording_syncs
 
 EMPTY = origin(first_roster({"n0": "a:1", "n1": "a:2", "n2": "a:3"}))
@@ -69,3 +74,33 @@ def test_a_file_that_cannot_be_opened_is_not_taken_for_damaged(tmp_path):
     with pytest.raises(Unavailable, match="cannot open the site log"):
         LogFile(tmp_path / "log.sqlite", "site").load(EMPTY)
     assert not (tmp_path / "log.damaged").exists()
+
+
+def test_a_scrub_finds_each_flipped_bit_that_a_restart_would(store, tmp_path):
+    store.close()
+    path = tmp_path / "log.sqlite"
+    good = path.read_bytes()
+    schema = range(good.index(b"CREATE TABLE records"), PAGE_BYTES, 5)
+    found = 0
+    for at in [*range(100), *schema, *range(PAGE_BYTES, len(good), 211)]:
+        path.write_bytes(good)
+        store.load(EMPTY)
+        with path.open("r+b") as file:
+            os.pwrite(file.fileno(), bytes([good[at] ^ 4]), at)
+        try:
+            store.scrub(EMPTY)
+        except Vanished:
+            found += 1
+            store.write(Write(1, 0, 1, RECORDS))
+        store.close()
+        assert store.load(EMPTY).records == RECORDS, at
+        store.close()
+    assert found
+
+
+def test_a_scrub_keeps_other_processes_out(store, tmp_path):
+    for _ in range(2):
+        store.scrub(EMPTY)
+    code = "import sqlite3, sys; sqlite3.connect(sys.argv[1], 0).execute('SELECT * FROM facts')"
+    other = subprocess.run([sys.executable, "-c", code, tmp_path / "log.sqlite"], stderr=PIPE)
+    assert b"database is locked" in other.stderr

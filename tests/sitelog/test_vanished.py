@@ -59,3 +59,30 @@ def test_an_idle_log_comes_back(tmp_path, monkeypatch):
         assert await keys_everywhere(site) == {1}
 
     story(tmp_path)
+
+
+def rot(path):
+    """The first page of a table, in the database and wherever its journal has it."""
+    for each, page_at, step in (path, 4096, 2**40), (f"{path}-wal", 32 + 24, 4096 + 24):
+        with open(each, "r+b") as file:
+            for at in range(page_at, os.path.getsize(each), step):
+                os.pwrite(file.fileno(), b"rot", at)
+
+
+def test_logs_that_rot_under_running_nodes_come_back(tmp_path, monkeypatch):
+    monkeypatch.setattr(replica, "CHECK_EVERY_S", 0.05)
+
+    @scenario()
+    async def story(site):
+        await site.services["n0"].put(1)
+        await keys_everywhere(site)
+        paths = [log_path(site.data_dir(node)) for node in site.nodes]
+        for path in paths:
+            rot(path)
+        monkeypatch.setattr(replica, "SCRUB_EVERY_S", 0.1, raising=False)
+        await eventually(lambda: all(path.with_suffix(".damaged").exists() for path in paths))
+        await site.services["n0"].put(2)
+        await restart_all(site)
+        assert await keys_everywhere(site) == {1, 2}
+
+    story(tmp_path)

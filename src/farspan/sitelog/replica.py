@@ -1,11 +1,11 @@
 """Drives the consensus state machine with a real clock, disk and network."""
 
 import asyncio
-import contextlib
 import logging
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from random import Random
 
 from farspan.concurrency import Wakeup, wait_at_most
@@ -27,6 +27,7 @@ ELECTION_TICK_S = 0.05
 APPLY_SLICE_S = 0.005
 WRITE_RETRY_S = 0.25
 CHECK_EVERY_S = 2.0  # that an idle log is still in the data folder
+SCRUB_EVERY_S = 3600.0  # at most, between two readings of all of it
 
 logger = logging.getLogger(__name__)
 
@@ -170,22 +171,27 @@ class Replica:
             await asyncio.sleep(TICK_S if self.core.leader else ELECTION_TICK_S)
             self._step()  # here, so that the supervisor sees a step that keeps failing
 
-    async def _check_disk(self) -> None:
-        with contextlib.suppress(Unavailable):  # the next write would show any other trouble
-            try:
-                await asyncio.get_running_loop().run_in_executor(self._disk, self._store.check)
-            except Vanished as error:
-                logger.error("%s", error)
-                self.core.journal.disk_lost()
-                self._dirty.set()
+    async def _check_disk(self, check: Callable[[], None]) -> None:
+        try:
+            await asyncio.get_running_loop().run_in_executor(self._disk, check)
+        except Vanished as error:
+            logger.error("%s", error)
+            self.core.journal.disk_lost()
+            self._dirty.set()
+        except Unavailable as error:  # the next write would show any lasting trouble
+            logger.debug("%s", error)
 
     async def _write(self) -> None:
         journal, loop = self.core.journal, asyncio.get_running_loop()
+        scrubbed_s, share = time.monotonic(), Random().uniform(0.5, 1)  # so nodes take turns
         while True:
+            if time.monotonic() > scrubbed_s + share * SCRUB_EVERY_S and not journal.failing:
+                await self._check_disk(partial(self._store.scrub, self._empty))
+                scrubbed_s = time.monotonic()
             await wait_at_most(self._dirty.wait(), CHECK_EVERY_S)
             self._dirty.clear()
             if not journal.dirty:
-                await self._check_disk()
+                await self._check_disk(self._store.check)
                 continue
             write = journal.begin_write()
             try:

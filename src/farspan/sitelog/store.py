@@ -1,11 +1,12 @@
 """A node's copy of the log on disk, in SQLite. It blocks, so call it from one thread."""
 
 import logging
+import os
 import sqlite3
 import zlib
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
-from typing import TypeVar
+from typing import BinaryIO, TypeVar
 
 import msgspec
 
@@ -38,8 +39,11 @@ class _Damaged(Exception):
     pass
 
 
+_READ_ERRORS = sqlite3.DatabaseError, UnicodeDecodeError, OSError, _Damaged
+
+
 class Vanished(Unavailable):
-    """The open files are no longer in the data folder. The next write must hold the whole log."""
+    """The open files are damaged or gone. The next write must hold the whole log."""
 
 
 class LogFile:
@@ -48,18 +52,19 @@ class LogFile:
         self._wal = Path(f"{path}-wal")
         self._site = site
         self._db: sqlite3.Connection | None = None
+        self._file: BinaryIO | None = None  # closing it would release SQLite's lock
         self._opened: list[tuple[int, int]] = []  # the inodes and sizes of the files
 
     def load(self, empty: Write) -> Write:
         """All that is stored, over `empty`. A damaged file is set aside and counts as empty."""
         try:
-            return self._read(empty)
-        except (sqlite3.DatabaseError, UnicodeDecodeError, OSError, _Damaged) as error:
+            return self._read(self._open(), empty)
+        except _READ_ERRORS as error:
             if cause := _outside_cause(error):
                 raise Unavailable(f"cannot open the site log {self._path}: {cause}") from error
             logger.error("the site log %s is damaged (%s); copying it afresh", self._path, error)
             self._set_aside()
-            return self._read(empty)
+            return self._read(self._open(), empty)
 
     def write(self, write: Write) -> None:
         """Make the change durable, whole or not at all."""
@@ -79,6 +84,8 @@ class LogFile:
                     db.executemany("INSERT INTO records VALUES (?, ?)", rows)
                     db.executemany("REPLACE INTO facts VALUES (?, ?)", facts)
             except sqlite3.Error as error:
+                if not _outside_cause(error):
+                    raise self._lost(f"is damaged ({error})") from error
                 raise OSError(str(error)) from error
             failpoint(f"sitelog.after_{step}")
         self.check()
@@ -89,14 +96,41 @@ class LogFile:
             before, self._opened = self._opened, self._look()
         pairs = zip(before, self._opened, strict=False)
         if self._db is None or any(new[0] != old[0] or new[1] < old[1] for old, new in pairs):
-            self.close()
-            self._opened = []
-            raise Vanished(f"the site log {self._path} was removed or cut short; writing it afresh")
+            raise self._lost("was removed or cut short")
+
+    def scrub(self, empty: Write) -> None:
+        """Read the disk as a restart would, and raise Vanished if that would find damage."""
+        self.check()
+        assert self._db and self._file
+        try:
+            (_, frames, moved) = self._db.execute("PRAGMA wal_checkpoint").fetchone()
+            if moved != frames:
+                return
+            os.posix_fadvise(self._file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            _check_write_version(self._file)
+            # It has no cache yet, and SQLite keeps the other connection's lock when it closes.
+            uri = f"{self._path.absolute().as_uri()}?immutable=1"
+            with closing(sqlite3.connect(uri, uri=True)) as db:
+                if db.execute("PRAGMA user_version").fetchone() != (FORMAT,):
+                    raise _Damaged("its header has another format")
+                self._read(db, empty)
+        except _READ_ERRORS as error:
+            if cause := _outside_cause(error):
+                raise Unavailable(f"cannot check the site log {self._path}: {cause}") from error
+            raise self._lost(f"is damaged ({error})") from error
 
     def close(self) -> None:
         if self._db is not None:
             self._db.close()
             self._db = None
+        if self._file is not None:
+            self._file.close()
+            self._file = None
+
+    def _lost(self, how: str) -> Vanished:
+        self.close()
+        self._opened = []
+        return Vanished(f"the site log {self._path} {how}; writing it afresh")
 
     def _look(self) -> list[tuple[int, int]]:
         """Neither file ever shrinks while it is open."""
@@ -124,9 +158,9 @@ class LogFile:
         with suppress(FileNotFoundError):
             sync_path(self._wal)
         with suppress(FileNotFoundError), self._path.open("rb") as file:
-            if file.read(WRITE_VERSION_AT + 1)[WRITE_VERSION_AT:] > bytes([LAST_WRITE_VERSION]):
-                raise _Damaged("its header would make SQLite refuse every write")
+            _check_write_version(file)
         db = self._db = sqlite3.connect(self._path, timeout=2.0)
+        self._file = self._path.open("rb")
         db.execute("PRAGMA locking_mode = EXCLUSIVE")  # also keeps a second node off this folder
         db.execute("PRAGMA journal_mode = WAL")
         db.execute("PRAGMA synchronous = FULL")
@@ -142,8 +176,7 @@ class LogFile:
         self._opened = self._look()
         return db
 
-    def _read(self, empty: Write) -> Write:
-        db = self._open()
+    def _read(self, db: sqlite3.Connection, empty: Write) -> Write:
         # Damage to an index or to free space leaves every value readable, but fails each write.
         (verdict,) = db.execute("PRAGMA integrity_check(1)").fetchone()
         if verdict != "ok":
@@ -166,6 +199,11 @@ class LogFile:
         if [row[0] for row in rows] != list(range(first, end)) or commit >= end:
             raise _Damaged("entries are missing")
         return Write(term, commit, first, [_unseal(row[1], Record) for row in rows], checkpoint)
+
+
+def _check_write_version(file: BinaryIO) -> None:
+    if os.pread(file.fileno(), 1, WRITE_VERSION_AT) > bytes([LAST_WRITE_VERSION]):
+        raise _Damaged("its header would make SQLite refuse every write")
 
 
 def _outside_cause(error: Exception) -> str | None:
