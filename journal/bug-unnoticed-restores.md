@@ -33,6 +33,9 @@ An independent, model-run test of that restored the snapshots on new machines, w
 A cache in the home folder cannot count like that, or every restart of a site's containers would stop jobs.
 That first made a false restore of a cache that was cleaned away under running nodes, as another such test found. A running node now follows its folder.
 
+A node that started empty took all earlier times for another log's. So once most nodes had been replaced, a snapshot from before went unnoticed. The note now has the log's era,
+and a node that copies the same history back keeps its earlier times.
+
 A file whose name holds the time would need no attributes, but its renaming would make files vanish under every backup. The time of a file's last change moves with `chown`.
 
 **Cost.** Up to 20 small unsynced writes a second on each node, and one small file outside the data folder.

@@ -197,3 +197,26 @@ async def test_a_cache_that_is_cleaned_under_running_nodes_is_no_restore(stage, 
     await stage.stop("b")
     await stage.start("b")
     assert not (await stage.commit("j")).losses
+
+
+@on_stage()
+async def test_a_snapshot_from_before_nodes_were_replaced_is_noticed(stage, same_files):
+    site = stage.cluster["b"]
+    await asyncio.gather(*map(stage.stop, SITES))
+    await stage.back_up("b")
+    await noted(stage, "b", (await stage.put("b", "lost")).time_us)
+    for node in site.nodes[:2]:
+        await site.stop(node)
+        shutil.rmtree(site.data_dir(node))
+        await site.restart(node)
+        await noted(stage, "b", (await stage.put("b", f"after-{node}")).time_us)
+    await stage.lose("b")
+    await eventually(lambda: stage.table("b").history.losses, 30)
+
+
+def test_the_tidemark_of_another_history_tells_nothing_of_earlier_times(tmp_path):
+    path = tmp_path / "log"
+    for time_us, eras, began_us in (5, (1,), 5), (7, (1, 2), 5), (9, (3,), 9):
+        Tidemark(path, is_new=True).write(time_us, eras)
+        passed = Tidemark(path).read()
+        assert (passed.start, passed.stop) == (began_us, time_us)

@@ -108,7 +108,7 @@ class Restores:
             moved = host.log.until(lambda: host.log.applied_index != noted)  # noqa: B023
             await wait_at_most(moved, LOOK_EVERY_S)
             if host.log.applied_index != noted and (saved := host.log.saved()):
-                await host.io(self._tidemark.write, saved.time_us)
+                await host.io(self._tidemark.write, saved.time_us, host.log.eras)
                 noted = saved.index
             if (cache := await host.io(_cache_identity)) != self._cache:  # it was cleaned away
                 with contextlib.suppress(Unavailable):

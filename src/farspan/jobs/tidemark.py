@@ -20,19 +20,24 @@ class Tidemark:
         self._log_file = log_file
         name = hashlib.sha256(os.fsencode(log_file.absolute())).hexdigest()[:32]
         self._outside = _cache_folder() / f"reached-{name}"
-        self._began_us = None if is_new else self._read_outside().start
+        times, self._era = self._read_outside()
+        self._began_us, self._is_new = times.start, is_new
 
     def read(self) -> range:
         """The times that the log is known to have passed. Earlier ones are another log's."""
-        if self._began_us is None:
+        if self._is_new:
             return range(0)
-        times = [self._read_outside().stop]
+        times = [self._read_outside()[0].stop]
         with suppress(OSError, ValueError):
             times += [int(name.removeprefix(ATTRIBUTE)) for name in self._attributes()]
         return range(self._began_us, max(times))
 
-    def write(self, time_us: int) -> None:
-        self._began_us = min(self._began_us or time_us, time_us)
+    def write(self, time_us: int, eras: tuple[int, ...]) -> None:
+        """An emptied node that has copied the same history back still knows all of its past."""
+        eras = eras or (0,)  # of a site that has not restarted since releases without them
+        if self._is_new and self._era not in eras:
+            self._began_us = time_us
+        self._began_us, self._is_new = min(self._began_us, time_us), False
         with suppress(OSError):
             os.setxattr(self._log_file, new := f"{ATTRIBUTE}{time_us}", b"")
             for name in set(self._attributes()) - {new}:
@@ -40,13 +45,14 @@ class Tidemark:
         with suppress(OSError):
             self._outside.parent.mkdir(parents=True, exist_ok=True)
             with open(os.open(self._outside, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-                file.write(b"%020d %020d" % (self._began_us, time_us))  # a kill leaves old or new
+                note = self._began_us, time_us, eras[-1]
+                file.write(b"%020d %020d %020d" % note)  # a kill leaves old or new
 
-    def _read_outside(self) -> range:
+    def _read_outside(self) -> tuple[range, int | None]:
         with suppress(OSError, ValueError):
-            began_us, reached_us = map(int, self._outside.read_bytes().split())
-            return range(began_us, reached_us)
-        return range(1, 1)
+            began_us, reached_us, era = map(int, self._outside.read_bytes().split())
+            return range(began_us, reached_us), era
+        return range(1, 1), None
 
     def _attributes(self) -> list[str]:
         return [name for name in os.listxattr(self._log_file) if name.startswith(ATTRIBUTE)]

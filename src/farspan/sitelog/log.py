@@ -155,9 +155,14 @@ class SiteLog:
         return self._replica.stored_time_us
 
     @property
+    def eras(self) -> tuple[int, ...]:
+        """A random number for each of the site's last restarts."""
+        return self._replica.core.journal.roster.eras
+
+    @property
     def site_was_down(self) -> bool:
         """Whether the whole site has restarted since the last entry on this node's disk."""
-        return self._replica.core.journal.roster.eras != self._replica.stored_eras
+        return self.eras != self._replica.stored_eras
 
     def saved(self) -> Entry | None:
         """The last applied entry that is on this node's disk, unless it is saving a checkpoint."""
