@@ -33,6 +33,9 @@ A digest chains the pieces in which the items were declared. So a rebuilt owner 
 and had to drop its rows. Reading the code suggested this, and `test_the_same_items_in_other_pieces_are_no_fork` shows it. An owner that catches up now compares the names, and takes the others' pieces if they agree.
 A digest of the names alone would have needed no such step, but stored manifests hold the chained one.
 
+Taking the pieces and noting that are entries of two tables. After a crash between them, a third site that had taken the owner's new pieces stayed forked, and could not drop its copy.
+The last step now dates itself, and the note is made up for (`tests/jobs/test_recut.py`). That test also showed that the late answer to an old piece counted for the new ones, which hid the third site's fork from `status`.
+
 A retirement can give two rival datasets of one name the same owner, and they then take one id. That sums nothing wrongly: catalogues are still compared, and numbered columns mean the same at any width
 (`test_a_retirement_sums_no_rival_catalogues`).
 

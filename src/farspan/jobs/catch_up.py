@@ -107,20 +107,29 @@ class CatchingUp:
 
         It takes another site's only once, since a third may have taken the new ones.
         """
-        site, name, columns = self._site, theirs.name, 0
+        site, name = self._site, theirs.name
         own = site.identity("dataset", name)
         if not (own and own[1] == theirs.id and site.state.history.open_loss()):
             return
-        digest = site.rows.store.state.ledger(name).digest_at(theirs.columns)
-        named = theirs.catalogue_digest and site.rows.dataset(name).catalogue_digest
-        if not named or digest == theirs.catalogue_digest or name in site.state.retaken:
+        if name in site.state.retaken:
             return
+        ledger = site.rows.store.state.ledger(name)
+        if ledger.recut_us <= site.state.history.losses[-1].found_us:  # else a crash came between
+            named = theirs.catalogue_digest and ledger.dataset.catalogue_digest
+            if not named or ledger.digest_at(theirs.columns) == theirs.catalogue_digest:
+                return
+            await self._take_pieces(peer, theirs)
+            failpoint("jobs.after_recut")
+        await site.propose(Disown("dataset", name, site.peers))
+
+    async def _take_pieces(self, peer: str, theirs: Dataset) -> None:
+        site, columns = self._site, 0
         while columns < theirs.columns:
-            piece = await site.border.call(peer, PIECE, (name, columns), timeout_s=PIECE_TIMEOUT_S)
+            request = (theirs.name, columns)
+            piece = await site.border.call(peer, PIECE, request, timeout_s=PIECE_TIMEOUT_S)
             before, columns = columns, await site.rows.catalogues.align(peer, piece)
             if columns <= before:
                 raise Conflict("it has changed meanwhile")
-        await site.propose(Disown("dataset", name, site.peers))
 
     async def _fetch(self, model: str, version: VersionName) -> None:
         site = self._site

@@ -121,12 +121,15 @@ class Declarations:
                 return Delivery(model.revision)
             had = self._delivery(kind, name, peer)
             known, own = had.size if had else 0, site.rows.dataset(name)
-            pieces = site.rows.store.state.ledger(name).pieces
-            stop = next((each.stop for each in pieces if each.stop > known), own.columns)
+            ledger = site.rows.store.state.ledger(name)
+            stop = next((each.stop for each in ledger.pieces if each.stop > known), own.columns)
+            digest = ledger.digest_at(stop)
             piece = await site.rows.export(name, known)
             await site.host.log.sync()  # a job may have been accepted just behind the widening
             await site.until(lambda: not self._would_outgrow_a_plan(name, peer))
             theirs = await call(peer, DATASET, piece, timeout_s=PIECE_TIMEOUT_S, backoff=backoff)
+            if site.rows.store.state.ledger(name).digest_at(stop) != digest:
+                raise Unavailable(f"dataset {name} has taken other pieces meanwhile")
             return await self._compare(own, theirs, stop)
         except Unavailable:
             raise

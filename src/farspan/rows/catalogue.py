@@ -190,7 +190,8 @@ class Catalogues:
             names = await self._slice(pieces, start, stop) if recut else texts
             packed, digest = await self._host.compute(_pack, names), _chain(digest, names)
             recut.append((await self._save(packed), stop, digest))
-        await self._store.table.propose(Recut(old, step.first, recut))
+        last = any(digest == step.whole.catalogue_digest for _, _, digest in recut)
+        await self._store.table.propose(Recut(old, step.first, recut, last))
         return new.columns
 
     async def meet(self, other: Dataset, deleted: Deletion = Deletion()) -> Dataset | None:  # noqa: B008

@@ -162,6 +162,7 @@ class Ledger(Struct):
     asked_cutoff_us: int = 0  # the latest time of day that a job was cut at
     mends: int = 0  # how often the day of an erasure was mended
     archives: list[str] = []  # files of the older part of `forgotten`
+    recut_us: int = 0  # when its catalogue last took all the pieces of another site's
 
     def digest_at(self, columns: int) -> str | None:
         """Of the catalogue, if it ever had this many items."""

@@ -79,6 +79,7 @@ class Recut(Change):
     before: Dataset
     first: int  # the column at which the first piece starts
     pieces: list[tuple[File, int, str]]  # each with its end and digest
+    last: bool = False  # no further step is needed
 
     def apply(self, state: State, entry: Entry) -> None:
         ledger = state.ledger(self.before.name)
@@ -88,6 +89,8 @@ class Recut(Change):
             check_fresh(state, file)
         while ledger.pieces and ledger.pieces[-1].stop > self.first:
             del state.files[ledger.pieces.pop().file]
+        if self.last:
+            ledger.recut_us = entry.time_us
         first = self.first
         for file, stop, digest in self.pieces:
             ledger.pieces.append(Piece(add_file(state, file), first, stop, digest))
