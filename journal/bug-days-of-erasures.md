@@ -22,6 +22,9 @@ An independent, model-run test of these fixes found more:
 | Repeating an erasure of 0.3.0 erased users who had come back that day. | Its time is no later than its first request. |
 | Lines that were left out by their file's time came back once they were fetched again. | A load inherits that time from earlier loads of the same lines. A correction does not, since that dropped a returning user's new lines. |
 
+Repeating an erasure whose day had been mended searched again. After a compaction it could no longer tell old lines from new ones, so it refused, and advised erasing users who had come back.
+A finished search is now logged, and the next one needs another mended day.
+
 - **Weighed and dropped.** Records under a public hash of the id would let other sites confirm a guessed id. Reading 0.3.0's times differently would change how its log entries replay,
   so such an erasure gets its time when it is repeated with `--as-of`.
 - **Tests.** tests/rows/test_erasure_dates.py, tests/jobs/test_erasure_days.py and tests/inputs/test_erasing_loads.py.

@@ -182,3 +182,16 @@ def test_a_batch_that_is_under_way_while_a_day_is_mended_is_searched_again(at_a_
         assert (await site.rows.put("d", "old", one("ann"), day=ago(4))).erased_rows
 
     at_a_site(story, 9)
+
+
+def test_a_mended_erasure_can_be_repeated_after_old_and_new_lines_are_folded(at_a_site):
+    @at_a_site
+    async def story(site):
+        await site.rows.put("d", "e", ANN, as_of=ago(5))
+        await load(site, one("ann", op="add"), ago(4))
+        mended = await site.rows.put("d", "e", ANN, as_of=ago(3))
+        await load(site, one("ann", op="add"), ago(1))
+        await site.rows.put("d", "other", Batch.erasing(["bo"]), 0)
+        await eventually(lambda: site.rows.holdings("d").segments == 1)
+        assert await site.rows.put("d", "e", ANN, as_of=ago(3)) == mended
+        assert await keys(site) == {"ann"}

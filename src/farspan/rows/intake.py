@@ -13,7 +13,7 @@ from farspan.failpoints import failpoint
 from farspan.rows import archives, barring, erasures, losses, pages, progress, segment
 from farspan.rows.api import Dataset, Receipt
 from farspan.rows.batch import MAX_BATCH_BYTES, WAITING, Batch
-from farspan.rows.commands.batches import Record, Remember
+from farspan.rows.commands.batches import EndMend, Record, Remember
 from farspan.rows.expiry import day_of, start_us
 from farspan.rows.resending import take_again
 from farspan.rows.segment import Built
@@ -148,6 +148,7 @@ class Intake:
         hashes = await self._host.io(segment.hash_keys, batch.keys)
         if not (erasure := erasures.records_of(ledger, first)[0]).mended_us:
             return last
+        done = EndMend(dataset, ledger.dataset.generation, first.batch_id, ledger.mends)
         old, new = await self.barring.loaded_since(dataset, hashes, erasure, first.time_us)
         if both := int((old & new).sum()):
             raise Conflict(
@@ -155,9 +156,12 @@ class Intake:
                 "have got both older and newer lines; erase them under a new id with the same "
                 "--as-of, and then load the newer lines again under new ids"
             )
-        if not old.any():
-            return last
-        return await self.put(dataset, name, batch.take(np.flatnonzero(old)), within_s, as_of=as_of)
+        if old.any():
+            last = await self.put(
+                dataset, name, batch.take(np.flatnonzero(old)), within_s, as_of=as_of
+            )
+        await self._store.table.propose(done)  # once history is folded, no search could tell
+        return last
 
     async def _first_saved_us(self, dataset: str, batch_id: str, batch: Batch) -> int:
         """When an earlier release saved the same batch. Only one with erased rows is looked for."""

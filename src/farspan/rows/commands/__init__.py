@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from farspan.rows.commands.batches import Record, Remember, Resent, SetSeal
+from farspan.rows.commands.batches import EndMend, Record, Remember, Resent, SetSeal
 from farspan.rows.commands.cuts import (
     Keep,
     NoteBlocking,
@@ -52,6 +52,7 @@ Command = (
     | Await
     | Record
     | Remember
+    | EndMend
     | Resent
     | SetSeal
     | Pin

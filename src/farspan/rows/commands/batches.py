@@ -224,6 +224,22 @@ class Remember(Change):
                 ledger.erased[ledger.erased.index(each)] = dated
 
 
+class EndMend(Change):
+    """No line is left that came in while an erasure's day was too early, and none can come."""
+
+    dataset: str
+    generation: int
+    batch_id: str
+    mends_seen: int
+
+    def apply(self, state: State, entry: Entry) -> None:
+        ledger = state.ledger(self.dataset)
+        ledger.check_generation(self.generation)
+        if ledger.mends == self.mends_seen and (receipt := ledger.receipts.get(self.batch_id)):
+            first = erasures.records_of(ledger, receipt)[0]
+            ledger.erased[ledger.erased.index(first)] = replace(first, mended_us=0)
+
+
 class Resent(Change):
     """Hold a batch that went into a lost file. Once all are back, they replace its group."""
 
