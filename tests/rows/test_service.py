@@ -193,3 +193,21 @@ def test_the_operator_finds_and_quarantines_a_blocking_row(tmp_path):
             assert record.by == record.lifted_by != ""
 
     asyncio.run(main())
+
+
+def test_past_the_limit_a_quarantine_is_refused_and_the_others_can_be_lifted(tmp_path, monkeypatch):
+    monkeypatch.setattr("farspan.rows.commands.cuts.MAX_QUARANTINES", 1)
+
+    async def main():
+        async with Cluster(tmp_path, quick_service()) as cluster:
+            rows, admin = cluster.site.services["n0"], RowsClient(cluster.site.connect("admin"))
+            await rows.catalogues.set_width("d", 3)
+            await rows.put("d", "b", ones(["bot", "person"]))
+            await to_thread(admin.quarantine, "d", "bot")
+            with pytest.raises(TooLarge, match="erase the row instead"):
+                await to_thread(admin.quarantine, "d", "person")
+            assert len(await snapshot(rows, await rows.cut("d", None, "during"))) == 1
+            await to_thread(admin.quarantine, "d", "bot", lift=True)
+            assert len(await snapshot(rows, await rows.cut("d", None, "after"))) == 2
+
+    asyncio.run(main())

@@ -143,7 +143,10 @@ class SetQuarantine(Change):
             history[history.index(last)] = lifted
             return lifted
         if len(history) >= MAX_QUARANTINES:
-            raise TooLarge(f"dataset {self.dataset} has {MAX_QUARANTINES} quarantine records")
+            raise TooLarge(
+                f"dataset {self.dataset} has had {MAX_QUARANTINES:,} quarantines at this site, "
+                "lifted ones included, which is the limit; erase the row instead"
+            )
         from_us = ledger.stamp(entry.time_us, self.proposed, self.site_us)
         history.append(Quarantine(self.row_id, self.by, self.reason, from_us))
         return history[-1]
