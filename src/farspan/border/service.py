@@ -258,7 +258,7 @@ class Border:
             raise Unavailable("the connection closed")
         identity = self._host.rpc.identity
         certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
-        leader = await self._await_gateway(lambda: transport.write(WAITING))
+        leader = await self._await_gateway(partial(_tell_waiting, transport))
         who = identity.caller(certificate)  # only now is this node sure to know of all revocations
         if (gateway := self._gateway) is None:
             text = f"the gateway is {leader}"
@@ -322,3 +322,8 @@ class Border:
 
 async def _probe(site: str, request: None) -> bytes:
     return os.urandom(PROBE_BYTES)  # incompressible, in case something on the way compresses
+
+
+def _tell_waiting(transport: asyncio.Transport) -> None:
+    if not transport.is_closing():
+        transport.write(WAITING)
