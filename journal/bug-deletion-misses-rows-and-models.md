@@ -18,7 +18,8 @@ committed without those rows or any loss. And `dataset delete` succeeded althoug
 Wall clocks would have been simpler, but one that is behind would hide the loss. Marks alone would report a loss whenever a site had loaded anything while cut off, even before the deletion.
 
 **Cost.** With a site away, `dataset delete` takes up to 4 s longer. A site keeps the rows until it can ask the owner. If all machines of either site have booted since,
-rows that the owner had not heard of count as a loss. All do if the owner has since been restored or retired, or deleted under an earlier release, since nobody can then date the deletion.
+rows that the owner had not heard of count as a loss. Each site copies the owner's record as it obeys, so that it can answer once the owner is restored or retired.
+All rows count as a loss if no site has that record, as after a deletion under an earlier release.
 
 **Tests.** `tests/jobs/test_unseen.py`.
 

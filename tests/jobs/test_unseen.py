@@ -13,7 +13,8 @@ from farspan.rows.batch import Batch
 from farspan.specs import ModelSpec
 from tests.jobs.stage import SITES, on_stage
 from tests.jobs.test_disputes import disputes
-from tests.jobs.test_pasts import clean_up, declare
+from tests.jobs.test_pasts import clean_up, commit_and_close, declare
+from tests.jobs.test_site_changes import retire
 from tests.support.site import eventually
 
 NEW = ModelSpec(name="n", dataset="d", k=1)
@@ -162,3 +163,20 @@ async def test_the_owner_hears_of_a_repeat_so_that_a_later_deletion_is_no_loss(s
     await stage.put("c", "once")
     repeat_us, _ = await eventually(lambda: stage.table("c").repeats.get("d"))
     await eventually(lambda: told_us() > repeat_us)
+
+
+@pytest.mark.parametrize("late_rows", [False, True])
+@pytest.mark.parametrize("fate", ["retired", "wiped"])
+@on_stage()
+async def test_a_deletion_is_dated_after_its_owner_has_gone(stage, fate, late_rows):
+    await commit_and_close(stage, "j")
+    await stage.stop("c")
+    await clean_up(stage, "a")
+    await eventually(lambda: not stage.services("b").rows.has_dataset("d"))
+    await alone(stage, "c")
+    if late_rows:
+        await stage.put("c", "late")
+    await stage.start("b")
+    await (retire(stage, "a", heir="b") if fate == "retired" else stage.lose("a"))
+    await eventually(lambda: not stage.services("c").rows.has_dataset("d"), 60)
+    assert losses(stage, "c") == ["d"] * late_rows

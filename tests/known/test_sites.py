@@ -1,15 +1,15 @@
 """Open bugs of sites and jobs."""
 
 import asyncio
+import shutil
 
 import pytest
 
+from farspan import disk, failpoints
 from farspan.border.api import Purpose
 from tests.border.test_leases import ALLOWANCE, Accounts, gateway
 from tests.jobs.conftest import by_snapshot  # noqa: F401
 from tests.jobs.stage import SITES, on_stage
-from tests.jobs.test_pasts import clean_up, commit_and_close
-from tests.jobs.test_site_changes import retire
 from tests.support.site import eventually
 
 
@@ -39,15 +39,21 @@ def test_bytes_that_a_crashed_gateway_never_sent_do_not_count_against_the_cap():
     assert asyncio.run(crash_before_sending())
 
 
-@known("only the owner that made a deletion knows when")
+@known("a copy is judged through the log, which cannot commit until most folders have moved")
 @on_stage()
-async def test_a_site_that_took_no_rows_since_a_retired_owner_s_deletion_records_no_loss(stage):
-    await commit_and_close(stage, "j")
-    await stage.stop("c")
-    await clean_up(stage, "a")
-    await eventually(lambda: not stage.services("b").rows.has_dataset("d"))
-    await stage.stop("a")
-    await stage.start("c")
-    await retire(stage, "a", heir="b")
-    await eventually(lambda: not stage.services("c").rows.has_dataset("d"))
-    assert not stage.table("c").history.losses
+async def test_moving_full_disks_one_node_at_a_time_is_no_restore(stage, monkeypatch):
+    site = stage.cluster["b"]
+    await asyncio.gather(stage.stop("a"), stage.stop("c"))
+    monkeypatch.setattr(disk.Reserve, "release_if_full", lambda _self: None)  # it is used up
+    monkeypatch.setattr(disk, "_released", roomy := set())
+    failpoints.arm(failpoints.Faults(levels={"disk.full": 1}))
+    for node in site.nodes:
+        await site.stop(node)
+        folder = site.data_dir(node)
+        shutil.copytree(folder.rename(folder.with_suffix(".full")), folder)
+        roomy.add(folder)
+        await site.start(node)
+    for node in site.nodes:
+        await eventually(lambda: site.hosts[node].log.caught_up, 60)  # noqa: B023
+        await eventually(lambda: not site.services[node].jobs.site.may_be_restored(), 60)  # noqa: B023
+    assert not stage.table("b").history.losses

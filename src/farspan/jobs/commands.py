@@ -13,7 +13,7 @@ from farspan.jobs.protocol import (
     Submission,
     VersionName,
 )
-from farspan.jobs.state import Delivery
+from farspan.jobs.state import Delivery, Drop
 from farspan.rows.api import Meant
 from farspan.specs import ModelSpec
 from farspan.steady import Instant
@@ -53,6 +53,13 @@ class DropDataset(Struct, tag=True):
     dataset: str  # as in `Jobs.dropped`
     began: tuple[str, Instant] | None = None  # with its key in `Jobs.drops`
     void: tuple[str, ...] = ()  # the ids of claims whose models their homes have forgone
+
+
+class KeepDrop(Struct, tag=True):
+    """Keep the owner's record of a deletion, which a site that is away may need after it."""
+
+    key: str  # in `Jobs.drops`
+    drop: Drop
 
 
 class NoteRepeat(Struct, tag=True):
@@ -338,6 +345,7 @@ Command = (
     | Claim
     | Forgo
     | DropDataset
+    | KeepDrop
     | NoteRepeat
     | Obey
     | Ask

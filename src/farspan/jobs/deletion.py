@@ -210,6 +210,7 @@ class Deletions:
             await rows.store.reserves.release_where_full()
             if ledger and not ledger.apart and delete.covers(ledger.dataset):
                 await self._unseen.report(ledger.dataset)
+                await self._unseen.copy_record(ledger.dataset)
             await rows.store.table.propose(delete)
         except Unavailable:
             return False

@@ -32,6 +32,7 @@ from farspan.jobs.commands import (
     HearView,
     HoldChoices,
     KeepBlocks,
+    KeepDrop,
     Measured,
     NoteRepeat,
     Obey,
@@ -57,7 +58,6 @@ from farspan.jobs.protocol import (
 from farspan.jobs.state import Drop, Job, Jobs, topic
 from farspan.rows.api import Meant
 from farspan.sitelog.table import Entry
-from farspan.steady import Instant
 from farspan.versions.api import Loss
 
 MAX_OPEN = 256  # with ended jobs, which stay open until every site has heard
@@ -91,7 +91,10 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
         case DropDataset(name, dataset, began, void):
             model_rules.drop_dataset(state, name, dataset, void)
             if began:
-                _note_drop(state, *began)
+                heard_us = {peer: each.mark.time_us for peer, each in state.history.heard.items()}
+                _keep_drop(state, began[0], Drop(began[1], heard_us))
+        case KeepDrop(key, drop):
+            _keep_drop(state, key, drop)
         case NoteRepeat(dataset, proposed):
             state.repeats[dataset] = entry.time_us, proposed
         case Obey(deleted_ids, first_versions):
@@ -174,9 +177,8 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             _advance(job, command)
 
 
-def _note_drop(state: Jobs, key: str, began: Instant) -> None:
-    heard_us = {peer: heard.mark.time_us for peer, heard in state.history.heard.items()}
-    state.drops[key] = Drop(began, heard_us)
+def _keep_drop(state: Jobs, key: str, drop: Drop) -> None:
+    state.drops[key] = drop
     if len(state.drops) > KEPT_DROPS:
         del state.drops[next(iter(state.drops))]
 

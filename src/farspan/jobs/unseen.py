@@ -13,9 +13,9 @@ from farspan.errors import FarspanError, Unavailable
 from farspan.jobs.api import Model
 from farspan.jobs.claims import in_use
 from farspan.jobs.clocks import READ_TIMEOUT_S
-from farspan.jobs.commands import Forfeit, NoteRepeat
+from farspan.jobs.commands import Forfeit, KeepDrop, NoteRepeat
 from farspan.jobs.site import CALL_TIMEOUT_S, LONGEST_PAUSE_S, RETRY_S, SiteServices
-from farspan.jobs.state import drop_key
+from farspan.jobs.state import Drop, drop_key
 from farspan.rows.api import Dataset
 from farspan.steady import Instant, Span
 from farspan.transport.api import Method
@@ -36,8 +36,13 @@ class LastChange(Struct, frozen=True):
 
 USERS: Method[Dataset, list[Model]] = Method("jobs.users", Dataset, list[Model])
 """Goes to the site's leader, and from there to the other sites."""
-PRECEDES: Method[LastChange, bool] = Method("jobs.precedes", LastChange, bool)
-"""Whether the change is known to be older than the end of the owner's deletion."""
+PRECEDES: Method[LastChange, bool | None] = Method("jobs.precedes", LastChange, bool | None)
+"""Whether the change is known to be older than the end of the owner's deletion.
+
+None: the site has no record of that.
+"""
+DROP: Method[str, Drop | None] = Method("jobs.drop", str, Drop | None)
+"""By `drop_key`."""
 
 
 async def check_unused(site: SiteServices, dataset: Dataset) -> None:
@@ -66,6 +71,7 @@ class Unseen:
         site.host.rpc.serve(USERS, self._ask_peers)
         site.serve(USERS, self._answer)
         site.serve(PRECEDES, self._precedes)
+        site.serve(DROP, self._tell_drop)
 
     async def report(self, dataset: Dataset) -> None:
         """Before this site drops its rows. It may raise Unavailable while the owner is away."""
@@ -74,6 +80,19 @@ class Unseen:
             self._is_in_use(dataset) or not await self._was_meant(dataset)
         ):
             await site.propose(Forfeit(site.name, dataset.name))
+
+    async def copy_record(self, dataset: Dataset) -> None:
+        """The owner may be retired or restored before a site that is away asks it."""
+        site, key = self._site, drop_key(dataset)
+        if dataset.owner in site.peers and key not in site.state.drops:
+            with contextlib.suppress(FarspanError):
+                if drop := await site.border.call(
+                    dataset.owner, DROP, key, timeout_s=CALL_TIMEOUT_S
+                ):
+                    await site.propose(KeepDrop(key, drop))
+
+    async def _tell_drop(self, _peer: str, key: str) -> Drop | None:
+        return self._site.state.drops.get(key)
 
     async def _note_repeat(self, dataset: Dataset, began: Instant) -> None:
         """On any node. A loader that is told its rows are saved may mean the next dataset."""
@@ -106,17 +125,23 @@ class Unseen:
         passed = await site.clocks.passed_by(proposed)
         change = LastChange(dataset, time_us, site.host.steady().us - passed.us)
         owner = site.state.membership.successor(dataset.owner)
-        meant = await site.border.call(
-            owner, PRECEDES, change, timeout_s=CALL_TIMEOUT_S, backoff=self.backoff
-        )
-        self.backoff = Backoff(RETRY_S, LONGEST_PAUSE_S)
-        return meant
 
-    async def _precedes(self, peer: str, change: LastChange) -> bool:
+        async def ask(peer: str) -> bool | None:
+            return await site.border.call(
+                peer, PRECEDES, change, timeout_s=CALL_TIMEOUT_S, backoff=self.backoff
+            )
+
+        for peer in [owner, *(peer for peer in site.peers if peer != owner)]:
+            if (meant := await ask(peer)) is not None:
+                break
+        self.backoff = Backoff(RETRY_S, LONGEST_PAUSE_S)
+        return bool(meant)
+
+    async def _precedes(self, peer: str, change: LastChange) -> bool | None:
         """No wall clock counts: either this site had heard of it, or steady clocks show it."""
         site = self._site
         if not (drop := site.state.drops.get(drop_key(change.dataset))):
-            return False
+            return None
         if change.time_us <= drop.heard_us.get(peer, 0):
             return True
         if not (began := await site.clocks.related(drop.began)):
