@@ -169,6 +169,9 @@ class Solution(Struct, frozen=True, kw_only=True):
     # Under noise, how far the sites' own sums fall short of the mean. The next night compares it.
     shortfall: float | None = None
     outside: Outside | None = None  # under noise, that of the last job that searched well
+    spare_variances: list[float] | None = None  # under noise, along the version's first spares
+    # The most that the variance along the components may have risen, over the parent's first.
+    most_drift: float | None = None
 
 
 class RoundTimes(Struct, kw_only=True):

@@ -98,12 +98,16 @@ def test_like_rows_have_little_drift_under_noise(items, warm):
     assert gate.measured(new, old).drift < 0.1
 
 
-def drift_between(old, new, k, policy="open"):
+def manifest_between(old, new, k, policy):
     settings = SolverSettings(max_privacy_cost=1)
     parent = fit(halves(old), k, settings, policy=policy)
     night = fit(halves(new), k, settings, policy=policy, parent=parent, warm=True)
     manifests = (replace(version(1), solution=each.solution) for each in (night, parent))
-    return gate.measured(*manifests).drift
+    return gate.measured(*manifests)
+
+
+def drift_between(old, new, k):
+    return manifest_between(old, new, k, "open").drift
 
 
 def flat(items, last):
@@ -120,6 +124,20 @@ def flat(items, last):
 def test_drift_tells_a_newcomer_that_just_tops_a_flat_spectrum_from_a_swap(items):
     assert 0.9 < drift_between(flat(items, 0.01), flat(items, 1.04), 2) < 1.1
     assert drift_between(flat(items, 0.99), flat(items, 1.04), 2) < 0.15
+
+
+def test_a_private_newcomer_that_just_tops_a_flat_spectrum_is_held_back_but_no_swap():
+    def night(before):
+        old, new = (sp.vstack([flat(12, last)] * 20, "csr") for last in (before, 1.1))
+        found = manifest_between(old, new, 2, "private")
+        return replace(found, parent=1), replace(found, model=replace(found.model, max_drift=0.5))
+
+    free, limited = night(0.01)
+    assert free.drift is None and 1.05 < free.solution.most_drift < 1.3
+    assert "could not be measured, and may be 1." in gate.oddities(free)[0]
+    assert gate.past_limits(limited)
+    free, limited = night(0.99)
+    assert 0.15 < free.drift < 0.3 and not gate.oddities(free) and not gate.past_limits(limited)
 
 
 def test_a_drift_that_is_no_number_holds_a_version_back():

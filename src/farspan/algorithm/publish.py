@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from farspan.algorithm.decision import Decision, columnwise, matrix
 from farspan.algorithm.job import Job, Source
-from farspan.algorithm.parent import beside_counts, read_parent
+from farspan.algorithm.parent import Packed, beside_counts, read_parent
 from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array
 from farspan.concurrency import both
@@ -19,7 +19,7 @@ from farspan.dataflow.messages import note
 from farspan.dataflow.parts import on_every_node, total
 from farspan.dataflow.site import Arrays
 from farspan.kernels import dense
-from farspan.parameters import Parameters
+from farspan.parameters import Parameters, rows_of
 from farspan.specs import Outside, Quality, Solution
 
 FLOAT32_RANGE = 1e3  # of variances, beyond which float32 leaves the first in the last's residual
@@ -50,6 +50,7 @@ class Components(NamedTuple):
     shortfall: float | None = None  # as in `Solution`
     outside: Outside | None = None  # the same
     counts: Array | None = None  # all items' rows, which are kept with that
+    spare_values: Array | None = None  # like `values`, for `Solution.spare_variances`
 
     @staticmethod
     def of(basis: Sequence[Directions], last: Decision, captured: list[float]) -> "Components":
@@ -71,6 +72,7 @@ class Orientation(Struct, frozen=True):
     drift_radians: list[float] | None = None
     rotation: bytes | None = None
     overlap: bytes | None = None
+    most_drift: float | None = None
 
 
 async def publish(
@@ -82,6 +84,8 @@ async def publish(
     """
     site, layout, columns, w = rows.site, rows.layout, rows.columns, found.strips
     spread = columns.total_spread if found.trace is None else found.trace / columns.scale**2
+    parent = await source.parent_solution() if job.has_parent else None
+    spared = (parent.spare_variances if parent else None) or []
 
     async def extremes_of(strip: int) -> Array:
         make = await w.part(strip)
@@ -92,12 +96,19 @@ async def publish(
 
     async def overlap_term(strip: int) -> Deferred:
         make, old = await both(w.part(strip), read_parent(site, job.layout, source, strip))
-        return lambda: inner(make(), np.nan_to_num(old.loadings(found.places(strip))).clip(-1, 1))
+        return lambda: inner(make(), _directions(old, found.places(strip), len(spared)))
+
+    def variances(values: Array) -> list[float]:
+        own: list[float] = (np.ldexp(values, -2 * columns.exponent) / (columns.rows - 1)).tolist()
+        return own
 
     async def decide() -> bytes:
         replies, along = await both(extremes(0), overlap())
         largest = extreme([row for reply in replies for row in reply])
-        axes = await site.compute(orient, largest, along if job.has_parent else None)
+        axes = await site.compute(orient, largest, along[:, : parent.k] if parent else None)
+        if parent:
+            both_variances = variances(found.values), parent.explained_variance + spared
+            axes = replace(axes, most_drift=await site.compute(_most_drift, along, *both_variances))
         if axes.overlap and found.along_parent is not None:
             shares = found.along_parent / (spread * columns.scale**2 or 1)
             axes = replace(axes, overlap=axes.overlap + shares.astype("<f4").tobytes())
@@ -139,9 +150,7 @@ async def publish(
         k=layout.k,
         rounds=len(found.quality.history) - 1,
         strip_width=layout.strip_width,
-        explained_variance=(
-            np.ldexp(found.values, -2 * columns.exponent) / (columns.rows - 1)
-        ).tolist(),
+        explained_variance=variances(found.values),
         total_variance=float(spread) / (columns.rows - 1),
         quality=found.quality,
         arithmetic=source.arithmetic,
@@ -153,8 +162,26 @@ async def publish(
         sketch=None if found.sketch is None else _signed(found.sketch, signs).tobytes(),
         shortfall=found.shortfall,
         outside=found.outside,
+        spare_variances=None if found.spare_values is None else variances(found.spare_values),
+        most_drift=axes.most_drift,
     )
     return solution, receipts
+
+
+def _directions(old: Packed, places: Array | slice, spares: int) -> Array:
+    """The parent's components, and so many of its spares."""
+    w = old.loadings(places)
+    if spares:
+        own = rows_of(old.spares[:, :spares], old.spared, places)
+        w = np.hstack([w, np.pad(own, ((0, 0), (0, spares - own.shape[1])))])
+    return np.asarray(np.nan_to_num(w).clip(-1, 1))
+
+
+def _most_drift(overlap: Array, new: list[float], old: list[float]) -> float:
+    """As if the parent's rows had no variance outside the directions for which it kept theirs."""
+    known = np.nan_to_num(old, posinf=0).clip(0)
+    rise = np.linalg.eigvalsh(np.diag(new) - overlap * known @ overlap.T)[-1]
+    return round(max(float(rise / (known[0] or new[0] or 1)), 0.0), 4)
 
 
 def _signed(sketch: Array, signs: Array) -> Array:
@@ -182,5 +209,5 @@ def orient(extremes: Array, overlap: Array | None) -> Orientation:
     left, cosines, right = np.linalg.svd(overlap, full_matrices=False)
     # Whole microradians, since arccos differs in its last bits between CPUs.
     drift = np.round(np.arccos(np.minimum(cosines, 1)), 6)
-    matrices = (a.astype("<f4").tobytes() for a in (left @ right, overlap))
-    return Orientation(signs.tolist(), drift.tolist(), *matrices)
+    rotation, signed = (a.astype("<f4").tobytes() for a in (left @ right, overlap))
+    return Orientation(signs.tolist(), drift.tolist(), rotation, signed)

@@ -15,6 +15,7 @@ USUAL_ROW_CHANGE = 0.1
 _NOTICEABLE_ROW_CHANGE = 0.01
 _DIGITS = 4
 _SURE = 4  # deviations
+_MOST_UNSEEN = 0.2  # of a drift: if it may be higher by more, it counts as not measured
 
 
 def measured(manifest: Manifest, parent: Manifest) -> Manifest:
@@ -22,17 +23,23 @@ def measured(manifest: Manifest, parent: Manifest) -> Manifest:
 
     That matrix ends with what the new rows have along the parent's components, which shows those
     that have faded though others of their strength have taken their place.
+
+    Without sketches, a new direction may have come from nothing or from a near-tie. The job's
+    `most_drift` then stays, and the drift is None if that is far above what can be seen.
     """
     new, old = manifest.solution, parent.solution
     assert new.overlap is not None
     rows = np.frombuffer(new.overlap, "<f4").reshape(-1, old.k).astype(np.float64)
     (overlap, shares), before = np.split(rows, [new.k]), np.array(old.explained_variance)
     lost = (before - shares * new.total_variance).max(initial=0) / (before[0] or 1)
-    seen = drift(overlap, np.array(new.explained_variance), before)
+    seen = max(drift(overlap, np.array(new.explained_variance), before), float(lost))
+    most = new.most_drift
+    if new.sketch and old.sketch and new.strip_width == old.strip_width:
+        seen, most = max(seen, _risen(overlap, new, old)), None
     return replace(
         manifest,
-        solution=replace(new, overlap=None),
-        drift=round(max(seen, float(lost), _risen(overlap, new, old)), _DIGITS),
+        solution=replace(new, overlap=None, most_drift=most),
+        drift=None if most and most > seen + _MOST_UNSEEN else round(seen, _DIGITS),
         row_changes=_row_changes(new, old),
     )
 
@@ -56,8 +63,7 @@ def _risen(overlap: Array, new: Solution, old: Solution) -> float:
 
     The sketches show it. Any change along other directions blurs them, by about 1 part in 20.
     """
-    if new.sketch is None or old.sketch is None or new.strip_width != old.strip_width:
-        return 0.0
+    assert new.sketch is not None and old.sketch is not None
     p = SKETCH_PROBES
     (now, probed), (before, _) = (
         np.hsplit(np.frombuffer(each, "<f4").reshape(p, -1).astype(np.float64), [p])
@@ -79,7 +85,7 @@ def _risen(overlap: Array, new: Solution, old: Solution) -> float:
 def past_limits(manifest: Manifest) -> list[str]:
     """Why the version must wait to be promoted, if it must."""
     reasons, model = [], manifest.model
-    if model.max_drift is not None and not (manifest.drift or 0) <= model.max_drift:
+    if model.max_drift is not None and not _most(manifest) <= model.max_drift:
         reasons.append(f"{_drift_words(manifest)}, above the limit of {model.max_drift:g}")
     if (limit := model.max_row_change) is not None:
         reasons += [
@@ -93,7 +99,7 @@ def past_limits(manifest: Manifest) -> list[str]:
 def oddities(manifest: Manifest) -> list[str]:
     """What is unusual about the version, in the measures for which its model sets no limit."""
     found, changes = [], manifest.row_changes
-    if manifest.model.max_drift is None and (manifest.drift or 0) > USUAL_DRIFT:
+    if manifest.model.max_drift is None and _most(manifest) > USUAL_DRIFT:
         found.append(_drift_words(manifest))
     if manifest.model.max_row_change is None:
         for site, change in changes.items():
@@ -114,8 +120,14 @@ def _row_changes(new: Solution, old: Solution) -> dict[str, float]:
     return {site: (now[site] - rows) / max(rows, 1) for site, rows in before.items() if site in now}
 
 
+def _most(manifest: Manifest) -> float:
+    """The drift, or the most that it may be if it could not be measured."""
+    return (manifest.solution.most_drift or 0) if manifest.drift is None else manifest.drift
+
+
 def _drift_words(manifest: Manifest) -> str:
-    return f"its drift from version {manifest.parent} is {manifest.drift:.3g}"
+    verb = "could not be measured, and may be" if manifest.drift is None else "is"
+    return f"its drift from version {manifest.parent} {verb} {_most(manifest):.3g}"
 
 
 def _row_words(site: str, change: float) -> str:
