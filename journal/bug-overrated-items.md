@@ -17,13 +17,17 @@ It is a fit, not a measurement. In four of five of those jobs, the published ite
 On 34 fresh jobs, the median error fell from 0.17 to 0.00 and the largest from 0.56 to 0.29. Three were over 0.2 too high, for twelve. One published only 16 items, rated 0.30 for a true 0.96.
 So that a wrong guess empties no model, a line with 85% of signal is rated 0.3 at least.
 
+That curve was too low where the values differ much, as on Gowalla, whose recall fell to 0.77: there the guides are right, and a faint line that follows them is too.
+So a line is also rated at its share of signal after denoising, times d / (d + 0.3), where d is that deviation of the logarithms, if that is higher. A night does so only for items that its
+parent published or that its counts show, or it would take in the empty items that the first job's counts barred. This curve alone would publish nothing of short, even rows.
+
 ## Items of no row
 
 The start, rounding and Rayleigh-Ritz leave something in every line, and a line that stood out of its errors was believed. No single count can tell an empty item from a rare one,
 but all counts together can: a first job fits a mixture to them, and rates no item over its chance of having rows. A night's counts are too noisy, so it gives
 an item that they do not show at most half of what its rating lacks.
 
-Where many items truly have as few rows as the counts' noise, the mixture cannot help: a job that missed nearly all of the variance still rated 31 of 75 empty items over 0.6.
+Where many items truly have as few rows as the counts' noise, the mixture cannot help: a job that missed nearly all of the variance still rated 31 of 75 empty items over 0.6, until [the price lowered them](bug-ratings-of-wrong-components.md).
 Believing only lines that also stood out before the last Rayleigh-Ritz changed nothing: the false ones did.
 
 ## Nights that lost half of their items

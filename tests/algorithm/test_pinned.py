@@ -30,9 +30,9 @@ PINNED = {  # cold, then warm
     "crowded binary": ["63a29b37079ab922", "f02054eff7fc5fe4"],
     "crowded private": ["308c9856dcbdf76e", "01deb5d21981f770"],
     "thin": ["af3d8d8b8501295d", "7b65c28de2edf0a1"],
-    "thin private": ["f961eb5458da94b3", "85990a16644c058d"],
+    "thin private": ["9eeb5eb3fdaafaba", "6b8f7d61fe68561a"],
     "thin wide": ["69f5918423ff69e2", "cbe7fe1c07764deb"],
-    "thin wide private": ["6e90e3d4abd25572", "b5dca0342638cb32"],
+    "thin wide private": ["a81c555761409352", "f0df18756f06d9f7"],
 }
 NEW_ROWS = 60
 SETTINGS = SolverSettings(max_privacy_cost=1)

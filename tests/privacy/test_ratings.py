@@ -5,8 +5,8 @@ import pytest
 
 from farspan.algorithm.privacy import ratings
 from farspan.report.accuracy import exact_pca
-from tests.algorithm import sweep
-from tests.privacy.test_figures import private
+from tests.algorithm import sweep, tables
+from tests.privacy.test_figures import private, thirds
 from tests.privacy.test_price import generated
 
 DROWNED = {
@@ -24,6 +24,16 @@ def cosines(sites, result):
     exact = exact @ (left @ right).T
     lengths = np.linalg.norm(w, axis=1) * np.linalg.norm(exact, axis=1)
     return (w * exact).sum(axis=1) / lengths.clip(1e-30)
+
+
+def overrating(sites, result):
+    """Of the published items, on average."""
+    return (result.reliability - cosines(sites, result))[result.reliability > 0].mean()
+
+
+def years(seed):
+    rng = np.random.default_rng(seed)
+    return tables.beside(tables.ones(rng, 12_000, 300), rng.integers(1940, 2010, 12_000))
 
 
 @pytest.mark.parametrize("name", DROWNED)
@@ -59,3 +69,49 @@ def test_nights_do_not_take_rare_items_for_empty_ones():
     for secret in range(8):
         result = private(sites, 4, result, secret=secret)
         assert result.solution.quality.resolved_items > 0.9 * first > 0.2
+
+
+def test_long_even_rows_of_few_tastes_are_rated_truly():
+    sites = generated(10_000, 7000, 60, "equal", sites=2, values="binary", tastes=5)
+    result = private(sites, 10)
+    assert (result.reliability - cosines(sites, result))[result.reliability > 0].mean() < 0.15
+
+
+def test_a_job_that_misses_nearly_everything_rates_no_item_of_no_row_reliable():
+    _, (sites, *_), k, *_ = sweep.case("private", 5001)
+    for secret in 5001, 1, 2:
+        assert (private(sites, k, secret=secret).reliability[300:] > 0.6).sum() <= 3
+
+
+@pytest.mark.parametrize("seed", [70113, 70394])
+def test_nights_rate_no_item_of_no_row_reliable(seed):
+    assert not [each for each in sweep.outcomes("private", seed) if "unused" in each.remark]
+
+
+def test_clear_lines_of_components_that_exact_pca_lacks_are_not_rated_highly():
+    """Four tastes top chance, and the noise picks the other four components."""
+    sites = generated(10_000, 2000, 15, "equal", sites=3, tastes=5)
+    result = private(sites, 8)
+    assert result.solution.quality.missed_estimate is not None  # it is no average
+    assert abs(overrating(sites, result)) < 0.2
+
+
+def test_items_that_a_column_of_years_drowns_are_not_rated_highly():
+    result = private(thirds(years(1)), 1)
+    assert result.reliability[-1] > 0.99 and 0 < np.quantile(result.reliability[:-1], 0.9) < 0.4
+
+
+def test_nights_do_not_lower_ratings_again_and_again():
+    sites = generated(20_000, 500, 8, "equal", sites=2, tastes=100, values="binary")
+    result = first = private(sites, 8)
+    assert first.reliability.all() and first.reliability.mean() < 0.9
+    for _ in range(5):
+        result = private(sites, 8, result)
+    assert result.reliability.mean() > 0.8 * first.reliability.mean()
+    assert abs(overrating(sites, result)) < 0.25
+
+
+def test_faint_lines_of_strong_tastes_are_published_with_true_ratings():
+    sites = generated(10_000, 15_000, 6, sites=6, values="binary")
+    result = private(sites, 32)
+    assert result.solution.quality.resolved_items > 0.15 and abs(overrating(sites, result)) < 0.15

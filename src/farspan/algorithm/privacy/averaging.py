@@ -116,7 +116,8 @@ async def refine(
     spares = cached(site, "average", rows.split.holders, mixed(stored, scales))
     history, errors = history[pace.opening :], _constant(rows, error)
     most = _cosines(rows, spares, ratings.agreement(rows.columns, capped[:k], ritz.values[:k]))
-    return State(basis, ritz, errors, trail, history, None, sigma, last, spares, most=most)
+    state = State(basis, ritz, errors, trail, history, None, sigma, last, spares, most=most)
+    return state._replace(distinct=ratings.distinct(capped[:k]))
 
 
 def _cosines(rows: Rows, stored: Block, agreement: float) -> Block:

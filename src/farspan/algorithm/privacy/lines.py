@@ -55,6 +55,7 @@ class State(NamedTuple):
     spares: Block | None = None  # to publish, in place of the weaker Ritz vectors
     precision: float = 0.0  # the sum over passes of one over the variance of a line's noise
     most: Block | None = None  # the highest cosine that an average bears out for each line
+    distinct: float = 0.0  # or else, as by `ratings.distinct`
 
 
 async def measured(
@@ -99,8 +100,10 @@ async def resolve(
         if (stray := _stray_errors(rows, strip, power, share, known)).any():
             share = shares(strip, lines, power, doubt := np.maximum(doubt, stray), known)
         vouched = ratings.vouched(rows.columns, rows.layout.span(strip), old)[:, None]
-        share = np.min([share, vouched, *(each() for each in most)], axis=0)
-        seen = power * reciprocal(power + doubt)
+        seen, share = power * reciprocal(power + doubt), np.minimum(share, vouched)
+        for each in most:  # only counts can bar an item of no row, and a night's are too noisy
+            trusted = (old.reliability[:, None] > 0) | (vouched == 1) if old else True
+            share = np.minimum(share, np.maximum(each(), seen * state.distinct * trusted))
         kept = np.sqrt(share * (1 - seen) * reciprocal(seen * (1 - share)))
         share = np.maximum(share, _least_cosine(lines, doubt / (rows.columns.rows * values)))
         whole = (share >= MIN_RELIABILITY) | bool(state.spares)
@@ -192,9 +195,16 @@ def _sure_spread(rows: Rows, strip: int) -> Array:
 
 
 def unresolved(old: Parent, m: int) -> Parent:
-    """The parent as it was before `resolve`, if it kept that: spares, components and cosines."""
+    """The parent as it was before `resolve`, if it kept that: spares, components and cosines.
+
+    Its ratings may be lower than those cosines, for faults of its components that no line can mend.
+    If it resolved all items, its spares end in what `discount.beside` has put there.
+    """
     spares, known, k = old.spares, old.reliability, old.components.shape[1]
-    if m == k or spares.shape[1] != m + 1 or (abs(spares[:, m] - known) * known > 1e-3).any():
+    if spares.shape[1] == m - k + 1 and np.array_equal(spares[:, -1] <= -1, known > 0):
+        taken = (-1 - spares[:, -1].astype(np.float32)).clip(0)
+        return old._replace(reliability=known + taken, spares=spares[:, :-1])
+    if m == k or spares.shape[1] != m + 1 or ((known - spares[:, m]) * known > 1e-3).any():
         return old
     w, cosines = spares[:, m - k : m].astype(np.float32), spares[:, m].astype(np.float32)
     return Parent(w / _STORED, old.mean, cosines, spares[:, : m - k])

@@ -15,6 +15,7 @@ _ARRIVING = 0.85  # of an average's noise: the codec rounds towards zero
 _AGREEMENT = -1.2, 6.1, 0.4  # log odds: at all, for the values' spread, and for their strength
 _CLARITY = -2.6, 2.7, 0.35  # the same: at all, for a line's share of signal, and for row length
 _LENGTHS = 4, 64  # of the rows in that fit
+_ALIKE = 0.3  # a deviation of the values' logarithms, at which half of a clear line is right
 _CLEAR = 0.85  # a share of signal
 _FAINT, _STEPS = 6, 4  # deviations of a count, and the bins in each
 _COUNTED = 4  # deviations
@@ -35,6 +36,15 @@ def agreement(columns: Columns, capped: Array, values: Array) -> float:
     strength = max(values.mean() * columns.rows / (chance or 1), 1e-9)
     signs = np.array([1, log(capped.clip(1e-30)).std(), log(np.array(strength))])
     return float(_chance((signs * _AGREEMENT).sum()))
+
+
+def distinct(capped: Array) -> float:
+    """The cosine of a denoised line that is clear of its errors, by how far the values differ.
+
+    Strong tastes guide their items' faint lines well, which `averaged` knows nothing of.
+    """
+    deviation = float(log(capped.clip(1e-30)).std())
+    return deviation / (deviation + _ALIKE)
 
 
 def averaged(columns: Columns, squares: Array, agreement: float) -> Array:

@@ -11,6 +11,7 @@ from farspan.algorithm.parent import Parent, read_parent
 from farspan.algorithm.privacy import averaging, davidson, dose, lines, mean, sizes, trace
 from farspan.algorithm.privacy.counting import Counted
 from farspan.algorithm.privacy.departures import faded
+from farspan.algorithm.privacy.discount import Discount, beside
 from farspan.algorithm.privacy.lookout import Watch
 from farspan.algorithm.privacy.noise import Trail
 from farspan.algorithm.privacy.pace import Pace
@@ -75,6 +76,7 @@ async def solve(
     watch = await watch.after(rows, guard, own_job, state)
 
     source.begin("price")
+    bounded, averaged = state.ritz.values, state.spares is not None
     state, reliability = await lines.resolve(rows, guard, state, parent if warm else None)
     resolved, entries = await _resolved(rows, reliability)
     basis, ritz = state.basis, state.ritz
@@ -92,11 +94,16 @@ async def solve(
         w = cached(site, "components by whole strips", whole.split.holders, w)
         reliability = chosen.scattered("reliability", reliability)
     origin = Origin(job, state, mean.is_blended(job, whole.columns), places, spares, sums, entries)
-    measured = await price(whole, guard, origin, _columns(w, np.arange(k)), scores, probes)
+    unsorted = _columns(w, np.arange(k))
+    measured = await price(whole, guard, origin, unsorted, scores, probes)
     for block in probes.scores, *scores.blocks:
         block.drop()
     cost = watch.cost(measured, whole.columns.rows)
     _check(job, cost, cost)
+    discount = Discount(whole.columns, measured, None if averaged else bounded, resolved)
+    rated = discount.applied(unsorted, places, reliability)
+    if spares and not state.spares:  # those have the lines' own cosines
+        spares = beside(spares, places, rated, reliability)
 
     order, history = np.argsort(-measured.values, kind="stable"), np.array(state.history)
     astray = math.hypot(whole.columns.sum_noise, measured.removed / whole.columns.scale)
@@ -117,11 +124,12 @@ async def solve(
         quality,
         trace=measured.trace,
         spares=spares,
-        reliability=reliability,
+        reliability=rated,
         places=places,
         along_parent=left * measured.values.sum() / ritz.values[:k].sum(),
         counts=counted.counts,
         outside=watch.kept,
+        spare_values=None if averaged else bounded[k:],
         shortfall=await shortfall(),
     )
 
