@@ -1,9 +1,12 @@
 """Real nodes keep their tiles from night to night, and give them up with the rows."""
 
+import os
 import re
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
 from multiprocessing import get_context
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -133,3 +136,19 @@ def test_tiles_leave_a_full_disk_and_go_with_their_dataset(tmp_path, pinned):
         nights.client.jobs.delete_model(nights.name)
         nights.client.rows.delete_dataset(nights.name)
         until(lambda: not sites_with_files() and not nights.metric("tile_rows_kept").total())
+
+
+@pytest.mark.parametrize("erasure", [False, True])
+def test_tiles_that_a_disk_has_damaged_are_laid_out_again(tmp_path, pinned, erasure):
+    """An erasure copies the tiles without a job."""
+    with federation_of(tmp_path, threads=2, memory_bytes=2**20) as federation:
+        nights = Nights(federation, pinned, top=3)
+        nights.fit()
+        pids = [federation.state(SITES[0], node).pid for node in federation.nodes(SITES[0])]
+        for link in [link for pid in pids for link in Path(f"/proc/{pid}/fd").iterdir()]:
+            with suppress(FileNotFoundError):
+                if "/scratch/" in os.readlink(link):
+                    np.memmap(link, np.uint8)[1000:1100] = 1
+        if erasure:
+            nights.erase_last(10)
+        assert nights.fit()["laid out by row"]

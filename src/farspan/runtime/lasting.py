@@ -1,7 +1,9 @@
 """The tiles that a node keeps between jobs. They are scratch, so they do not survive a restart."""
 
 import asyncio
+import logging
 import shutil
+import zlib
 from collections import Counter
 from contextlib import suppress
 from datetime import timedelta
@@ -14,6 +16,7 @@ from farspan.algorithm import lasting
 from farspan.algorithm.job import Shard
 from farspan.algorithm.lasting import Kept, TileOrder
 from farspan.arrays import Array
+from farspan.concurrency import together
 from farspan.dataflow.site import Arrays, Site
 from farspan.errors import FarspanError
 from farspan.failpoints import level
@@ -33,6 +36,8 @@ _TICK_S = 1.0
 _SPARE_DISK_SHARE, _AMPLE_DISK_BYTES = 0.1, 2**33
 _SHARDS_A_LISTING = 16  # which asks for some of each file
 NO_JOB = ""
+
+logger = logging.getLogger(__name__)
 
 
 class Matrix(NamedTuple):
@@ -57,6 +62,7 @@ class Entry(NamedTuple):
     kept: Kept
     key: Key
     cut: Cut
+    checksum: int | None = None  # of tiles on disk
 
 
 class TileCache:
@@ -93,6 +99,24 @@ class TileCache:
         entry = self._entries.get(slot)
         tiles = entry and self._scratch.get(entry.key)
         return (entry.kept, Crowded(*tiles)) if entry and tiles else None
+
+    async def checksum(self, key: Key, tiles: Arrays) -> int | None:
+        """For tiles that were just kept under a key, if that has put them on disk."""
+        if self._scratch.resident_bytes(key):
+            return None
+        return await self._host.compute(_checksum, tiles)
+
+    async def drop_damaged(self, matrix: Matrix) -> None:
+        """Before a job uses the tiles that others have left."""
+        await together(self._check(slot) for slot in self.slots() if slot.matrix == matrix)
+
+    async def _check(self, slot: Slot) -> None:
+        entry, found = self._entries.get(slot), self.get(slot)
+        if not entry or not found or entry.checksum is None:
+            return
+        if await self._host.compute(_checksum, found[1]) != entry.checksum:
+            logger.warning("tiles of dataset %s are damaged on disk", slot.matrix.dataset)
+            self.forget(slot)
 
     def set(self, slot: Slot, entry: Entry) -> None:
         self.forget(slot)
@@ -173,6 +197,7 @@ class TileCache:
 
     async def _renew(self, slot: Slot, listings: dict[tuple[Cut, int, int], Listing]) -> None:
         """Keep the rows of the earliest cut that can still be read. All nodes pick the same."""
+        await self._check(slot)
         entry, found = self._entries.get(slot), self.get(slot)
         if not entry or not found or not (ledger := self._ledger(slot.matrix)):
             return
@@ -189,8 +214,9 @@ class TileCache:
             return
         key = self._new_key()
         await self._host.io(self._scratch.keep_like, entry.key, key, left[1])
+        checksum = await self.checksum(key, left[1])
         if self._entries.get(slot) is entry:
-            self.set(slot, Entry(left[0], key, cut))
+            self.set(slot, Entry(left[0], key, cut, checksum))
         else:
             self._scratch.drop(key)
 
@@ -208,6 +234,9 @@ class JobTiles:
         generation = ledger.dataset.generation if ledger else -1
         self._matrix = Matrix(job.cut.dataset, generation, job.model.weighting)
         cache.open(job.job, self._matrix)
+
+    async def drop_damaged(self) -> None:
+        await self._cache.drop_damaged(self._matrix)
 
     def note_shards(self, count: int) -> None:
         self._cache.shards[self._cut.dataset] = count
@@ -231,10 +260,10 @@ class JobTiles:
         self, order: TileOrder, shard: int, kept: Kept, name: str, tiles: Arrays
     ) -> Arrays:
         self.forget(order, shard)
-        tiles = await self._site.keep(name, shard, tiles)
-        entry = Entry(kept, Key(self._job, name, shard), self._cut)
+        key, stored = Key(self._job, name, shard), await self._site.keep(name, shard, tiles)
+        entry = Entry(kept, key, self._cut, await self._cache.checksum(key, tiles))
         self._cache.set(Slot(self._matrix, order, shard), entry)
-        return tiles
+        return stored
 
     def forget(self, order: TileOrder, shard: int) -> None:
         self._cache.forget(Slot(self._matrix, order, shard))
@@ -249,6 +278,13 @@ class JobTiles:
             lambda: on_disk("rows", self._cache.rows.listing(self._cut, *listed)),
         )
         return listing.within(*slots_of(shard, count))
+
+
+def _checksum(tiles: Arrays) -> int:
+    checksum = 0
+    for array in tiles:
+        checksum = zlib.crc32(np.ascontiguousarray(array).reshape(-1).view(np.uint8).data, checksum)
+    return checksum
 
 
 def _listed(shard: int, count: int) -> tuple[int, int]:

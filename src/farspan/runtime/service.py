@@ -147,10 +147,14 @@ class Engine:
         self._sites[order.job] = site
         tiles = JobTiles(self.tiles, site, assignment)
 
+        async def solving() -> tuple[Solution, list[bytes]]:
+            await tiles.drop_damaged()
+            return await solve(site, job, source, tiles)
+
         async def program() -> tuple[Solution, list[bytes]]:
             current.set(site.trace)
             upkeep = first_of(self._trim_heap(), site.trace.watch_loop())
-            return await site.run(first_of(solve(site, job, source, tiles), upkeep))
+            return await site.run(first_of(solving(), upkeep))
 
         return site, program
 
