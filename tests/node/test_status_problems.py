@@ -9,6 +9,7 @@ from farspan.jobs.checkup import Checkup
 from farspan.node.status_api import DatasetStatus, NodeStatus, SiteStatus
 from farspan.node.status_problems import find_problems
 from farspan.runtime.order import Progress
+from farspan.versions.api import Loss
 
 HEALTH = SimpleNamespace(
     device_trouble=None,
@@ -73,3 +74,21 @@ def test_a_budget_gives_a_month_of_notice(nights, expected):
     )
     dataset = DatasetStatus(name="d", owner="a", exposure=budget, **sizes)
     assert severities(datasets=[dataset]) == expected
+
+
+def causes(*losses):
+    empty = {"nodes": [], "links": {}, "datasets": [], "models": {}, "jobs": []}
+    status = SiteStatus(site="a", node="n0", now_us=0, leader="n0", losses=list(losses), **empty)
+    return [problem.cause for problem in find_problems(status) if problem.subject == "b"]
+
+
+def test_two_restores_are_told_from_the_older_backup_on():
+    newer = Loss(site="b", witness="a", since_us=2 * 10**15, found_us=1)
+    older = Loss(site="b", witness="a", since_us=10**15, found_us=2)
+    assert causes(newer, older) == causes(older, newer) == causes(older) != causes(newer)
+
+
+def test_the_loss_of_a_deleted_dataset_hides_no_other():
+    deleted = Loss(site="b", witness="b", since_us=0, found_us=1, dataset="d")
+    restored = Loss(site="b", witness="a", since_us=10**15, found_us=2)
+    assert sorted(causes(deleted, restored)) == sorted(causes(deleted) + causes(restored))

@@ -39,7 +39,8 @@ def _of_site(status: SiteStatus) -> Iterator[Problem]:
 
 
 def _of_federation(status: SiteStatus) -> Iterator[Problem]:
-    behind = {loss.site: loss for loss in reversed(status.losses) if loss.settlement is None}
+    earliest_last = sorted(status.losses, key=lambda loss: loss.since_us)[::-1]
+    behind = {(x.site, x.dataset): x for x in earliest_last if x.settlement is None}
     for finding in map(loss_finding, behind.values()):
         yield Problem("critical", finding.subject, finding.cause, finding.advice)
     if not (sites := status.sites):
