@@ -14,6 +14,7 @@ from farspan.errors import Unavailable
 from farspan.failpoints import failpoint, level
 
 TEMP_SUFFIX = ".tmp"
+LEAST_RESERVE_BYTES = 2 * 2**20
 
 _making_folders = threading.RLock()
 _released: set[Path] = set()  # folders whose reserve was given up, so that `disk.full` spares them
@@ -76,6 +77,11 @@ class Reserve:
                     _released.discard(self._folder)
             if held_bytes < least_bytes:
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    def spare(self) -> None:
+        """Before a job's write: take the space back if it was given up, or raise Unavailable."""
+        if self._path.exists() and self._held_bytes() < LEAST_RESERVE_BYTES:
+            self.keep(LEAST_RESERVE_BYTES, LEAST_RESERVE_BYTES)
 
     def has_room(self, size_bytes: int) -> bool:
         """Whether a reserve of this size is held, or `keep` could make it."""

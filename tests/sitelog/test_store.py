@@ -7,6 +7,7 @@ from subprocess import PIPE
 
 import pytest
 
+from farspan.disk import LEAST_RESERVE_BYTES
 from farspan.errors import Unavailable
 from farspan.sitelog.journal import Write, origin
 from farspan.sitelog.keepers import first_roster
@@ -104,3 +105,10 @@ def test_a_scrub_keeps_other_processes_out(store, tmp_path):
     code = "import sqlite3, sys; sqlite3.connect(sys.argv[1], 0).execute('SELECT * FROM facts')"
     other = subprocess.run([sys.executable, "-c", code, tmp_path / "log.sqlite"], stderr=PIPE)
     assert b"database is locked" in other.stderr
+
+
+def test_many_small_entries_fit_in_half_of_the_least_reserve(store, tmp_path):
+    """A job that waits at a full site logs one every few seconds."""
+    for position in range(len(RECORDS) + 1, 600):
+        store.write(Write(1, 0, position, RECORDS[:1]))
+    assert sum(file.stat().st_size for file in tmp_path.iterdir()) < LEAST_RESERVE_BYTES / 2

@@ -6,6 +6,7 @@ import time
 from farspan.disk import write_atomically
 from farspan.errors import FarspanError, Unavailable
 from farspan.jobs.checkup import Checkup
+from farspan.rows.reserve import Reserves
 from farspan.sitelog.host import Host
 from farspan.transport.api import Method
 
@@ -23,8 +24,9 @@ CHECKUP: Method[None, Checkup] = Method("node.checkup", None, Checkup)
 class Examiner:
     """Answers `check_nodes` on one node."""
 
-    def __init__(self, host: Host) -> None:
+    def __init__(self, host: Host, reserves: Reserves) -> None:
         self._host = host
+        self._reserves = reserves
         self._write: asyncio.Task[str | None] | None = None
         self._write_began_s = 0.0
         host.rpc.serve(CHECKUP, self._check)
@@ -62,6 +64,8 @@ class Examiner:
             await self._host.io(write_atomically, path, bytes(PROBE_BYTES))
         except Unavailable as error:
             return str(error)
+        if await self._host.io(self._reserves.is_full):
+            return "has a full disk, and has given up its reserve"
         return None
 
 

@@ -35,7 +35,7 @@ class Inspector:
         self._runner = runner
         site.serve(INSPECT, self._inspect_for)
         self._reach = Reach(site)
-        Examiner(site.host)
+        Examiner(site.host, site.rows.store.reserves)
 
     async def status(self, name: str) -> JobStatus:
         site, runner = self._site, self._runner

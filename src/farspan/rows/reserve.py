@@ -5,12 +5,12 @@ import time
 from contextlib import suppress
 
 from farspan.config import COPIES
-from farspan.disk import Reserve
+from farspan.disk import LEAST_RESERVE_BYTES, Reserve
 from farspan.errors import Unavailable
 from farspan.sitelog.host import Host
 from farspan.transport.api import Method
 
-LEAST_BYTES, MOST_BYTES = 2 * 2**20, 2**30
+MOST_BYTES = 2**30
 SHARE = 1 / 16  # of a node's rows
 TIMEOUT_S = 1.0
 STARTING_S = 2.0  # a node that cannot join its site's log does not even hear of an erasure
@@ -21,21 +21,25 @@ RELEASE: Method[None, bool | None] = Method("rows.release_reserve", None, bool |
 
 
 class Reserves:
-    """A node that has given its reserve up takes no other rows until it has it back."""
+    """A node that has given its reserve up stores nothing but erasures until it has it back."""
 
     def __init__(self, host: Host) -> None:
         self._host = host
         self._own = Reserve(host.config.data_dir)
-        self._size_bytes = LEAST_BYTES
+        self._size_bytes = LEAST_RESERVE_BYTES
         host.rpc.serve(RELEASE, lambda _: host.io(self._release))
         host.keep_running("rows.reserve", self._release_while_stuck)
 
     def fit_to(self, stored_bytes: int) -> None:
-        self._size_bytes = min(LEAST_BYTES + int(SHARE * stored_bytes), MOST_BYTES)
+        self._size_bytes = min(LEAST_RESERVE_BYTES + int(SHARE * stored_bytes), MOST_BYTES)
 
     def keep(self) -> None:
         """Hold this node's reserve, or raise Unavailable. It blocks."""
-        self._own.keep(LEAST_BYTES, self._size_bytes)
+        self._own.keep(LEAST_RESERVE_BYTES, self._size_bytes)
+
+    def is_full(self) -> bool:
+        """Whether this node lacks its reserve, and the room to take it back. It blocks."""
+        return not self._own.has_room(LEAST_RESERVE_BYTES)
 
     async def release_where_full(self) -> None:
         """The site log needs room too, and without it nobody knows which nodes are live."""
@@ -56,7 +60,7 @@ class Reserves:
 
     def _release(self) -> bool:
         self._own.release_if_full()
-        return not self._own.has_room(LEAST_BYTES)
+        return self.is_full()
 
     async def _release_while_stuck(self) -> None:
         """A site without a working log cannot find out what it may delete."""

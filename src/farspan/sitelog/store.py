@@ -17,6 +17,7 @@ from farspan.sitelog.journal import Write
 from farspan.sitelog.messages import FORMAT, Checkpoint, Record
 
 CHECKSUM_BYTES = 4
+WAL_PAGES = 128  # each commit takes one, so the default would outgrow a full disk's reserve
 WRITE_VERSION_AT, LAST_WRITE_VERSION = 18, 2  # in SQLite's header, which has no checksum
 SCHEMA = f"""
     BEGIN;
@@ -163,6 +164,7 @@ class LogFile:
         self._file = self._path.open("rb")
         db.execute("PRAGMA locking_mode = EXCLUSIVE")  # also keeps a second node off this folder
         db.execute("PRAGMA journal_mode = WAL")
+        db.execute(f"PRAGMA wal_autocheckpoint = {WAL_PAGES}")
         db.execute("PRAGMA synchronous = FULL")
         (version,) = db.execute("PRAGMA user_version").fetchone()
         if version == 0:

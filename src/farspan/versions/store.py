@@ -15,7 +15,14 @@ from msgspec import Struct
 from numba import types
 from numpy.typing import NDArray
 
-from farspan.disk import reading_from, remove_leftovers, sync_path, write_durably, writing_to
+from farspan.disk import (
+    Reserve,
+    reading_from,
+    remove_leftovers,
+    sync_path,
+    write_durably,
+    writing_to,
+)
 from farspan.errors import BadInput, Unavailable
 from farspan.failpoints import failpoint
 from farspan.kernels.jit import Array, address, kernel
@@ -163,6 +170,7 @@ class BlockStore:
         """
         with writing_to(self._folder):
             failpoint("versions.before_write")
+            Reserve(self._folder.parent).spare()
             write_durably(self._path(name), payload)
             self._written_bytes[job_of(name)] += len(payload)
             if staged and self._written_bytes[job_of(name)] > CACHED_JOB_BYTES:
