@@ -1,14 +1,37 @@
-# A lone row's variance was priced too low
+# What outsized rows hide was priced too low
 
-**Found by** the seeded sweep, at seed 70231: 12 sites, 100 items, k = 1, and one row with three quarters of the component's variance.
+**Found by** the seeded sweep, and by an independent, model-run test of private jobs.
 
-**How it showed.** The job missed 11.4%, and reported under 1% for 8 of 10 secrets. Under 0.3.0, one of the 10 broke its bound. Its probes were not capped, and had the row itself.
+| rows | true miss | reported | now |
+| --- | --- | --- | --- |
+| One row with three quarters of the only component's variance (seed 70231) | 11.4% | 0.4% for 3 secrets of 10 | 38% |
+| 270 rows of one item 11 times, shorter than the usual ones | 10.1% | 0.8% | 11 to 13% |
+| One row at each of three sites, with 147 of the same item | 9.3% | 0.7% | 11 to 13% |
+| Heavy-tailed amounts (seeds 5077 and 50, on a large job's path) | 14.9% and 1.5% | 6.0% and 0.4% | 20% and 2.5% |
+| A site of 15 rows that are all alike | 25% | 0.3% | 66% |
 
-**Cause.** A lone row's variance leaves with 10% of noise, and was raised by only 3%. The other sites' variance along the row is taken to be that of a typical direction, which is too little on few items.
-With both errors, the row seemed to stay just under the component.
+**Cause.** Caps and scaling keep such rows from the passes, and their directions may not leave. The price searched only the longest tenth of the rows, about the site's own mean.
+It then guessed how far what it found lay along other sites' rows and along the spares: a quarter, a typical direction's share, at most 1.25 times the first spare.
 
-**Fix, in part.** If rows were scaled down, a lone row's variance is raised by two deviations of its noise. Without that condition, a flat spectrum's cost was overstated tenfold.
+**Fix.** `privacy/outsized.py` replaces the guesses by Ky Fan's inequality. Each site finds the largest variances outside the components, about the pooled mean, of its outsized rows and of all its rows.
+No variance outside can be above the spares' plus the sum of the first, or above the sum of the second. Three deviations of their noise are added.
 
-**Still open.** 3 of the same 10 secrets break the bound. The row's direction may not leave, so no other site can measure along it. Pricing the length of what the probes' cap takes as a coupling with that row was not tried.
+A site of under about 25 rows also took its own mean off its squares, and nothing put that back: a variance of 2.03 was published as 0.06, with a `variance_error` of 4%.
+It now does so only if it is not much smaller than the others. The variance is then spread as any outsized row's is, and `variance_error` says so.
 
-**Tests.** The last of `tests/privacy/test_trends.py`, and `tests/known/test_answers.py`.
+## What failed
+
+| attempt | outcome |
+| --- | --- |
+| A margin of two deviations on a lone row's variance | 3 of 10 secrets still broke the bound. |
+| Counting only the part of a row that scaling takes | The Gram matrices' caps take more: 0.6% for a true 1.5%. |
+| The sum of the sites' own variances in every job | Each leans to its own rows. Of 75 cheap trial jobs, 45 were refused, for 1. |
+| Counting the longest 0.1% of the rows as outsized, or those over twice the 99th percentile | Heavy users on a flat spectrum: 1 to 2.6% for a true 0.1 to 0.5%. |
+| Judging a small site's rows by the pooled mean square | A night's noise on that is many times the truth. |
+
+A site could rule out more if it told the usual rows' variance along an outsized row. For a row of one item, that would name the item.
+
+**Cost.** 128 bytes in each `variance` message. A site with such rows makes nine more products of 16 columns.
+A row that does no harm can get a job refused, if it would lift the first spare above the last component.
+
+**Tests.** `tests/privacy/test_hidden_rows.py`.

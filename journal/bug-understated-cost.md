@@ -31,7 +31,5 @@
 Of those 22, 14 overrate items that no row has. Four of the six are one chain on a few large values, under the default limit; the other two report 18% and 43%.
 Some of these seeds guided the fixes, and the check of private variances was eased in between by what `variance_error` declares.
 
-## Still open
-
-A dear job can still break its bound: 14.9% for 7.2% on large amounts at k = 1. So can a cheap one beside a lone row of 0.8 times its only component, at twelve sites: 11.4% for 0.4%. `tests/known/test_answers.py` shows both.
+[A bound on outsized rows](bug-lone-row-under-a-component.md) has since replaced the two fixes for one item's large amounts.
 Sending the spares' variances on the rows as loaded was tried for large values. Near ties mixed the item over three spares, so it showed half of the gain, and more would have left a site.

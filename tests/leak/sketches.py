@@ -17,7 +17,7 @@ from farspan.keystream import KEY_BYTES
 OBSERVER = "site00"
 BY_COMPONENT = "squares", "variances", "loud"
 # Numbers for a whole site, which name no item
-SINGLE = "misplaced", "spread", "scalars", "offset_variance"
+SINGLE = "misplaced", "spread", "scalars", "offset_variance", "outsized"
 READ = {*BY_COMPONENT, *SINGLE, "sums", "offsets", "probed", "spikes", "marks"}
 assert set(report.Report._fields) == READ, "the search must read every field of `variance`"
 

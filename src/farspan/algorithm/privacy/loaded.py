@@ -48,6 +48,19 @@ def on_directions(rows: Rows, guard: Guard, name: str, directions: Directions) -
     return Block(directions.scores.width, part)
 
 
+def product(rows: Rows, strips: Block, lacking: Array) -> Block:
+    """X'Z for the rows of which those are the scores. `lacking` is (1 - the rows' factors) @ Z."""
+
+    def add(strip: int, make: Deferred) -> Array:
+        lines, mean = make(), rows.columns.mean[rows.layout.span(strip)] * rows.columns.scale
+        return np.asarray(lines + np.outer(mean, lacking), lines.dtype)
+
+    async def part(strip: int) -> Deferred:
+        return partial(add, strip, await strips.part(strip))
+
+    return Block(strips.width, part) if lacking.any() else strips
+
+
 def _along_mean(rows: Rows, name: str, w: Block, places: Places) -> Callable[[], Awaitable[Array]]:
     async def term(strip: int) -> Deferred:
         make, mean = await w.part(strip), rows.columns.mean[rows.layout.span(strip)]

@@ -11,21 +11,18 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.algorithm.job import Job, Source
-from farspan.algorithm.local_svd import principal_axes
-from farspan.algorithm.privacy import dose, lines, noise, sizes, spikes
+from farspan.algorithm.privacy import dose, lines, loaded, noise, outside, sizes, spikes
 from farspan.algorithm.privacy.noise import Trail
 from farspan.algorithm.privacy.pace import Pace
 from farspan.algorithm.privacy.price import Price, dearness
-from farspan.algorithm.privacy.sizes import Guard, RowSizes
+from farspan.algorithm.privacy.sizes import Guard
 from farspan.algorithm.probes import fixed_probes
 from farspan.algorithm.rounding import EXACT, Precision
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array
 from farspan.codec.exact import pack
-from farspan.codec.matrices import mirrored
-from farspan.dataflow.blocks import Block, Deferred, cached, combine, inner, mixed
-from farspan.dataflow.messages import Message, note, pooled
-from farspan.dataflow.parts import total
+from farspan.dataflow.blocks import Block, Deferred, cached
+from farspan.dataflow.messages import Message, pooled
 from farspan.specs import Outside
 
 _WIDTH, _STEPS = 28, 5  # directions, and products with them
@@ -148,59 +145,11 @@ def _unseen(now: Array, before: Array, values: Array, fair: bool) -> float:
 
 
 async def _searched(rows: Rows, guard: Guard, round: int, w: Block, cap: float) -> list[Array]:
-    """The site's own figures, by shifted subspace iteration, and a digest of `w`."""
-    spent = fixed_probes(rows, f"start of lookout {round}", _WIDTH)
-    earlier, shift = None, 0.0
-    for step in range(_STEPS):
-        number = round * _STEPS + step
-        weights = await _whitened(rows, guard, number, cap, spent.scores, earlier, shift)
-        precision = EXACT if rows.layout.textbook else Precision("int8", 12)
-        product = rows.loadings(f"lookout {number}", weights, max(rows.count, 1), precision)
-        size = (w.width + _WIDTH) * _WIDTH + sizes.DIGEST_WORDS
-        sums = await lines.noted(rows, "lookout", number, [w, product.strips], _overlaps, size)
-        flat, digest = np.split(sums, [-sizes.DIGEST_WORDS])
-        along, gram = np.split(flat.reshape(-1, _WIDTH), [w.width])
-        values = np.linalg.eigvalsh(mirrored(gram) - along.T @ along)[::-1].clip(0)
-        spent.drop()
-        if earlier:
-            earlier.drop()
-        earlier, shift = product.scores, values[-1] / 2
-        rest = mixed([product.strips, w], np.vstack([np.eye(_WIDTH), -along]))
-        spent = lines.spread_out(rows, f"lookout {number}", rest)
-    product.scores.drop()
-    return [values[:_TOLD], digest]
-
-
-def _overlaps(w: Array, found: Array) -> Array:
-    both = inner(w, found, precise=True), inner(found, found, precise=True)
-    return np.append(np.vstack(both), sizes.digest(w))
-
-
-async def _whitened(
-    rows: Rows, guard: Guard, number: int, cap: float, z: Block, earlier: Block | None, shift: float
-) -> Block:
-    """The next weights: the scaled rows' shifted scores, made orthonormal and scaled again."""
-
-    def shifted(factors: Array, scores: Deferred, old: Deferred | None) -> Array:
-        new = scores() * factors
-        return np.asarray(new - old() * (shift / factors) if old else new, rows.float_type)
-
-    async def parts(shard: int) -> tuple[Array, Deferred]:
-        factors = sizes.weights(RowSizes(*await guard.sizes(shard)).lengths, cap)[:, None]
-        old = await earlier.part(shard) if earlier else None
-        return factors, partial(shifted, factors, await z.part(shard), old)
-
-    async def term(shard: int) -> Deferred:
-        make = (await parts(shard))[1]
-        return lambda: inner(a := make(), a, precise=True)
-
-    async def solve() -> bytes:
-        return pack(principal_axes(mirrored(await gram()), _WIDTH)[1], compress=False)
-
-    async def part(shard: int) -> Deferred:
-        factors, make = await parts(shard)
-        return lambda: combine([make], mix) * factors.astype(rows.float_type)
-
-    gram = total(rows.site, f"lookout's gram {number}", guard.sizes.units, term)
-    (mix,) = (await note(rows.site, "lookout's mix", number, solve)).arrays(("f8", _WIDTH, _WIDTH))
-    return Block(_WIDTH, part)
+    """The site's own figures, and a digest of `w`."""
+    precision = EXACT if rows.layout.textbook else Precision("int8", 12)
+    search = outside.Search(rows, guard, w, lambda own: sizes.weights(own.lengths, cap), precision)
+    probes = fixed_probes(rows, name := f"start of lookout {round}", _WIDTH)
+    start = loaded.on_directions(rows, guard, name, probes)._replace(drop=probes.drop)
+    found = await search.run(f"lookout {round}", start, _STEPS)
+    found.scores.drop()
+    return [found.values[:_TOLD], found.digest]

@@ -15,7 +15,7 @@ import numpy as np
 
 from farspan.algorithm.columns import Columns
 from farspan.algorithm.job import Job
-from farspan.algorithm.privacy import loaded, probing, spikes, trace
+from farspan.algorithm.privacy import loaded, outsized, probing, spikes, trace
 from farspan.algorithm.privacy.basis import Ritz
 from farspan.algorithm.privacy.lines import SCOUTS, State
 from farspan.algorithm.privacy.noise import count_noise, price_exposure, probes_exposure
@@ -53,8 +53,6 @@ _EVENNESS, _GAPS, _LEAST_HEADROOM = (0.3, 0.75), ((0.9, 0.45), (0.9, 0.62)), 0.1
 _MANY_PASSES = 6
 _PLATEAU = 0.05, 0.1  # of eigenvalue k: how far below it the last spares lie on one, and off one
 _STIRRED = 0.015, 0.025  # residuals: from which components may have slid off their peaks there
-# Large values whose rows were scaled down by this share of the variance may pile up on an item.
-_SOME_SCALED, _MOST_LOWERED = 0.002, 1.25
 _DEAR = 0.01, 0.03  # costs. Below them, lone rows would make a job dear for nothing.
 _NEAR_TIES = 0.6  # of a dear job's residuals: what they miss of a flat spectrum
 # Where further passes would gain about this much, residuals point above that eigenvalue.
@@ -123,7 +121,7 @@ async def price(
         each = "f8", k
         forms = each, each, ("u8", agreed.shown, k), each, each, ("f8", 3), ("f8", 3), ("f8", 5)
         rest = ("f8", spikes.SPIKES), ("i1", spikes.SPIKES, p), ("f8", checked), ("f8", 1)
-        reports = [Report(*m.arrays(*forms, *rest)) for m in messages]
+        reports = [Report(*m.arrays(*forms, *rest, ("f8", 2, outsized.TOLD))) for m in messages]
         near = (
             await beside() if spares and any(r.spikes.any() for r in reports) else np.ones((p, 0))
         )
@@ -141,7 +139,8 @@ async def price(
     search = spikes.Search(rows, guard, w, places, scores, probed, along)
     inside = agreed.shown >= _PROBES[0]  # with fewer, no residual is reported
     own = origin.sums, origin.resolved_entries
-    asked = Asked(pooled_values, state.ritz.noise, agreed, inside, checked, *own)
+    hidden = await outsized.searched(rows, guard, w, places, pooled_values)
+    asked = Asked(pooled_values, state.ritz.noise, agreed, inside, checked, *own, hidden)
     report = reporter(search, outlet, asked)
     answered = await pooled(site, ("variance", "price"), 0, send, answer)
     values, residuals, scalars = answered.arrays(("f8", k), ("f8", range(0, k + 1, k)), ("f8", 6))
@@ -243,14 +242,13 @@ def _appraised(
     (probed, free, lengths), loud = _outside(probed, along), np.square(joint.loud)
     signed = np.square(probed).sum(axis=0) / free - joint.variances + loud
     squares = np.maximum(signed, loud)
-    outsized = joint.scalars[3] > max(_SOME_SCALED * whole, _FAR * np.sqrt(joint.spread[2]))
     others, couplings = np.zeros(0), np.zeros(len(values))
     if (found := np.concatenate([r.spikes for r in reports])).any():
         marks = np.concatenate([r.marks for r in reports])
         own = np.array([r.spread[:2].sum() for r in reports]).clip(0)
         chances = (whole - values.sum()) / columns.used_count * own / (own.sum() or 1)
         others, strongest = spikes.joined(
-            found, marks, beside, whole / n, chances, columns.used_count, outsized
+            found, marks, beside, whole / n, chances, columns.used_count
         )
         couplings = _couplings(strongest[: len(along)], probed, squares)
     least = max(values.min(), 1e-6 * values.max())
@@ -282,16 +280,14 @@ def _appraised(
     added = _SURE * errors * errors / (np.sqrt(errors @ errors) or 1)
     mended = (slopes * (signed - np.square(couplings)) + added)[values.argmin()].clip(0)
     displaced = np.clip(others.max(initial=0) - values.min() - mended, 0, mended)
-    gain += spikes.gain(values, others, couplings) - displaced
+    trends = spikes.gain(values, others, couplings)
+    spares = _unbounded_spares(values, state.ritz)[:-SCOUTS]
+    figures = np.array([r.outsized for r in reports])
+    covers = np.sqrt([r.spread[2] for r in reports])
+    hidden = outsized.gain(values, spares, figures, covers, joint.loud) - slopes @ loud
+    gain += max(trends, hidden) - displaced
     gain += spikes.gain(values / (1 + max(joint.misplaced[0], 0)), rivals, np.zeros(len(values)))
     gain += blurred + _UNSETTLED_SHARE * missed * missed / (missed + _UNSETTLED) * values.sum()
-    if outsized:
-        each = np.array([r.spikes for r in reports])
-        piled = dearness(gain / (values.sum() + gain or 1)) * spikes.piled(values, each)
-        # Or they are the first spare's, which scaling has lowered.
-        spare = state.ritz.values[len(values) :][:1] * _MOST_LOWERED
-        spare = np.minimum(spare, each.max(axis=1).clip(0).sum())
-        gain += max(piled, spikes.gain(values, spare, np.zeros(len(values))))
     doubt = 2 * np.sqrt(joint.scalars[1])
     captured, gain = values.sum() - doubt, min(gain, _MOST_PROBED * joint.scalars[0])
     cost = min(1, (gain + astray) / (captured + gain)) if captured > 0 else 1.0

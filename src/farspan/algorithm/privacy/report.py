@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.algorithm.columns import Columns
-from farspan.algorithm.privacy import peaks, sizes, spikes, trace
+from farspan.algorithm.privacy import outsized, peaks, sizes, spikes, trace
 from farspan.algorithm.privacy.noise import LEAST_SIGMA, Outlet
 from farspan.algorithm.privacy.probing import Probing
 from farspan.algorithm.privacy.scores import Chunks
@@ -34,6 +34,7 @@ _BEYOND, _MOST_PART = 2, 4  # the longest row that counts: times the company's, 
 BLUR = 0.03  # the noise on a sum of what lies beyond, relative to it
 _PEAKS = 1 / 3  # of sigma: the noise on a component's squares, over a row's largest part
 _MOST_PEAKS = 1e-3  # of a value: the most that all sites' such noise may be
+_MINOR = 4  # times fewer rows than the average site
 _SURE, _FAR = 3, 5  # deviations
 
 
@@ -47,6 +48,7 @@ class Asked(NamedTuple):
     checked: int  # along how many probes the rows' sums leave
     sums: trace.OwnSums
     resolved_entries: float  # this site's, exactly
+    outsized: Array  # as from `outsized.searched`
 
 
 class Report(NamedTuple):
@@ -66,6 +68,7 @@ class Report(NamedTuple):
     marks: Array
     offsets: Array  # the rows' sums along a few probes, if the mean is to be checked
     offset_variance: Array
+    outsized: Array
 
 
 class _Bounds(NamedTuple):
@@ -235,7 +238,9 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
         noise = np.maximum(sigma * usual, (sigma * _PEAKS * peak * peak).clip(0, most))
         noise *= np.square(scales)
         excess = sweep.excess
-        if outlet.private and not white and rows.layout.settings.centre:  # it tells no `sums`
+        # A site of few rows tells no `sums`. If others have most rows, theirs mend the centre.
+        minor = _MINOR * rows.count * len(site.sites) < rows.columns.rows
+        if outlet.private and not white and not minor and rows.layout.settings.centre:
             excess = (excess - np.square(sweep.scores) / max(rows.count, 1)).clip(0)
         squares = outlet.noised("squares", sweep.squares, noise)
         between = np.square(sweep.sums) / max(rows.count, 1)
@@ -271,6 +276,7 @@ def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], 
             *found,
             outlet.noised("offsets", sweep.offsets[: asked.checked], cover),
             np.array([cover * cover * outlet.private]),
+            outsized.shown(outlet, asked.outsized, square),
         )
 
     async def report() -> Report:

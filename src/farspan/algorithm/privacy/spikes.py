@@ -36,10 +36,8 @@ _POINTING = 0.4  # the cosine with all rows' probes, from which the other rows' 
 _ALONE = 0.1  # of eigenvalue k: the variance from which a spike without marks may matter
 _MOST_ALONE = 8  # such spikes of a site
 _UNMARKED = 0.25  # of it, which is taken to be the strongest trend's
-_PILED = 0.75  # of the other sites' spikes, which is taken to lie along the largest
 _FEW_ITEMS = 50, 300  # among which all of it is, and from which no more than that is
 _BLUR = 0.1, 0.004  # the noise on a variance, relative to it: without marks, and with them
-_LONE_MARGIN = 2 * _BLUR[0]  # so that this noise seldom hides that a lone row tops a component
 _ALIKE = 2.0  # deviations by which marks must agree
 _MOST_RAISED, _SLIGHT = 0.3, 0.15  # of a joint variance, and of a site's even part in it
 _SUMMED, _LEANING = 0.75, 1.5  # of the way to the sites' sum, and mean rows too many at each
@@ -246,7 +244,6 @@ def joined(
     row: float,
     chances: Array,
     items: int,
-    outsized: bool,
 ) -> tuple[Array, Array]:
     """All sites' spikes, of which like ones add up: the variances, and the strongest one's probes.
 
@@ -254,7 +251,6 @@ def joined(
     sum of the sites' own is too high: each leans to its own rows, whose mean square is `row`, and
     to its own mix of the `spares` (probes, any). A site without a like spike still adds its one of
     the `chances`. The weights are from journal/privacy-noise.md.
-    Only if some rows are `outsized` can a spike be a lone row's.
     """
     some = np.flatnonzero(spikes > 0)
     lengths, marks, site = np.sqrt(spikes[some]), marks[some].astype(np.float64), some // SPIKES
@@ -297,20 +293,8 @@ def joined(
     joint[top] += np.maximum(max(crowding, _UNMARKED) * unmarked, hidden).sum()
     if not marked[strongest := abs(axes[:, top]).argmax()]:
         joint[top] += max(crowding, veiled[strongest]) * beside.sum()
-        joint[top] += _LONE_MARGIN * spikes[some][strongest] * (outsized and not veiled[strongest])
     joint *= _SURE + _BESIDE * spared * (1 - spared) * (spared < _SPARED)
     return joint, ways[:, joint.argmax()] * np.sqrt(len(ways))
-
-
-def piled(values: Array, spikes: Array) -> float:
-    """What more the spikes (sites, any) would add if the sites' largest lay along each other.
-
-    Large values in a few rows at each site may be one item's, and have no marks to show it.
-    """
-    ranked, none = np.sort(spikes.clip(0), axis=1), np.zeros(len(values))
-    largest = ranked.max(axis=0)
-    together = largest + _PILED * (ranked.sum(axis=0) - largest)
-    return gain(values, together, none) - gain(values, largest, none)
 
 
 def gain(values: Array, others: Array, couplings: Array) -> float:

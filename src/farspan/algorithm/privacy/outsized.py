@@ -1,0 +1,138 @@
+"""What outsized rows may hide: a bound on the variances outside the components.
+
+Those are rows that were scaled down, the few that are far longer than any others, and all of a
+small site's. The passes see little of them, and their directions may not leave. So no site can
+tell whether they lie along another site's, or along the spares, and the bound assumes that they do.
+The largest j eigenvalues of a sum add up to no more than those of its parts (Ky Fan). That gives:
+- the spares, which stand for the usual rows, plus each site's outsized rows;
+- each site's rows, all of them. This one is close where few items have the variance.
+"""
+
+import math
+from collections.abc import Callable
+from functools import partial
+
+import numpy as np
+
+from farspan.algorithm.privacy import loaded, outside, sizes, spikes
+from farspan.algorithm.privacy.noise import Outlet
+from farspan.algorithm.privacy.sizes import Guard, RowSizes
+from farspan.algorithm.probes import fixed_probes
+from farspan.algorithm.publish import Places
+from farspan.algorithm.rounding import EXACT, Precision
+from farspan.algorithm.rows import Rows
+from farspan.arrays import Array, reciprocal
+from farspan.codec.exact import pack
+from farspan.dataflow.blocks import Block, Deferred, mixed
+from farspan.dataflow.messages import note
+from farspan.dataflow.parts import total
+
+TOLD = 8  # variances of each kind that leave a site
+_WIDTH, _STEPS = 16, (4, 5)  # directions, and products with them for each kind
+# A row is too long from this many times the site's eighth longest, which the heaviest users seldom
+# are, if one at each site would also make this share of eigenvalue k.
+_LONGER, _LONE = 3, 0.25
+_SMALL = 64, 0.01  # a site's rows, or its share of all
+_HARMLESS = 2.5e-4  # of the components' variance: what all sites' outsized rows may have unsearched
+_ROUGH, _MOST_RESTORED = Precision("int8", 20), 2**8  # beyond that factor, products are exact
+_BLUR, _COVER = 0.03, 0.25  # the noise: of the outsized rows' largest variance, and of a usual one
+_SURE = 3  # deviations
+
+
+async def searched(rows: Rows, guard: Guard, w: Block, places: Places, values: Array) -> Array:
+    """The site's largest sums of squares outside `w`: of its outsized rows, and of all its rows.
+
+    All are zero if those rows cannot matter beside its `values`. Call it at all nodes.
+    """
+    sites, longest = len(rows.site.sites), _longest(rows, guard, values.min())
+
+    def outsized(own: RowSizes) -> Array:
+        return np.asarray((own.factors < 1) | (own.lengths > longest))
+
+    def of_shard(own: RowSizes) -> Array:
+        factors = own.factors[some := outsized(own)]
+        return np.append(sizes.histogram(own.lengths[some] / factors), sizes.histogram(1 / factors))
+
+    async def term(shard: int) -> Deferred:
+        return partial(of_shard, RowSizes(*await guard.sizes(shard)))
+
+    async def make() -> bytes:
+        lengths, restored = np.split(await counted(), 2)
+        squares = lengths @ np.square(sizes.height(np.arange(sizes.RUNGS)))
+        matters = squares * sites > _HARMLESS * values.sum()
+        return pack(np.array(sizes.quantile(restored, 1) * matters))
+
+    def search(chosen: Callable[[RowSizes], Array | bool]) -> outside.Search:
+        precision = EXACT if rows.layout.textbook or most > _MOST_RESTORED else _ROUGH
+        whole = _on_all_items(rows, w, places)
+        return outside.Search(
+            rows, guard, whole, lambda own: chosen(own) / (most * own.factors), precision
+        )
+
+    counted = total(rows.site, "outsized rows", guard.sizes.units, term)
+    most = float((await note(rows.site, "outsized", 0, make)).arrays(("f8",))[0])
+    if not most:
+        return np.zeros((2, TOLD))
+    probes = fixed_probes(rows, "start of outsized", _WIDTH)
+    start = loaded.on_directions(rows, guard, "start of outsized", probes)
+    few = await search(outsized).run("outsized rows", start, _STEPS[0])
+    # A direction that only just tops the usual rows' would take many steps from a random start.
+    first, lengths = np.arange(_WIDTH) < TOLD, np.sqrt([few.values[0], rows.columns.used_count])
+    halves = np.array([first, ~first]) * reciprocal(lengths)[:, None]
+    both = mixed([few.scores, start], np.vstack(list(map(np.diag, halves))))
+    every = await search(lambda _: True).run("loaded rows", both, _STEPS[1])
+    for drop in probes.drop, few.scores.drop, every.scores.drop:
+        drop()
+    return np.array([found.values[:TOLD] * most * most for found in (few, every)])
+
+
+def _longest(rows: Rows, guard: Guard, weakest: float) -> float:
+    """The length from which a row is outsized. A small site has no say in the passes' caps."""
+    if rows.count <= max(_SMALL[0], _SMALL[1] * rows.columns.rows):
+        return -math.inf
+    eighth = sizes.accompanied(guard.survey.lengths, 1)
+    return max(_LONGER * eighth, math.sqrt(_LONE * weakest / len(rows.site.sites)))
+
+
+def _on_all_items(rows: Rows, w: Block, places: Places) -> Block:
+    def widened(strip: int, make: Deferred) -> Array:
+        own = make()
+        whole = np.zeros((rows.layout.items(strip), w.width), own.dtype)
+        whole[places(strip)] = own
+        return whole
+
+    async def part(strip: int) -> Deferred:
+        return partial(widened, strip, await w.part(strip))
+
+    return Block(w.width, part)
+
+
+def _deviations(largest: Array, covers: Array) -> Array:
+    return np.asarray(np.hypot(_BLUR * largest, _COVER * covers))
+
+
+def shown(outlet: Outlet, figures: Array, cover: float) -> Array:
+    """As they may leave. `cover` is the noise for a usual row's square."""
+    deviation = _deviations(figures[0, 0], np.asarray(cover)) * figures.any()
+    return outlet.noised("outsized", figures, deviation)
+
+
+def gain(values: Array, spares: Array, figures: Array, covers: Array, couplings: Array) -> float:
+    """The most that exact PCA may add to the `values`, by what all sites have `shown`.
+
+    The `spares` are the usual rows' next variances, as far as they are known.
+    """
+    searched, k = figures.any(axis=(1, 2)), len(values)
+    if not searched.any():
+        return 0.0
+
+    def extended(variances: Array) -> Array:
+        """None of the later ones is above the last."""
+        return np.pad(variances, (0, k), "edge")[:k]
+
+    each = _deviations(figures[:, 0, 0].clip(0) / (1 - _SURE * _BLUR), covers) * searched
+    margins = _SURE * math.hypot(*each) * np.diff(np.sqrt(np.arange(TOLD + 1)))
+    few, every = (extended((kind + margins).clip(0)) for kind in figures.sum(axis=0))
+    usual = extended(spares if len(spares) else values).clip(0, values.min())
+    bounds = [usual + few, every][: 1 + searched.all()]
+    return min(spikes.gain(values, others, couplings) for others in bounds)
