@@ -21,6 +21,7 @@ from farspan.inputs.files import File
 from farspan.inputs.ids import as_texts
 from farspan.inputs.lines import LineBlock, read_blocks
 from farspan.inputs.odd_lines import (
+    check_no_comment,
     check_no_other_header,
     check_no_stray_quote,
     check_not_the_header,
@@ -36,6 +37,9 @@ TITLE_LINES = 10
 PADDING = " \t\xa0\ufeff"
 DATE = r"\d{4}-\d\d-\d\d([ T].*)?"
 NUMERIC_TIME = r"(1\d|[6-9])\d{8}(\.\d+|(\d{3})*)|(19|20)\d\d[01]\d[0-3]\d"  # Unix's, or 20270105
+COMPACT_TIME = r"(19|20)\d\d(0\d|1[0-2])[0-3]\d(T?[0-2]\d[0-5]\d([0-5]\d(\.?\d{3,6})?)?Z?)?"
+RECENT_TIME = r"(1[2-9]|2[01])\d{8}(\.\d+|(\d{3}){0,3})"  # Unix's, from 2008 on
+YEAR_S = 366 * 86_400
 
 
 def open_delimited(file: File, options: ReadOptions) -> Source:
@@ -116,7 +120,8 @@ def _choose(file: File, dialect: Dialect, options: ReadOptions) -> Choice:
 def _check_could_be(role: str, column: str, texts: list[str]) -> None:
     """Order gives no role to a column that holds times or line numbers."""
     times = [*filter(re.compile(NUMERIC_TIME if role == "value" else DATE).fullmatch, texts)]
-    if 2 * len(times) > len(texts):
+    times = times if 2 * len(times) > len(texts) else texts * _are_numeric_times(role, texts)
+    if times:
         held = f"times, such as {times[0]}"
     elif role == "user" and len(texts) > 3 and texts == [*map(str, range(len(texts)))]:
         held = "pandas' line numbers"
@@ -126,6 +131,16 @@ def _check_could_be(role: str, column: str, texts: list[str]) -> None:
         f"{column} holds what may be {held}; give positions with --user-column, --item-column and "
         f"--value-column, or count lines with --value-column {NO_COLUMN}"
     )
+
+
+def _are_numeric_times(role: str, texts: list[str]) -> bool:
+    """Ids may be such numbers too, so it takes several, and Unix's must lie within a year."""
+    if role != "value" and len(texts) < 4:
+        return False
+    if all(re.fullmatch(RECENT_TIME, text) for text in texts):
+        seconds = [int(text[:10]) for text in texts]
+        return max(seconds, default=0) - min(seconds, default=0) < YEAR_S
+    return all(re.fullmatch(COMPACT_TIME, text) for text in texts)
 
 
 def _parse(
@@ -166,6 +181,7 @@ def _parse(
         check_not_the_header(_all_equal(whole, dialect.names).take(kept), dialect, where)
     elif len(columns) == 2 and spellings:  # else a header's value would not be a number
         check_no_other_header(columns, dialect, where)
+        check_no_comment(block, dialect)
     columns = choice.columns(columns, len(kept))
     for spelling, ids in zip(spellings, columns, strict=False):
         spelling.check(ids, where)

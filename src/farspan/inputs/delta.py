@@ -22,6 +22,7 @@ from farspan.inputs.folders import check_plain
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.roles import is_period
 from farspan.inputs.tables import open_batches
+from farspan.inputs.unfinished import check_log
 
 HISTORY = 100  # commits, among which the last overwrite is sought
 PAST_VERSIONS = 1000  # among which that of an interrupted load is sought
@@ -71,9 +72,8 @@ def open_delta(
             yield batch, min(1.0, seen / rows)
 
     table = DeltaTable(folder.url, version)
-    commit = folder / "_delta_log" / f"{table.version():020}.json"
-    if version is None and folder.system.get_file_info(str(commit.path)).size == 0:
-        raise BadInput(f"{commit} is empty, as a crash of its writer leaves; write it again")
+    if version is None:
+        check_log(folder / "_delta_log", table.version())
     metadata = table.metadata()
     # Another format's log beside it may be the newer one, unless the table itself writes that.
     mirrors = metadata.configuration.get("delta.universalFormat.enabledFormats", "")

@@ -48,6 +48,19 @@ def check_no_other_header(columns: Sequence[pa.Array], dialect: Dialect, where: 
             )
 
 
+def check_no_comment(block: LineBlock, dialect: Dialect) -> None:
+    """A footer such as `# exported today, 5 rows` has as many fields as a line without a value."""
+    if "#" not in block.text or not re.search(r"(?m)^#+ ", block.text):
+        return
+    texts = block.text.split("\n")
+    for line, _ in dialect.syntax.records(block):
+        if re.match(r"#+ ", texts[line]):
+            raise BadInput(
+                f"{block.place(line)}: {texts[line]!r:.80} may be a comment; remove it, or if it "
+                "is data, quote its first field or pass --verbatim-ids"
+            )
+
+
 def check_no_stray_quote(block: LineBlock, dialect: Dialect, choice: Choice, records: int) -> None:
     """Raise BadInput if a quoted field spans lines that would each be a record without quotes."""
     if block.text.rstrip("\n").count("\n") < records:

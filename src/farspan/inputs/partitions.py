@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Mapping
+from contextlib import suppress
 from datetime import date
 from pathlib import PurePosixPath
 from typing import NamedTuple
@@ -42,6 +43,15 @@ def date_in(folder: PurePosixPath) -> str | None:
     """The last date that whole folders of a path spell, such as `2027-01-05` or `2027/01/05`."""
     found = re.findall(DATED_FOLDERS, f"{folder}/")
     return "{}-{:0>2}-{:0>2}".format(*filter(None, found[-1])) if found else None
+
+
+def day_of_path(folder: PurePosixPath) -> dict[str, str | None]:
+    """The partitions, or else the dated folders, that say which day its lines are of."""
+    with suppress(UnicodeError):
+        values = dict(filter(None, map(parse, folder.parts)))
+        if states_day(values):
+            return {name: value for name, value in values.items() if _stated(name, value)}
+    return {"folder's date": day} if (day := date_in(folder)) else {}
 
 
 def states_day(values: Mapping[str, str | None]) -> bool:

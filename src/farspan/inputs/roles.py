@@ -49,6 +49,7 @@ SETTING = r"n|data|val|tf|cnt|count|freq|frequency|units|weight|score"  # as in 
 TIMES = 6e8, 2.2e9  # in Unix's seconds: 1989 to 2039
 DEFAULT_TIMES = 4  # such as 1 and 9999999999, which stand for none
 UNITS = (1, 1e3, 1e6, 1e9)  # in a second
+PERSONAL = r"(.*_)?(e_?mail|mail|phone|login|msisdn)(_.*|address)?"  # items' names leave the site
 LINE_NUMBER = r"index|unnamed_0|level_0|index_level_\d+"
 
 
@@ -248,8 +249,10 @@ def _is(pattern: str, name: str) -> bool:
 
 
 def _speaks_against(name: str, role: str) -> bool:
-    """Whether the name is blank, or mentions another role, a line number or a period."""
+    """Whether the name is blank, or mentions another role, a person, a line number or a period."""
     others = {role_of(word) for word in [name, *_words(name)]} - {role, None}
+    if role == "item" and _is(PERSONAL, name):
+        return True
     return bool(others) or _is(f"{LINE_NUMBER}|", name) or is_period(name)
 
 

@@ -26,7 +26,7 @@ from farspan.inputs.files import COMPRESSIONS, URL, File, State, locate, shown
 from farspan.inputs.folders import Found, Walker
 from farspan.inputs.matrix_market import open_matrix_market
 from farspan.inputs.options import Format, ReadOptions
-from farspan.inputs.partitions import date_in, states_day
+from farspan.inputs.partitions import day_of_path, states_day
 from farspan.inputs.svmlight import open_svmlight
 from farspan.inputs.tables import open_arrow, open_frame, open_parquet
 from farspan.inputs.threads import map_ahead
@@ -66,7 +66,10 @@ def open_sources(
     data: Any, options: ReadOptions, as_in_0_1: bool = False, full: bool = False
 ) -> list[Source]:
     """Open one load: a path or URL, a matrix, an Arrow table or data frame, or a list of these."""
-    parts = list(_flattened(data))
+    if not (parts := list(_flattened(data))):
+        raise BadInput(
+            "the load names no file and no table; if it has no rows, pass an empty table"
+        )
     walker = Walker((shown(part) for part in parts if isinstance(part, str | os.PathLike)), full)
     shared = {"as_in_0_1": as_in_0_1, "decimal_marks": {}}  # by all of its files
     sources = [source for part in parts for source in _open(part, options, walker, shared)]
@@ -181,8 +184,9 @@ def _open_found(options: ReadOptions, named: File, found: Found) -> Source:
     folder = file.path.parent if delta is None else file.path
     if file.dated:
         above = {"date": file.dated} | above
-    elif not any(map(states_day, [above, *source.partitions])) and (day := date_in(folder)):
-        above = {"folder's date": day} | above
+    elif not any(map(states_day, [above, *source.partitions])):
+        real = PurePosixPath(file.real_path())  # a link such as `latest` may be stale
+        above = (day_of_path(folder) or day_of_path(real.parent if delta is None else real)) | above
     paths = file.real_path(), named.real_path(), str(file.path), str(named.path)
     partitions, places = [above, *source.partitions], tuple(dict.fromkeys(paths))
     return replace(source, partitions=partitions, identity=identity, places=places)

@@ -124,6 +124,11 @@ def open_frame(frame: Any, options: ReadOptions, name: str = "the table") -> Sou
             f"{name} cannot be read: {error}. It needs plain columns for the user, the item and "
             "the value. With a sparse column for each item, pass frame.sparse.to_coo()"
         ) from None
+    if not (len(table) or hasattr(frame, "__len__")):
+        raise BadInput(
+            f"{name} is a stream without rows, as one is that has been read before; open it again, "
+            "or if there are no rows, pass an empty table"
+        )
     source = open_batches(
         name,
         table.schema,

@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterable, Mapping
 from pathlib import PurePosixPath
 
 import msgspec
-from pyarrow.fs import FileType
+from pyarrow.fs import FileSelector, FileType
 
 from farspan.errors import BadInput
 from farspan.inputs.files import File
@@ -21,6 +21,7 @@ COPIES = (
 )
 # Each shard may have its own hash before the extension. `week-1-of-2027` is none.
 SHARD = r"(.*)-(?!\d{1,3}-of-20\d\d(?!\d))(\d+)-of-(\d+)[^.]*(.*)"
+COMMIT, CHECKPOINT = r"\d{20}\.json", r"\d{20}\.checkpoint(\..+)?\.(parquet|json)"  # in a Delta log
 
 
 class _Commit(msgspec.Struct):
@@ -60,6 +61,21 @@ def check_no_job(folder: File, listing: Collection[str]) -> None:
                 removed = msgspec.json.decode(file.read(), type=_Commit).removed
             if stale := [old for old in removed if PurePosixPath(old).name in listing]:
                 raise BadInput(f"{folder} still holds {stale[0]}, which {name} removes; delete it")
+
+
+def check_log(log: File, version: int) -> None:
+    """Raise BadInput if a commit that a Delta table needs is empty, or a later one on its way."""
+    found = log.system.get_file_info(FileSelector(str(log.path)))
+    sizes = {info.base_name: info.size for info in found}
+    checkpoints = (int(name[:20]) for name in sizes if re.fullmatch(CHECKPOINT, name))
+    covered = max((each for each in checkpoints if each <= version), default=-1)
+    for name, size in sorted(sizes.items()):
+        if not size and re.fullmatch(COMMIT, name) and covered < int(name[:20]) <= version:
+            raise BadInput(
+                f"{log / name} is empty, as a crash of its writer leaves; write it again"
+            )
+        if re.fullmatch(COMMIT, final := _final_name(name) or "") and int(final[:20]) > version:
+            raise _unfinished(log, name)
 
 
 def check_no_rewrite(paths: Iterable[str]) -> None:

@@ -179,6 +179,7 @@ class RowService:
             resumes=True,
             dates=True,
             spares=True,
+            all_days=True,
         )
         return await self.store.table.propose(begin, Load)
 

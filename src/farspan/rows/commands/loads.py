@@ -11,7 +11,7 @@ from farspan.rows import guards, progress, seals, takeover
 from farspan.rows.api import KEPT_PARTS, Intent, Load, LoadRequest, Progress
 from farspan.rows.commands import former_loads
 from farspan.rows.commands.base import Change, add_file, check_fresh
-from farspan.rows.samples import KEPT_LINES, Sample
+from farspan.rows.samples import KEPT_LINES, Sample, lines_in
 from farspan.rows.state import FOREVER_US, KEPT_RECEIPTS, File, Ledger, Piece, State
 from farspan.sitelog.table import Entry
 from farspan.specs import MAX_COLUMNS
@@ -33,6 +33,7 @@ class Begin(Change):
     resumes: bool = False  # earlier releases took the rest of an unrecorded load for new lines
     dates: bool = False  # earlier releases let the rest of an undated load ignore its `as_of`
     spares: bool = False  # earlier releases corrected any batch whose id began with the load's
+    all_days: bool = False  # earlier releases compared an addition only with those of its day
 
     def apply(self, state: State, entry: Entry) -> Load | None:
         ledger, request = state.ledger(self.dataset), self.request
@@ -161,7 +162,23 @@ class Begin(Change):
                     "or an earlier version of one; name only what is new, or to add all of "
                     "it again, give the load an --id"
                 )
+        if self.all_days and new.day and (other := self._grown_from(ledger, new)):
+            raise Conflict(
+                f"load {other.id} of dataset {self.dataset} has added an earlier version of these "
+                f"files to {other.day}; name only what is new, or to add all of it again, give "
+                "the load an --id"
+            )
         return new
+
+    def _grown_from(self, ledger: Ledger, new: Load) -> Load | None:
+        """Days may be alike, so it must start as that one did, have its lines, and be longer."""
+        parts, sample = {*self.request.parts, *self.request.heads}, Sample(self.request.sample)
+        for other in ledger.loads.values():
+            if other.progress.first_us and not parts.isdisjoint(other.parts):
+                is_held = sample.holds(other.sample)
+                if is_held and lines_in(other.content) < lines_in(new.content):
+                    return other
+        return None
 
     def _sharing(self, ledger: Ledger, new: Load) -> list[Load]:
         """The additions that have some of its files, or whose lines it has."""

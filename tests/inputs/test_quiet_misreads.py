@@ -1,0 +1,107 @@
+"""Input that would load as other rows than were meant is refused."""
+
+import os
+from datetime import date
+
+import pyarrow as pa
+import pytest
+from deltalake import DeltaTable, write_deltalake
+
+from farspan.errors import BadInput, Conflict
+from farspan.inputs.options import ReadOptions
+from farspan.inputs.partitions import check_day
+from farspan.inputs.sources import open_sources
+from tests.inputs import test_reruns
+from tests.inputs.support import read, write
+from tests.inputs.test_grown import NEW, OLD, add, write_csv
+from tests.inputs.test_reruns import TODAY, YESTERDAY
+
+at_a_site = test_reruns.at_a_site
+
+
+def commits(folder):
+    for user in "uvw":
+        write_deltalake(folder, pa.table({"user": [user], "item": ["a"]}), mode="append")
+    return sorted((folder / "_delta_log").glob("*.json"))
+
+
+@pytest.mark.parametrize("checkpoint", [False, True])
+def test_a_delta_table_s_empty_commit_matters_after_its_checkpoint(tmp_path, checkpoint):
+    middle = commits(tmp_path)[1]
+    if checkpoint:
+        DeltaTable(tmp_path).create_checkpoint()
+    os.truncate(middle, 0)
+    if checkpoint:
+        assert len(read(tmp_path)) == 3
+    else:
+        with pytest.raises(BadInput, match=r"1\.json is empty"):
+            read(tmp_path)
+
+
+def test_a_commit_that_is_being_copied_is_not_one_that_its_writer_gave_up(tmp_path):
+    last = commits(tmp_path)[2]
+    copy = last.rename(last.with_name(f".{last.name}.Xk3PqA"))
+    with pytest.raises(BadInput, match="is unfinished"):
+        read(tmp_path)
+    copy.rename(last.with_name(f".{last.name}.0b5f3c1e-52aa-4a4e-9f0c-7d1c2f6e8a90.tmp"))
+    assert len(read(tmp_path)) == 2
+
+
+@pytest.mark.parametrize("first", [202701051200, 20270105120000, 20270105120000123, 1799150400])
+@pytest.mark.parametrize("line", ["u,17,{}", "{},u,17", "u,{},17"])
+def test_times_get_no_role_by_their_position(tmp_path, first, line):
+    path = write(tmp_path, "a.csv", "".join(f"{line.format(first + n)}\n" for n in range(9)))
+    with pytest.raises(BadInput, match="may be times"):
+        read(path)
+
+
+def test_ids_of_ten_digits_are_no_times(tmp_path):
+    text = "".join(f"{1_300_000_000 + n * 50_000_000},a,1\n" for n in range(9))
+    assert len(read(write(tmp_path, "a.csv", text))) == 9
+
+
+@pytest.mark.parametrize("name", ["email", "E-Mail", "email_address", "phone"])
+def test_people_s_addresses_do_not_become_items_by_order(tmp_path, name):
+    with pytest.raises(BadInput, match="does not look like the item"):
+        read(write(tmp_path, "a.csv", f"title,{name},rating\nDune,ann@example.com,5\n"))
+    path = write(tmp_path, "b.csv", f"{name},title,rating\nann@example.com,Dune,5\n")
+    assert read(path) == {"ann@example.com": {"Dune": 5}}
+
+
+def test_a_footer_is_no_row(tmp_path):
+    text = 'user,item\nu,a\n"# 1 fan",a\n#tag,a\n'
+    assert len(read(write(tmp_path, "a.csv", text))) == 3
+    with pytest.raises(BadInput, match=r"line 5: .* may be a comment"):
+        read(write(tmp_path, "a.csv", text + "# exported today, 3 rows\n"))
+
+
+def test_neither_an_empty_list_nor_a_spent_stream_is_a_load_without_rows():
+    table = pa.table({"user": ["u"], "item": ["a"]})
+    stream = table.to_reader()
+    assert read(stream) == {"u": {"a": 1}}
+    for data in stream, []:
+        with pytest.raises(BadInput, match="pass an empty table"):
+            read(data)
+    assert read(table[:0]) == {}
+
+
+@pytest.mark.parametrize("folder", ["2027-01-04", "day=2027-01-04", "year=2027/month=1/day=4"])
+def test_a_link_has_the_day_of_its_folder(tmp_path, folder):
+    (tmp_path / folder).mkdir(parents=True)
+    write_csv(tmp_path / folder / "a.csv", NEW)
+    (tmp_path / "latest").symlink_to(folder)
+    (source,) = open_sources(tmp_path / "latest", ReadOptions())
+    check_day(source.name, source.partitions[0], date(2027, 1, 4))
+    with pytest.raises(BadInput, match="--any-day"):
+        check_day(source.name, source.partitions[0], date(2027, 1, 5))
+
+
+def test_a_log_that_has_grown_is_not_added_again_under_the_next_day(at_a_site, tmp_path):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", 4, window_days=5)
+        add(site, write_csv(tmp_path / "log.csv", OLD), day=YESTERDAY)
+        with pytest.raises(Conflict, match="name only what is new"):
+            add(site, write_csv(tmp_path / "log.csv", OLD + NEW), day=TODAY)
+        add(site, write_csv(tmp_path / "log.csv", NEW + OLD), day=TODAY)
+        site.check(2 * OLD + NEW)
