@@ -77,15 +77,16 @@ def test_items_that_cannot_rise_above_the_noise_do_not_cross(monkeypatch):
         assert not trials.outcome("", matrices, result).faults()
 
 
-def median_cosines(matrices, result):
-    """With the exact loadings and as reported, of the published in each fifth by popularity."""
+def median_cosines(matrices, result, published=True):
+    """With the exact loadings and as reported, in each fifth of the items by popularity."""
     w, exact = result.components.T, exact_pca(matrices, len(result.components)).components.T
     left, _, right = np.linalg.svd(w.T @ exact[:, : w.shape[1]])
     exact = exact[:, : w.shape[1]] @ (left @ right).T
     lengths = np.linalg.norm(w, axis=1) * np.linalg.norm(exact, axis=1)
     cosines = (w * exact).sum(axis=1) / lengths.clip(1e-30)
     fifths = np.array_split(np.argsort((sp.vstack(matrices) != 0).sum(axis=0)), 5)
-    fifths = [each[result.reliability[each] > 0] for each in fifths]
+    if published:
+        fifths = [each[result.reliability[each] > 0] for each in fifths]
     return [[np.median(a[each]) for each in fifths] for a in (cosines, result.reliability)]
 
 
@@ -101,6 +102,8 @@ def test_bulky_nights_lose_no_items_and_do_not_overrate_faint_ones(monkeypatch, 
     before, after = (each.solution.quality.resolved_items for each in (cold, night))
     assert 0.5 < before < 0.98 and after > before - 0.01
     np.testing.assert_allclose(*median_cosines(matrices, night), atol=0.15)
+    true, rated = median_cosines(matrices, night, published=False)
+    np.testing.assert_allclose(true[1:], rated[1:], atol=0.15)  # the rarest are nearly half zeros
 
 
 def test_empty_items_do_not_overshoot_on_a_flat_spectrum():
@@ -133,6 +136,13 @@ def test_a_hopeless_bulky_job_is_refused_before_its_passes_with_a_figure_that_wo
     figure = float(str(refusal.value).split("--max-privacy-cost ")[1].split()[0])
     result = fit(matrices, 8, SolverSettings(max_privacy_cost=figure), policy="private")
     assert trials.outcome("", matrices, result).true > 0.02 and figure < 1
+
+
+def test_the_default_limit_refuses_a_hopeless_bulky_job_before_its_passes(monkeypatch):
+    monkeypatch.setattr(dose, "_BULKY", 0)
+    monkeypatch.delattr(solve, "_refine")
+    with pytest.raises(Refused, match="% to "):
+        fit(generated(1000, 2000, 40, "equal", values="binary"), 8, policy="private")
 
 
 def test_nights_bring_back_items_that_a_first_job_left_at_zero():

@@ -56,8 +56,10 @@ def test_a_row_with_large_values_does_not_show_in_the_price(matrices, monkeypatc
     assert np.square(own).sum() < 1e-6 * squares.sum() ** 2
 
 
-def test_directions_that_differ_only_in_sign_get_other_masks(monkeypatch):
-    monkeypatch.setattr(dose, "is_loud", lambda *_: True)  # the other loop starts from the spares
+@pytest.mark.parametrize("loud", [False, True], ids=["its own loop", "the loud loop"])
+def test_directions_that_differ_only_in_sign_get_other_masks(monkeypatch, loud):
+    if loud:  # the other loop starts from the spares
+        monkeypatch.setattr(dose, "is_loud", lambda *_: True)
     parent = fit(SMALL, 8, ANY_COST, policy="masked")
     first, second = (
         sent(fit(SMALL, 8, ANY_COST, policy="masked", parent=each, warm=True), "masked", 1)[0]

@@ -12,7 +12,8 @@ from farspan.specs import SolverSettings
 K = 32
 
 
-def test_a_night_does_not_split_the_strongest_component(monkeypatch):
+@pytest.mark.parametrize("loud", [False, True], ids=["its own loop", "the loud loop"])
+def test_a_night_does_not_split_the_strongest_component(monkeypatch, loud):
     """A heavy item's average dwarfs its loadings. On fewer rows, rounding keeps both."""
     recipe = Recipe(100_000, 300_000, 50, sites=3, seed=31, unevenness=1.5)
     pools, settings = (
@@ -25,10 +26,11 @@ def test_a_night_does_not_split_the_strongest_component(monkeypatch):
         options = {"policy": "private", "secret": 31, "threads": 2}
         return fit(sites, K, settings, parent=parent, warm=bool(parent), **options)
 
-    monkeypatch.setattr(dose, "is_loud", lambda *_: True)
+    if loud:
+        monkeypatch.setattr(dose, "is_loud", lambda *_: True)
     first = job(0.94)
     averaged = job(0.96, first)
-    assert averaged.spares.shape[1] == K + 2  # with its variance, and the counts
+    assert not loud or averaged.spares.shape[1] == K + 2  # with its variance, and the counts
     night = job(0.98, averaged).solution
     np.testing.assert_allclose(night.explained_variance, first.solution.explained_variance, 0.05)
     assert night.quality.privacy_cost < 0.03

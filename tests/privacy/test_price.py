@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import scipy.sparse as sp
 
-from farspan.algorithm.privacy import dose, lines
+from farspan.algorithm.privacy import lines
 from farspan.errors import Refused
 from farspan.inputs.generate import Recipe, matrix
 from farspan.report.accuracy import check
@@ -202,9 +202,8 @@ def test_after_an_unfit_parent_the_mean_is_counted_again_or_shows_in_the_cost(ma
     assert 0.4 < added / (error(astray) / best) < 2
 
 
-def test_a_parents_average_does_not_round_away_its_components(monkeypatch):
+def test_a_parents_average_does_not_round_away_its_components():
     """In one byte-wide line with it, heavy items' loadings were lost, and the first one split."""
-    monkeypatch.setattr(dose, "is_loud", lambda *_: True)
     cold = fit(SMALL, 8, ANY_COST, policy="private")
     rows, start = [], lines.measured
 

@@ -1,0 +1,47 @@
+# Changed tests
+
+This is an independent, model-run review of every test file whose checks, limits, waits, workloads or seeds changed between d0589ea and 7ca4bf6.
+Doubtful old checks were run against the present code. The campaign and the leak search were only read. Earlier cases are in [tests that were eased](bug-eased-tests.md).
+
+## Weaker
+
+| file under `tests/` | what changed | verdict |
+| --- | --- | --- |
+| `privacy/test_answers.py` | Ratings are compared on published items only. A hopeless job's limit is 0.2%, for the default 1%. The other limits are tighter. | **Weaker, partly restored.** Four fifths of the items are compared whole again, and the default limit has a case. Both old forms fail: see below. |
+| `privacy/test_messages.py` | The masks' test forces the loud loop. The check of the probes' noise is gone. | **Restored:** both loops run. One site's probes are now masked, so `leak/test_variance.py` checks their total's noise, to 15% for 10%. |
+| `privacy/test_nights.py` | It forces the loud loop, and also checks the true variances. | **Restored:** both loops run. |
+| `privacy/test_price.py` | It forces the loud loop, and expects one more spare. | **Restored:** nothing is forced. |
+| `privacy/test_trends.py`, `known/test_answers.py` | In 7ca4bf6, a lone row's case was split into three secrets that pass and three that fail. | Chosen by result, but disclosed. **Now all 11 tried secrets run:** 8 keep the bound. |
+| `privacy/test_outsized_rows.py` | A later file. Its ceiling on `variance_error` went from 0.1 to 0.25, and in 7ca4bf6 to 0.12. | **Weaker than at first.** 0.1 fails in 1 of 9 cases, which reports 0.14 for a true 0.004. |
+| `campaign/validators.py` | A cold mean may have twice the noise. Accuracy is now checked. | **Weaker in absolute terms,** as [the noise doubled](bug-rows-in-small-messages.md). As strict relative to it. |
+| `stored/test_releases.py` | The night after 0.2.0 or 0.3.0 must be cold, where it was warm. | As exact, but of a smaller promise, which the changelog states. |
+
+## As strict or stricter
+
+| file under `tests/` | what changed | verdict |
+| --- | --- | --- |
+| `rows/test_faults.py` | The unknown format is written by the builder, and not by changing a byte. | The old test was wrong: a changed byte is damage, which `rows/test_disks.py` checks. All three old cases remain, one holder's with a mock. |
+| `jobs/test_lifecycle.py` | No plan is expected at submission, and new columns may reach a late site before its job. | The old checks were of an early plan, which is gone. Speed must now count in the first job. The late site's test is looser, but two new ones fix widths and sums exactly. |
+| `jobs/test_planning.py` | The test of `worth_asking` is gone. | So is the function: every job asks every site. |
+| `jobs/test_calendar.py` | Days pass on the steady clocks too. | As strict. A leap alone must now delete nothing, which `jobs/test_carried_time.py` checks. |
+| `jobs/test_decisions.py` | Reports come late, and parts are returned. 99% of the cap must be spent, for 95% asked. | Stricter. |
+| `exposure/test_books.py` | The checks of `covers` are gone, and a repeat is asked of `repeated`. | As strict. `covers` is gone, and `exposure/test_site.py` checks offers and repeats across sites. |
+| `test_fit.py` | Two new random ids may differ. | As strict on every old field. |
+| `scenarios/test_readers.py` | It runs under both policies. Private sites still need 85%, and also 90% less the cost. | Stricter. They have 87.7%, and open ones 95.0%. |
+| `leak/sketches.py`, `sensing.py`, `observe.py` | The search reads the other sites' total of the probes, and no marks of single rows. | As strict: nothing else of these leaves. It must still read every field. |
+| `privacy/test_noise.py` | Two payments repeat, for one. | As strict. The new message repeats byte for byte. |
+| `algorithm/test_checkpoints.py` | Recomputing must cost under 1.3 times the usual work, where it had to cost more. | Stricter. A lower bound still shows that the loss happened. |
+| `algorithm/test_pinned.py` | New digests. | As strict. The arithmetic changed. |
+| `inputs/test_reruns.py` | The refusal needs an earlier release's state. | As strict. The correction now works, which `inputs/test_late_repairs.py` checks. |
+| `rows/test_losses.py` | The reserve must have bytes, and not only exist. | Stricter. |
+| `versions/test_model.py`, `test_reliability.py`, `support.py` | Manifests name their dataset, and one request fewer is allowed. | Stricter. |
+| `border/test_frames.py`, `node/test_folder.py`, `node/test_roles.py`, `jobs/test_decider.py`, `jobs/test_reruns.py`, `jobs/stage.py`, `stored/test_crashes.py` | Versions, routes and names. | As strict. |
+| `campaign/campaign.py`, `faults.py`, `nights.py`, `operations.py`, `broken.py` | Leaps last the night, and `BadInput` is not retried. There are more steps and one more planted mistake. | Stricter. |
+| `campaign/workload.py`, `test_campaign.py` | The capped job gets a first job's allowance, and so do the recorded plans. | As strict: the cap is reached only so. |
+| `campaign/power.py` | A power loss drops the note by which a node tells its own folder from a copy. | Needed, as the files are written anew. So no power loss tests that note. |
+
+## Old checks that fail
+
+- **The rarest items are overrated.** After four bulky nights, 59% of the rarest fifth are published. Over the whole fifth, the median rating is 0.38 for a true 0, against a limit of 0.15.
+  Its zeros exaggerate that. But the published ones average 0.53 for a true 0.34, and a sixth of them point the wrong way. Their medians pass, by 0.02.
+- **A hopeless job runs its passes.** On 4,000 flat rows the true cost is 8.7%, and the forecast is 0.25% to 98%. So the default limit refuses the job only after it has spent its exposure. The changelog states this.
