@@ -22,7 +22,7 @@ def refused(site, data, **options):
 
 
 @pytest.mark.parametrize("new", [NEW, [*NEW, BACK]], ids=["gone", "back"])
-@pytest.mark.parametrize("how", ["appended", "file before", "file after", "compacted"])
+@pytest.mark.parametrize("how", ["appended", "on top", "file before", "file after", "compacted"])
 def test_an_earlier_load_s_lines_stay_old_among_newer_ones(at_a_site, tmp_path_factory, how, new):
     @at_a_site
     def story(site):
@@ -31,8 +31,8 @@ def test_an_earlier_load_s_lines_stay_old_among_newer_ones(at_a_site, tmp_path_f
         options = {"key_prefix": "p"}
         ingest(site.connection, "d", write_csv(folder / "b.csv", old), **options)
         erase(site, "pann")
-        if how == "appended":
-            write_csv(folder / "b.csv", old + new)
+        if how in ("appended", "on top"):
+            write_csv(folder / "b.csv", old + new if how == "appended" else new + old)
         else:
             write_csv(folder / ("a.csv" if how == "file before" else "d.csv"), new)
             write_csv(folder / "b.csv", old[::-2] if how == "compacted" else old)
@@ -74,7 +74,7 @@ def test_a_copy_of_lines_that_left_an_erased_user_out_is_refused(at_a_site, tmp_
         site.check([BO, other])
 
 
-@pytest.mark.parametrize("how", ["compacted", "vacuumed", "another deleted"])
+@pytest.mark.parametrize("how", ["compacted", "vacuumed", "deleted", "deleted and vacuumed"])
 def test_so_is_a_delta_table_that_has_moved_the_lines(at_a_site, tmp_path_factory, how):
     @at_a_site
     def story(site):
@@ -82,11 +82,11 @@ def test_so_is_a_delta_table_that_has_moved_the_lines(at_a_site, tmp_path_factor
         write_deltalake(folder := tmp_path_factory.mktemp("input"), table([ANN, ("cy", 1, 1)]))
         erase(site, "ann")
         write_deltalake(folder, table([BO]), mode="append")
-        if how == "another deleted":
+        if "deleted" in how:
             DeltaTable(folder).delete("\"user\" = 'cy'")
         else:
             DeltaTable(folder).optimize.compact()
-        if how == "vacuumed":
+        if "vacuumed" in how:
             assert DeltaTable(folder).vacuum(0, dry_run=False, enforce_retention_duration=False)
         refused(site, folder)
         site.check([])
@@ -169,3 +169,35 @@ def test_a_network_disk_s_files_are_not_dated_by_a_wrong_clock(
             ingest(site.connection, "d", path)
         ingest(site.connection, "d", aged(write_csv(path, [BO]), age_s))
         site.check([BO])
+
+
+def test_a_later_erasure_does_not_hide_whom_an_earlier_run_left_out(at_a_site, tmp_path_factory):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", 4)
+        folder = tmp_path_factory.mktemp("input")
+        old = aged(write_csv(folder / "0.csv", [ANN, BO]), 3600)
+        erase(site, "ann")
+        write_csv(folder / "1.csv", NEW)
+        ingest(site.connection, "d", folder)
+        erase(site, "bo")
+        old.touch()
+        refused(site, folder)
+        site.check(NEW)
+
+
+@pytest.mark.parametrize(("condition", "compacted"), [("= 'ann'", True), ("< 'b'", False)])
+def test_a_user_who_was_deleted_from_a_table_may_do_the_same_again(
+    at_a_site, tmp_path_factory, condition, compacted
+):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", 4)
+        write_deltalake(folder := tmp_path_factory.mktemp("input"), table([ANN, BO]))
+        erase(site, "ann")
+        DeltaTable(folder).delete(f'"user" {condition}')
+        write_deltalake(folder, table([ANN, BACK]), mode="append")
+        if compacted:
+            DeltaTable(folder).optimize.compact()
+        ingest(site.connection, "d", folder)
+        site.check([BO, ANN, BACK])

@@ -105,3 +105,17 @@ def test_a_log_that_has_grown_is_not_added_again_under_the_next_day(at_a_site, t
             add(site, write_csv(tmp_path / "log.csv", OLD + NEW), day=TODAY)
         add(site, write_csv(tmp_path / "log.csv", NEW + OLD), day=TODAY)
         site.check(2 * OLD + NEW)
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        [f"u,a,{20270105120000 + n if n else 0}" for n in range(20)],
+        [f"{1_750_000_000 + n * 3_000_000},u,17" for n in range(20)],
+        ["user,item,view_time", "u,a,20270105120000"],
+    ],
+    ids=["with a gap", "over years", "named"],
+)
+def test_nor_do_other_times_load(tmp_path, lines):
+    with pytest.raises(BadInput, match="may be times"):
+        read(write(tmp_path, "a.csv", "\n".join(lines)))

@@ -8,6 +8,7 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from deltalake import DeltaTable, write_deltalake
 
 from farspan.client.loading import ingest
 from farspan.errors import BadInput, Conflict, Unavailable
@@ -15,8 +16,10 @@ from tests.client.test_lost_axes import groups, span
 from tests.client.test_two_readings import X, model
 from tests.inputs import test_reruns
 from tests.inputs.support import read
+from tests.inputs.test_added_among_many import backfill
 from tests.inputs.test_grown import NEW, OLD, add, crash, table, write_csv
 from tests.inputs.test_old_files import ANN, BO, erase
+from tests.inputs.test_unsampled import add_as_0_3_0
 
 at_a_site = test_reruns.at_a_site
 
@@ -76,3 +79,35 @@ def test_a_copy_of_an_export_that_the_site_has_not_seen_brings_no_user_back(at_a
         erase(site, "ann")
         ingest(site.connection, "d", shutil.copyfile(export, tmp_path / "copy.csv"))
         site.check([BO])
+
+
+@pytest.mark.xfail(strict=True, reason="no trace of the rewrite is left", raises=AssertionError)
+def test_nor_does_a_compacted_delta_table_whose_log_is_cleaned(at_a_site, tmp_path_factory):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", 4)
+        write_deltalake(folder := tmp_path_factory.mktemp("input"), table([ANN]))
+        erase(site, "ann")
+        write_deltalake(folder, table([BO]), mode="append")
+        (delta := DeltaTable(folder)).optimize.compact()
+        delta.alter.set_table_properties({"delta.logRetentionDuration": "interval 30 days"})
+        delta.create_checkpoint()
+        for commit in sorted((folder / "_delta_log").glob("*.json"))[:-1]:
+            commit.unlink()
+        with suppress(BadInput):
+            ingest(site.connection, "d", folder)
+        assert site.client.holdings("d").batches == 1
+
+
+@pytest.mark.xfail(strict=True, reason="so few lines recur by chance", raises=AssertionError)
+def test_a_tiny_file_that_0_3_0_added_among_many_is_known_once_it_has_grown(
+    at_a_site, tmp_path_factory
+):
+    @at_a_site
+    def story(site):
+        add_as_0_3_0(site, paths := backfill(tmp_path_factory.mktemp("input"), 3))
+        for path in paths:
+            path.write_text(path.read_text() + "".join(f"{path.stem}-{n},3,1\n" for n in range(9)))
+            with suppress(Conflict):
+                add(site, path)
+        site.check(OLD[:120])

@@ -65,9 +65,10 @@ def leave_out_erased(
     if earlier and load.progress.unsent and (back := set(let_in) - staged.left_out):
         corrected = [each for each in earlier if load.corrects and each.name == load.name]
         same = [each for each in earlier if each.content == staged.content]
-        kept_out = len(erased) - len(back)
-        if any(each.left_out > kept_out for each in [*held, *same, *corrected]):
-            _refuse(dataset, back, "an earlier run left more erased users out of these lines")
+        for each in filter(lambda each: each.left_out, [*held, *same, *corrected]):
+            before = set(client.returning(dataset, [*erased], Age(load=each.id), before=True) or ())
+            if each.left_out > len(before - back):
+                _refuse(dataset, before & back, "an earlier run left more users out of these lines")
         for each in filter(lambda each: each.erased_rows, corrected):
             _refuse(dataset, back & barred_from(each), "the export that it corrects was older")
     if let_in and load.progress.unsent and not load.exported:

@@ -1,7 +1,7 @@
 """Finds erased users' old lines that a Delta table has moved into newer files."""
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 
 import pyarrow as pa
@@ -15,7 +15,7 @@ from farspan.inputs.staging import Staged
 def moved(staged: Staged, table: Source, erased_us: Mapping[str, int]) -> set[str]:
     """The users for whom most lines of the files that have gone since their erasure are in others.
 
-    If those files cannot be read, it is all of them, provided that the table was only compacted.
+    If those files cannot be read, it is those whom the log shows no sign of deleting.
     """
     versions = table.versions
     assert versions
@@ -30,15 +30,21 @@ def moved(staged: Staged, table: Source, erased_us: Mapping[str, int]) -> set[st
 
 
 def _moved_since(
-    staged: Staged, table: Source, versions: Versions, version: int, keys: Collection[str]
+    staged: Staged, table: Source, versions: Versions, version: int, keys: Sequence[str]
 ) -> set[str]:
+    ids = {key: key.removeprefix(staged.key_prefix) for key in keys}
+    keys, newer = [key for key in keys if not versions.deleted(version, ids[key])], table
     with suppress(BadInput):
         gone, come = versions.changes(version)
+        newer = come or table
         if not (gone and come and (then := _lines(staged, gone, keys))):
             return set()
         now = _lines(staged, come, then)
         return {key for key, own in then.items() if 2 * (own & now[key]).total() >= own.total()}
-    return set(_lines(staged, table, keys)) if versions.only_compacted(version) else set()
+    keys = [key for key in keys if versions.carried(version, ids[key])]
+    with suppress(BadInput):  # with deletion vectors, no file can be read alone
+        return set(_lines(staged, newer, keys))
+    return set(_lines(staged, table, keys))
 
 
 def _lines(

@@ -169,11 +169,17 @@ class RowsClient:
             "GET", url("datasets", dataset, "loads"), list[Seen], query={"name": name}
         )
 
-    def returning(self, dataset: str, keys: TextsLike, age: Age | None = None) -> list[str] | None:
-        """Those erased keys that a load of that age would bring back. None if no key is erased."""
+    def returning(
+        self, dataset: str, keys: TextsLike, age: Age | None = None, before: bool = False
+    ) -> list[str] | None:
+        """Those erased keys that a load of that age would bring back. None if no key is erased.
+
+        With `before`, it is those that were erased before that load, even if also after it.
+        """
+        query = asdict(age or Age()) | {"before": before or None}
         path, texts = url("datasets", dataset, "returning"), Texts.of(keys)
         slices = list(_slices(texts)) or [texts]
-        pages = [self._ask_about(path, page, age or Age(), list[str] | None) for page in slices]
+        pages = [self._ask_about(path, page, query, list[str] | None) for page in slices]
         return None if None in pages else [key for page in pages for key in page]
 
     def erased_between(
@@ -183,7 +189,7 @@ class RowsClient:
         path, found = url("datasets", dataset, "erased"), dict[str, int]()
         for page in _slices(Texts.of(keys)):
             span = Span(after_us=after_us, until_us=until_us, now_us=time.time_ns() // 1000)
-            found |= self._ask_about(path, page, span, dict[str, int])
+            found |= self._ask_about(path, page, asdict(span), dict[str, int])
         return found
 
     def undo_corrected(self, dataset: str, load_id: str) -> None:
@@ -315,9 +321,9 @@ class RowsClient:
     def _call(self, verb: str, path: str, answer: Any, **options: Any) -> Any:
         return self._connection.call(verb, path, answer, headers=self._headers, **options)
 
-    def _ask_about(self, path: str, keys: Texts, query: Age | Span, answer: Any) -> Any:
+    def _ask_about(self, path: str, keys: Texts, query: dict[str, Any], answer: Any) -> Any:
         body = Batch.erasing(keys).encode()
-        return self._call("POST", path, answer, body=body, query=asdict(query))
+        return self._call("POST", path, answer, body=body, query=query)
 
     def _all_names(self, path: str) -> list[str]:
         names: list[str] = []

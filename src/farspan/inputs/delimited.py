@@ -39,7 +39,7 @@ DATE = r"\d{4}-\d\d-\d\d([ T].*)?"
 NUMERIC_TIME = r"(1\d|[6-9])\d{8}(\.\d+|(\d{3})*)|(19|20)\d\d[01]\d[0-3]\d"  # Unix's, or 20270105
 COMPACT_TIME = r"(19|20)\d\d(0\d|1[0-2])[0-3]\d(T?[0-2]\d[0-5]\d([0-5]\d(\.?\d{3,6})?)?Z?)?"
 RECENT_TIME = r"(1[2-9]|2[01])\d{8}(\.\d+|(\d{3}){0,3})"  # Unix's, from 2008 on
-YEAR_S = 366 * 86_400
+DECADE_S = 3653 * 86_400
 
 
 def open_delimited(file: File, options: ReadOptions) -> Source:
@@ -120,7 +120,7 @@ def _choose(file: File, dialect: Dialect, options: ReadOptions) -> Choice:
 def _check_could_be(role: str, column: str, texts: list[str]) -> None:
     """Order gives no role to a column that holds times or line numbers."""
     times = [*filter(re.compile(NUMERIC_TIME if role == "value" else DATE).fullmatch, texts)]
-    times = times if 2 * len(times) > len(texts) else texts * _are_numeric_times(role, texts)
+    times = times if 2 * len(times) > len(texts) else _numeric_times(role, texts)
     if times:
         held = f"times, such as {times[0]}"
     elif role == "user" and len(texts) > 3 and texts == [*map(str, range(len(texts)))]:
@@ -133,14 +133,18 @@ def _check_could_be(role: str, column: str, texts: list[str]) -> None:
     )
 
 
-def _are_numeric_times(role: str, texts: list[str]) -> bool:
-    """Ids may be such numbers too, so it takes several, and Unix's must lie within a year."""
-    if role != "value" and len(texts) < 4:
-        return False
-    if all(re.fullmatch(RECENT_TIME, text) for text in texts):
-        seconds = [int(text[:10]) for text in texts]
-        return max(seconds, default=0) - min(seconds, default=0) < YEAR_S
-    return all(re.fullmatch(COMPACT_TIME, text) for text in texts)
+def _numeric_times(role: str, texts: list[str]) -> list[str]:
+    """If nearly all are. Ids may be such numbers too, so it takes several, within a decade."""
+    recent, compact = (
+        [*filter(re.compile(form).fullmatch, texts)] for form in (RECENT_TIME, COMPACT_TIME)
+    )
+    seconds = [int(text[:10]) for text in recent]
+    is_close = max(seconds, default=0) - min(seconds, default=0) < DECADE_S
+    times = compact + recent * is_close
+    is_enough = (
+        2 * len(times) > len(texts) if role == "value" else len(times) > max(3, 0.9 * len(texts))
+    )
+    return times if is_enough else []
 
 
 def _parse(

@@ -26,7 +26,7 @@ from farspan.inputs.unfinished import check_log
 
 HISTORY = 100  # commits, among which the last overwrite is sought
 PAST_VERSIONS = 1000  # among which that of an interrupted load is sought
-CHANGING = {"DELETE", "UPDATE", "MERGE", "RESTORE"}
+MOVING = {"OPTIMIZE", "DELETE", "UPDATE", "MERGE", "RESTORE"}
 DELETED = "deletion_vector.cardinality"
 
 
@@ -112,16 +112,28 @@ def open_delta(
         before = (each for each in commits() if each.get("timestamp", inf) * 10**6 <= time_ns)
         return next((each["version"] for each in before), None)
 
+    def rewrites_since(version: int) -> list[Mapping[str, Any]]:
+        return [each for each in commits() if each["version"] > version and _moves_rows(each)]
+
     @_naming_faults()
     def changes(version: int) -> list[Source | None]:
+        if not (since := rewrites_since(version)):
+            return [None, None]
         then = _files(older := DeltaTable(folder.url, version), chosen).keys()
-        gone, come = then - written_ns.keys(), written_ns.keys() - then
+        rewritten = _files(DeltaTable(folder.url, since[0]["version"]), chosen).keys()
+        gone, come = then - written_ns.keys(), (written_ns.keys() & rewritten) - then
         return [part(gone, older) if gone else None, part(come) if come else None]
 
-    def only_compacted(version: int) -> bool:
-        since = [each for each in commits() if each["version"] > version]
-        kinds = {each.get("operation") for each in since}
-        return "OPTIMIZE" in kinds and not (kinds & CHANGING or any(map(_rewrites, since)))
+    def deleted(version: int, user: str) -> bool:
+        named = re.compile(rf"(?<![\w#.@-]){re.escape(user)}(?![\w#.@-])")
+        return any(named.search(_deletion(each)) for each in rewrites_since(version))
+
+    def carried(version: int, user: str) -> bool:
+        since = rewrites_since(version)
+        plain = (
+            each.get("operation") == "OPTIMIZE" or _lists_values(_deletion(each)) for each in since
+        )
+        return bool(since) and all(plain) and not deleted(-1, user)
 
     def split(cuts_ns: Sequence[int]) -> list[Source]:
         spans: dict[int, list[str]] = {}
@@ -134,7 +146,7 @@ def open_delta(
         partitions=held,
         lineage=lineage,
         versions=Versions(
-            str(metadata.id), written_ns, earlier, split, at, changes, only_compacted
+            str(metadata.id), written_ns, earlier, split, at, changes, carried, deleted
         ),
         written_ns=lambda: max(written_ns.values(), default=0),
     )
@@ -187,6 +199,23 @@ def _rewrites(commit: Mapping[str, Any]) -> bool:
     """Whether a commit replaced the table's rows."""
     mode = str((commit.get("operationParameters") or {}).get("mode")).lower()
     return mode == "overwrite" or bool(re.search("REPLACE|TRUNCATE", commit.get("operation", "")))
+
+
+def _moves_rows(commit: Mapping[str, Any]) -> bool:
+    return commit.get("operation") in MOVING or _rewrites(commit)
+
+
+def _deletion(commit: Mapping[str, Any]) -> str:
+    """Its condition, if it is one."""
+    given = (commit.get("operationParameters") or {}).get("predicate") or ""
+    return str(given) if commit.get("operation") == "DELETE" else ""
+
+
+def _lists_values(condition: str) -> bool:
+    """So it shows whom it deletes, as a range or a subquery does not."""
+    return bool(condition) and not re.search(
+        r"(?i)[<>!]|\b(select|exists|list|like|not)\b", condition
+    )
 
 
 def _equals(field: pa.Field, text: str | None) -> str:

@@ -48,9 +48,11 @@ class Versions(NamedTuple):
     # A source for the files of each span between some times, or none if they all share one.
     split: Callable[[Sequence[int]], list["Source"]]
     at: Callable[[int], int | None]  # the version at a time, if the log reaches back to it
-    # The files that have gone since a version, and those that have come, if there are any.
+    # The files that have gone since a version, and those that have come by the last rewrite.
     changes: Callable[[int], list["Source | None"]]
-    only_compacted: Callable[[int], bool]  # since a version, it was compacted and lost no rows
+    # Whether files were rewritten since a version, by steps that cannot have removed a user's id.
+    carried: Callable[[int, str], bool]
+    deleted: Callable[[int, str], bool]  # whether a deletion since a version names the id
 
 
 @dataclass(frozen=True)

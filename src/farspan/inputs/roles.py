@@ -47,6 +47,7 @@ MOMENT = (
 PERIOD = r"(.*_)?(year|month|week|day|night|hour|dt|ds)"  # as the name of a partition
 SETTING = r"n|data|val|tf|cnt|count|freq|frequency|units|weight|score"  # as in `trials/n=1000`
 TIMES = 6e8, 2.2e9  # in Unix's seconds: 1989 to 2039
+DATES, DIGITS = (1989_0101, 2040_0101), (1e6, 1e9)  # as in 20270105120000
 DEFAULT_TIMES = 4  # such as 1 and 9999999999, which stand for none
 UNITS = (1, 1e3, 1e6, 1e9)  # in a second
 PERSONAL = r"(.*_)?(e_?mail|mail|phone|login|msisdn)(_.*|address)?"  # items' names leave the site
@@ -97,7 +98,8 @@ def check_no_times(
     """
     if len(roles) < 3 or options.value_column or not _letters(roles[2]).endswith("time"):
         return
-    are_times = np.any([(TIMES[0] * n <= values) & (values < TIMES[1] * n) for n in UNITS], axis=0)
+    spans = [*(np.multiply(TIMES, n) for n in UNITS), *(np.multiply(DATES, n) for n in DIGITS)]
+    are_times = np.any([(first <= values) & (values < last) for first, last in spans], axis=0)
     if 2 * np.count_nonzero(are_times) <= len(values):
         return
     others = len(np.unique(values[~are_times & (values > 0)]))

@@ -93,7 +93,7 @@ class Staged:
         self.unknown: Counter[int] = Counter()
         self.probes: list[tuple[str, Batch]] = []
         self.columns = columns
-        self._key_prefix, self._probing = key_prefix, probing
+        self.key_prefix, self._probing = key_prefix, probing
         self._numbers: NDArray[np.int32] | None = None
         self._lowest = Lowest(sought)
         self.is_chunked = False  # a source with skipped lines has several chunks
@@ -167,7 +167,7 @@ class Staged:
     def leave_out(self, sources: Sequence[Source], unwanted: Unwanted) -> None:
         """Read the same lines again, to send only some. It stays the same load, in its bounds."""
         self._runs = []
-        rest = Staged(sources, self.columns, self.op, self._key_prefix, unwanted=unwanted)
+        rest = Staged(sources, self.columns, self.op, self.key_prefix, unwanted=unwanted)
         self._runs, self._sizes, self.left_out = rest._runs, rest._sizes, rest.left_out
         self.unknown = rest.unknown
         self.split_at(self.bounds)
@@ -233,7 +233,7 @@ class Staged:
 
     def prefixed(self, keys: pa.Array) -> pa.Array:
         keys = keys.cast(pa.large_string())
-        return pc.binary_replace_slice(keys, 0, 0, self._key_prefix) if self._key_prefix else keys
+        return pc.binary_replace_slice(keys, 0, 0, self.key_prefix) if self.key_prefix else keys
 
     def _wanted(
         self, chunks: Iterable[tuple[Source, Entries]], unwanted: Unwanted

@@ -1,17 +1,19 @@
 """Finds the lines of earlier loads within a later one, by their fingerprints.
 
-A stretch starts with a file. It ends with one, or if it starts with the load or in the same file,
-anywhere: a folder may have gained files, and a file lines.
+A folder may have gained files, and a file lines, at either end. So a stretch is whole files, or
+the first or last lines of a file or of the load.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from farspan.inputs.entries import Source
 from farspan.inputs.fingerprint import Fingerprint
 from farspan.inputs.staging import Staged
+from farspan.rows.texts import offsets_of
 
 
 class Stretch(NamedTuple):
@@ -28,25 +30,26 @@ def find(
     """The stretches that have one of the contents, and where each table starts."""
     wanted = {content: Fingerprint.of(content) for content in contents}
     sizes = np.unique([each.lines for each in wanted.values() if each.lines > 1]).astype(np.int64)
-    totals, starts, so_far = {0: 0}, [], Fingerprint()
-    for table in tables:
-        starts.append(so_far.lines)
-        ends = np.union1d(sizes, so_far.lines + sizes)
+    edges = offsets_of(np.array([sum(len(e.keys) for e in each.read()) for each in tables], int))
+    totals, so_far = {0: 0}, Fingerprint()
+    for table, start, stop in zip(tables, edges, edges[1:], strict=False):
+        ends = np.unique([sizes, start + sizes, stop - sizes, edges[-1] - sizes])
         for entries in table.read():
             own = ends[slice(*ends.searchsorted(so_far.lines + np.array([1, len(entries.keys)])))]
             for part in staged.fingerprints(table, entries, own - so_far.lines):
                 so_far = so_far.plus(part)
                 totals[so_far.lines] = so_far.total
-    return list(_matches(wanted, totals, np.unique(starts).astype(np.int64))), starts
+    return list(_matches(wanted, totals, edges)), edges[:-1].tolist()
 
 
 def _matches(
-    wanted: dict[str, Fingerprint], totals: dict[int, int], starts: np.ndarray
+    wanted: dict[str, Fingerprint], totals: dict[int, int], edges: NDArray[np.int64]
 ) -> Iterator[Stretch]:
     """Given the total of all lines up to some places, in ascending order."""
     places, sums = np.fromiter(totals, np.int64), np.fromiter(totals.values(), np.uint64)
-    before = sums[places.searchsorted(starts)]
     for content, (total, lines) in wanted.items():
-        at = places.searchsorted(starts + lines).clip(max=len(places) - 1)
-        same = (places[at] == starts + lines) & (sums[at] - before == np.uint64(total))
+        starts = np.union1d(edges, edges - lines) if lines > 1 else edges
+        both = np.stack([starts, starts + lines])
+        at = places.searchsorted(both).clip(max=len(places) - 1)
+        same = (places[at] == both).all(axis=0) & (sums[at[1]] - sums[at[0]] == np.uint64(total))
         yield from (Stretch(content, start, start + lines) for start in starts[same].tolist())

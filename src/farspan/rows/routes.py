@@ -75,6 +75,10 @@ class _NameQuery(Spec, frozen=True, kw_only=True):
     name: LoadName | None = None
 
 
+class _AgeQuery(Age, frozen=True, kw_only=True):
+    before: bool = False  # count only the erasures that the load is newer than
+
+
 class _LookupQuery(Spec, frozen=True, kw_only=True):
     pinned: bool = False  # items that came after the catalogue that is meant do not matter
 
@@ -225,11 +229,14 @@ def add_routes(rows: "RowService") -> None:
 
     @route("POST", "/returning", "loader")
     async def returning(request: web.Request, dataset: str) -> object:
-        age, batch = query(request, Age), await read_batch(request)
+        age, batch = query(request, _AgeQuery), await read_batch(request)
         await host.log.sync()
         ledger = rows.store.state.ledger(dataset)
-        barred = file_times.barring(ledger, age)
-        return await host.io(file_times.returning, batch, list(ledger.erased), barred)
+        erased, barred = list(ledger.erased), file_times.barring(ledger, age)
+        if age.before:
+            later = set(map(id, barred))
+            erased, barred = [each for each in erased if id(each) not in later], []
+        return await host.io(file_times.returning, batch, erased, barred)
 
     @route("GET", "/loads", "loader")
     async def list_loads(request: web.Request, dataset: str) -> object:
