@@ -7,6 +7,7 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -64,10 +65,20 @@ class Reserve:
         self._folder = folder
         self._path = folder / "reserve"
         self._lock = threading.Lock()
+        self.wanted_bytes = LEAST_RESERVE_BYTES
 
     def keep(self, least_bytes: int, wanted_bytes: int) -> None:
-        """Grow to the wanted size if as much stays free. Raise Unavailable below the least."""
-        with self._lock, writing_to(self._path):
+        """Grow to the wanted size if as much stays free. Raise Unavailable without `has_room`."""
+        with writing_to(self._path):
+            self._grow(least_bytes, wanted_bytes)
+
+    def spare(self) -> None:
+        """Before a job's write: take the space back if it was given up, or raise OSError."""
+        if self._path.exists() and self._held_bytes() < self.wanted_bytes:
+            self._grow(LEAST_RESERVE_BYTES, self.wanted_bytes)
+
+    def _grow(self, least_bytes: int, wanted_bytes: int) -> None:
+        with self._lock:
             held_bytes = self._held_bytes()
             for size_bytes in (least_bytes, wanted_bytes):
                 if held_bytes < size_bytes <= self._free_bytes() // 2:
@@ -75,17 +86,15 @@ class Reserve:
                         os.posix_fallocate(file.fileno(), 0, size_bytes)
                     held_bytes = size_bytes
                     _released.discard(self._folder)
-            if held_bytes < least_bytes:
+            if held_bytes < least_bytes or not self.has_room(least_bytes):
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
-    def spare(self) -> None:
-        """Before a job's write: take the space back if it was given up, or raise Unavailable."""
-        if self._path.exists() and self._held_bytes() < LEAST_RESERVE_BYTES:
-            self.keep(LEAST_RESERVE_BYTES, LEAST_RESERVE_BYTES)
-
-    def has_room(self, size_bytes: int) -> bool:
-        """Whether a reserve of this size is held, or `keep` could make it."""
-        return size_bytes <= max(self._held_bytes(), self._free_bytes() // 2)
+    def has_room(self, least_bytes: int) -> bool:
+        """Whether the least is held or can be, and a write leaves the rest of the wanted free."""
+        held_bytes, free_bytes = self._held_bytes(), self._free_bytes()
+        lacking_bytes = self.wanted_bytes - held_bytes
+        whole = lacking_bytes <= 0 or free_bytes >= lacking_bytes + least_bytes
+        return whole and least_bytes <= max(held_bytes, free_bytes // 2)
 
     def release_if_full(self) -> None:
         """Give the space up, if there is more of it than the disk has free."""
@@ -99,6 +108,12 @@ class Reserve:
 
     def _free_bytes(self) -> int:
         return 0 if level("disk.full") else shutil.disk_usage(self._folder).free
+
+
+@cache
+def reserve_of(data_folder: Path) -> Reserve:
+    """The one that all of a node's writers share."""
+    return Reserve(data_folder)
 
 
 def write_durably(path: Path, *buffers: Any, mode: int = 0o600) -> None:

@@ -22,7 +22,7 @@ from msgspec import Struct
 
 from farspan.border.frames import Count, decode
 from farspan.border.messages import MessageName
-from farspan.disk import Reserve, write_atomically
+from farspan.disk import reserve_of, write_atomically, writing_to
 from farspan.errors import BadInput
 from farspan.failpoints import failpoint
 from farspan.sitelog.host import Host
@@ -178,7 +178,8 @@ def write_pack(folder: Path, listing: _Listing, payloads: Sequence[Any]) -> _Ind
     listed = _hashed(msgspec.msgpack.encode(listing))
     header = HEADER.pack(MAGIC, VERSION, len(listed.payload), listed.digest)
     failpoint("border.before_store")
-    Reserve(folder.parent.parent).spare()
+    with writing_to(path):
+        reserve_of(folder.parent.parent).spare()
     write_atomically(path, header, listed.payload, *payloads)
     failpoint("border.after_store")
     return _places(path, HEADER.size + len(listed.payload), listing)

@@ -5,7 +5,7 @@ import time
 from contextlib import suppress
 
 from farspan.config import COPIES
-from farspan.disk import LEAST_RESERVE_BYTES, Reserve
+from farspan.disk import LEAST_RESERVE_BYTES, reserve_of
 from farspan.errors import Unavailable
 from farspan.sitelog.host import Host
 from farspan.transport.api import Method
@@ -25,17 +25,16 @@ class Reserves:
 
     def __init__(self, host: Host) -> None:
         self._host = host
-        self._own = Reserve(host.config.data_dir)
-        self._size_bytes = LEAST_RESERVE_BYTES
+        self._own = reserve_of(host.config.data_dir)
         host.rpc.serve(RELEASE, lambda _: host.io(self._release))
         host.keep_running("rows.reserve", self._release_while_stuck)
 
     def fit_to(self, stored_bytes: int) -> None:
-        self._size_bytes = min(LEAST_RESERVE_BYTES + int(SHARE * stored_bytes), MOST_BYTES)
+        self._own.wanted_bytes = min(LEAST_RESERVE_BYTES + int(SHARE * stored_bytes), MOST_BYTES)
 
     def keep(self) -> None:
         """Hold this node's reserve, or raise Unavailable. It blocks."""
-        self._own.keep(LEAST_RESERVE_BYTES, self._size_bytes)
+        self._own.keep(LEAST_RESERVE_BYTES, self._own.wanted_bytes)
 
     def is_full(self) -> bool:
         """Whether this node lacks its reserve, and the room to take it back. It blocks."""

@@ -18,7 +18,7 @@ import numpy as np
 
 from farspan.arrays import Array
 from farspan.dataflow.site import Arrays
-from farspan.disk import Reserve
+from farspan.disk import reserve_of
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.runtime.spill import Spill
@@ -46,7 +46,7 @@ class Scratch:
     def __init__(self, folder: Path) -> None:
         shutil.rmtree(folder, ignore_errors=True)
         self._spill = Spill(folder)
-        self._reserve = Reserve(folder.parent)
+        self._reserve = reserve_of(folder.parent)
         self._resident_bytes = 0
         self._items: dict[Key, _Item] = {}
         self._allocated = weakref.WeakValueDictionary[int, Array]()  # by id
@@ -147,8 +147,7 @@ class Scratch:
             failpoint("engine.spill")
             self._reserve.spare()
             yield
-        except (OSError, Unavailable) as error:
-            cause = error.strerror if isinstance(error, OSError) else error
-            self._failure = time.monotonic(), f"cannot write job scratch: {cause}"
+        except OSError as error:
+            self._failure = time.monotonic(), f"cannot write job scratch: {error.strerror}"
             self.release()
             raise Unavailable(self._failure[1]) from error

@@ -16,9 +16,9 @@ from numba import types
 from numpy.typing import NDArray
 
 from farspan.disk import (
-    Reserve,
     reading_from,
     remove_leftovers,
+    reserve_of,
     sync_path,
     write_durably,
     writing_to,
@@ -170,7 +170,7 @@ class BlockStore:
         """
         with writing_to(self._folder):
             failpoint("versions.before_write")
-            Reserve(self._folder.parent).spare()
+            reserve_of(self._folder.parent).spare()
             write_durably(self._path(name), payload)
             self._written_bytes[job_of(name)] += len(payload)
             if staged and self._written_bytes[job_of(name)] > CACHED_JOB_BYTES:
