@@ -3,6 +3,7 @@
 import asyncio
 from datetime import timedelta
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import scipy.sparse as sp
@@ -11,7 +12,7 @@ from farspan.algorithm.lasting import Kept
 from farspan.kernels import products
 from farspan.rows.batch import Batch
 from farspan.runtime import lasting
-from farspan.runtime.lasting import Entry, Matrix, Slot, TileCache
+from farspan.runtime.lasting import Entry, JobTiles, Matrix, Slot, TileCache
 from farspan.runtime.scratch import Key, Scratch
 from farspan.runtime.spill import Spill
 from farspan.specs import Weighting
@@ -100,3 +101,31 @@ def test_a_file_that_is_used_again_keeps_nothing_of_its_last_array(tmp_path):
     kept = spill.write(np.ones(90_000, np.uint8))
     files = [each for each in Path("/proc/self/fd").iterdir() if tmp_path in each.resolve().parents]
     assert {max(file.read_bytes()) for file in files} == {1} and kept.all()
+
+
+def test_tiles_that_count_as_in_memory_are_checked_too(tmp_path):
+    """A patch that changes nothing hands on the arrays that an earlier job put on disk."""
+
+    async def main():
+        async with Cluster(tmp_path, cache_of) as cluster:
+            cache, scratch = cluster.site.services["n0"]
+            await cache.rows.catalogues.set_width("d", COLUMNS)
+            await cache.rows.put("d", "rows", counts(0, 200))
+            cut = await cache.rows.cut("d", None, "job")
+            tiles = (await tiles_of(cache.rows, cut))["row"]
+            tiles = tiles._replace(values=tiles.values.copy())
+
+            async def keep(name, unit, arrays):
+                return scratch.hold(Key("job", name, unit), arrays, AMPLE_BYTES)
+
+            order = SimpleNamespace(job="job", cut=cut, model=MATRIX)
+            assignment = SimpleNamespace(order=order, last_shards=0)
+            job = JobTiles(cache, SimpleNamespace(keep=keep), assignment)
+            await job.put("row", 0, Kept(1, np.arange(200), True), "tiles", tiles)
+            await job.drop_damaged()
+            assert job.get("row", 0)
+            tiles.values[0] ^= 2
+            await job.drop_damaged()
+            assert not job.get("row", 0)
+
+    asyncio.run(main())

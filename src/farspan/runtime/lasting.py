@@ -62,7 +62,7 @@ class Entry(NamedTuple):
     kept: Kept
     key: Key
     cut: Cut
-    checksum: int | None = None  # of tiles on disk
+    checksum: int | None = None
 
 
 class TileCache:
@@ -100,10 +100,8 @@ class TileCache:
         tiles = entry and self._scratch.get(entry.key)
         return (entry.kept, Crowded(*tiles)) if entry and tiles else None
 
-    async def checksum(self, key: Key, tiles: Arrays) -> int | None:
-        """For tiles that were just kept under a key, if that has put them on disk."""
-        if self._scratch.resident_bytes(key):
-            return None
+    async def checksum(self, tiles: Arrays) -> int:
+        """Also of those that count as in memory, which may still be an earlier job's files."""
         return await self._host.compute(_checksum, tiles)
 
     async def drop_damaged(self, matrix: Matrix) -> None:
@@ -115,7 +113,7 @@ class TileCache:
         if not entry or not found or entry.checksum is None:
             return
         if await self._host.compute(_checksum, found[1]) != entry.checksum:
-            logger.warning("tiles of dataset %s are damaged on disk", slot.matrix.dataset)
+            logger.warning("tiles of dataset %s are damaged", slot.matrix.dataset)
             self.forget(slot)
 
     def set(self, slot: Slot, entry: Entry) -> None:
@@ -214,7 +212,7 @@ class TileCache:
             return
         key = self._new_key()
         await self._host.io(self._scratch.keep_like, entry.key, key, left[1])
-        checksum = await self.checksum(key, left[1])
+        checksum = await self.checksum(left[1])
         if self._entries.get(slot) is entry:
             self.set(slot, Entry(left[0], key, cut, checksum))
         else:
@@ -261,7 +259,7 @@ class JobTiles:
     ) -> Arrays:
         self.forget(order, shard)
         key, stored = Key(self._job, name, shard), await self._site.keep(name, shard, tiles)
-        entry = Entry(kept, key, self._cut, await self._cache.checksum(key, tiles))
+        entry = Entry(kept, key, self._cut, await self._cache.checksum(tiles))
         self._cache.set(Slot(self._matrix, order, shard), entry)
         return stored
 
