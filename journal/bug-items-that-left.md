@@ -24,6 +24,18 @@ A site could name the items that it lacks, but one row's erasure would then show
 **Cost.** Two numbers from each site, twice a night, for 0.2% of the exposure and one more crossing's delay. Two bytes for each item that has spares.
 A night that finds a rise spends up to 0.25 of exposure, or half of what it may spend beyond the usual, and the moments' bytes again.
 
+## Without spare exposure
+
+Where 0.07% of the items begin to fade each night, twelve recounts had used up the default budget's spare by night 80. A year of nights still fitted, as a night never takes from
+the later ones. But from then on, only popular items were forgotten.
+
+A night's version now also keeps, for each item, the count that its line was learned from, and an average of about 16 nights' counts. An item is forgotten once that average has fallen by four of its deviations, to
+under a quarter and under two deviations. It takes about a month, and about 70 rows at three sites or 100 at six. The version's own count cannot serve as the earlier one, as it follows the nights' too closely.
+It costs four more bytes for each item that has spares, and no message.
+
+No rule can do it on the first night: an item of 75 rows is one deviation of that night's count. Half of the night's exposure would buy a recount with a deviation of 30 rows, at which
+real items would be forgotten too. Rating all middling items low would be false for nearly all of them, and readers would still be offered the lost ones.
+
 **Left.** Items of under about 20 rows are not watched. Where many items lie at the edge, as in a wide catalogue whose sites differ, it takes dozens of items to show.
 
-**Tests.** `tests/privacy/test_departures.py`.
+**Tests.** `tests/privacy/test_departures.py`, and `tests/known/test_answers.py` for the first night without spare.

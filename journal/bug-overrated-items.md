@@ -30,6 +30,11 @@ an item that they do not show at most half of what its rating lacks.
 Where many items truly have as few rows as the counts' noise, the mixture cannot help: a job that missed nearly all of the variance still rated 31 of 75 empty items over 0.6, until [the price lowered them](bug-ratings-of-wrong-components.md).
 Believing only lines that also stood out before the last Rayleigh-Ritz changed nothing: the false ones did.
 
+## Decay over 120 nights
+
+One chain of large nights under 0.2.0 ended with ratings of 0.57 for a true 0.17. A chain of 120 on the large and bulky paths (40,000 x 20,000, k = 8, three sites, 2% of new rows a night) did not show it:
+items rated 0.58 had a true 0.65 at first and 0.76 at the end, while the published share fell from 52% to 36%. Neither did two chains of 365 nights at 30,000 x 3,000. None of the 121 jobs reported residuals.
+
 ## Nights that lost half of their items
 
 An independent, model-run test of answers saw CiteULike-a's published items swing between 10,000 and 5,000 on unchanged rows. The rule that distrusts the lines of seemingly empty items

@@ -18,6 +18,8 @@ drowned by one large column, or bent by scaling rows down. Items of no row were 
 They were picked one by one from about 50 candidates, and fitted to the true cosines of 770 first jobs and nights, with a penalty on overrating. Boosted trees on all candidates did little better.
 A night must not lower a lowered rating again, so a version keeps its lines' own cosines exactly, and the components keep their bits.
 
+On 359 fresh jobs outside the averaging loop, the mean rating was over 0.2 too high in 12%, for 38% before. Of all 456, 2% were so with a mean rating over 0.5.
+
 | tried | why it failed |
 | --- | --- |
 | Publishing items with ratings under 0.3 | Readers are promised that such items are zero and unknown. |

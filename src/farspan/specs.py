@@ -168,6 +168,7 @@ class Solution(Struct, frozen=True, kw_only=True):
     sketch: bytes | None = None
     # Under noise, how far the sites' own sums fall short of the mean. The next night compares it.
     shortfall: float | None = None
+    count_variance: float | None = None  # of the nights' average counts, if the version has them
     outside: Outside | None = None  # under noise, that of the last job that searched well
     spare_variances: list[float] | None = None  # under noise, along the version's first spares
     # The most that the variance along the components may have risen, over the parent's first.

@@ -1,8 +1,11 @@
-"""Known issues of a private version's ratings. The README lists each."""
+"""Known issues of a private version's ratings, and of its faint items. The README lists each."""
 
 import numpy as np
+import scipy.sparse as sp
 
+from farspan.algorithm.privacy import dose
 from tests.known.test_answers import known
+from tests.privacy.test_answers import median_cosines
 from tests.privacy.test_figures import private, thirds
 from tests.privacy.test_price import generated
 from tests.privacy.test_ratings import cosines, overrating, years
@@ -22,3 +25,23 @@ def test_rare_items_of_short_rows_are_rated_truly():
 def test_items_that_a_column_of_years_drowns_are_rated_truly():
     sites = thirds(years(1))
     assert overrating(sites, private(sites, 1)) < 0.15
+
+
+@known("the rare items that are published are those that the noise has favoured")
+def test_the_rarest_fifth_of_a_bulky_night_is_rated_truly(monkeypatch):
+    monkeypatch.setattr(dose, "_BULKY", 0)
+    sites = generated(40_000, 10_000, 30, sites=6)
+    true, rated = median_cosines(sites, private(sites, 8, private(sites, 8)), published=False)
+    assert rated[0] - true[0] < 0.15
+
+
+@known("a night adds one faint pass to its parent's average, and cannot hunt")
+def test_a_night_finds_a_strong_trend_where_noise_drowns_most_items():
+    """180 new rows vary along 100 items, four times as much as the last component."""
+    sites, trend = generated(6000, 6000, 15, sites=6, values="binary"), np.zeros(6000)
+    trend[np.random.default_rng(0).choice(6000, 100, replace=False)] = 0.1
+    parent = private(sites, 32)
+    size = np.sqrt(4 * parent.solution.explained_variance[-1] * 6000 / 180)
+    fans = sp.csr_array(np.outer([size, -size] * 15, trend))
+    night = private([sp.vstack([x, fans], "csr") for x in sites], 32, parent)
+    assert np.square(night.components @ trend).sum() > 0.5

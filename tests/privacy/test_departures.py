@@ -1,6 +1,7 @@
 """Warm nights forget items that have left the rows, and pay for that only when some have."""
 
 from functools import cache
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -8,11 +9,13 @@ import scipy.sparse as sp
 from msgspec.structs import replace
 
 from farspan.algorithm import pooling
+from farspan.algorithm.privacy.slow_counts import SlowCounts
 from farspan.sim.inprocess import NIGHTLY_ALLOWANCE, fit
 from farspan.specs import Weighting
 from tests.algorithm import sweep, tables
 from tests.privacy.test_figures import private, thirds
 from tests.privacy.test_price import ANY_COST, generated
+from tests.privacy.test_trends import NOTHING_SPARE
 
 ITEMS = 3000
 
@@ -129,3 +132,36 @@ def test_a_night_gives_rare_items_their_idf():
     for _ in range(4):
         result = private(sites, 4, result, weighting=Weighting(idf=True))
         assert np.median(abs(result.idf / exact - 1)[(counts > 10) & (counts < 30)]) < 0.04
+
+
+def test_a_night_gives_new_items_their_idf():
+    sites = generated(12_000, 2000, 10, sites=3, values="binary")
+    how, rng = {"weighting": Weighting(idf=True)}, np.random.default_rng(0)
+    parent = private(sites, 4, **how)
+    sites = [sp.hstack([x, rng.random((x.shape[0], 60)) < 0.005], "csr") for x in sites]
+    exact = pooling.inverse_frequency(sp.vstack(sites).sum(axis=0), 12_000)
+    assert np.median(abs(private(sites, 4, parent, **how).idf / exact - 1)[2000:]) < 0.1
+
+
+def test_nights_without_spare_exposure_forget_them_in_time():
+    sites = generated(6000, 600, 15, "equal", sites=2, values="binary", tastes=10)
+    result, gone = private(sites, 4), np.arange(600) % 20 == 0
+    assert result.reliability[gone].all()
+    sites = [sp.csr_array(x * ~gone) for x in sites]
+    for _ in range(45):
+        result = private(sites, 4, result, allowance=NOTHING_SPARE)
+    assert (result.reliability[gone] == 0).mean() > 0.8
+    assert (result.reliability[~gone] > 0).mean() > 0.95
+    assert abs(result.mean[gone].mean()) < 0.2 * result.mean[~gone].mean()
+
+
+def test_a_year_of_noisy_counts_forgets_hardly_any_item_that_has_rows():
+    rng, true = np.random.default_rng(0), np.geomspace(20, 500, 10_000, dtype=np.float32)
+    slow, lost = SlowCounts(true, true, 0), np.zeros(len(true), bool)
+    for night in range(365):
+        deviation = 104 if night % 50 else 10  # a recount now and then
+        counts = true + deviation * rng.standard_normal(len(true), np.float32)
+        columns = SimpleNamespace(counts=counts, count_noise=deviation, private_sites=6)
+        slow = slow.after(columns, 1)
+        lost |= slow.left(columns) == 0
+    assert lost.sum() <= 10

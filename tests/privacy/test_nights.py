@@ -30,7 +30,7 @@ def test_a_night_does_not_split_the_strongest_component(monkeypatch, loud):
         monkeypatch.setattr(dose, "is_loud", lambda *_: True)
     first = job(0.94)
     averaged = job(0.96, first)
-    assert not loud or averaged.spares.shape[1] == K + 2  # with its variance, and the counts
+    assert not loud or averaged.spares.shape[1] == K + 4  # with its variance, and three counts
     night = job(0.98, averaged).solution
     np.testing.assert_allclose(night.explained_variance, first.solution.explained_variance, 0.05)
     assert night.quality.privacy_cost < 0.03

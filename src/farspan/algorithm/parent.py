@@ -15,7 +15,7 @@ from farspan.dataflow.messages import note
 from farspan.dataflow.parts import total
 from farspan.dataflow.site import Arrays, Site
 from farspan.parameters import Parameters, rows_of
-from farspan.specs import MIN_RELIABILITY
+from farspan.specs import MIN_RELIABILITY, Solution
 
 
 class Parent(NamedTuple):
@@ -35,21 +35,19 @@ class Packed(NamedTuple):
     reliability: Array
     spares: Array
     spared: Array  # whether each item has a row of spares
-    counts: Array  # each item's rows, as far as a private version knew of any
+    counts: Array  # (items, `count_columns`). The last is their rows, as far as it knew of any.
 
     @staticmethod
-    def of(old: Parameters, items: int, counted: bool) -> "Packed":
-        """From a version's items, which may end early. `counted` is as by `beside_counts`."""
+    def of(old: Parameters, items: int, counted: int) -> "Packed":
+        """From a version's items, which may end early. `counted` is as by `count_columns`."""
         reliability = np.ones_like(old.mean) if old.reliability is None else old.reliability
         spares = np.zeros((0, 0), np.float16) if old.spares is None else old.spares
         spared = np.zeros(0, bool) if old.spared is None else old.spared
         vectors = [np.pad(a, (0, items - len(a))) for a in (old.mean, reliability, spared)]
-        counts = np.zeros(items, np.float32)
-        if counted:
-            counts[np.flatnonzero(spared)], spares = (
-                np.square(spares[:, -1], dtype=np.float32),
-                spares[:, :-1],
-            )
+        counts = np.zeros((items, max(counted, 1)), np.float32)
+        if counted and spares.size:
+            counts[np.flatnonzero(spared)] = _from_roots(spares[:, -counted:])
+        spares = spares[:, : -counted or None]
         return Packed(old.components, vectors[0], vectors[1], spares, vectors[2], counts)
 
     def loadings(self, places: Array | slice = slice(None)) -> Array:
@@ -62,22 +60,31 @@ class Packed(NamedTuple):
         return Parent(self.loadings(places), self.mean[places], self.reliability[places], spares)
 
 
+def count_columns(solution: Solution) -> int:
+    """How many of a version's last spares hold counts."""
+    return 0 if solution.shortfall is None else 1 if solution.count_variance is None else 3
+
+
 def beside_counts(spares: Array | None, counts: Array) -> Array:
-    """A version with a `shortfall` has its counts' roots, which fit float16, as its last spare."""
-    roots = np.sqrt(counts).astype(np.float16)[:, None]
+    """The columns of counts are kept as signed roots, which fit float16."""
+    roots = np.copysign(np.sqrt(abs(counts)), counts).astype(np.float16)
     return roots if spares is None else np.hstack([spares, roots])
+
+
+def _from_roots(roots: Array) -> Array:
+    return np.asarray(np.multiply(roots, abs(roots), dtype=np.float32))
 
 
 def as_stored(counts: Array) -> Array:
     """What the next job will read of them."""
-    return np.square(beside_counts(None, counts)[:, 0], dtype=np.float32)
+    return _from_roots(beside_counts(None, counts))
 
 
 async def read_parent(site: Site, layout: Layout, source: Source, strip: int) -> Packed:
     """One strip of all the job's items, whose `layout` this is."""
 
     async def fetch() -> Arrays:
-        counted = (await source.parent_solution()).shortfall is not None
+        counted = count_columns(await source.parent_solution())
         return Packed.of(await source.parent(layout.span(strip)), layout.items(strip), counted)
 
     return Packed(*await site.kept("packed parent", strip, fetch))

@@ -49,7 +49,8 @@ class Components(NamedTuple):
     sketch: Array | None = None  # as in `Solution`, before the signs are fixed
     shortfall: float | None = None  # as in `Solution`
     outside: Outside | None = None  # the same
-    counts: Array | None = None  # all items' rows, which are kept with that
+    count_variance: float | None = None  # the same
+    counts: Array | None = None  # of all items, as in `Packed`
     spare_values: Array | None = None  # like `values`, for `Solution.spare_variances`
 
     @staticmethod
@@ -161,6 +162,7 @@ async def publish(
         site_rows=dict(zip(site.sites, columns.site_rows, strict=True)),
         sketch=None if found.sketch is None else _signed(found.sketch, signs).tobytes(),
         shortfall=found.shortfall,
+        count_variance=found.count_variance,
         outside=found.outside,
         spare_variances=None if found.spare_values is None else variances(found.spare_values),
         most_drift=axes.most_drift,

@@ -11,6 +11,7 @@ from farspan.algorithm.parent import as_stored
 from farspan.algorithm.pooling import Pooled, Pooling
 from farspan.algorithm.privacy import departures, mean, noise
 from farspan.algorithm.privacy.sizes import Survey
+from farspan.algorithm.privacy.slow_counts import SlowCounts
 from farspan.arrays import Array
 from farspan.dataflow.parts import Parts
 from farspan.dataflow.site import Site
@@ -19,7 +20,8 @@ from farspan.dataflow.site import Site
 class Counted(NamedTuple):
     """Beside a private job's columns."""
 
-    counts: Array  # each item's rows, by tonight's moments and the parent; 0 unless it has some
+    counts: Array  # as in `Packed`, by tonight's moments and the parent; 0 unless it has rows
+    variance: float | None  # that of a night's `SlowCounts`
     left: Array  # as by `departures.left`, of the rows that the parent knew each item from
     recounted: float  # the exposure of the moments, if they were sent a second time
     shortfall: departures.Shortfall
@@ -28,10 +30,10 @@ class Counted(NamedTuple):
 
     async def kept(self, items: Array | None) -> Callable[[], Awaitable[float]]:
         """`Solution.shortfall`, for a version that keeps those items' counts, or else all."""
-        counts = self.counts
+        counts = self.counts[:, -1]
         if items is not None:
             counts = np.zeros_like(counts)
-            counts[items] = self.counts[items]
+            counts[items] = self.counts[items, -1]
         summed = await self.shortfall.of(1, counts, self.share)
 
         async def figure() -> float:
@@ -57,11 +59,13 @@ async def count(
 
     shortfall = departures.Shortfall(site, job, source, survey, pooled.own_counts)
     old, before, finer, left, unexplained = None, None, None, np.ones(job.columns, np.float32), 0.0
+    slow = None
     if job.layout.inherited:
-        parent, (old, before) = (
+        parent, (old, kept) = (
             await source.parent_solution(),
             await mean.of_parent(site, job, source),
         )
+        before = kept[:, -1]
         share = min(own_rows, (parent.site_rows or {}).get(site.name, 0)) / parent.rows
         tonight = await shortfall.of(0, before, share)
         unexplained, sure = departures.rise(job, columns, parent.shortfall, await tonight())
@@ -74,13 +78,19 @@ async def count(
         left = await site.compute(
             departures.left, columns, before * min(growth, 1), sure and looked
         )
+        # A first job has one column, which stands for both.
+        slow = SlowCounts(kept[:, 0], kept[:, kept.shape[1] // 2], parent.count_variance or 0)
+        slow = await site.compute(slow.after, columns, growth)
+        left *= await site.compute(slow.left, columns)
         old, unexplained = old * left, unexplained * (not looked)
         before = None if looked else before * growth * left
     if job.settings.centre and columns.sum_noise:
         columns.mean = await mean.estimate(site, job, columns, old)
     counts = await site.compute(_counts, columns, before)
+    counts = await site.compute(slow.beside, counts, left) if slow else counts[:, None]
     recounted = noise.tally_exposure(finer, "moments") if finer else 0.0
-    return pooled, Counted(counts, left, recounted, shortfall, own_rows / columns.rows, unexplained)
+    rest = left, recounted, shortfall, own_rows / columns.rows, unexplained
+    return pooled, Counted(counts, slow.variance if slow else None, *rest)
 
 
 def _counts(columns: Columns, before: Array | None) -> Array:

@@ -23,6 +23,7 @@ from farspan.specs import COLD_ALLOWANCE, Allowance
 
 _CHURN = 0.04  # of an item's spread: the variance of its sum's move in a night
 _SURE = 5  # standard errors. The noise may be far larger than all of a group's values.
+_SURE_USUAL = 3  # the same, for the mean of a night's new items
 _OUTSTANDING = 30  # a move's square over its noise, which one item in 20 million has by chance
 _UNFIT = 12  # the same for the one move along the whole mean
 _CLOSE_ENOUGH = 0.01  # the mean's error over its length
@@ -75,6 +76,9 @@ def counts(rows: int, noises: Array, seen: Array, idf: Array | None) -> Array:
         return np.asarray(seen.clip(max(int(deviation), 1)).clip(None, rows))
     old = (1 + rows) * exp(1 - np.nan_to_num(idf.astype(np.float64)).clip(1, 64)) - 1
     old, new = np.pad(old.clip(0), (0, len(seen) - len(old))), np.arange(len(seen)) >= len(old)
+    if new.any():  # the parent knows nothing of them, but together they show their usual count
+        usual, doubt = seen[new].mean(), deviation / np.sqrt(new.sum())
+        old[new] = usual * (usual > _SURE_USUAL * doubt)
     least = int(noise.LEAST_COUNT_NOISE * np.sqrt(np.count_nonzero(noises)))
     return np.asarray(blended(seen, deviation, old, new).clip(least).clip(None, rows))
 

@@ -128,6 +128,7 @@ async def solve(
         places=places,
         along_parent=left * measured.values.sum() / ritz.values[:k].sum(),
         counts=counted.counts,
+        count_variance=counted.variance,
         outside=watch.kept,
         spare_values=None if averaged else bounded[k:],
         shortfall=await shortfall(),
