@@ -1,6 +1,7 @@
 """Fetches what the other sites know and this one has lost: datasets, models, jobs, versions."""
 
 import asyncio
+import contextlib
 import logging
 
 from farspan.concurrency import together
@@ -43,7 +44,8 @@ class CatchingUp:
     async def _run(self) -> None:
         site = self._site
         copying = repair.keep_copying(site, lambda: list(site.state.wanted.items()), self._fetch)
-        await together([*map(self._keep_asking, site.host.config.peers), copying])
+        sparing = repair.keep_copying(site, self._kept_once, self._fetch_spare)
+        await together([*map(self._keep_asking, site.host.config.peers), copying, sparing])
 
     async def _keep_asking(self, peer: str) -> None:
         site, pause_s = self._site, RETRY_S
@@ -141,6 +143,22 @@ class CatchingUp:
             await site.propose(Ask(site.peers))
         await site.propose(Fetched(model, version))
 
+    def _kept_once(self) -> list[tuple[str, VersionName]]:
+        """Readers still get older versions, so two sites must have them. The latest go first."""
+        state = self._site.state
+        models = () if state.unasked or state.wanted else state.offered
+        return [(model, version) for model in models for version in state.kept_once(model)]
+
+    async def _fetch_spare(self, model: str, version: VersionName) -> None:
+        site = self._site
+        newer = sum(each.version > version.number for each in site.versions.kept(model))
+        older = version.number < (site.versions.latest(model) or 0)
+        if older and newer < site.host.config.keep_versions:
+            with contextlib.suppress(repair.Nowhere):  # it was retired meanwhile
+                if not site.versions.published(model, version.number):
+                    await repair.copy_version(site, model, version.number, version.job)
+        await site.propose(Fetched(model, version))
+
     async def _finished(self, peer: str, known: set[str]) -> list[Directive]:
         jobs = (self._site.state.closed | self._site.state.open).items()
         return [job.directive(peer) for name, job in jobs if job.account and name not in known]
@@ -161,5 +179,13 @@ class CatchingUp:
                 for model in models
                 if (manifest := versions.manifest(model, versions.latest(model) or 0))
                 and manifest.model_id == models[model].id
+            },
+            kept={
+                name: [
+                    VersionName(each.version, each.job)
+                    for each in versions.kept(name)
+                    if each.model_id == model.id
+                ]
+                for name, model in models.items()
             },
         )

@@ -159,6 +159,7 @@ def _drop_if_deleted(state: Jobs, name: str) -> None:
 def _drop(state: Jobs, name: str) -> None:
     state.models.pop(name, None)
     state.wanted.pop(name, None)
+    state.offered.pop(name, None)
     state.deliveries.pop(topic("model", name), None)
 
 

@@ -179,6 +179,7 @@ class Inventory(Struct, frozen=True, kw_only=True):
     models: list[Model]
     numbers: dict[Name, Count]  # by model: the highest that any job has had
     latest: dict[Name, VersionName]
+    kept: dict[Name, list[VersionName]] = {}  # all that are published
 
 
 class Inspection(Struct, frozen=True, kw_only=True):

@@ -230,6 +230,8 @@ class JobService:
         parents = {d.job: (d.model_name, d.parent) if d.parent else None for d in definitions}
         copied = [job.copied_job for job in jobs if job.copied_job]
         copied += [version.job for version in self._site.state.wanted.values()]
+        state = self._site.state
+        copied += [version.job for model in state.offered for version in state.kept_once(model)]
         return dict.fromkeys(copied) | parents
 
     def _undecided(self) -> set[str]:

@@ -1,5 +1,7 @@
 """The site log's table of models, jobs and sites."""
 
+from collections import Counter
+
 from msgspec import Struct, field
 
 from farspan.errors import Conflict, NotFound, NotReady
@@ -101,6 +103,8 @@ class Jobs(Struct):
     askings: int = 0  # how often `unasked` was filled
     unasked: list[str] = field(default_factory=list)  # sites that may know more than this one
     wanted: dict[str, VersionName] = field(default_factory=dict)  # by model, to copy from them
+    # After a loss, by model and other site: the versions that it keeps.
+    offered: dict[str, dict[str, list[VersionName]]] = field(default_factory=dict)
     held_choices: dict[str, dict[str, Choice]] = field(default_factory=dict)  # by site and model
 
     def model(self, name: str) -> Model:
@@ -147,6 +151,11 @@ class Jobs(Struct):
         wanted = self.wanted.get(job.definition.model_name)
         recollected = self.unasked and not job.allowances  # its version is not yet asked for
         return bool(recollected or (wanted and wanted.job == job.definition.job))
+
+    def kept_once(self, model: str) -> list[VersionName]:
+        """The versions that only one other site has offered, newest first."""
+        counts = Counter(each for kept in self.offered.get(model, {}).values() for each in kept)
+        return sorted((each for each, count in counts.items() if count == 1), reverse=True)
 
     def undecided(self, home: str | None = None) -> list[Job]:
         """Oldest first."""

@@ -126,8 +126,8 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             if state.history.check(site, peer, remembered, entry.time_us):
                 _follow_loss(state, peers, backup_us, forgets, entry)
             _refuse_after_loss(state, backup_us)
-        case Restored(site, peers, backup_us, forgets):
-            if state.history.note_restore(site, backup_us, entry.time_us):
+        case Restored(site, peers, backup_us, forgets, changed_us):
+            if state.history.note_restore(site, backup_us, changed_us, entry.time_us):
                 _follow_loss(state, peers, backup_us, forgets, entry)
                 _refuse_after_loss(state, backup_us)
         case Forfeit(site, deleted, refuses):
@@ -141,6 +141,9 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             state.history.settle(replace(settlement, time_us=entry.time_us), last_changes_us)
         case CatchUp(peer, inventory, askings, site, follows):
             model_rules.catch_up(state, inventory, site, follows)
+            for each in inventory.models if state.history.open_loss() else ():
+                if state.shares(name := each.spec.name, each.id) and name in inventory.kept:
+                    state.offered.setdefault(name, {})[peer] = inventory.kept[name]
             if askings in (None, state.askings):
                 state.unasked = [other for other in state.unasked if other != peer]
             for job in state.undecided():
@@ -153,6 +156,8 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
         case Fetched(model, version):
             if state.wanted.get(model) == version:
                 del state.wanted[model]
+            for peer, kept in state.offered.get(model, {}).items():
+                state.offered[model][peer] = [other for other in kept if other != version]
         case GiveConsent() | HearView():
             _change_sites(state, command, entry)
         case WithdrawConsent(change):
@@ -189,6 +194,7 @@ def _follow_loss(
     state.ask(peers)
     state.deliveries.clear()
     state.retaken.clear()
+    state.offered.clear()
     for peer, view in state.membership.heard.items() if forgets else ():
         state.membership.heard[peer] = replace(view, consents=())
     for consent in state.membership.consents:

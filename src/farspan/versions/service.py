@@ -25,7 +25,7 @@ from farspan.versions.block import (
     parse,
 )
 from farspan.versions.copies import Copies
-from farspan.versions.history import Held
+from farspan.versions.history import Held, History
 from farspan.versions.reads import Reads
 from farspan.versions.state import (
     Abandon,
@@ -183,6 +183,11 @@ class VersionService:
         """The manifest of a version that is held, published or not."""
         held = self._table.state.find(model, number)
         return held.manifest if held else None
+
+    def kept(self, model: str) -> list[Manifest]:
+        """Those of the published versions."""
+        history = self._table.state.models.get(model) or History()
+        return [held.manifest for held in history.versions.values() if held.published]
 
     def published(self, model: str, number: int) -> bool:
         """Whether readers can see a version."""
