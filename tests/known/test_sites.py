@@ -10,6 +10,8 @@ from farspan.border.api import Purpose
 from tests.border.test_leases import ALLOWANCE, Accounts, gateway
 from tests.jobs.conftest import by_snapshot  # noqa: F401
 from tests.jobs.stage import SITES, on_stage
+from tests.jobs.test_choices import admin
+from tests.jobs.test_pasts import commit_and_close
 from tests.support.site import eventually
 
 
@@ -57,3 +59,15 @@ async def test_moving_full_disks_one_node_at_a_time_is_no_restore(stage, monkeyp
         await eventually(lambda: site.hosts[node].log.caught_up, 60)  # noqa: B023
         await eventually(lambda: not site.services[node].jobs.site.may_be_restored(), 60)  # noqa: B023
     assert not stage.table("b").history.losses
+
+
+@known("only the site's own log knows of it")
+@on_stage()
+async def test_a_rollback_at_one_site_outlasts_its_restore(stage):
+    await commit_and_close(stage, "j1")
+    await commit_and_close(stage, "j2")
+    await stage.back_up("b")
+    await admin(stage, "b").roll_back("m", everywhere=False)
+    await stage.lose("b")
+    await eventually(lambda: stage.table("b").history.losses and not stage.table("b").unasked, 30)
+    assert stage.services("b").versions.latest("m") == 1

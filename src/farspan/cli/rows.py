@@ -108,6 +108,7 @@ def show_dataset(name: str, profile: ProfileOption = None, as_json: JsonOption =
         f"{held.short_of_copies} files short of a copy, {held.unreadable} with none reachable",
         *([f"{len(held.days)} days, from {held.days[0]} to {held.days[-1]}"] if held.days else []),
         *([_way_on(held)] if held.unreadable else []),
+        *_to_repeat(held),
         f"{sum(not erasure.done for erasure in held.erasures)} erasures under way",
         *(f"last sealed: {seal.label} at {_when(seal.time_us)}" for seal in held.seals[-1:]),
     ]
@@ -176,14 +177,15 @@ def erase(
     long_done = Erasure(receipt.batch_id, receipt.rows, receipt.erased_by_us or 0, True, [])
     give_up_s = time.monotonic() + wait_s
     while True:
-        listed = (e for e in client.holdings(dataset).erasures if e.batch_id == receipt.batch_id)
+        held = client.holdings(dataset)
+        listed = (e for e in held.erasures if e.batch_id == receipt.batch_id)
         erasure = next(listed, long_done)
         if erasure.done or time.monotonic() >= give_up_s:
             break
         time.sleep(POLL_S)
     if wait_s and not erasure.done:
         raise NotReady(f"erasure {erasure.batch_id} is saved, but is {_progress(erasure)}")
-    show(erasure, as_json, _erasure_table([erasure]))
+    show(erasure, as_json, "\n".join([_erasure_table([erasure]), *_to_repeat(held)]))
 
 
 @rows.command()
@@ -273,11 +275,21 @@ def _describe(dataset: "Dataset") -> str:
     )
 
 
+def _some(ids: list[str]) -> str:
+    more = f" and {len(ids) - IDS_SHOWN} more (see --json)" if len(ids) > IDS_SHOWN else ""
+    return f"{', '.join(ids[:IDS_SHOWN])}{more}"
+
+
+def _to_repeat(held: "Holdings") -> list[str]:
+    ids = held.batches_to_repeat
+    words = "send these batches again, which left out users whom a mended erasure now lets in"
+    return [f"{words}: {_some(ids)}"] if ids else []
+
+
 def _way_on(held: "Holdings") -> str:
     ways = ["start the nodes that are down, or put the files back from a backup"]
     if ids := held.batches_to_send:
-        more = f" and {len(ids) - IDS_SHOWN} more (see --json)" if len(ids) > IDS_SHOWN else ""
-        ways.append(f"send these batches again: {', '.join(ids[:IDS_SHOWN])}{more}")
+        ways.append(f"send these batches again: {_some(ids)}")
     if held.lost_awaited:
         ways.append("run the loads again that first skipped unknown items")
     if ids != [] or held.lost_awaited:

@@ -31,12 +31,14 @@ from farspan.rows.api import (
     LOAD_NAME,
     MAX_PARTS,
     Additions,
+    Holdings,
     Intent,
     Load,
     LoadRequest,
     Progress,
     Receipt,
     Sampled,
+    origin_id,
 )
 from farspan.rows.batch import WAITING, Batch, Op
 from farspan.rows.samples import KEPT_LINES, LEAST_LINES, Sample, lines_in
@@ -298,14 +300,16 @@ def save(
     if not before.dropped and (full or (load.corrects and run.day)):
         end = f"{load.id}:{FULL}"
         sent = [each.batch_id for each in sorted(receipts.values(), key=lambda each: each.index)]
-        first = sent[0] if sent else f"{load.id}:0" if len(staged) else end
+        first = origin_id(sent[0]) if sent else f"{load.id}:0" if len(staged) else end
         client.put(dataset, end, Batch([], [0], [], []), day=run.day, full_from=first)
     elif load.corrects and not load.finished:
         client.undo_corrected(dataset, load.id)
     if (label := run.intent.seal) is not None:
         client.seal(dataset, label, load.id)
+    let_in = [each for each in receipts.values() if origin_id(each.batch_id) != each.batch_id]
     counts: list[Progress | Receipt] = [
         before,
+        *(replace(each, erased_rows=-each.rows) for each in let_in),
         *(each for number, each in receipts.items() if not before.has(number)),
     ]
     return Loaded(
@@ -401,8 +405,8 @@ def _send(
     missing = [number for number in range(len(staged)) if not load.progress.has(number)]
     receipts: dict[int, Receipt] = {}
     with Pool(SENDERS) as pool:
-        # The site checks an id against the content, mends a day, and takes back what it has lost.
-        if found and (load.unchecked or erased_on or client.holdings(dataset).unreadable):
+        # The site checks an id against the content, mends a day, and takes what it lacks.
+        if found and (load.unchecked or erased_on or _lacks_rows(client.holdings(dataset))):
             receipts.update(zip(found, pool.map(send, found), strict=True))
         done = len(found)
         first = [number for number in staged.hardest if number in missing]
@@ -412,6 +416,10 @@ def _send(
                 receipts[number], done = receipt, done + 1
                 on_progress("saving", done / len(staged))
     return receipts
+
+
+def _lacks_rows(held: Holdings) -> bool:
+    return bool(held.unreadable or held.batches_to_repeat)
 
 
 def _as_stored(

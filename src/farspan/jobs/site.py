@@ -73,6 +73,7 @@ class SiteServices:
         self.name = host.config.site
         self._table = host.log.table("jobs", Jobs, Command, Jobs(), apply)
         rows.catalogues.before_declaring = self.settle
+        rows.open_loss = self._open_loss
         rows.catalogues.before_loading = self._await_owner
         self._started: tuple[int, float] | None = None
         host.keep_running("jobs.note_start", self._note_start)
@@ -83,6 +84,10 @@ class SiteServices:
         self.copying: defaultdict[tuple[str, int], Copying] = defaultdict(Copying)
         self.changed = Wakeup()
         """Fired on the leader for each change of its log, or of what it keeps in memory."""
+
+    def _open_loss(self) -> tuple[int, int] | None:
+        losses = [x for x in self.state.history.losses if x.since_us and not x.settlement]
+        return (min(x.since_us for x in losses), losses[-1].found_us) if losses else None
 
     async def _note_start(self) -> None:
         await self.host.log.until(lambda: self.host.log.caught_up)

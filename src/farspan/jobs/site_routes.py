@@ -12,7 +12,7 @@ from farspan.jobs.api import Consent, Resume, SiteChange, Sites
 from farspan.jobs.commands import Forfeit, GiveConsent, Settle, WithdrawConsent
 from farspan.jobs.membership_sync import SHOW
 from farspan.jobs.site import SiteServices
-from farspan.rows import expiry
+from farspan.rows import expiry, readmission
 from farspan.rows.commands.upkeep import Revive
 from farspan.transport.http import caller, json_response, read_json
 from farspan.versions.api import Loss, Settlement
@@ -105,6 +105,8 @@ class SiteRoutes:
         await wait_at_most(site.host.log.until(lambda: not site.state.unasked), CATCH_UP_WAIT_S)
         last_changes_us = {d.name: site.rows.last_change_us(d.name) for d in site.rows.datasets()}
         settlement = Settlement(resume.rows, who(request), resume.note)
+        if resume.rows == "reloaded" and not all(x.settlement for x in site.state.history.losses):
+            self._check_none_left_out()
         first_days = await self._expired_early(resume)
         if first_days:  # in this order, a repeat finds the loss open, or the days revived
             site.state.check_caught_up()
@@ -113,6 +115,14 @@ class SiteRoutes:
             await site.rows.store.table.propose(Revive(dataset, first_day - timedelta(1)))
         await site.propose(Settle(settlement, last_changes_us))
         return json_response(site.state.history.losses)
+
+    def _check_none_left_out(self) -> None:
+        for name, ledger in self._site.rows.store.state.ledgers.items():
+            for batch_id in readmission.batches_to_repeat(ledger):
+                raise Conflict(
+                    f"batch {batch_id} left out users whom a mended erasure now lets in; send it "
+                    f"again, like any others that `farspan dataset show {name}` lists"
+                )
 
     async def _expired_early(self, resume: Resume) -> dict[str, date]:
         """By dataset, the first day of a window that has lost days to a leap of the clocks."""

@@ -80,6 +80,17 @@ class Dataset(Struct, frozen=True):
             )
 
 
+def supplement_id(batch_id: str, mends: int) -> str:
+    """Of the rows that a batch left out until a day was mended. No client's id has a tilde."""
+    return f"{batch_id.replace(':', '~')}~back{mends}"
+
+
+def origin_id(batch_id: str) -> str:
+    """Of the batch that this one supplements, or else its own."""
+    origin, _, last = batch_id.rpartition("~")
+    return origin.replace("~", ":") if origin and last.startswith("back") else batch_id
+
+
 class Receipt(Struct, frozen=True):
     """Proof that a batch is on two machines. A cut includes it if `time_us <= cutoff_us`."""
 
@@ -316,6 +327,8 @@ class Holdings(Struct, frozen=True):
     days: list[date] = field(default_factory=list)  # that have rows here, if there is a window
     unreadable_days: list[date] = field(default_factory=list)
     lost_awaited: int = 0  # of the unreadable files, those with names of awaited items
+    # The batches to send again, since they left out rows that a mended erasure no longer bars.
+    batches_to_repeat: list[str] = field(default_factory=list)
 
 
 class BlockingRow(Struct, frozen=True):

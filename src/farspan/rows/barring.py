@@ -97,18 +97,18 @@ class Barring:
             new = [Lines(day, since) for day in days[len(old) :]]
         else:
             old, new = ([lines] for lines in _batches_since(ledger, erasure, since_us))
-        barred = await self._have(dataset, hashes, old)
-        return barred, await self._have(dataset, hashes, new if barred.any() else [])
+        barred = await self.have(dataset, hashes, old)
+        return barred, await self.have(dataset, hashes, new if barred.any() else [])
 
     async def _may_have(self, dataset: str, hashes: Hashes, lines: Lines) -> Chosen:
         """An erasure does not wait for a search that fails, and then covers the day for all."""
         try:
             async with asyncio.timeout(SEARCH_S):
-                return await self._have(dataset, hashes, [lines])
+                return await self.have(dataset, hashes, [lines])
         except (Unavailable, Refused, TimeoutError):
             return np.ones(len(hashes), bool)
 
-    async def _have(self, dataset: str, hashes: Hashes, among: Sequence[Lines]) -> Chosen:
+    async def have(self, dataset: str, hashes: Hashes, among: Sequence[Lines]) -> Chosen:
         found = [await self._search(dataset, hashes, lines) for lines in among]
         return np.isin(hashes, np.concatenate([hashes[:0], *found]))
 

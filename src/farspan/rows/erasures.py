@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from farspan.errors import Conflict
 from farspan.rows import forgotten
-from farspan.rows.api import UNDO, Receipt
+from farspan.rows.api import UNDO, Receipt, origin_id
 from farspan.rows.batch import Batch
 from farspan.rows.expiry import day_of
 from farspan.rows.segment import hash_keys
@@ -56,6 +56,7 @@ def mend(ledger: Ledger, receipt: Receipt, marks: bytes, day: date, asked_us: in
     own = [first, *others, *sequels]
     check_may_move(ledger, own, day)
     ledger.mends += 1
+    barred = _barred_batches(ledger, receipt)
     for each in own:
         at = ledger.erased.index(each)
         if day != first.day:
@@ -65,6 +66,15 @@ def mend(ledger: Ledger, receipt: Receipt, marks: bytes, day: date, asked_us: in
         ledger.erased[at] = replace(each, asked_us=asked_us)
     at = ledger.erased.index(records_of(ledger, receipt)[0])
     ledger.erased[at] = replace(ledger.erased[at], marks=marks, mended_us=ledger.clock_us)
+    for batch_id in sorted(barred - _barred_batches(ledger, receipt)):
+        ledger.lifted.setdefault(batch_id, []).append(first.time_us)
+
+
+def _barred_batches(ledger: Ledger, erasure: Receipt) -> set[str]:
+    """The later ones that have left rows out, and that it covers."""
+    own = records_of(ledger, erasure)
+    later = (r for r in ledger.receipts.values() if r.erased_rows and r.time_us > own[0].time_us)
+    return {r.batch_id for r in later if any(map(is_older(ledger, r.batch_id, r.day), own))}
 
 
 def sequel_id(receipt: Receipt, number: int | str = "") -> str:
@@ -134,6 +144,8 @@ def is_older(
     ledger: Ledger, batch_id: str, day: date | None = None, first_us: int = FOREVER_US
 ) -> Callable[[Erased], bool]:
     """Tells whether a batch's rows are older than an erasure."""
+    if (name := origin_id(batch_id)) != batch_id and (origin := ledger.receipts.get(name)):
+        return lambda each: each.time_us > origin.time_us
     load = ledger.loads.get(_load_id(batch_id))
     first_us = min(first_us, load.first_us) if load else first_us
     first_us = min(first_us, ledger.resumed.get(_load_id(batch_id), FOREVER_US))
@@ -164,6 +176,10 @@ def among(marks: list[bytes], erasures: list[Erased]) -> list[bytes]:
     """Those of some keys' marks that these erasures have."""
     own = _unpacked([Erased(0, None, b"".join(marks))])
     return [marks[at] for at in np.flatnonzero(np.isin(own, _unpacked(erasures)))]
+
+
+def are_in(hashes: NDArray[np.uint64], erasures: list[Erased]) -> NDArray[np.bool_]:
+    return np.isin(_marks(hashes), _unpacked(erasures))
 
 
 def last_asked_us(keys: Texts, erasures: list[Erased]) -> NDArray[np.int64]:

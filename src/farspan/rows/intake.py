@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from farspan.errors import BadInput, Conflict, NotReady, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import archives, barring, erasures, losses, pages, progress, segment
-from farspan.rows.api import Dataset, Receipt
+from farspan.rows import archives, barring, erasures, losses, pages, progress, readmission, segment
+from farspan.rows.api import Dataset, Receipt, supplement_id
 from farspan.rows.batch import MAX_BATCH_BYTES, WAITING, Batch
 from farspan.rows.commands.batches import EndMend, Record, Remember
 from farspan.rows.expiry import day_of, start_us
@@ -84,6 +84,8 @@ class Intake:
                         await self._remember(declared, stored, barred, as_of)
                     if barred and as_of:
                         return await self._erase_again(stored, batch, erase_within_s, as_of)
+                    if readmission.is_due(store.state.ledger(dataset), stored):
+                        return await self._supplement(stored, batch, waiting)
                     return stored
                 record = stored
             ledger, members = store.state.ledger(dataset), host.log.members()
@@ -162,6 +164,15 @@ class Intake:
             )
         await self._store.table.propose(done)  # once history is folded, no search could tell
         return last
+
+    async def _supplement(self, receipt: Receipt, batch: Batch, waiting: bool) -> Receipt:
+        hashes = await self._host.io(segment.hash_keys, batch.keys)
+        ledger = self._store.state.ledger(receipt.dataset)
+        name, generation = supplement_id(receipt.batch_id, ledger.mends), ledger.dataset.generation
+        rows = await readmission.supplement(self.barring, ledger, receipt, batch, hashes)
+        return await self.put(
+            receipt.dataset, name, rows, 0, receipt.day, waiting=waiting, generation=generation
+        )
 
     async def _first_saved_us(self, dataset: str, batch_id: str, batch: Batch) -> int:
         """When an earlier release saved the same batch. Only one with erased rows is looked for."""

@@ -6,7 +6,7 @@ from itertools import takewhile
 
 from msgspec.structs import replace
 
-from farspan.rows.api import FULL, UNDO, Load, Progress, Receipt, Seen
+from farspan.rows.api import FULL, UNDO, Load, Progress, Receipt, Seen, origin_id, supplement_id
 from farspan.rows.state import Ledger, Write, Written
 
 LISTED_LOADS = 10_000
@@ -100,6 +100,17 @@ def note(ledger: Ledger, receipt: Receipt) -> None:
     if load:
         _note_batch(load, receipt)
         note_export(ledger, load)
+    if (origin := origin_id(receipt.batch_id)) != receipt.batch_id:
+        _note_supplement(ledger, origin, receipt)
+
+
+def _note_supplement(ledger: Ledger, origin: str, receipt: Receipt) -> None:
+    if receipt.batch_id == supplement_id(origin, ledger.mends):  # else more may be due by now
+        ledger.lifted.pop(origin, None)
+    if load := load_of(ledger, origin):
+        load.progress.rows += receipt.rows
+        load.progress.entries += receipt.entries
+        load.progress.erased_rows -= receipt.rows
 
 
 def note_export(ledger: Ledger, load: Load) -> None:

@@ -9,7 +9,18 @@ from msgspec.structs import replace
 from farspan.config import COPIES
 from farspan.errors import Conflict, NotFound, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import erasures, file_times, holding, losses, retention, segment, undoing, waiting
+from farspan.rows import (
+    erasures,
+    file_times,
+    holding,
+    losses,
+    readmission,
+    repeats,
+    retention,
+    segment,
+    undoing,
+    waiting,
+)
 from farspan.rows.api import (
     ERASE_WITHIN_S,
     BlockingRow,
@@ -62,6 +73,8 @@ class RowService:
         self.catalogues = Catalogues(store)
         self.check_wanted: Callable[[Dataset], None] = lambda dataset: None
         """Raises while rows that are loaded into the dataset would be dropped."""
+        self.open_loss: Callable[[], tuple[int, int] | None] = lambda: None
+        """While a restore is not settled: since when rows may be missing, and when that showed."""
         self._shards = Shards(store)
         self._intake = Intake(store, self._shards)
         self.barring = self._intake.barring
@@ -169,6 +182,10 @@ class RowService:
         if intent.written_us and intent.now_us:
             ahead_us = file_times.ahead_us(now_us, intent.now_us)
             intent = replace(intent, written_us=intent.written_us + ahead_us)
+        state, live, doubted = self.store.state, self.host.log.live(), tuple[str, ...]()
+        if not request.name and (ledger := state.ledgers.get(dataset)):
+            loss = self.open_loss()
+            doubted = repeats.in_doubt(state, ledger, request, live, loss, now_us)
         begin = Begin(
             dataset,
             request,
@@ -180,6 +197,7 @@ class RowService:
             dates=True,
             spares=True,
             all_days=True,
+            doubted=doubted,
         )
         return await self.store.table.propose(begin, Load)
 
@@ -380,6 +398,7 @@ class RowService:
             days=sorted(filter(None, ledger.days())),
             lost_awaited=len(losses.unreadable(state, ledger.awaited_files(), live)),
             unreadable_days=sorted(filter(None, {ledger.segments[file].day for file in lost})),
+            batches_to_repeat=readmission.batches_to_repeat(ledger),
         )
 
     async def _pin(self, pin: Pin) -> Cut:

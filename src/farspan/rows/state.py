@@ -163,6 +163,7 @@ class Ledger(Struct):
     mends: int = 0  # how often the day of an erasure was mended
     archives: list[str] = []  # files of the older part of `forgotten`
     recut_us: int = 0  # when its catalogue last took all the pieces of another site's
+    lifted: dict[str, list[int]] = {}  # by batch: the stamps of erasures that no longer bar it
 
     def digest_at(self, columns: int) -> str | None:
         """Of the catalogue, if it ever had this many items."""

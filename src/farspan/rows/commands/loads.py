@@ -34,6 +34,7 @@ class Begin(Change):
     dates: bool = False  # earlier releases let the rest of an undated load ignore its `as_of`
     spares: bool = False  # earlier releases corrected any batch whose id began with the load's
     all_days: bool = False  # earlier releases compared an addition only with those of its day
+    doubted: tuple[str, ...] | None = None  # see `repeats.in_doubt`; None in earlier releases
 
     def apply(self, state: State, entry: Entry) -> Load | None:
         ledger, request = state.ledger(self.dataset), self.request
@@ -145,6 +146,12 @@ class Begin(Change):
             anew = anew or (self.redoes and new.op == "erase" and last.finished and not new.as_of)
             if new.op == "add" or (latest and not anew and not mixed):
                 return last
+            if self.doubted and (mixed or not latest):
+                raise Conflict(
+                    f"these lines were load {self.doubted[-1]} of dataset {self.dataset}, and "
+                    "loading them anew would undo later loads; to send only what the site lacks of "
+                    f"that load, pass --id {self.doubted[-1]}, or else give them a new --id"
+                )
         former_id = self.request.former_id
         if former_id and any(each.load_id == former_id for each in ledger.receipts.values()):
             return progress.with_receipts(replace(new, id=former_id), ledger.receipts.values())
@@ -207,6 +214,9 @@ class Begin(Change):
 
     def _named(self, ledger: Ledger, new: Load) -> Load:
         earlier = progress.named(ledger, new.id)
+        own = None if earlier or self.doubted is None else ledger.loads.get(new.id)
+        if own and own.content == new.content:  # it had no name, and this is its id
+            earlier = [own]
         last = earlier[-1] if earlier else None
         taken = f"load id {new.id} of dataset {self.dataset} is taken by"
         same = last and (last.op, last.day, last.content) == (new.op, new.day, new.content)

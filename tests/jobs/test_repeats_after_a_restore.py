@@ -1,0 +1,98 @@
+"""What an admin repeats after a restore brings the site up to date, and undoes nothing."""
+
+import asyncio
+
+import pyarrow as pa
+import pytest
+
+from farspan import failpoints
+from farspan.errors import Conflict
+from farspan.jobs.api import Resume
+from farspan.rows.batch import Batch
+from tests.jobs.stage import on_stage
+from tests.jobs.test_calendar import load_window
+from tests.jobs.test_identity import client
+from tests.jobs.test_restores import noted
+from tests.jobs.test_site_changes import retire
+from tests.support.site import eventually
+
+
+def load(stage, value, **options):
+    table = pa.table({"user": ["u"], "item": [2], "value": [value]})
+    return asyncio.to_thread(client(stage, "b").ingest, "d", table, **options)
+
+
+async def loss(stage):
+    (found,) = await eventually(lambda: stage.table("b").history.losses, 30)
+    for node in stage.cluster["b"].hosts.values():
+        await node.log.sync()
+    return found
+
+
+@on_stage()
+async def test_a_backup_is_dated_by_its_last_rows_while_other_sites_are_away(stage):
+    await noted(stage, "b")
+    await asyncio.gather(stage.stop("a"), stage.stop("c"))
+    await stage.put("b", "untold")
+    await eventually(lambda: all(t.offered != t.confirmed for t in told(stage)))
+    between_us = failpoints.now_us()
+    await asyncio.sleep(0.05)  # longer than the site's clocks may differ
+    await stage.put("b", "kept")
+    for node in stage.cluster["b"].hosts.values():
+        await node.log.sync()
+    await stage.back_up("b")
+    lost = await stage.put("b", "lost")
+    await stage.lose("b")
+    assert between_us < (await loss(stage)).since_us < lost.time_us
+
+
+def told(stage):
+    return map(stage.table("b").history.told_to, "ac")
+
+
+@on_stage()
+async def test_a_load_that_the_backup_has_does_not_undo_the_later_ones(stage):
+    await noted(stage, "b")
+    first = await load(stage, 1)
+    await load(stage, 10, op="add", load_id="clicks")
+    await stage.back_up("b")
+    await stage.lose("b")
+    await loss(stage)
+    with pytest.raises(Conflict, match=f"--id {first.load_id}"):
+        await load(stage, 1)
+    assert (await load(stage, 1, load_id=first.load_id)).batches_found == 1
+    await load(stage, 10, op="add", load_id="clicks")
+    await stage.operator["b"].resume(Resume(rows="reloaded"))
+    version = (await stage.commit("j")).version
+    assert (await stage.services("a").versions.items("m", version, 2, 3)).mean.tolist() == [11]
+    assert not (await load(stage, 1)).batches_found  # once that is settled, it applies again
+
+
+@on_stage()
+async def test_a_site_is_not_reloaded_while_a_mended_erasure_awaits_a_batch(stage):
+    days, rows = await load_window(stage), stage.rows["b"]
+    await noted(stage, "b")
+    await stage.back_up("b")
+    await stage.lose("b")
+    await loss(stage)
+    batch = Batch(["ann"], [0, 1], [0], [1])
+    await rows.erase("w", ["ann"], batch_id="e")
+    assert (await rows.put("w", "back", batch, day=days[-2])).erased_rows
+    await rows.erase("w", ["ann"], batch_id="e", as_of=days[-3])
+    with pytest.raises(Conflict, match="batch back left out users"):
+        await stage.operator["b"].resume(Resume(rows="reloaded"))
+    await rows.put("w", "back", batch, day=days[-2])
+    await stage.operator["b"].resume(Resume(rows="reloaded"))
+
+
+@on_stage()
+async def test_a_wiped_site_copies_the_versions_that_only_one_other_keeps(stage):
+    await stage.stop("c")
+    await retire(stage, "c")
+    for job in "j1", "j2", "j3":
+        await stage.submit(job)
+        await stage.wait(job)
+    await stage.lose("b")
+    await eventually(lambda: len(stage.services("b").versions.kept("m")) == 3, 60)
+    assert (await stage.versions["b"].open("m")).manifest.version == 3
+    assert (await stage.versions["b"].open("m", 1)).manifest.job == "j1"
