@@ -38,8 +38,11 @@ Such a site now gives the owner up to 5 s before it takes a batch. It waits for 
 A site could create a model while the dataset's owner was away. If it was then away itself, the owner deleted the dataset under that model.
 
 **Fix** (`jobs/claims.py`). One of the two has to wait for the other. Were it the deletion, no site could free its disks while any other is away. A model runs no job until all sites are there, so its creation waits:
-the owner logs a claim first, unless it is deleting the dataset. A deletion needs the answer of just those sites whose claimed models have not arrived. If such a model does not exist, its home logs it as deleted,
-so a creation that is still under way fails. A restored owner or an heir has no claims, but learns every site's models before it deletes.
+it is confirmed only once the owner has logged a claim, and withdrawn if the owner is deleting the dataset. A deletion needs the answer of just those sites whose claimed models have not arrived.
+A restored owner or an heir has no claims, but learns every site's models before it deletes.
+
+**Tried first.** The claim came before the model, so that a creation that failed left nothing. That let the site nearer to the owner win a race of two creations, and the fault test of split models could no longer make its split.
+So a model whose creation exited with 75 may still lose its dataset, and its site then records a loss.
 
 **Cost.** Away from the owner, `model create` takes one more round trip, and exits with 75 while the owner is away.
 

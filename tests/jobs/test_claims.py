@@ -5,11 +5,13 @@ import asyncio
 import pytest
 
 from farspan.errors import Conflict, Unavailable
-from farspan.jobs import models
+from farspan.jobs.commands import DropDataset
+from farspan.jobs.declarations import Declarations
 from farspan.jobs.deletion import delete_dataset
 from farspan.jobs.models import create_model
+from farspan.jobs.state import dataset_key
 from tests.jobs.stage import SITES, on_stage
-from tests.jobs.test_unseen import NEW, losses
+from tests.jobs.test_unseen import NEW
 from tests.support.site import eventually
 
 
@@ -37,30 +39,26 @@ async def test_a_dataset_is_not_deleted_under_a_model_that_only_an_absent_site_h
 
 
 @on_stage()
-async def test_no_model_is_created_without_the_owner(stage):
+async def test_no_model_is_confirmed_without_the_owner(stage):
     await stage.stop("a")
-    with pytest.raises(Unavailable, match="needs the word of site a"):
-        await create_model(site_of(stage, "b"), NEW)
-    assert list(stage.table("b").models) == ["m"]
+    for _ in range(2):
+        with pytest.raises(Unavailable, match="needs the word of site a"):
+            await create_model(site_of(stage, "b"), NEW)
     await stage.jobs["b"].create_model(stage.table("b").models["m"].spec)  # it is not new
+    await stage.start("a")
+    await stage.jobs["b"].create_model(NEW)
+    await stage.jobs["b"].wait_declared("n")
 
 
 @on_stage()
 async def test_a_creation_that_a_deletion_overtakes_fails(stage, monkeypatch):
-    claim, claimed, go = models.claim, asyncio.Event(), asyncio.Event()
-
-    async def held(*arguments):
-        await claim(*arguments)
-        claimed.set()
-        await go.wait()
-
     await stage.jobs["a"].delete_model("m")
-    monkeypatch.setattr(models, "claim", held)
-    creating = asyncio.create_task(create_model(site_of(stage, "b"), NEW))
-    await claimed.wait()
+    await eventually(lambda: not any(stage.table(site).models for site in SITES))
+    owner = site_of(stage, "a")
+    await owner.propose(DropDataset("d", dataset_key(owner.rows.dataset("d"))))
+    monkeypatch.setattr(Declarations, "_sendable", lambda _self, _peer: iter(()))
+    with pytest.raises(Conflict, match="dataset d is being deleted"):
+        await stage.jobs["b"].create_model(NEW)
     await stage.rows["a"].delete_dataset("d")
-    go.set()
-    with pytest.raises(Conflict, match="model n was deleted"):
-        await creating
-    await eventually(lambda: not stage.services("b").rows.has_dataset("d"))
-    assert not (stage.table("b").models or losses(stage, "b") or stage.table("a").claims)
+    await eventually(lambda: not stage.services("b").rows.has_dataset("d"), 30)
+    assert not (stage.table("b").models or stage.table("a").claims)

@@ -1,11 +1,11 @@
-"""A site tells a dataset's owner of a new model before it creates that.
+"""A site tells a dataset's owner of a new model before it confirms that.
 
-So the owner knows of every model on its dataset, and a deletion waits for no site without one.
+So the owner knows of every confirmed model, and a deletion waits for no site without one.
 """
 
 from farspan.errors import Conflict, FarspanError, Unavailable
 from farspan.jobs.api import Model
-from farspan.jobs.commands import Claim, Forgo
+from farspan.jobs.commands import Claim
 from farspan.jobs.model_rules import open_claims
 from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
 from farspan.jobs.state import dataset_key
@@ -13,8 +13,8 @@ from farspan.rows.api import Dataset
 from farspan.transport.api import Method
 
 CLAIM: Method[tuple[Model, Dataset], None] = Method("jobs.claim", tuple[Model, Dataset], None)
-FORGO: Method[Model, bool] = Method("jobs.forgo", Model, bool)
-"""Whether its home does not have the model, and now never will. Both go by the asker's leader."""
+HAS: Method[Model, bool] = Method("jobs.has_model", Model, bool)
+"""Whether its home still has the model. Both go by the asker's leader."""
 
 
 async def claim(site: SiteServices, model: Model, dataset: Dataset) -> None:
@@ -23,10 +23,10 @@ async def claim(site: SiteServices, model: Model, dataset: Dataset) -> None:
 
 
 async def void_claims(site: SiteServices, dataset: str) -> tuple[str, ...]:
-    """At the owner: the ids of the announced models that were never created. Others refuse."""
+    """At the owner: the ids of claimed models that their homes have given up. Others refuse."""
     claims = open_claims(site.state, dataset)
     for model in claims:
-        if not await site.ask_leader(FORGO, model):
+        if await site.ask_leader(HAS, model):
             raise in_use(model)
     return tuple(model.id for model in claims)
 
@@ -45,8 +45,8 @@ class Claims:
         self._site = site
         site.host.rpc.serve(CLAIM, self._tell_owner)
         site.serve(CLAIM, self._note)
-        site.host.rpc.serve(FORGO, self._ask_home)
-        site.serve(FORGO, self._forgo)
+        site.host.rpc.serve(HAS, self._ask_home)
+        site.serve(HAS, self._has)
 
     async def _tell_owner(self, asked: tuple[Model, Dataset]) -> None:
         site, (_, dataset) = self._site, asked
@@ -64,21 +64,19 @@ class Claims:
         await site.host.log.sync()
         rows = site.rows.store.state
         if rows.deletion(dataset.name).covers(dataset):
-            raise Unavailable(f"it has just deleted dataset {dataset.name}")
+            raise Conflict(f"site {site.name} has just deleted dataset {dataset.name}")
         ledger = rows.ledgers.get(dataset.name)
         await site.propose(Claim(model, dataset_key(ledger.dataset if ledger else dataset)))
 
     async def _ask_home(self, model: Model) -> bool:
         try:
-            return await self._site.border.call(model.home, FORGO, model, timeout_s=CALL_TIMEOUT_S)
+            return await self._site.border.call(model.home, HAS, model, timeout_s=CALL_TIMEOUT_S)
         except FarspanError as error:
             raise Unavailable(
                 f"model {model.spec.name} may use dataset {model.spec.dataset}, and its home, site "
                 f"{model.home}, cannot say: {error}"
             ) from error
 
-    async def _forgo(self, _peer: str, model: Model) -> bool:
-        site = self._site
-        await site.rows.store.reserves.release_where_full()
-        await site.propose(Forgo(model))
-        return site.state.is_deleted(model)
+    async def _has(self, _peer: str, model: Model) -> bool:
+        await self._site.host.log.sync()
+        return self._site.state.shares(model.spec.name, model.id)

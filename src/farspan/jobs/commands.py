@@ -34,16 +34,10 @@ class Create(Struct, tag=True):
 
 
 class Claim(Struct, tag=True):
-    """At a dataset's owner: another site is about to create a model on it."""
+    """At a dataset's owner: another site has created a model on it."""
 
     model: Model
     dataset: str  # as in `Jobs.dropped`
-
-
-class Forgo(Struct, tag=True):
-    """At the home: count a model as deleted, unless it has been created by now."""
-
-    model: Model
 
 
 class DropDataset(Struct, tag=True):
@@ -52,7 +46,7 @@ class DropDataset(Struct, tag=True):
     name: str
     dataset: str  # as in `Jobs.dropped`
     began: tuple[str, Instant] | None = None  # with its key in `Jobs.drops`
-    void: tuple[str, ...] = ()  # the ids of claims whose models their homes have forgone
+    void: tuple[str, ...] = ()  # the ids of claims whose models their homes have given up
 
 
 class KeepDrop(Struct, tag=True):
@@ -344,7 +338,6 @@ Command = (
     Declare
     | Create
     | Claim
-    | Forgo
     | DropDataset
     | KeepDrop
     | NoteRepeat

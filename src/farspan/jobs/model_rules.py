@@ -70,7 +70,7 @@ def claim(state: Jobs, model: Model, dataset: str) -> None:
     _check_not_dropped(state, model.spec, dataset)
     if not state.shares(model.spec.name, model.id):
         state.claims[model.id] = model
-    if len(state.claims) > MAX_MODELS:  # only creations that failed add up
+    if len(state.claims) > MAX_MODELS:  # only those of rejected models add up
         del state.claims[next(iter(state.claims))]
 
 

@@ -25,7 +25,6 @@ from farspan.jobs.commands import (
     FixPlan,
     Follow,
     Forfeit,
-    Forgo,
     GiveConsent,
     Grant,
     HearMark,
@@ -85,9 +84,6 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
                     del answers[site]
         case Claim(model, dataset):
             model_rules.claim(state, model, dataset)
-        case Forgo(model):
-            if not state.shares(model.spec.name, model.id):
-                model_rules.forget(state, model.spec.name, (model.id,))
         case DropDataset(name, dataset, began, void):
             model_rules.drop_dataset(state, name, dataset, void)
             if began:
