@@ -120,7 +120,7 @@ def test_a_load_without_an_id_is_mended_without_undoing_later_ones(at_a_site, la
             for path in files:
                 path.unlink()
             site.call(eventually(lambda: site.service.holdings("d").unreadable, 30))
-        with pytest.raises(Conflict, match=f"--id {first.load_id}"):
-            site.load(FIRST, as_of=ago(3))
-        site.load(FIRST, as_of=ago(3), load_id=first.load_id)
+        assert site.load(FIRST, as_of=ago(3)).load_id == first.load_id
         site.check([*FIRST, ("bo", 1, 16)])
+        site.load(FIRST, as_of=ago(3))  # now it is a new load
+        site.check(FIRST)

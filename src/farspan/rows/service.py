@@ -43,7 +43,7 @@ from farspan.rows.catalogue import Catalogues
 from farspan.rows.commands.batches import SetSeal
 from farspan.rows.commands.cuts import Keep, NoteBlocking, Pin, Release, SetQuarantine, Widen
 from farspan.rows.commands.datasets import Delete, SetApart, Transfer, Unlearn
-from farspan.rows.commands.loads import Begin
+from farspan.rows.commands.loads import Begin, Repeats
 from farspan.rows.commands.upkeep import EndEpoch
 from farspan.rows.compaction import Compactor
 from farspan.rows.dating import Cutoff
@@ -182,10 +182,11 @@ class RowService:
         if intent.written_us and intent.now_us:
             ahead_us = file_times.ahead_us(now_us, intent.now_us)
             intent = replace(intent, written_us=intent.written_us + ahead_us)
-        state, live, doubted = self.store.state, self.host.log.live(), tuple[str, ...]()
-        if not request.name and (ledger := state.ledgers.get(dataset)):
-            loss = self.open_loss()
-            doubted = repeats.in_doubt(state, ledger, request, live, loss, now_us)
+        repeated = Repeats()
+        if not request.name:
+            await self.host.log.sync()
+            ledger = self.store.state.ledger(dataset)
+            repeated = repeats.find(self.store, ledger, request, self.open_loss(), now_us)
         begin = Begin(
             dataset,
             request,
@@ -197,7 +198,7 @@ class RowService:
             dates=True,
             spares=True,
             all_days=True,
-            doubted=doubted,
+            repeats=repeated,
         )
         return await self.store.table.propose(begin, Load)
 

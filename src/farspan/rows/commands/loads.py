@@ -4,6 +4,7 @@ from datetime import date
 from itertools import accumulate, islice
 
 import numpy as np
+from msgspec import Struct
 from msgspec.structs import replace
 
 from farspan.errors import BadInput, Conflict, NotFound, TooLarge, Unavailable
@@ -21,6 +22,13 @@ KEPT_FILES_BYTES = 2**23  # a dataset's; a file takes 16
 KEPT_BOUNDS = 2 * KEPT_RECEIPTS  # of loads that have nothing left to send
 
 
+class Repeats(Struct, frozen=True):
+    """The ids of the loads with a run's lines, oldest first."""
+
+    wanted: tuple[str, ...] = ()  # the site lacks some of their rows, so the run is theirs
+    doubted: tuple[str, ...] = ()  # it may be theirs, or a new load
+
+
 class Begin(Change):
     """Find the load that a run belongs to, or record a new one."""
 
@@ -34,7 +42,7 @@ class Begin(Change):
     dates: bool = False  # earlier releases let the rest of an undated load ignore its `as_of`
     spares: bool = False  # earlier releases corrected any batch whose id began with the load's
     all_days: bool = False  # earlier releases compared an addition only with those of its day
-    doubted: tuple[str, ...] | None = None  # see `repeats.in_doubt`; None in earlier releases
+    repeats: Repeats | None = None  # None in the entries of earlier releases
 
     def apply(self, state: State, entry: Entry) -> Load | None:
         ledger, request = state.ledger(self.dataset), self.request
@@ -146,12 +154,8 @@ class Begin(Change):
             anew = anew or (self.redoes and new.op == "erase" and last.finished and not new.as_of)
             if new.op == "add" or (latest and not anew and not mixed):
                 return last
-            if self.doubted and (mixed or not latest):
-                raise Conflict(
-                    f"these lines were load {self.doubted[-1]} of dataset {self.dataset}, and "
-                    "loading them anew would undo later loads; to send only what the site lacks of "
-                    f"that load, pass --id {self.doubted[-1]}, or else give them a new --id"
-                )
+            if (mixed or not latest) and (repeated := self._repeated(ledger, new)):
+                return repeated
         former_id = self.request.former_id
         if former_id and any(each.load_id == former_id for each in ledger.receipts.values()):
             return progress.with_receipts(replace(new, id=former_id), ledger.receipts.values())
@@ -187,6 +191,24 @@ class Begin(Change):
                     return other
         return None
 
+    def _repeated(self, ledger: Ledger, new: Load) -> Load | None:
+        """The load that the site has asked for, unless the run says more than that one did."""
+        repeats = self.repeats or Repeats()
+        for name in [*repeats.wanted, *repeats.doubted]:
+            load = ledger.loads.get(name)
+            if not load or (load.as_of and new.as_of and load.as_of < new.as_of):
+                continue
+            if self._would_keep_others(ledger, load):
+                continue
+            if name in repeats.wanted:
+                return load
+            raise Conflict(
+                f"these lines were load {name} of dataset {self.dataset}, and loading them anew "
+                "would undo later loads; to send only what the site lacks of that load, pass "
+                f"--id {name}, or else give them a new --id"
+            )
+        return None
+
     def _sharing(self, ledger: Ledger, new: Load) -> list[Load]:
         """The additions that have some of its files, or whose lines it has."""
         if not (parts := {*self.request.parts, *self.request.heads}):
@@ -214,7 +236,7 @@ class Begin(Change):
 
     def _named(self, ledger: Ledger, new: Load) -> Load:
         earlier = progress.named(ledger, new.id)
-        own = None if earlier or self.doubted is None else ledger.loads.get(new.id)
+        own = None if earlier or self.repeats is None else ledger.loads.get(new.id)
         if own and own.content == new.content:  # it had no name, and this is its id
             earlier = [own]
         last = earlier[-1] if earlier else None
