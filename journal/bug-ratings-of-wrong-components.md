@@ -16,6 +16,8 @@ drowned by one large column, or bent by scaling rows down. Items of no row were 
 | biased | The most that scaling took from an item's sum, against the line |
 
 They were picked one by one from about 50 candidates, and fitted to the true cosines of 770 first jobs and nights, with a penalty on overrating. Boosted trees on all candidates did little better.
+Fresh seeds then showed a cheap chain whose empty items rose to 0.88 in three nights, as each night gave them half of what they lacked. So a night now rates an item at most 0.5
+unless the first job published it or a count has shown it. A new item of under about 400 rows is therefore rated too low until a recount or a cold job.
 A night must not lower a lowered rating again, so a version keeps its lines' own cosines exactly, and the components keep their bits.
 
 On 359 fresh jobs outside the averaging loop, the mean rating was over 0.2 too high in 12%, for 38% before. Of all 456, 2% were so with a mean rating over 0.5.

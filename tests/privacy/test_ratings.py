@@ -83,7 +83,7 @@ def test_a_job_that_misses_nearly_everything_rates_no_item_of_no_row_reliable():
         assert (private(sites, k, secret=secret).reliability[300:] > 0.6).sum() <= 3
 
 
-@pytest.mark.parametrize("seed", [70113, 70394])
+@pytest.mark.parametrize("seed", [70113, 70394, 90222])
 def test_nights_rate_no_item_of_no_row_reliable(seed):
     assert not [each for each in sweep.outcomes("private", seed) if "unused" in each.remark]
 

@@ -7,6 +7,7 @@ import numpy as np
 
 from farspan.algorithm.columns import Columns
 from farspan.algorithm.job import Job, Source
+from farspan.algorithm.layout import Layout
 from farspan.algorithm.parent import as_stored
 from farspan.algorithm.pooling import Pooled, Pooling
 from farspan.algorithm.privacy import departures, mean, noise
@@ -27,6 +28,10 @@ class Counted(NamedTuple):
     shortfall: departures.Shortfall
     share: float  # the site's, of the rows
     unexplained: float  # of tonight's shortfall. It is carried on, so that small rises add up.
+
+    def vouched(self, layout: Layout, strip: int) -> Array | bool:
+        """Whether each item is known to have rows. A first job's ratings allow for that already."""
+        return self.variance is None or self.counts[layout.span(strip), 0] > 0
 
     async def kept(self, items: Array | None) -> Callable[[], Awaitable[float]]:
         """`Solution.shortfall`, for a version that keeps those items' counts, or else all."""
@@ -61,7 +66,7 @@ async def count(
     old, before, finer, left, unexplained = None, None, None, np.ones(job.columns, np.float32), 0.0
     slow = None
     if job.layout.inherited:
-        parent, (old, kept) = (
+        parent, (old, kept, rated) = (
             await source.parent_solution(),
             await mean.of_parent(site, job, source),
         )
@@ -78,8 +83,7 @@ async def count(
         left = await site.compute(
             departures.left, columns, before * min(growth, 1), sure and looked
         )
-        # A first job has one column, which stands for both.
-        slow = SlowCounts(kept[:, 0], kept[:, kept.shape[1] // 2], parent.count_variance or 0)
+        slow = await site.compute(SlowCounts.of, kept, rated, parent.count_variance)
         slow = await site.compute(slow.after, columns, growth)
         left *= await site.compute(slow.left, columns)
         old, unexplained = old * left, unexplained * (not looked)

@@ -5,6 +5,7 @@ journal/bug-ratings-of-wrong-components.md has the fit.
 """
 
 import math
+from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
@@ -19,6 +20,7 @@ from farspan.specs import MIN_RELIABILITY
 
 _NARROWEST = 0.02  # of a component's value: the least gap below it
 _DEAREST = 0.99  # a cost
+_UNCOUNTED = 0.5  # the most for a line that has stood out in nights, but that no row need have made
 _STEPS = 1024  # in which a rating is lowered, so that float16 keeps exactly by how much
 _SLIGHT = 0.97  # a factor that is within the fit's own error, and lowers nothing
 _TURNED, _DWARFED = 0.45, 0.8  # the most that either takes of a rating
@@ -32,6 +34,7 @@ class Discount(NamedTuple):
     price: Price
     bounded: Array | None  # the Ritz values, with the spares'. An average has no spares.
     published: int  # items
+    vouched: Callable[[int], Array | bool]  # whether a strip's items are known to have rows
 
     def applied(self, w: Block, places: Places, reliability: Block) -> Block:
         """The ratings to publish. The price is for all lines of `w`, so none becomes unresolved."""
@@ -39,7 +42,8 @@ class Discount(NamedTuple):
         def lower(strip: int, make: Deferred, rated: Deferred) -> Array:
             ratings = rated().astype(np.float32)
             own, factors = ratings[places(strip), 0], (self._factors(make()) / _SLIGHT).clip(0, 1)
-            taken = own - np.maximum(own * factors, np.float32(MIN_RELIABILITY))
+            most = np.where(self.vouched(strip), np.ones(len(ratings)), _UNCOUNTED)[places(strip)]
+            taken = own - np.clip(own * factors, np.float32(MIN_RELIABILITY), most)
             ratings[places(strip), 0] = own - np.floor(taken.clip(0) * _STEPS) / _STEPS
             return ratings
 
@@ -49,7 +53,7 @@ class Discount(NamedTuple):
         return Block(1, part)
 
     def _factors(self, w: Array) -> Array:
-        columns, price, bounded, published = self
+        columns, price, bounded, published, _ = self
         k, values, cost = w.shape[1], price.values, min(price.cost, _DEAREST)
         missed, outside = cost / (1 - cost) * values.sum(), max(price.trace - values.sum(), 0)
         squares = np.square(w, dtype=np.float64)

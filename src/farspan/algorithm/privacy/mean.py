@@ -116,11 +116,11 @@ async def _gathered(site: Site, job: Job, name: str, of_strip: Make) -> list[Arr
 
 
 async def of_parent(site: Site, job: Job, source: Source) -> list[Array]:
-    """All items' mean and counts in the parent."""
+    """All items' mean, counts and reliability in the parent."""
 
     async def of_strip(strip: int) -> Arrays:
         old = await read_parent(site, job.layout, source, strip)
-        return [old.mean, old.counts]
+        return [old.mean, old.counts, old.reliability]
 
     return await _gathered(site, job, "parent's mean", of_strip)
 

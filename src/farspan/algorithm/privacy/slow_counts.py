@@ -26,6 +26,14 @@ class SlowCounts(NamedTuple):
     average: Array
     variance: float  # of the average's noise
 
+    @staticmethod
+    def of(kept: Array, reliability: Array, variance: float | None) -> "SlowCounts":
+        """A parent's. A first job has only its counts, and has vouched for what it published."""
+        if variance is not None:
+            return SlowCounts(kept[:, 0], kept[:, 1], variance)
+        known = np.maximum(kept[:, 0], reliability > 0)
+        return SlowCounts(known, known, 0)
+
     def after(self, columns: Columns, growth: float) -> "SlowCounts":
         """With tonight's counts. New rows may lack the old items, so only a shrinking counts."""
         known, average = (a * np.float32(min(growth, 1)) for a in self[:2])

@@ -100,7 +100,8 @@ async def solve(
         block.drop()
     cost = watch.cost(measured, whole.columns.rows)
     _check(job, cost, cost)
-    discount = Discount(whole.columns, measured, None if averaged else bounded, resolved)
+    vouched = partial(counted.vouched, whole.layout)
+    discount = Discount(whole.columns, measured, None if averaged else bounded, resolved, vouched)
     rated = discount.applied(unsorted, places, reliability)
     if spares and not state.spares:  # those have the lines' own cosines
         spares = beside(spares, places, rated, reliability)
