@@ -42,6 +42,14 @@ def test_outsized_rows_that_cannot_make_a_component_cost_little(fans):
     assert private(with_fans(*fans), 3).solution.quality.privacy_cost < 0.003
 
 
+def test_copies_of_a_long_row_are_priced_beside_other_long_rows():
+    rng = np.random.default_rng(0)
+    others = (rng.random((3, 9, 12_000)) < 0.48) * (np.arange(12_000) < 6600) * 1.0
+    sites = with_fans(3, 3, 5400, 2, columns=12_000)
+    sites = [sp.vstack(each, "csr") for each in zip(sites, others, strict=True)]
+    assert excess(sites, private(sites, 3)) <= 0
+
+
 def beside_a_small_site(count, items, value):
     usual = with_fans(2, 0, 1, 0, columns=900)
     few = (np.random.default_rng(0).random((count, 900)) < 0.9) * (np.arange(900) >= 900 - items)

@@ -29,9 +29,9 @@ from farspan.dataflow.parts import total
 
 TOLD = 8  # variances of each kind that leave a site
 _WIDTH, _STEPS = 16, (4, 5)  # directions, and products with them for each kind
-# A row is too long from this many times the site's eighth longest, which the heaviest users seldom
-# are, if one at each site would also make this share of eigenvalue k.
-_LONGER, _LONE = 3, 0.25
+# A row is too long from these times the site's eighth longest or its 90th percentile, which the
+# heaviest users seldom are, if one at each site would also make a share of eigenvalue k.
+_LONGER, _USUAL, _LONE = (3, 10), 0.9, 0.25
 _SMALL = 64, 0.01  # a site's rows, or its share of all
 _HARMLESS = 2.5e-4  # of the components' variance: what all sites' outsized rows may have unsearched
 _ROUGH, _MOST_RESTORED = Precision("int8", 20), 2**8  # beyond that factor, products are exact
@@ -90,8 +90,9 @@ def _longest(rows: Rows, guard: Guard, weakest: float) -> float:
     """The length from which a row is outsized. A small site has no say in the passes' caps."""
     if rows.count <= max(_SMALL[0], _SMALL[1] * rows.columns.rows):
         return -math.inf
-    eighth = sizes.accompanied(guard.survey.lengths, 1)
-    return max(_LONGER * eighth, math.sqrt(_LONE * weakest / len(rows.site.sites)))
+    others = [sizes.accompanied(guard.survey.lengths, share) for share in (1, _USUAL)]
+    lone = math.sqrt(_LONE * weakest / len(rows.site.sites))
+    return float(max(np.multiply(_LONGER, others).min(), lone))
 
 
 def _on_all_items(rows: Rows, w: Block, places: Places) -> Block:

@@ -54,6 +54,7 @@ _MANY_PASSES = 6
 _PLATEAU = 0.05, 0.1  # of eigenvalue k: how far below it the last spares lie on one, and off one
 _STIRRED = 0.015, 0.025  # residuals: from which components may have slid off their peaks there
 _DEAR = 0.01, 0.03  # costs. Below them, lone rows would make a job dear for nothing.
+_NOISY, _MISJUDGED = (0.009, 0.011), 2  # costs from which `_ties` counts, and its deviations
 _NEAR_TIES = 0.6  # of a dear job's residuals: what they miss of a flat spectrum
 # Where further passes would gain about this much, residuals point above that eigenvalue.
 _UNSETTLED, _UNSETTLED_SHARE = 0.02, 0.6
@@ -189,6 +190,19 @@ def _on_plateau(values: Array, k: int, gap: float) -> float:
     )
 
 
+def _ties(values: Array, ritz: Ritz, gaps: Array, squares: Array, priced: float) -> float:
+    """What more the components may lack, if the Gram matrices' noise has misjudged near ties.
+
+    A wrong choice among those shows in no residual. So each spare may be stronger than it seems,
+    beyond the trends that are `priced`, and each residual may lie that much nearer.
+    """
+    (own, spares), doubt = np.split(ritz.values, [len(values)]), _MISJUDGED * ritz.noise
+    spares = spares[:-SCOUTS][spares[:-SCOUTS] > _FAR * ritz.noise]
+    rivals = (spares + doubt) * max(values.sum() / (own.sum() or 1), 1)
+    near, far = (np.sqrt(a * a / 4 + squares) - a / 2 for a in ((gaps - doubt).clip(0), gaps))
+    return max(spikes.gain(values, rivals, 0 * values) - priced, 0) + float((near - far).sum())
+
+
 def _outside(probed: Array, along: Array) -> tuple[Array, int, Array]:
     """The residuals' probes outside the components, their degrees of freedom, and whole squares.
 
@@ -236,6 +250,9 @@ def _appraised(
     whole = joint.spread[0]
     if centre:
         whole = trace.joined(trace.Spread(*joint.spread[:2]), joint.spread[2], between, columns)
+    noise, above = np.sqrt(joint.scalars[1]), values.sum() - whole
+    if whole > 0 and noise > _FAR * np.sqrt(joint.spread[2]) and 0 < above < _FAR * noise:
+        values *= whole / values.sum()  # the total is far better known than they are
     whole = max(whole, values.sum())
 
     # The values have loud rows in full and the probes do not, so the probes show their own.
@@ -288,7 +305,9 @@ def _appraised(
     gain += max(trends, hidden) - displaced
     gain += spikes.gain(values / (1 + max(joint.misplaced[0], 0)), rivals, np.zeros(len(values)))
     gain += blurred + _UNSETTLED_SHARE * missed * missed / (missed + _UNSETTLED) * values.sum()
-    doubt = 2 * np.sqrt(joint.scalars[1])
+    noisy = float(np.interp(gain / (values.sum() + gain or 1), _NOISY, (0, 1)))
+    gain += noisy * _ties(values, state.ritz, gaps, signed.clip(0), max(trends, hidden))
+    doubt = 2 * noise
     captured, gain = values.sum() - doubt, min(gain, _MOST_PROBED * joint.scalars[0])
     cost = min(1, (gain + astray) / (captured + gain)) if captured > 0 else 1.0
     squares = (lengths - joint.variances).clip(0) + loud
