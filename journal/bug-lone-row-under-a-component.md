@@ -13,8 +13,8 @@
 **Cause.** Caps and scaling keep such rows from the passes, and their directions may not leave. The price searched only the longest tenth of the rows, about the site's own mean.
 It then guessed how far what it found lay along other sites' rows and along the spares: a quarter, a typical direction's share, at most 1.25 times the first spare.
 
-**Fix.** `privacy/outsized.py` replaces the guesses by Ky Fan's inequality. Each site finds the largest variances outside the components, about the pooled mean, of its outsized rows and of all its rows.
-No variance outside can be above the spares' plus the sum of the first, or above the sum of the second. Three deviations of their noise are added.
+**Fix.** `privacy/outsized.py` replaces the guesses by Ky Fan's inequality. Each site finds the largest variances outside the components, about the pooled mean, of its outsized rows alone.
+No variance outside can be above the spares' plus the sum of those. Three deviations of their noise are added.
 
 A site of under about 25 rows also took its own mean off its squares, and nothing put that back: a variance of 2.03 was published as 0.06, with a `variance_error` of 4%.
 It now does so only if it is not much smaller than the others. The variance is then spread as any outsized row's is, and `variance_error` says so.
@@ -27,11 +27,15 @@ It now does so only if it is not much smaller than the others. The variance is t
 | Counting only the part of a row that scaling takes | The Gram matrices' caps take more: 0.6% for a true 1.5%. |
 | The sum of the sites' own variances in every job | Each leans to its own rows. Of 75 cheap trial jobs, 45 were refused, for 1. |
 | Counting the longest 0.1% of the rows as outsized, or those over twice the 99th percentile | Heavy users on a flat spectrum: 1 to 2.6% for a true 0.1 to 0.5%. |
+| Also telling the variances of all of a site's rows, whose sum is a closer bound on few items | An independent, model-run test read a row's items and counts off them: the moments tell what the other rows add. |
+| Matching all sites' unmarked spikes of over 100 rows' squares | Usual rows' spikes have no marks either. Of 593 cheap jobs, 165 were refused, for 102. |
 | Judging a small site's rows by the pooled mean square | A night's noise on that is many times the truth. |
 
 A site could rule out more if it told the usual rows' variance along an outsized row. For a row of one item, that would name the item.
 
-**Cost.** 128 bytes in each `variance` message. A site with such rows makes nine more products of 16 columns.
+**Cost.** 64 bytes in each `variance` message. A site with such rows makes five more products of 16 columns, and a small site ten.
 A row that does no harm can get a job refused, if it would lift the first spare above the last component.
 
-**Tests.** `tests/privacy/test_hidden_rows.py`.
+**Still open.** Long rows under ten times the 90th percentile are not outsized if a site has eight a third as long. Copies of them at several sites count only in part: 25% missed for 3% reported.
+
+**Tests.** `tests/privacy/test_hidden_rows.py`, `tests/leak/test_outsized.py` and `tests/known/test_price.py`.

@@ -11,12 +11,11 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.algorithm.job import Job, Source
-from farspan.algorithm.privacy import dose, lines, loaded, noise, outside, sizes, spikes
+from farspan.algorithm.privacy import dose, lines, noise, outside, sizes, spikes
 from farspan.algorithm.privacy.noise import Trail
 from farspan.algorithm.privacy.pace import Pace
 from farspan.algorithm.privacy.price import Price, dearness
 from farspan.algorithm.privacy.sizes import Guard
-from farspan.algorithm.probes import fixed_probes
 from farspan.algorithm.rounding import EXACT, Precision
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array
@@ -148,8 +147,5 @@ async def _searched(rows: Rows, guard: Guard, round: int, w: Block, cap: float) 
     """The site's own figures, and a digest of `w`."""
     precision = EXACT if rows.layout.textbook else Precision("int8", 12)
     search = outside.Search(rows, guard, w, lambda own: sizes.weights(own.lengths, cap), precision)
-    probes = fixed_probes(rows, name := f"start of lookout {round}", _WIDTH)
-    start = loaded.on_directions(rows, guard, name, probes)._replace(drop=probes.drop)
-    found = await search.run(f"lookout {round}", start, _STEPS)
-    found.scores.drop()
-    return [found.values[:_TOLD], found.digest]
+    values, digest = await search.run(f"lookout {round}", _WIDTH, _STEPS)
+    return [values[:_TOLD], digest]

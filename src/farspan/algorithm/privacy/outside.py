@@ -12,6 +12,7 @@ import numpy as np
 from farspan.algorithm.local_svd import principal_axes
 from farspan.algorithm.privacy import lines, loaded, sizes
 from farspan.algorithm.privacy.sizes import Guard, RowSizes
+from farspan.algorithm.probes import fixed_probes
 from farspan.algorithm.rounding import Precision
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array, reciprocal
@@ -20,14 +21,6 @@ from farspan.codec.matrices import mirrored
 from farspan.dataflow.blocks import Block, Deferred, combine, inner, mixed
 from farspan.dataflow.messages import note
 from farspan.dataflow.parts import total
-
-
-class Found(NamedTuple):
-    """By a search."""
-
-    values: Array  # the largest sums of squares, or a little less
-    digest: Array  # of the components
-    scores: Block  # on about their directions. The caller drops them.
 
 
 class Search(NamedTuple):
@@ -39,10 +32,12 @@ class Search(NamedTuple):
     factors: Callable[[RowSizes], Array]  # on each bounded row, of 1 or less
     precision: Precision
 
-    async def run(self, name: str, z: Block, steps: int) -> Found:
-        """From scores as `loaded` gives them, which it drops."""
-        rows, guard, w, width, earlier, shift = self.rows, self.guard, self.w, z.width, None, 0.0
+    async def run(self, name: str, width: int, steps: int) -> list[Array]:
+        """The largest sums of squares or a little less, and a digest of `w`."""
+        rows, guard, w, earlier, shift = self.rows, self.guard, self.w, None, 0.0
+        found = fixed_probes(rows, f"start of {name}", width)
         for step in range(steps):
+            z = loaded.on_directions(rows, guard, f"{name} {step}", found)
             weights, lacking = await self._whitened(name, step, z, earlier, shift)
             product = rows.loadings(f"{name} {step}", weights, max(rows.count, 1), self.precision)
             strips = loaded.product(rows, product.strips, lacking)
@@ -51,14 +46,14 @@ class Search(NamedTuple):
             flat, digest = np.split(sums, [-sizes.DIGEST_WORDS])
             along, gram = np.split(flat.reshape(-1, width), [w.width])
             values = np.linalg.eigvalsh(mirrored(gram) - along.T @ along)[::-1].clip(0)
-            z.drop()
+            found.drop()
             if earlier:
                 earlier.drop()
             earlier, shift = product.scores, values[-1] / 2
             rest = mixed([strips, w], np.vstack([np.eye(width), -along]))
             found = lines.spread_out(rows, f"{name} {step}", rest)
-            z = loaded.on_directions(rows, guard, f"{name} {step}", found)._replace(drop=found.drop)
-        return Found(values, digest, z._replace(drop=partial(_both, z.drop, product.scores.drop)))
+        product.scores.drop()
+        return [values, digest]
 
     async def _whitened(
         self, name: str, step: int, z: Block, earlier: Block | None, shift: float
@@ -105,8 +100,3 @@ class Search(NamedTuple):
 def _overlaps(w: Array, found: Array) -> Array:
     both = inner(w, found, precise=True), inner(found, found, precise=True)
     return np.append(np.vstack(both), sizes.digest(w))
-
-
-def _both(*drops: Callable[[], None]) -> None:
-    for drop in drops:
-        drop()

@@ -3,32 +3,32 @@
 Those are rows that were scaled down, the few that are far longer than any others, and all of a
 small site's. The passes see little of them, and their directions may not leave. So no site can
 tell whether they lie along another site's, or along the spares, and the bound assumes that they do.
-The largest j eigenvalues of a sum add up to no more than those of its parts (Ky Fan). That gives:
-- the spares, which stand for the usual rows, plus each site's outsized rows;
-- each site's rows, all of them. This one is close where few items have the variance.
+The largest j eigenvalues of a sum add up to no more than those of its parts (Ky Fan). The parts are
+the usual rows, for which the spares stand, and each site's outsized rows.
+
+Only those rows' own eigenvalues leave, which no turn of the items outside the components changes.
+With the usual rows in them they would name items, as the moments tell what those rows add.
 """
 
 import math
-from collections.abc import Callable
 from functools import partial
 
 import numpy as np
 
-from farspan.algorithm.privacy import loaded, outside, sizes, spikes
+from farspan.algorithm.privacy import outside, sizes, spikes
 from farspan.algorithm.privacy.noise import Outlet
 from farspan.algorithm.privacy.sizes import Guard, RowSizes
-from farspan.algorithm.probes import fixed_probes
 from farspan.algorithm.publish import Places
 from farspan.algorithm.rounding import EXACT, Precision
 from farspan.algorithm.rows import Rows
-from farspan.arrays import Array, reciprocal
+from farspan.arrays import Array
 from farspan.codec.exact import pack
-from farspan.dataflow.blocks import Block, Deferred, mixed
+from farspan.dataflow.blocks import Block, Deferred
 from farspan.dataflow.messages import note
 from farspan.dataflow.parts import total
 
-TOLD = 8  # variances of each kind that leave a site
-_WIDTH, _STEPS = 16, (4, 5)  # directions, and products with them for each kind
+TOLD = 8  # variances that leave a site
+_WIDTH, _STEPS = 16, 5  # directions, and products with them
 # A row is too long from these times the site's eighth longest or its 90th percentile, which the
 # heaviest users seldom are, if one at each site would also make a share of eigenvalue k.
 _LONGER, _USUAL, _LONE = (3, 10), 0.9, 0.25
@@ -40,56 +40,47 @@ _SURE = 3  # deviations
 
 
 async def searched(rows: Rows, guard: Guard, w: Block, places: Places, values: Array) -> Array:
-    """The site's largest sums of squares outside `w`: of its outsized rows, and of all its rows.
+    """The largest sums of squares of the site's outsized rows, outside `w`.
 
+    A small site has no say in the passes' caps, so it adds those of its usual rows, found apart.
     All are zero if those rows cannot matter beside its `values`. Call it at all nodes.
     """
     sites, longest = len(rows.site.sites), _longest(rows, guard, values.min())
+    small = rows.count <= max(_SMALL[0], _SMALL[1] * rows.columns.rows)
 
     def outsized(own: RowSizes) -> Array:
         return np.asarray((own.factors < 1) | (own.lengths > longest))
 
+    def restored(usual: bool, own: RowSizes) -> Array:
+        return np.asarray((outsized(own) != usual) / (most * own.factors))
+
     def of_shard(own: RowSizes) -> Array:
-        factors = own.factors[some := outsized(own)]
+        factors = own.factors[some := outsized(own) | small]
         return np.append(sizes.histogram(own.lengths[some] / factors), sizes.histogram(1 / factors))
 
     async def term(shard: int) -> Deferred:
         return partial(of_shard, RowSizes(*await guard.sizes(shard)))
 
     async def make() -> bytes:
-        lengths, restored = np.split(await counted(), 2)
+        lengths, raised = np.split(await counted(), 2)
         squares = lengths @ np.square(sizes.height(np.arange(sizes.RUNGS)))
         matters = squares * sites > _HARMLESS * values.sum()
-        return pack(np.array(sizes.quantile(restored, 1) * matters))
-
-    def search(chosen: Callable[[RowSizes], Array | bool]) -> outside.Search:
-        precision = EXACT if rows.layout.textbook or most > _MOST_RESTORED else _ROUGH
-        whole = _on_all_items(rows, w, places)
-        return outside.Search(
-            rows, guard, whole, lambda own: chosen(own) / (most * own.factors), precision
-        )
+        return pack(np.array(sizes.quantile(raised, 1) * matters))
 
     counted = total(rows.site, "outsized rows", guard.sizes.units, term)
     most = float((await note(rows.site, "outsized", 0, make)).arrays(("f8",))[0])
     if not most:
-        return np.zeros((2, TOLD))
-    probes = fixed_probes(rows, "start of outsized", _WIDTH)
-    start = loaded.on_directions(rows, guard, "start of outsized", probes)
-    few = await search(outsized).run("outsized rows", start, _STEPS[0])
-    # A direction that only just tops the usual rows' would take many steps from a random start.
-    first, lengths = np.arange(_WIDTH) < TOLD, np.sqrt([few.values[0], rows.columns.used_count])
-    halves = np.array([first, ~first]) * reciprocal(lengths)[:, None]
-    both = mixed([few.scores, start], np.vstack(list(map(np.diag, halves))))
-    every = await search(lambda _: True).run("loaded rows", both, _STEPS[1])
-    for drop in probes.drop, few.scores.drop, every.scores.drop:
-        drop()
-    return np.array([found.values[:TOLD] * most * most for found in (few, every)])
+        return np.zeros(TOLD)
+    precision = EXACT if rows.layout.textbook or most > _MOST_RESTORED else _ROUGH
+    whole, figures = _on_all_items(rows, w, places), np.zeros(TOLD)
+    for usual in (False, True)[: 1 + small]:
+        search = outside.Search(rows, guard, whole, partial(restored, usual), precision)
+        figures += (await search.run(f"outsized {usual}", _WIDTH, _STEPS))[0][:TOLD]
+    return figures * most * most
 
 
 def _longest(rows: Rows, guard: Guard, weakest: float) -> float:
-    """The length from which a row is outsized. A small site has no say in the passes' caps."""
-    if rows.count <= max(_SMALL[0], _SMALL[1] * rows.columns.rows):
-        return -math.inf
+    """The length from which a row is outsized."""
     others = [sizes.accompanied(guard.survey.lengths, share) for share in (1, _USUAL)]
     lone = math.sqrt(_LONE * weakest / len(rows.site.sites))
     return float(max(np.multiply(_LONGER, others).min(), lone))
@@ -114,7 +105,7 @@ def _deviations(largest: Array, covers: Array) -> Array:
 
 def shown(outlet: Outlet, figures: Array, cover: float) -> Array:
     """As they may leave. `cover` is the noise for a usual row's square."""
-    deviation = _deviations(figures[0, 0], np.asarray(cover)) * figures.any()
+    deviation = _deviations(figures[0], np.asarray(cover)) * figures.any()
     return outlet.noised("outsized", figures, deviation)
 
 
@@ -123,7 +114,7 @@ def gain(values: Array, spares: Array, figures: Array, covers: Array, couplings:
 
     The `spares` are the usual rows' next variances, as far as they are known.
     """
-    searched, k = figures.any(axis=(1, 2)), len(values)
+    searched, k = figures.any(axis=1), len(values)
     if not searched.any():
         return 0.0
 
@@ -131,9 +122,7 @@ def gain(values: Array, spares: Array, figures: Array, covers: Array, couplings:
         """None of the later ones is above the last."""
         return np.pad(variances, (0, k), "edge")[:k]
 
-    each = _deviations(figures[:, 0, 0].clip(0) / (1 - _SURE * _BLUR), covers) * searched
+    each = _deviations(figures[:, 0].clip(0) / (1 - _SURE * _BLUR), covers) * searched
     margins = _SURE * math.hypot(*each) * np.diff(np.sqrt(np.arange(TOLD + 1)))
-    few, every = (extended((kind + margins).clip(0)) for kind in figures.sum(axis=0))
     usual = extended(spares if len(spares) else values).clip(0, values.min())
-    bounds = [usual + few, every][: 1 + searched.all()]
-    return min(spikes.gain(values, others, couplings) for others in bounds)
+    return spikes.gain(values, usual + extended((figures.sum(axis=0) + margins).clip(0)), couplings)

@@ -122,7 +122,7 @@ async def price(
         each = "f8", k
         forms = each, each, ("u8", agreed.shown, k), each, each, ("f8", 3), ("f8", 3), ("f8", 5)
         rest = ("f8", spikes.SPIKES), ("i1", spikes.SPIKES, p), ("f8", checked), ("f8", 1)
-        reports = [Report(*m.arrays(*forms, *rest, ("f8", 2, outsized.TOLD))) for m in messages]
+        reports = [Report(*m.arrays(*forms, *rest, ("f8", outsized.TOLD))) for m in messages]
         near = (
             await beside() if spares and any(r.spikes.any() for r in reports) else np.ones((p, 0))
         )
