@@ -7,6 +7,7 @@
 | After a restore, the admin repeated every load since the time in `status`, and a later addition was gone. | That time was of the last mark, and none is new while another site is away. So loads were repeated that the backup had. One without an id applied again, and the later ones were skipped. | A site that notices its own restore dates it by the backup's last change of rows. |
 | The same can follow a restore that only other sites notice. And it did follow when a lost file's load was run again, as `dataset show` advises. | A `replace` without an id is a new load once another has come between. | While the site lacks rows of that very load, such a run only fills the gap. After a restore, or while nodes are only down, it is refused: the load's own id then sends what is missing, and a new id loads it anew. |
 | An erasure was repeated under a later day, and kept returning users out of the next load. Mending the day did not bring them in, and nor did a rerun. | Mending looked only forward, and a rerun skips saved batches. | Mending lists the batches that it no longer bars. Sending one again saves the missing rows as a *supplement*, and `site resume --reloaded` waits for that. |
+| A loader without an id outlived a restore, and the repeat of its addition counted the lines twice. | The site took its batches, although the record that ties them to their lines was gone. | It refuses them, and the rerun loads them once. |
 | After one of two sites was wiped, the older versions stayed at one site. | Only the latest was copied back. | So are those that only one other site keeps. |
 
 - **Weighed and dropped.** After a restore, taking such a run for a repeat without asking would skip a load that really was made twice. Refusing erasures whose day nobody can confirm would hold up new ones.

@@ -1,11 +1,13 @@
 """What an admin repeats after a restore brings the site up to date, and undoes nothing."""
 
 import asyncio
+from contextlib import suppress
 
 import pyarrow as pa
 import pytest
 
 from farspan import failpoints
+from farspan.client import loading
 from farspan.errors import Conflict
 from farspan.jobs.api import Resume
 from farspan.rows.batch import Batch
@@ -96,3 +98,24 @@ async def test_a_wiped_site_copies_the_versions_that_only_one_other_keeps(stage)
     await eventually(lambda: len(stage.services("b").versions.kept("m")) == 3, 60)
     assert (await stage.versions["b"].open("m")).manifest.version == 3
     assert (await stage.versions["b"].open("m", 1)).manifest.job == "j1"
+
+
+@on_stage()
+async def test_a_loader_that_outlives_a_restore_adds_nothing_twice(stage, monkeypatch):
+    loop, send = asyncio.get_running_loop(), loading._send
+
+    def after_a_restore(*arguments):
+        monkeypatch.setattr(loading, "_send", send)
+        asyncio.run_coroutine_threadsafe(stage.lose("b"), loop).result()
+        return send(*arguments)
+
+    await noted(stage, "b")
+    await stage.back_up("b")
+    monkeypatch.setattr(loading, "_send", after_a_restore)
+    with suppress(Conflict):
+        await load(stage, 4, op="add")
+    await loss(stage)
+    await load(stage, 4, op="add")
+    await stage.operator["b"].resume(Resume(rows="reloaded"))
+    version = (await stage.commit("j")).version
+    assert (await stage.services("a").versions.items("m", version, 2, 3)).mean.tolist() == [4]

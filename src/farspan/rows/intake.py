@@ -1,6 +1,7 @@
 """Takes a batch in: checks it, stores it on two nodes, and gets its receipt."""
 
 import asyncio
+import re
 from contextlib import suppress
 from datetime import date, timedelta
 from itertools import count
@@ -18,7 +19,7 @@ from farspan.rows.expiry import day_of, start_us
 from farspan.rows.resending import take_again
 from farspan.rows.segment import Built
 from farspan.rows.shards import Shards
-from farspan.rows.state import FOREVER_US, Erased
+from farspan.rows.state import FOREVER_US, Erased, Ledger
 from farspan.rows.store import Store
 from farspan.sitelog.clock import DATING_US, UNKNOWN
 from farspan.specs import MAX_COLUMNS
@@ -26,6 +27,7 @@ from farspan.specs import MAX_COLUMNS
 BATCHES_IN_MEMORY_BUDGET = 8  # a batch needs up to four times its size while it is stored
 LARGEST_LAG_DAYS = 366  # that a site's clocks are believed to have
 ROW_IN_MEMORY_BUDGET = 4  # for one very long row
+_OF_AN_UNNAMED_LOAD = re.compile(r"([0-9a-f]{17,31}\.[0-9]+):[0-9]+")  # 0.1.0's had 32 digits
 
 
 class Intake:
@@ -247,12 +249,18 @@ class Intake:
             or bool(ledger.dataset.window_days) != bool(day)
             or batch_id in ledger.receipts  # the dataset may have been deleted since
             or batch.op == "erase"  # its load may give its day
+            or _is_orphan(ledger, batch_id)
         ):
             await host.log.sync()
             ledger = store.state.ledger(dataset)
             if ledger.dataset.columns < batch.width:
                 awaited = ledger.awaited_count if ledger.pieces else MAX_COLUMNS
                 await host.io(batch.check_width, ledger.dataset.columns, awaited * waiting)
+        if batch.op != "erase" and _is_orphan(ledger, batch_id):
+            raise Conflict(
+                f"site {host.config.site} has no record of the load of batch {batch_id}, as after "
+                "a restore; run the load again"
+            )
         ledger.dataset.check_day(day, batch.op)
         # It is tomorrow in some time zones.
         if day and day > (today := day_of((await host.clock.exact(DATING_US)).most_us)) + timedelta(
@@ -270,3 +278,9 @@ class Intake:
         spare_bytes = self._host.config.memory_bytes // ROW_IN_MEMORY_BUDGET
         built = await self._host.compute(segment.from_batch, batch, version, spare_bytes)
         return built, await self._host.io(segment.digest_of, built.content)
+
+
+def _is_orphan(ledger: Ledger, batch_id: str) -> bool:
+    """Whether the site named its load, and has lost that. A rerun would not find the batch."""
+    named = _OF_AN_UNNAMED_LOAD.fullmatch(batch_id)
+    return bool(named and named[1] not in ledger.loads and batch_id not in ledger.receipts)
