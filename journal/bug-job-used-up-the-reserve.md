@@ -7,9 +7,9 @@
 **Cause.** Only rows left a released reserve alone. The job's blocks and messages took nearly all of it, and SQLite's write-ahead log the rest, at a page for each entry. The probe of status fitted into the freed space.
 
 **Fix.** Blocks, messages and scratch are written only once the reserve is back. The write-ahead log starts over at 512 KiB, not 4 MiB. A node that lacks its reserve, and the room for it, reports a full disk.
-A second test showed that taking back the least reserve, 2 MiB, let jobs and rows into the rest of a large one. Both now leave its whole size free.
+A second test showed that taking back the least reserve, 2 MiB, let jobs and rows into the rest of a large one. Both now leave its whole size free. That at first kept an erasure's rewrite out too, as the same test found; rewrites and repairs leave only the least.
 
-**Tests.** `tests/base/test_reserve.py`, the last of `tests/node/test_full_site.py`, and `test_many_small_entries_fit_in_half_of_the_least_reserve`.
+**Tests.** `tests/base/test_reserve.py`, the last of `tests/node/test_full_site.py` and of `tests/rows/test_disks.py`, and `test_many_small_entries_fit_in_half_of_the_least_reserve`.
 
 **Limit.** The site log and the ledger must still write, so a site that stays full and busy uses up any reserve in the end.
 

@@ -68,14 +68,16 @@ class Reserve:
         self.wanted_bytes = LEAST_RESERVE_BYTES
 
     def keep(self, least_bytes: int, wanted_bytes: int) -> None:
-        """Grow to the wanted size if as much stays free. Raise Unavailable without `has_room`."""
+        """Grow to the wanted size if as much stays free. Raise Unavailable below the least."""
         with writing_to(self._path):
             self._grow(least_bytes, wanted_bytes)
 
     def spare(self) -> None:
-        """Before a job's write: take the space back if it was given up, or raise OSError."""
+        """Before new rows or a job's files: raise OSError unless they leave all of its size."""
         if self._path.exists() and self._held_bytes() < self.wanted_bytes:
             self._grow(LEAST_RESERVE_BYTES, self.wanted_bytes)
+            if not self.has_room(LEAST_RESERVE_BYTES):
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     def _grow(self, least_bytes: int, wanted_bytes: int) -> None:
         with self._lock:
@@ -86,7 +88,7 @@ class Reserve:
                         os.posix_fallocate(file.fileno(), 0, size_bytes)
                     held_bytes = size_bytes
                     _released.discard(self._folder)
-            if held_bytes < least_bytes or not self.has_room(least_bytes):
+            if held_bytes < least_bytes:
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     def has_room(self, least_bytes: int) -> bool:

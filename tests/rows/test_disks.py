@@ -8,12 +8,14 @@ from pathlib import Path
 import pytest
 
 from farspan import failpoints
+from farspan.disk import reserve_of
 from farspan.errors import Unavailable
 from farspan.failpoints import Faults
 from farspan.rows import pages
 from farspan.rows.batch import Batch
 from farspan.rows.commands.batches import Record
 from farspan.rows.repair import Repairer
+from farspan.rows.reserve import Reserves
 from farspan.rows.store import Whole
 from tests.rows.support import destroy, expected_rows, healed, load, quick_service, snapshot
 from tests.rows.test_retention import noon, one, today  # noqa: F401
@@ -157,3 +159,18 @@ def test_a_disk_that_is_put_back_has_no_erased_row_once_its_node_is_ready(at_a_s
         assert not path.exists()
 
     at_a_site(story, epoch_s=3600)
+
+
+def test_a_large_reserve_is_kept_from_new_rows_but_serves_a_rewrite(at_a_site, monkeypatch):
+    async def story(site, rows):
+        await load(rows, 1, op="replace")
+        monkeypatch.setattr(Reserves, "fit_to", lambda *_: None)
+        for node in site.nodes:
+            await eventually((site.data_dir(node) / "reserve").exists)
+            reserve_of(site.data_dir(node)).wanted_bytes = 2**60
+        with pytest.raises(Unavailable, match="No space left"):
+            await rows.put("d", "more", one("u"))
+        await rows.put("d", "erasure", Batch.erasing(["user-1"]), 0)
+        await eventually(lambda: rows.holdings("d").erasures[0].done)
+
+    at_a_site(story)

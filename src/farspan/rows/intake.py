@@ -213,7 +213,9 @@ class Intake:
             await take_again(store, dataset, batch_id, built.content, digest)
             if receipt:
                 return receipt
-            file = await store.save(built.content, digest, urgent=batch.op == "erase")
+            file = await store.save(
+                built.content, digest, urgent=batch.op == "erase", new_rows=True
+            )
         return Record(
             dataset,
             batch_id,

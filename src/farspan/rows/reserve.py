@@ -5,7 +5,7 @@ import time
 from contextlib import suppress
 
 from farspan.config import COPIES
-from farspan.disk import LEAST_RESERVE_BYTES, reserve_of
+from farspan.disk import LEAST_RESERVE_BYTES, reserve_of, writing_to
 from farspan.errors import Unavailable
 from farspan.sitelog.host import Host
 from farspan.transport.api import Method
@@ -21,7 +21,7 @@ RELEASE: Method[None, bool | None] = Method("rows.release_reserve", None, bool |
 
 
 class Reserves:
-    """A node that has given its reserve up stores nothing but erasures until it has it back."""
+    """A node that has given its reserve up takes no new rows until it has it back."""
 
     def __init__(self, host: Host) -> None:
         self._host = host
@@ -32,9 +32,12 @@ class Reserves:
     def fit_to(self, stored_bytes: int) -> None:
         self._own.wanted_bytes = min(LEAST_RESERVE_BYTES + int(SHARE * stored_bytes), MOST_BYTES)
 
-    def keep(self) -> None:
-        """Hold this node's reserve, or raise Unavailable. It blocks."""
+    def keep(self, whole: bool = False) -> None:
+        """Hold the least reserve, or room for the `whole`, or raise Unavailable. It blocks."""
         self._own.keep(LEAST_RESERVE_BYTES, self._own.wanted_bytes)
+        if whole:
+            with writing_to(self._host.config.data_dir):
+                self._own.spare()
 
     def is_full(self) -> bool:
         """Whether this node lacks its reserve, and the room to take it back. It blocks."""

@@ -44,6 +44,7 @@ class Write(Struct, array_like=True):
     copy: Copy
     content: np.ndarray
     urgent: bool = False  # it may use the disk's reserve
+    new_rows: bool = False  # it must leave all of that, where a rewrite leaves the least
 
 
 class Range(Struct, array_like=True, frozen=True):
@@ -92,12 +93,19 @@ class Store:
     def state(self) -> State:
         return self.table.state
 
-    async def save(self, content: Bytes, digest: str, urgent: bool = False) -> File:
+    async def save(
+        self, content: Bytes, digest: str, urgent: bool = False, new_rows: bool = False
+    ) -> File:
         """Fsync the content on two nodes. It is garbage unless the log names it soon."""
-        return File(digest, len(content), await self.write(content, COPIES, urgent=urgent))
+        return File(digest, len(content), await self.write(content, COPIES, (), urgent, new_rows))
 
     async def write(
-        self, content: Bytes, count: int, avoid: Sequence[str] = (), urgent: bool = False
+        self,
+        content: Bytes,
+        count: int,
+        avoid: Sequence[str] = (),
+        urgent: bool = False,
+        new_rows: bool = False,
     ) -> dict[str, str]:
         """Fsync `count` new copies, passing over nodes that fail or are slow."""
         log = self.host.log
@@ -119,7 +127,8 @@ class Store:
                     )
                 while spare and len(copies) + len(writing) < count + slow:
                     node, copy = spare.pop(), f"{self.state.epoch}-{secrets.token_hex(12)}"
-                    call = self.ask(node, WRITE, Write(copy, content, urgent), CALL_TIMEOUT_S)
+                    wanted = Write(copy, content, urgent, new_rows)
+                    call = self.ask(node, WRITE, wanted, CALL_TIMEOUT_S)
                     writing[asyncio.create_task(call)] = node, copy
                 done, _ = await asyncio.wait(
                     writing, timeout=_patience_s(len(content)), return_when="FIRST_COMPLETED"
@@ -278,7 +287,7 @@ class Store:
     def _write(self, write: Write) -> None:
         failpoint("rows.before_copy")
         if not write.urgent:
-            self.reserves.keep()
+            self.reserves.keep(write.new_rows)
         write_durably(self.folder / write.copy, write.content)
         failpoint("rows.after_copy")
 
