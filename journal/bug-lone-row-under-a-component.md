@@ -29,6 +29,7 @@ It now does so only if it is not much smaller than the others. The variance is t
 | Counting the longest 0.1% of the rows as outsized, or those over twice the 99th percentile | Heavy users on a flat spectrum: 1 to 2.6% for a true 0.1 to 0.5%. |
 | Also telling the variances of all of a site's rows, whose sum is a closer bound on few items | An independent, model-run test read a row's items and counts off them: the moments tell what the other rows add. |
 | Matching all sites' unmarked spikes of over 100 rows' squares | Usual rows' spikes have no marks either. Of 593 cheap jobs, 165 were refused, for 102. |
+| Counting a small site's usual rows however weak they are | Two ordinary sites of 0.9% added half a point, and nights were refused. They now count from a tenth of eigenvalue k. |
 | Judging a small site's rows by the pooled mean square | A night's noise on that is many times the truth. |
 
 A site could rule out more if it told the usual rows' variance along an outsized row. For a row of one item, that would name the item.

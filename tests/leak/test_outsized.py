@@ -13,6 +13,7 @@ def test_they_are_the_same_whichever_items_a_row_has(monkeypatch, rows):
     """Each item is a direction by itself, whose variance without that row the moments tell."""
     rng, shown, found = np.random.default_rng(0), outsized.shown, []
     usual = [1.0 * (rng.random((n, 60)) < 0.5 / np.arange(1, 61)) for n in (40_000, rows)]
+    monkeypatch.setattr(outsized, "_UNLIKE", 0)  # or a small site's usual rows would be left out
     monkeypatch.setattr(outsized, "shown", lambda *a: found.append(a[1]) or shown(*a))
     for items in [3, 5, 7], [40, 50, 55]:
         row = np.zeros(60)

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import scipy.sparse as sp
 
+from farspan.algorithm.privacy import outsized
 from tests.algorithm import sweep
 from tests.privacy.test_figures import private
 from tests.privacy.test_outsized_rows import off
@@ -61,6 +62,13 @@ def test_a_component_in_a_small_site_s_rows_is_priced(few):
     sites = beside_a_small_site(*few)
     first = private(sites, 3)
     assert excess(sites, first) <= 0 and excess(sites, private(sites, 3, first)) <= 0
+
+
+def test_small_sites_of_usual_rows_add_nothing_to_the_cost(monkeypatch):
+    x, gains, gain = sp.vstack(with_fans(1, 0, 1, 0), "csr"), [], outsized.gain
+    monkeypatch.setattr(outsized, "gain", lambda *a: gains.append(gain(*a)) or gains[-1])
+    private([x[:260], x[260:520], x[520::2], x[521::2]], 8)
+    assert gains and not any(gains)
 
 
 def test_a_variance_has_what_sets_a_small_site_apart():

@@ -33,6 +33,7 @@ _WIDTH, _STEPS = 16, 5  # directions, and products with them
 # heaviest users seldom are, if one at each site would also make a share of eigenvalue k.
 _LONGER, _USUAL, _LONE = (3, 10), 0.9, 0.25
 _SMALL = 64, 0.01  # a site's rows, or its share of all
+_UNLIKE = 0.1  # of eigenvalue k. Below it, such a site's usual rows are taken to be in the spares.
 _HARMLESS = 2.5e-4  # of the components' variance: what all sites' outsized rows may have unsearched
 _ROUGH, _MOST_RESTORED = Precision("int8", 20), 2**8  # beyond that factor, products are exact
 _BLUR, _COVER = 0.03, 0.25  # the noise: of the outsized rows' largest variance, and of a usual one
@@ -75,8 +76,9 @@ async def searched(rows: Rows, guard: Guard, w: Block, places: Places, values: A
     whole, figures = _on_all_items(rows, w, places), np.zeros(TOLD)
     for usual in (False, True)[: 1 + small]:
         search = outside.Search(rows, guard, whole, partial(restored, usual), precision)
-        figures += (await search.run(f"outsized {usual}", _WIDTH, _STEPS))[0][:TOLD]
-    return figures * most * most
+        found = (await search.run(f"outsized {usual}", _WIDTH, _STEPS))[0][:TOLD] * most * most
+        figures += found * (not usual or found[0] > _UNLIKE * values.min())
+    return figures
 
 
 def _longest(rows: Rows, guard: Guard, weakest: float) -> float:
