@@ -19,6 +19,9 @@ No variance outside can be above the spares' plus the sum of those. Three deviat
 A site of under about 25 rows also took its own mean off its squares, and nothing put that back: a variance of 2.03 was published as 0.06, with a `variance_error` of 4%.
 It now does so only if it is not much smaller than the others. The variance is then spread as any outsized row's is, and `variance_error` says so.
 
+A crowd of over 1% of the rows raises the unit, so it is not scaled down. If its rows were short, its marks came from the few usual rows that share its item, and a night's noise made the sites' spikes seem unlike:
+7.7% missed for 0.9%. A spike in long rows now counts as veiled, and so as shared, if the rows in its marks have under a tenth of it.
+
 ## What failed
 
 | attempt | outcome |

@@ -6,7 +6,7 @@ import scipy.sparse as sp
 
 from farspan.algorithm.privacy import outsized
 from tests.algorithm import sweep
-from tests.privacy.test_figures import private
+from tests.privacy.test_figures import private, thirds
 from tests.privacy.test_outsized_rows import off
 from tests.privacy.test_trends import excess
 
@@ -49,6 +49,17 @@ def test_copies_of_a_long_row_are_priced_beside_other_long_rows():
     sites = with_fans(3, 3, 5400, 2, columns=12_000)
     sites = [sp.vstack(each, "csr") for each in zip(sites, others, strict=True)]
     assert excess(sites, private(sites, 3)) <= 0
+
+
+@pytest.mark.parametrize("secret", range(2))
+def test_a_night_prices_a_crowd_of_short_rows_that_is_too_large_to_be_scaled_down(secret):
+    rng = np.random.default_rng(9)
+    taste = np.arange(400) % 3 == rng.integers(3, size=(20_000, 1))
+    usual = 1.0 * (rng.random(taste.shape) < 0.045 + 0.27 * taste)
+    fans = np.tile(17.0 * (np.arange(400) == 7), (280, 1))
+    parent = private(thirds(sp.csr_array(usual)), 2, secret=secret)
+    sites = thirds(sp.csr_array(np.vstack([usual, fans])))
+    assert excess(sites, private(sites, 2, parent, secret=secret)) <= 0
 
 
 def beside_a_small_site(count, items, value):

@@ -33,6 +33,7 @@ _GROUPS = 1.5, 4  # times the longest row's square: the variance of a few rows, 
 _MARKS = 0, 120  # signs, of what may be one row and of a few. Many rows show all probes, rounded.
 _SHORT = 32  # entries of about half its largest: with fewer, a row could be solved for from marks
 _POINTING = 0.4  # the cosine with all rows' probes, from which the other rows' are marks
+_FAINT = 0.1  # of those probes: a part whose noise would make like trends seem unlike
 _ALONE = 0.1  # of eigenvalue k: the variance from which a spike without marks may matter
 _MOST_ALONE = 8  # such spikes of a site
 _UNMARKED = 0.25  # of it, which is taken to be the strongest trend's
@@ -150,6 +151,8 @@ class Search(NamedTuple):
             noise = largest * (outlet.sigma / LEAST_SIGMA * outlet.private * probes.width**0.5)
             most = sizes.row_lengths(seen) * np.hypot(sizes.row_lengths(shown), noise)
             veiled = (seen * shown).sum(axis=1) <= _POINTING * most
+            faint = (seen * shown).sum(axis=1) < _FAINT * np.square(seen).sum(axis=1)
+            veiled |= faint & (2 * long > values)
             # A site's direction leans to its own rows, so all sites' fall short by a row each.
             values = (values + usual * usual) * (values > 0)
             size = np.searchsorted(np.multiply(_GROUPS, longest * longest), long)
