@@ -137,7 +137,7 @@ async def price(
     for_probes = await state.trail.outlet("probes", probes_exposure(job), *known)
     agreed = await probing.agree(rows, guard, for_probes, state.round + 1, scores, pooled_values, p)
     probed = loaded.on_directions(rows, guard, "probes", probes)
-    search = spikes.Search(rows, guard, w, places, scores, probed, along)
+    search = spikes.Search(rows, guard, w, places, scores, probed, along, probes.strips)
     inside = agreed.shown >= _PROBES[0]  # with fewer, no residual is reported
     own = origin.sums, origin.resolved_entries
     hidden = await outsized.searched(rows, guard, w, places, pooled_values)

@@ -152,7 +152,7 @@ def _misplaced(
 
 def reporter(search: spikes.Search, paid: Outlet, asked: Asked) -> Callable[[], Awaitable[Report]]:
     """Call it at all nodes."""
-    rows, guard, _, _, scores, probes, along = search
+    rows, guard, _, _, scores, probes, along, _ = search
     site, survey, k, p = rows.site, guard.survey, len(scores.centre), probes.width
     outlet = _diluted(paid)
     scales, tiers = asked.probing.scales, (len(spikes.TIERS), p + 1, p + 1)

@@ -4,7 +4,7 @@ The long rows' probes hint at such directions, but get their variances wrong by 
 a site that sees a strong hint makes the directions from its own rows, and measures all its rows
 along them. Only those variances leave, with rough probes that match them to other sites'. Those
 get noise as large as any one row's part, and what may be one row's shows none. No noise that
-leaves them of use would hide a short row, so they are of the other rows alone.
+leaves them of use would hide a short row, so they are of the other rows' shared items alone.
 """
 
 from collections.abc import Awaitable, Callable, Iterator
@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from farspan.algorithm.privacy import lines, loaded, sizes
+from farspan.algorithm.privacy import lines, loaded, marking, sizes
 from farspan.algorithm.privacy.noise import LEAST_SIGMA, Outlet
 from farspan.algorithm.privacy.scores import Chunks, Scores
 from farspan.algorithm.privacy.sizes import Guard, RowSizes
@@ -31,7 +31,6 @@ _HINTS = 20  # for each tier
 _STRONG = 0.25, 0.6  # of the site's share of eigenvalue k: for several rows, and for one
 _GROUPS = 1.5, 4  # times the longest row's square: the variance of a few rows, and of many
 _MARKS = 0, 120  # signs, of what may be one row and of a few. Many rows show all probes, rounded.
-_SHORT = 32  # entries of about half its largest: with fewer, a row could be solved for from marks
 _POINTING = 0.4  # the cosine with all rows' probes, from which the other rows' are marks
 _FAINT = 0.1  # of those probes: a part whose noise would make like trends seem unlike
 _ALONE = 0.1  # of eigenvalue k: the variance from which a spike without marks may matter
@@ -57,6 +56,7 @@ class Search(NamedTuple):
     scores: Scores
     probes: Block
     along: Callable[[], Awaitable[Array]]
+    signs: Block  # the probes themselves
 
     def tiers(self, own: RowSizes) -> Array:
         """Whether each row is in each tier."""
@@ -77,7 +77,7 @@ class Search(NamedTuple):
 
         Call it at all nodes.
         """
-        rows, guard, w, places, scores, probes, along = self
+        rows, guard, w, places, scores, probes, along, signs = self
         site, k, width = rows.site, w.width, _HINTS * len(TIERS)
 
         def weigh(mix: Array, along: Array, chunks: Callable[[], Chunks], probe: Deferred) -> Array:
@@ -117,16 +117,24 @@ class Search(NamedTuple):
             return summed
 
         def row_parts(found: _Found, along: Array, *parts: Any) -> Array:
-            """For each spike, a histogram of the rows' parts of its probes, and the long rows'."""
-            summed = np.zeros((SPIKES, sizes.RUNGS + len(along)))
+            """For each spike, a histogram of the rows' parts of its probes, and its measures."""
+            summed = np.zeros((SPIKES, 2 * sizes.RUNGS + 1))
             for own, z, probed, t in scored(*parts):
                 outside = probed - combine([partial(np.asarray, z)], along.T)
                 t = combine([partial(np.asarray, t)], found.mix)
                 each = abs(t).T * sizes.row_lengths(outside) / np.sqrt(len(along))
-                many = (own.entries >= _SHORT) & (2 * own.lengths >= _SHORT**0.5 * own.peaks)
                 summed[:, : sizes.RUNGS] += [sizes.histogram(own) for own in each]
-                summed[:, sizes.RUNGS :] += inner(t[many] - found.means, outside[many])
+                summed[:, sizes.RUNGS :] += marking.measures(
+                    own, marking.weights(own, t - found.means)
+                )
             return summed
+
+        def marked(found: _Found, *parts: Any) -> Array:
+            each = (
+                marking.weights(own, combine([partial(np.asarray, t)], found.mix) - found.means)
+                for own, _, _, t in scored(*parts)
+            )
+            return np.vstack([np.zeros((0, SPIKES)), *each])
 
         async def inputs(shard: int) -> tuple[Any, ...]:
             parts = await probes.part(shard), await on_hints.part(shard)
@@ -142,12 +150,20 @@ class Search(NamedTuple):
             spikes = await site.shared.run("spikes", strongest)
             return partial(row_parts, spikes, await along(), *await inputs(shard))
 
+        async def marking_term(shard: int) -> Deferred:
+            spikes = await site.shared.run("spikes", strongest)
+            return partial(marked, spikes, *await inputs(shard))
+
+        async def measures() -> Array:
+            return (await parted())[:, sizes.RUNGS :]
+
         async def spikes(longest: float, weakest: float) -> tuple[Array, Array]:
             if not (await hints()).any():
                 return np.zeros(SPIKES), np.zeros((SPIKES, probes.width), np.int8)
             values, long, _, seen, _ = await site.shared.run("spikes", strongest)
-            counts, shown = np.split(await parted(), [sizes.RUNGS], axis=1)
-            largest = np.array([sizes.quantile(each, 1) for each in counts])
+            inside, shown = np.split(await shared(), [k], axis=1)
+            shown = shown - inside @ (await along()).T
+            largest = np.array([sizes.quantile(a[: sizes.RUNGS], 1) for a in await parted()])
             noise = largest * (outlet.sigma / LEAST_SIGMA * outlet.private * probes.width**0.5)
             most = sizes.row_lengths(seen) * np.hypot(sizes.row_lengths(shown), noise)
             veiled = (seen * shown).sum(axis=1) <= _POINTING * most
@@ -167,6 +183,8 @@ class Search(NamedTuple):
         overlap = total(site, "overlap of hints", rows.own_strips, overlap_term)
         summed = total(site, "along hints", guard.sizes.units, sums_term)
         parted = total(site, "parts of spikes", guard.sizes.units, parts_term)
+        weighted = Block(SPIKES, marking_term)
+        shared = marking.shared(rows, weighted, measures, precision, (w, places, signs))
         return spikes
 
 
