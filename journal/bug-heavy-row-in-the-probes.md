@@ -53,7 +53,7 @@ The squares' noise also raises `variance_error`: a clean table's night reported 
 
 ## Not solved
 
-- Marks can show rows of 32 entries or more over many nights, and a short row's popular items through the longer rows that have them. No search has tried either.
+- Marks [showed rows of 32 entries or more](bug-own-items-in-marks.md) over many nights. No search has tried a short row's popular items, through the longer rows that have them.
 - Among rows with the same items, the squares show a row at up to 2 deviations a night, and on small data at as many as before.
 - A night on a flat spectrum can overstate its cost about threefold. Regions whose short rows have different items can do so twentyfold, as on 0.3.0.
 

@@ -7,17 +7,21 @@ import pytest
 import scipy.sparse as sp
 from msgspec.structs import replace
 
+from farspan.algorithm.moments import unpack_tally
 from farspan.algorithm.privacy.noise import GRAM_SHARE
+from farspan.dataflow.messages import Message
+from farspan.dataflow.site import Address
 from farspan.errors import Refused
 from farspan.exposure.books import NO_DAY, Witnessed
-from farspan.jobs.api import JobRequest
+from farspan.jobs.api import JobRequest, Resume
 from farspan.rows.batch import Batch
 from farspan.sim.inprocess import fit
 from farspan.specs import COLD_ALLOWANCE, ModelSpec
-from tests.jobs.stage import COLUMNS, on_stage
+from tests.jobs.stage import COLUMNS, SITES, on_stage
 from tests.leak.observe import Watcher
 from tests.privacy import trials
 from tests.privacy.test_price import ANY_COST, MIDDLING, SMALL, generated, with_bots
+from tests.support.site import eventually
 
 
 def known(reason):
@@ -54,6 +58,37 @@ def test_a_gram_matrix_shows_no_more_of_any_entry_than_is_paid_for():
     change = line[:, None] * scores[:, None] + scores[..., None] * line
     shown = np.square(np.tril(change / deviations[3])).sum(axis=(1, 2))
     assert np.quantile(shown, 0.9) <= GRAM_SHARE / seen[0].sigma ** 2
+
+
+@known("moments are booked for a value of one unit, and rows may have two")
+def test_the_moments_show_no_more_of_a_large_value_than_is_paid_for():
+    """A crowd has an item to itself, so its moments show what one of its entries adds."""
+    sites = generated(200_000, 20, 2, sites=2, values="binary")
+    sites = [sp.hstack([x, sp.csr_array((x.shape[0], 500))], "csr") for x in sites]
+    crowd = sp.csr_array(([2.0] * 64, (range(64), [20] * 64)), (64, 520))
+    result = fit([sp.vstack([sites[0], crowd], "csr"), sites[1]], 2, ANY_COST, policy="private")
+    address = Address("moments", 0, 0, "site00")
+    fields = unpack_tally(Message(address, result.mail.payloads[address]), 520)[1]
+    shown = sum((field[20] / 64 / field[21:].std()) ** 2 for field in fields)
+    assert shown <= 1.2 * next(iter(result.paid[0].values()))
+
+
+@known("a site witnesses a message only once it has paid for its own")
+@on_stage()
+async def test_a_restore_refunds_nothing_of_a_job_that_ended_while_others_lagged(stage):
+    stage.script.pays = True
+    await stage.commit("first")
+    await stage.back_up("b")
+    gates = [stage.script.gate(site, "start")[0] for site in "ac"]
+    await stage.submit("night")
+    await eventually(lambda: stage.spent("b") > 3 and all(gate.is_set() for gate in gates))
+    paid = stage.spent("b")
+    await stage.jobs["a"].cancel("night")
+    await eventually(lambda: not any(stage.table(site).open for site in SITES))
+    await stage.lose("b")
+    await eventually(lambda: stage.table("b").history.open_loss())
+    await stage.operator["b"].resume(Resume(rows="lost"))
+    assert stage.spent("b") >= paid
 
 
 @known("a site knows its rows again by their keys")

@@ -41,7 +41,7 @@ _BLUR = 0.1, 0.004  # the noise on a variance, relative to it: without marks, an
 _ALIKE = 2.0  # deviations by which marks must agree
 _MOST_RAISED, _SLIGHT = 0.3, 0.15  # of a joint variance, and of a site's even part in it
 _SUMMED, _LEANING = 0.75, 1.5  # of the way to the sites' sum, and mean rows too many at each
-_SURE = 1.03  # nearly the error of a variance, as understating is the worse fault
+_SURE = 1.036  # nearly the error of a variance, and twice that from the noise on the marks
 _SPARED = 0.6  # of a direction in the spares, from which it is no trend but one of the usual ones
 _BESIDE = 0.32  # a trend that lies partly there gains from them what no one site finds
 
