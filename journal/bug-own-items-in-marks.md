@@ -13,6 +13,9 @@ A bar of two rows took the marks from trends that have two or three rows at a si
 The change drew the marks' noise anew, and a trend that lies partly in the spares was then understated. It had passed by luck: over eight draws it reported 1.25 to 1.41% before, and 1.26 to 1.45% after, and needs 1.33%.
 The price now adds 0.6% to a trend's variance for that noise, and twelve draws gave 1.33 to 1.44%.
 
+Trends of a few rows with some large values lose their marks, and the price joined only each site's strongest such trend: with four, it reported 26% for a true 44%. It now joins them rank by rank, and reports 44%.
+Sixty fresh trial jobs had the same five overstated costs before and after the first two changes, and no other fault.
+
 **Cost.** One more product of 32 columns, at a site that sees a strong hint.
 
 **Left.** Which of the shared items a row had still shows around its erasure, and two rows count as sharing.

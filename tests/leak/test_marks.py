@@ -5,9 +5,10 @@ import pytest
 import scipy.sparse as sp
 
 from farspan.algorithm.privacy import marking
+from farspan.sim.inprocess import fit
 from tests.leak.observe import Watcher
 from tests.leak.test_variance import NIGHT
-from tests.privacy.test_price import ANY_COST, generated
+from tests.privacy.test_price import ANY_COST, assert_honest, generated
 
 COLUMNS, FANS, SHARED, OWN, NIGHTS = 400, 10, 24, 12, 16
 CROWD = generated(12_000, COLUMNS, 5, sites=2, values="binary")
@@ -41,3 +42,12 @@ def test_nights_around_an_erasure_do_not_give_a_long_row_s_own_items(monkeypatch
     change -= known * (known @ change) / (known @ known)
     found = np.count_nonzero(trend[0, rest[np.argsort(-probes[rest] @ change)[:OWN]]])
     assert (found <= 3) == guarded  # chance gives one or none
+
+
+def test_several_trends_that_are_left_without_marks_are_all_priced():
+    """Each has three rows at a site, whose largest values hide the items that they share."""
+    rng, shape = np.random.default_rng(1), (12, 1500)
+    crowds = [(rng.random(shape) < 0.7) * rng.geometric(0.65, shape) for _ in range(4)]
+    heavy, usual = sp.csr_array(sp.block_diag(crowds), dtype="f4"), generated(20_000, 400, 20)
+    sites = [sp.block_diag([rows, heavy[site::4]], "csr") for site, rows in enumerate(usual)]
+    assert_honest(sites, fit(sites, 8, ANY_COST, policy="private"))

@@ -309,6 +309,10 @@ def joined(
         * (1 - shares / least)[:, top]
         for kind in (~marked, veiled, marked)
     )
+    # A site's next veiled spikes may be the next strongest ones' likes.
+    ranked = (-np.sort(-own * spikes[some] * veiled) - chances[np.unique(site), None]).clip(0)
+    after = np.argsort(-joint, kind="stable")[1:]
+    joint[after] += (ranked[:, 1:] * (1 - shares / least)[:, after]).sum(axis=0)
     # The fewer items there are, the more of a lone row lies along the strongest.
     crowding = np.clip((_FEW_ITEMS[1] / items - 1) / (_FEW_ITEMS[1] / _FEW_ITEMS[0] - 1), 0, 1)
     joint[top] += np.maximum(max(crowding, _UNMARKED) * unmarked, hidden).sum()
