@@ -22,6 +22,7 @@ The rest of an interrupted, undated load ignored an `--as-of` that its rerun gav
 
 An independent, model-run test of this fix found more. A later erasure of another user made up the count of those left out, so only earlier erasures count now. An earlier load's lines were missed below newer ones,
 so a stretch may also end a file. And a user who was deleted from a Delta table and then did the same again was refused, so appended files, and users whom a deletion names, are no evidence.
+That first took any condition with the id for such a deletion, also `item = 2`; it must now be one on the user's column alone. A correction is refused only if more users return than before.
 
 **Undone.** The first fix refused every undated load that had an erased user in a newer file, and had an option to overrule that. It broke the promise that such lines bring a user back, and one returning user stopped a whole load.
 

@@ -201,3 +201,36 @@ def test_a_user_who_was_deleted_from_a_table_may_do_the_same_again(
             DeltaTable(folder).optimize.compact()
         ingest(site.connection, "d", folder)
         site.check([BO, ANN, BACK])
+
+
+@pytest.mark.parametrize("condition", ["item = 2", '"user" = 2 AND item = 1', '"user" IN (2, 9)'])
+def test_only_a_deletion_by_user_clears_one(at_a_site, tmp_path_factory, condition):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", 4)
+        lines = [(2, 3, 7), (2, 1, 1), (10, 2, 1), (11, 0, 1)]
+        write_deltalake(folder := tmp_path_factory.mktemp("input"), table(lines))
+        erase(site, "2")
+        DeltaTable(folder).delete(condition)
+        if "item" in condition:
+            return refused(site, folder)
+        write_deltalake(folder, table(lines[:2]), mode="append")
+        DeltaTable(folder).optimize.compact()
+        ingest(site.connection, "d", folder)
+        return site.check([(str(user), *rest) for user, *rest in lines])
+
+
+def test_a_correction_may_drop_the_old_lines_and_keep_a_returned_user(at_a_site, tmp_path_factory):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", 4)
+        folder, night = tmp_path_factory.mktemp("input"), {"load_id": "night", "correct": True}
+        old = aged(write_csv(folder / "0.csv", [ANN, *OLD]), 3600)
+        erase(site, "ann", "bo")
+        write_csv(folder / "1.csv", [BO])
+        ingest(site.connection, "d", folder, **night)
+        write_csv(old, [ANN, *NEW])
+        refused(site, folder, **night)
+        write_csv(old, NEW)
+        ingest(site.connection, "d", folder, **night)
+        site.check([*NEW, BO])

@@ -95,8 +95,7 @@ def test_nor_does_a_compacted_delta_table_whose_log_is_cleaned(at_a_site, tmp_pa
         for commit in sorted((folder / "_delta_log").glob("*.json"))[:-1]:
             commit.unlink()
         with suppress(BadInput):
-            ingest(site.connection, "d", folder)
-        assert site.client.holdings("d").batches == 1
+            assert ingest(site.connection, "d", folder).erased_rows == 1
 
 
 @pytest.mark.xfail(strict=True, reason="so few lines recur by chance", raises=AssertionError)

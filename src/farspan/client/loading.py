@@ -44,6 +44,10 @@ from farspan.rows.batch import WAITING, Batch, Op
 from farspan.rows.samples import KEPT_LINES, LEAST_LINES, Sample, lines_in
 
 SENDERS = 6
+NO_ROWS = (
+    "this correction has an empty list, or a stream without rows, as one is that has been read "
+    "before; open its input again, or to take the rows back, pass an empty table"
+)
 
 OnProgress: TypeAlias = Callable[[Literal["reading", "saving"], float], None]
 """Is told the stage, and the share of it that is done."""
@@ -189,10 +193,11 @@ def ingest(
     unfinished = [each for each in earlier.unfinished if (each.name, each.day) == (load_id, day)]
     if unsampled and load_id is None and staged.content not in own:
         _add_older_versions(sources, staged, unsampled, stage)
-    if correct and (empty := next((each.beside_empty for each in sources), "")):
+    empty = next((each.beside_empty for each in sources), "")
+    if correct and (empty or not sources or any(each.maybe_spent for each in sources)):
         trial = _try(client, dataset, staged, run)
-        if trial.corrects and not trial.finished:  # it would take that folder's rows back
-            raise may_have_failed(empty)
+        if trial.corrects and not trial.finished:  # it would take the missing rows back
+            raise may_have_failed(empty) if empty else BadInput(NO_ROWS)
     # Unknown items would stay for good, though the load were refused.
     if unfinished or (staged.width > columns.count and unknown_items != "refuse"):
         try:
@@ -362,6 +367,7 @@ def _begin(
         holds=_held(staged, run.smallest),
         index_base=staged.index_base,
         erased_rows=len(staged.left_out),
+        returning=staged.returning,
         former_id=_former_id(staged, run.day),
     )
     if run.correct and not differs:

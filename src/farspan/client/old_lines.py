@@ -62,12 +62,13 @@ def leave_out_erased(
 
     held = old.find(staged, earlier, barred_from) if earlier else []
     old.leave_out(staged)
-    if earlier and load.progress.unsent and (back := set(let_in) - staged.left_out):
+    staged.returning = len(back := set(let_in) - staged.left_out)
+    if earlier and load.progress.unsent and back:
         corrected = [each for each in earlier if load.corrects and each.name == load.name]
         same = [each for each in earlier if each.content == staged.content]
         for each in filter(lambda each: each.left_out, [*held, *same, *corrected]):
             before = set(client.returning(dataset, [*erased], Age(load=each.id), before=True) or ())
-            if each.left_out > len(before - back):
+            if each.left_out > len(before - back) and len(before & back) > each.returning:
                 _refuse(dataset, before & back, "an earlier run left more users out of these lines")
         for each in filter(lambda each: each.erased_rows, corrected):
             _refuse(dataset, back & barred_from(each), "the export that it corrects was older")

@@ -38,7 +38,7 @@ PADDING = " \t\xa0\ufeff"
 DATE = r"\d{4}-\d\d-\d\d([ T].*)?"
 NUMERIC_TIME = r"(1\d|[6-9])\d{8}(\.\d+|(\d{3})*)|(19|20)\d\d[01]\d[0-3]\d"  # Unix's, or 20270105
 COMPACT_TIME = r"(19|20)\d\d(0\d|1[0-2])[0-3]\d(T?[0-2]\d[0-5]\d([0-5]\d(\.?\d{3,6})?)?Z?)?"
-RECENT_TIME = r"(1[2-9]|2[01])\d{8}(\.\d+|(\d{3}){0,3})"  # Unix's, from 2008 on
+RECENT_TIME = r"1[2-9]\d{8}(\.\d+|(\d{3}){0,2})"  # Unix's, 2008 to 2033; finer ones are like ids
 DECADE_S = 3653 * 86_400
 
 

@@ -125,8 +125,8 @@ def open_delta(
         return [part(gone, older) if gone else None, part(come) if come else None]
 
     def deleted(version: int, user: str) -> bool:
-        named = re.compile(rf"(?<![\w#.@-]){re.escape(user)}(?![\w#.@-])")
-        return any(named.search(_deletion(each)) for each in rewrites_since(version))
+        conditions = map(_deletion, rewrites_since(version))
+        return any(user in _listed(each, source.roles[0]) for each in conditions)
 
     def carried(version: int, user: str) -> bool:
         since = rewrites_since(version)
@@ -209,6 +209,13 @@ def _deletion(commit: Mapping[str, Any]) -> str:
     """Its condition, if it is one."""
     given = (commit.get("operationParameters") or {}).get("predicate") or ""
     return str(given) if commit.get("operation") == "DELETE" else ""
+
+
+def _listed(condition: str, column: str) -> list[str]:
+    """The values, if it says no more than that the column has one of them."""
+    bare = re.sub(r"""#\d+L?|\b(U?Int\d+|(Large)?Utf8(View)?)(?=\()|[][()"'`\\]""", "", condition)
+    found = re.fullmatch(rf"(?i){re.escape(column)} (=|in) ([^\s,]+(, ?[^\s,]+)*)", bare)
+    return re.split(", ?", found[2]) if found else []
 
 
 def _lists_values(condition: str) -> bool:

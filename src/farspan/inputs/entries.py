@@ -79,6 +79,7 @@ class Source:
     identity: object = None  # of its file or table, and of the ids or value that folders add
     places: tuple[str, ...] = ()  # its real path; then as it is spelt, and the named folder's
     beside_empty: str = ""  # a folder of its load that has no files, and no marker
+    maybe_spent: bool = False  # a stream without rows, as one is that has been read before
     counts_from_0: bool = False  # an svmlight file's size line says so, unless an option does
     small: bool = False  # it has a few chunks at most, and is worth a thread of its own
 

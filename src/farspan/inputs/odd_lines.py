@@ -53,8 +53,8 @@ def check_no_comment(block: LineBlock, dialect: Dialect) -> None:
     if "#" not in block.text or not re.search(r"(?m)^#+ ", block.text):
         return
     texts = block.text.split("\n")
-    for line, _ in dialect.syntax.records(block):
-        if re.match(r"#+ ", texts[line]):
+    for line, fields in dialect.syntax.records(block):
+        if re.match(r"#+ ", texts[line]) and fields != dialect.names:
             raise BadInput(
                 f"{block.place(line)}: {texts[line]!r:.80} may be a comment; remove it, or if it "
                 "is data, quote its first field or pass --verbatim-ids"

@@ -50,7 +50,8 @@ TIMES = 6e8, 2.2e9  # in Unix's seconds: 1989 to 2039
 DATES, DIGITS = (1989_0101, 2040_0101), (1e6, 1e9)  # as in 20270105120000
 DEFAULT_TIMES = 4  # such as 1 and 9999999999, which stand for none
 UNITS = (1, 1e3, 1e6, 1e9)  # in a second
-PERSONAL = r"(.*_)?(e_?mail|mail|phone|login|msisdn)(_.*|address)?"  # items' names leave the site
+# Names of people's addresses, which must not leave the site as items.
+PERSONAL = r"(.*_)?(e_?mail|mail|phone|login|msisdn)(_?address|_(id|number|hash|sha\d+|md5))?"
 LINE_NUMBER = r"index|unnamed_0|level_0|index_level_\d+"
 
 

@@ -66,10 +66,7 @@ def open_sources(
     data: Any, options: ReadOptions, as_in_0_1: bool = False, full: bool = False
 ) -> list[Source]:
     """Open one load: a path or URL, a matrix, an Arrow table or data frame, or a list of these."""
-    if not (parts := list(_flattened(data))):
-        raise BadInput(
-            "the load names no file and no table; if it has no rows, pass an empty table"
-        )
+    parts = list(_flattened(data))
     walker = Walker((shown(part) for part in parts if isinstance(part, str | os.PathLike)), full)
     shared = {"as_in_0_1": as_in_0_1, "decimal_marks": {}}  # by all of its files
     sources = [source for part in parts for source in _open(part, options, walker, shared)]

@@ -88,6 +88,7 @@ class Staged:
         self.sources = sources
         self.op = op
         self.left_out: set[str] = set()  # the keys that had unwanted lines
+        self.returning = 0  # the erased users whom it brings back, once they are counted
         self.entries = 0
         self.width = 0  # that its items need, if `columns` lets unknown ones in
         self.unknown: Counter[int] = Counter()

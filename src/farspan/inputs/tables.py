@@ -2,6 +2,7 @@
 
 import uuid
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -124,11 +125,6 @@ def open_frame(frame: Any, options: ReadOptions, name: str = "the table") -> Sou
             f"{name} cannot be read: {error}. It needs plain columns for the user, the item and "
             "the value. With a sparse column for each item, pass frame.sparse.to_coo()"
         ) from None
-    if not (len(table) or hasattr(frame, "__len__")):
-        raise BadInput(
-            f"{name} is a stream without rows, as one is that has been read before; open it again, "
-            "or if there are no rows, pass an empty table"
-        )
     source = open_batches(
         name,
         table.schema,
@@ -139,7 +135,7 @@ def open_frame(frame: Any, options: ReadOptions, name: str = "the table") -> Sou
     )
     if not hasattr(frame, "iloc"):
         check_stored(name, source.roles, pandas_index(table.schema)[1])
-    return source
+    return replace(source, maybe_spent=not (len(table) or hasattr(frame, "__len__")))
 
 
 def open_batches(

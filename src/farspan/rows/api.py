@@ -142,6 +142,7 @@ class LoadRequest(Spec, frozen=True, kw_only=True):
     holds: Annotated[list[int], Meta(max_length=MAX_SOUGHT)] = field(default_factory=list)
     index_base: Annotated[int, Meta(ge=-(2**62), le=2**62)] | None = None  # of tables' item numbers
     erased_rows: Annotated[int, Meta(ge=0, le=2**62)] = 0  # whose old lines the loader leaves out
+    returning: Annotated[int, Meta(ge=0, le=2**62)] = 0  # the erased users that it brings back
 
 
 class Intent(Spec, frozen=True, kw_only=True):
@@ -228,6 +229,7 @@ class Load(Struct, frozen=True, kw_only=True):
     alone_from_us: int = 0  # a correction would undo any other load's batch from this stamp on
     run_index: int = 0  # of the entry of its latest run
     left_out: int = 0  # the erased users whose old lines its loader left out
+    returning: int = 0  # and those that it brought back
     checked_us: int = 2**62  # after this stamp, a batch is of its name only if a load has it
     full: bool | None = None
     seal: str | None = None  # which does not count while this load is half done
@@ -256,6 +258,7 @@ class Seen(Struct, frozen=True):
     content: str
     erased_rows: int
     left_out: int
+    returning: int
     run_index: int
 
 

@@ -25,7 +25,9 @@ class Sample:
         self._numbers = {number >> COUNT_BITS: number for number in numbers}
         self._last = max(self._numbers) if len(numbers) >= SENT_LINES and not sought else 2**63
 
-    def holds(self, earlier: Sequence[int], least: int = LEAST_LINES) -> bool:
+    def holds(
+        self, earlier: Sequence[int], least: int = LEAST_LINES, share: float = HELD_SHARE
+    ) -> bool:
         """Whether it has nearly all of an earlier load's lines, each at least as often."""
         compared = missing = 0
         for number in earlier:
@@ -33,6 +35,6 @@ class Sample:
                 break
             compared += 1
             missing += self._numbers.get(number >> COUNT_BITS, -1) < number
-            if missing > (1 - HELD_SHARE) * KEPT_LINES:
+            if missing > (1 - share) * KEPT_LINES:
                 return False
-        return compared >= least and missing <= (1 - HELD_SHARE) * compared
+        return compared >= least and missing <= (1 - share) * compared

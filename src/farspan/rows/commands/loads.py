@@ -12,7 +12,7 @@ from farspan.rows import guards, progress, seals, takeover
 from farspan.rows.api import KEPT_PARTS, Intent, Load, LoadRequest, Progress
 from farspan.rows.commands import former_loads
 from farspan.rows.commands.base import Change, add_file, check_fresh
-from farspan.rows.samples import KEPT_LINES, Sample, lines_in
+from farspan.rows.samples import KEPT_LINES, LEAST_LINES, Sample, lines_in
 from farspan.rows.state import FOREVER_US, KEPT_RECEIPTS, File, Ledger, Piece, State
 from farspan.sitelog.table import Entry
 from farspan.specs import MAX_COLUMNS
@@ -90,6 +90,7 @@ class Begin(Change):
             first_us=ledger.first_seen.get(request.content, ledger.clock_us),
             as_of=request.as_of,
             left_out=request.erased_rows,
+            returning=request.returning,
             written_us=None if request.as_of or request.day else self.intent.written_us,
             progress=Progress(unsent=len(request.bounds) - 1, erased_rows=request.erased_rows),
         )
@@ -182,13 +183,22 @@ class Begin(Change):
         return new
 
     def _grown_from(self, ledger: Ledger, new: Load) -> Load | None:
-        """Days may be alike, so it must start as that one did, have its lines, and be longer."""
+        """Days may be alike. So it must be longer, and both start as that one did and have nearly
+        all of its lines, or be the next from the same path and have all.
+        """
         parts, sample = {*self.request.parts, *self.request.heads}, Sample(self.request.sample)
-        for other in ledger.loads.values():
-            if other.progress.first_us and not parts.isdisjoint(other.parts):
-                is_held = sample.holds(other.sample)
-                if is_held and lines_in(other.content) < lines_in(new.content):
-                    return other
+        places = set(new.places)
+        for other in reversed(ledger.loads.values()):
+            if not (other.progress.first_us and other.sample):
+                continue
+            starts_so, is_next = not parts.isdisjoint(other.parts), places & {*other.places}
+            places -= is_next
+            if lines_in(other.content) >= lines_in(new.content):
+                continue
+            if starts_so and sample.holds(other.sample):
+                return other
+            if is_next and sample.holds(other.sample, 1 if starts_so else LEAST_LINES, share=1):
+                return other
         return None
 
     def _repeated(self, ledger: Ledger, new: Load) -> Load | None:
