@@ -138,6 +138,16 @@ def test_tiles_leave_a_full_disk_and_go_with_their_dataset(tmp_path, pinned):
         until(lambda: not sites_with_files() and not nights.metric("tile_rows_kept").total())
 
 
+def damage_if_scratch(link):
+    """The file is held first, since the node may close it and give its number to another."""
+    held = os.open(link, os.O_PATH)
+    try:
+        if "/scratch/" in os.readlink(own := f"/proc/self/fd/{held}"):
+            np.memmap(own, np.uint8)[1000:1100] = 1
+    finally:
+        os.close(held)
+
+
 @pytest.mark.parametrize("erasure", [False, True])
 def test_tiles_that_a_disk_has_damaged_are_laid_out_again(tmp_path, pinned, erasure):
     """An erasure copies the tiles without a job."""
@@ -147,8 +157,7 @@ def test_tiles_that_a_disk_has_damaged_are_laid_out_again(tmp_path, pinned, eras
         pids = [federation.state(SITES[0], node).pid for node in federation.nodes(SITES[0])]
         for link in [link for pid in pids for link in Path(f"/proc/{pid}/fd").iterdir()]:
             with suppress(FileNotFoundError):
-                if "/scratch/" in os.readlink(link):
-                    np.memmap(link, np.uint8)[1000:1100] = 1
+                damage_if_scratch(link)
         if erasure:
             nights.erase_last(10)
         assert nights.fit()["laid out by row"]

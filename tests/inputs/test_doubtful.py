@@ -109,6 +109,13 @@ def test_the_file_of_a_sorted_arrow_table_has_a_wrong_range_index(tmp_path, save
         read(path, value_column="value")
 
 
+def test_two_sorted_rows_show_that_too(tmp_path):
+    frame = pd.DataFrame({"item": ["b", "a"]}, pd.RangeIndex(2, name="user"))
+    pq.write_table(pa.table(frame).sort_by("item"), path := tmp_path / "sorted.parquet")
+    with pytest.raises(BadInput, match="reset_index"):
+        read(path)
+
+
 def test_durations_in_microseconds_are_no_times():
     rng = np.random.default_rng(0)
     frame = pd.DataFrame({"user": range(200), "item": "a"})

@@ -87,15 +87,16 @@ def test_a_small_addition_in_between_does_not_end_the_comparison(at_a_site, tmp_
         site.check(OLD + small)
 
 
-@pytest.mark.parametrize("entries", [2**19, 60])
+@pytest.mark.parametrize(("entries", "small_parts"), [(2**19, False), (2**19, True), (60, True)])
 def test_one_of_several_additions_of_0_2_0_is_found_in_a_rewritten_file(
-    at_a_site, tmp_path, monkeypatch, entries
+    at_a_site, tmp_path, monkeypatch, entries, small_parts
 ):
     @at_a_site
     def story(site):
         monkeypatch.setattr(unsampled, "SENT_ENTRIES", entries)
-        monkeypatch.setattr(holding, "PART_BYTES", 200)
-        monkeypatch.setattr(holding, "PARTS", 3)
+        if small_parts:
+            monkeypatch.setattr(holding, "PART_BYTES", 200)
+            monkeypatch.setattr(holding, "PARTS", 3)
         add_as_0_2_0(site, write_csv(tmp_path / "other.csv", OLD[100:]))
         add_as_0_2_0(site, write_csv(tmp_path / "log.csv", OLD[:100]))
         with pytest.raises(Conflict, match="name only what is new"):

@@ -4,11 +4,12 @@ import asyncio
 
 import pytest
 
-from farspan.errors import Conflict, NotFound, NotReady, Refused
+from farspan.errors import Conflict, NotFound, NotReady, Refused, Unavailable
 from farspan.jobs import unseen
 from farspan.jobs.api import JobRequest, Resume
 from farspan.jobs.declarations import Declarations
 from farspan.jobs.membership_sync import MembershipSync
+from farspan.jobs.models import create_model
 from farspan.rows.batch import Batch
 from farspan.specs import ModelSpec
 from tests.jobs.stage import SITES, on_stage
@@ -102,13 +103,20 @@ async def test_a_model_that_a_site_has_yet_to_deliver_keeps_its_dataset(stage, m
     assert all(stage.services(site).rows.has_dataset("d") for site in SITES)
 
 
+@pytest.mark.parametrize("confirmed", [False, True])
 @on_stage()
-async def test_a_site_that_was_away_with_such_a_model_reports_it_and_its_rows(stage, monkeypatch):
-    """Earlier releases created one without the owner's word."""
-    monkeypatch.setattr("farspan.jobs.models.claim", lambda *_: asyncio.sleep(0))
+async def test_a_site_that_was_away_with_such_a_model_reports_it_and_its_rows(
+    stage, monkeypatch, confirmed
+):
+    """Earlier releases confirmed one without the owner's word. Now it stays unconfirmed."""
     await stage.jobs["a"].delete_model("m")
     await alone(stage, "b")
-    await stage.jobs["b"].create_model(NEW)
+    if confirmed:
+        monkeypatch.setattr("farspan.jobs.models.claim", lambda *_: asyncio.sleep(0))
+        await stage.jobs["b"].create_model(NEW)
+    else:
+        with pytest.raises(Unavailable, match="needs the word of site a"):
+            await create_model(stage.services("b").jobs.site, NEW)
     await alone(stage, "a")
     await stage.rows["a"].delete_dataset("d")
     await together(stage)

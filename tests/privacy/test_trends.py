@@ -109,5 +109,5 @@ def test_a_first_job_keeps_its_bound_where_all_spares_tie_with_its_last_componen
 
 def test_a_lone_row_just_under_the_only_component_is_priced():
     _, (sites, *_), k, *_ = sweep.case("private", 70231)
-    for secret in 70231, 0, 1, 2, 5, 6, 8, 9:  # the others below 10 are a known issue
+    for secret in 70231, 0, 1, 2, 5, 6, 8, 9:  # test_hidden_rows.py has the others below 10
         assert excess(sites, private(sites, k, secret=secret)) <= 0
