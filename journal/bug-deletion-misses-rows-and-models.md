@@ -47,3 +47,5 @@ So a model whose creation exited with 75 may still lose its dataset, and its sit
 **Cost.** Away from the owner, `model create` takes one more round trip, and exits with 75 while the owner is away.
 
 **Tests.** `tests/jobs/test_claims.py`.
+
+An independent, model-run test found that a deletion which arrived before such a model was withdrawn counted as a loss. A site now waits up to 5 s for a model on the dataset to go.

@@ -23,3 +23,5 @@ A node now reads its log from the disk at least once an hour, through a second c
 when a write meets damage. Closing and opening the file would be simpler, but gives up the journal's space, which a full disk does not give back.
 
 **Cost.** The node's writes wait for that reading. **Tests.** The last of `tests/sitelog/test_vanished.py`, and the scrubs in `test_store.py`.
+
+An independent, model-run test damaged the journal after such a reading, and a restart replayed its first part over newer pages. Each reading now ends with a write, which begins the journal anew.

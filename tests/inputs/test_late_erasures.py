@@ -5,6 +5,7 @@ from datetime import timedelta
 import pytest
 
 from farspan.errors import Conflict
+from farspan.rows.batch import Batch
 from tests.inputs.test_reruns import TODAY, at_a_site  # noqa: F401
 from tests.support.site import eventually
 
@@ -124,3 +125,58 @@ def test_a_load_without_an_id_is_mended_without_undoing_later_ones(at_a_site, la
         site.check([*FIRST, ("bo", 1, 16)])
         site.load(FIRST, as_of=ago(3))  # now it is a new load
         site.check(FIRST)
+
+
+def test_rows_that_were_let_in_are_erased_when_the_day_is_mended_forward(at_a_site):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", 2)
+        for days in 0, 4:
+            erase(site, days)
+            site.load(FIRST, load_id="first", as_of=ago(3))
+        erase(site, 2)
+        site.check(FIRST[1:])
+
+
+def test_a_batch_may_come_again_without_the_old_lines_of_those_users(at_a_site):
+    """A loader leaves those out once it can tell them from the new ones."""
+
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", 2, window_days=9)
+        erase(site, 0)
+        site.client.put("d", "b", Batch(["ann", "bo"], [0, 2, 3], [0, 1, 0], [7, 4, 2]), day=ago(3))
+        erase(site, 4)
+        with pytest.raises(Conflict, match="other content"):
+            site.client.put("d", "b", Batch(["ann", "bo"], [0, 1, 2], [1, 0], [4, 3]), day=ago(3))
+        site.client.put("d", "b", Batch(["ann", "bo"], [0, 1, 2], [1, 0], [4, 2]), day=ago(3))
+        site.check([SECOND[0], FIRST[1]])
+
+
+def row_files(site):
+    folders = [site.site.data_dir(node) / "rows" for node in site.site.nodes]
+    return {path for folder in folders for path in folder.glob("*-*")}
+
+
+def destroy(site, files, count):
+    for path in files:
+        path.unlink()
+    for service in site.site.services.values():
+        site.call(eventually(lambda: service.holdings("d").unreadable == count, 30))  # noqa: B023
+
+
+def test_each_of_two_lost_loads_of_the_same_lines_can_be_sent_again(at_a_site):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", 2)
+        site.load(FIRST)
+        files = row_files(site)
+        site.load([("cy", 1, 8)], op="add")
+        before = row_files(site)
+        site.load(FIRST)
+        files |= row_files(site) - before
+        site.load([("bo", 1, 16)], op="add")
+        destroy(site, files, 2)
+        for _ in range(2):
+            assert site.load(FIRST).batches_found
+        site.check([*FIRST, ("cy", 1, 8), ("bo", 1, 16)])

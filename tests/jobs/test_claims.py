@@ -5,13 +5,15 @@ import asyncio
 import pytest
 
 from farspan.errors import Conflict, Unavailable
+from farspan.jobs import models
 from farspan.jobs.commands import DropDataset
 from farspan.jobs.declarations import Declarations
 from farspan.jobs.deletion import delete_dataset
 from farspan.jobs.models import create_model
 from farspan.jobs.state import dataset_key
+from farspan.jobs.unseen import Unseen
 from tests.jobs.stage import SITES, on_stage
-from tests.jobs.test_unseen import NEW
+from tests.jobs.test_unseen import NEW, losses
 from tests.support.site import eventually
 
 
@@ -62,3 +64,34 @@ async def test_a_creation_that_a_deletion_overtakes_fails(stage, monkeypatch):
     await stage.rows["a"].delete_dataset("d")
     await eventually(lambda: not stage.services("b").rows.has_dataset("d"), 30)
     assert not (stage.table("b").models or stage.table("a").claims)
+
+
+@on_stage()
+async def test_a_model_that_is_withdrawn_makes_no_loss_of_a_deletion(stage, monkeypatch):
+    claim, is_in_use = models.claim, Unseen._is_in_use
+    created, judged = asyncio.Event(), asyncio.Event()
+
+    async def once_the_deletion_is_here(*arguments):
+        created.set()
+        await judged.wait()
+        await claim(*arguments)
+
+    def noted(unseen, dataset):
+        if unseen._site.name == "b":
+            judged.set()
+        return is_in_use(unseen, dataset)
+
+    await stage.jobs["a"].delete_model("m")
+    await eventually(lambda: not any(stage.table(site).models for site in SITES))
+    monkeypatch.setattr(models, "claim", once_the_deletion_is_here)
+    monkeypatch.setattr(Unseen, "_is_in_use", noted)
+    monkeypatch.setattr(Declarations, "_sendable", lambda _self, _peer: iter(()))
+    monkeypatch.setattr("farspan.jobs.unseen.WITHDRAWAL_S", 60, raising=False)
+    monkeypatch.setattr("farspan.jobs.deletion.check_unused", lambda *_: asyncio.sleep(0))
+    creating = asyncio.create_task(create_model(site_of(stage, "b"), NEW))
+    await created.wait()  # as if just after site b had said that it has no model
+    await stage.rows["a"].delete_dataset("d")
+    with pytest.raises(Conflict, match="deleted"):
+        await creating
+    await eventually(lambda: not stage.services("b").rows.has_dataset("d"), 30)
+    assert not losses(stage, "b")

@@ -32,27 +32,6 @@ async def loss(stage):
 
 
 @on_stage()
-async def test_a_backup_is_dated_by_its_last_rows_while_other_sites_are_away(stage):
-    await noted(stage, "b")
-    await asyncio.gather(stage.stop("a"), stage.stop("c"))
-    await stage.put("b", "untold")
-    await eventually(lambda: all(t.offered != t.confirmed for t in told(stage)))
-    between_us = failpoints.now_us()
-    await asyncio.sleep(0.05)  # longer than the site's clocks may differ
-    await stage.put("b", "kept")
-    for node in stage.cluster["b"].hosts.values():
-        await node.log.sync()
-    await stage.back_up("b")
-    lost = await stage.put("b", "lost")
-    await stage.lose("b")
-    assert between_us < (await loss(stage)).since_us < lost.time_us
-
-
-def told(stage):
-    return map(stage.table("b").history.told_to, "ac")
-
-
-@on_stage()
 async def test_a_load_that_the_backup_has_does_not_undo_the_later_ones(stage):
     await noted(stage, "b")
     first = await load(stage, 1)
@@ -119,3 +98,24 @@ async def test_a_loader_that_outlives_a_restore_adds_nothing_twice(stage, monkey
     await stage.operator["b"].resume(Resume(rows="reloaded"))
     version = (await stage.commit("j")).version
     assert (await stage.services("a").versions.items("m", version, 2, 3)).mean.tolist() == [4]
+
+
+@on_stage()
+async def test_a_leap_at_the_last_rows_does_not_date_a_restore_late(stage):
+    def marked_after(time_us):
+        return stage.table("b").history.told_to("a").confirmed.time_us > time_us
+
+    await noted(stage, "b")
+    failpoints.arm(failpoints.Faults(levels={"clock.offset_s": 40}))
+    await stage.put("b", "leapt")
+    failpoints.arm(failpoints.Faults(levels={"clock.offset_s": 0}))
+    restarted_us = stage.services("b").rows.host.log.applied_time_us
+    await stage.stop("b")
+    await stage.start("b")
+    await eventually(lambda: marked_after(restarted_us), 30)
+    await stage.back_up("b")
+    await stage.put("b", "lost")
+    lost_us = failpoints.now_us()
+    failpoints.arm(failpoints.Faults(levels={"clock.offset_s": 600}))
+    await stage.lose("b")
+    assert (await loss(stage)).since_us < lost_us

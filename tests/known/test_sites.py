@@ -12,6 +12,7 @@ from tests.jobs.conftest import by_snapshot  # noqa: F401
 from tests.jobs.stage import SITES, on_stage
 from tests.jobs.test_choices import admin
 from tests.jobs.test_pasts import commit_and_close
+from tests.jobs.test_site_changes import retire
 from tests.support.site import eventually
 
 
@@ -71,3 +72,18 @@ async def test_a_rollback_at_one_site_outlasts_its_restore(stage):
     await stage.lose("b")
     await eventually(lambda: stage.table("b").history.losses and not stage.table("b").unasked, 30)
     assert stage.services("b").versions.latest("m") == 1
+
+
+@known("it might become the latest at a site that has yet to hear of the rollback")
+@on_stage()
+async def test_a_wiped_site_of_two_copies_a_version_above_the_latest(stage):
+    await stage.stop("c")
+    await retire(stage, "c")
+    for job in "j1", "j2":
+        await stage.submit(job)
+        await stage.wait(job)
+    await admin(stage, "a").roll_back("m")
+    await stage.lose("b")
+    await eventually(lambda: stage.services("b").versions.published("m", 1), 60)
+    await eventually(lambda: not stage.table("b").kept_once("m"), 60)
+    assert stage.services("b").versions.published("m", 2)

@@ -112,3 +112,17 @@ def test_many_small_entries_fit_in_half_of_the_least_reserve(store, tmp_path):
     for position in range(len(RECORDS) + 1, 600):
         store.write(Write(1, 0, position, RECORDS[:1]))
     assert sum(file.stat().st_size for file in tmp_path.iterdir()) < LEAST_RESERVE_BYTES / 2
+
+
+def test_after_a_scrub_nothing_depends_on_the_journal(store, tmp_path):
+    for term in range(2, 6):
+        store.write(Write(term, 0, len(RECORDS) * (term - 1) + 1, RECORDS))
+    store.scrub(EMPTY)
+    good, saved = ((tmp_path / name).read_bytes() for name in ("log.sqlite-wal", "log.sqlite"))
+    (left := tmp_path / "left").mkdir()
+    for at in range(10, len(good), PAGE_BYTES):
+        (left / "log.sqlite").write_bytes(saved)
+        (left / "log.sqlite-wal").write_bytes(good[:at] + bytes([good[at] ^ 1]) + good[at + 1 :])
+        again = LogFile(left / "log.sqlite", "site")
+        assert again.load(EMPTY).records == 5 * RECORDS, at
+        again.close()

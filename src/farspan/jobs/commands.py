@@ -189,7 +189,6 @@ class Restored(Struct, tag=True):
     peers: list[str]
     backup_us: int  # the time of a copy's last entry
     forgets: bool = False  # as in `CheckMark`
-    changed_us: int = 0  # the site's time at its last change of rows
 
 
 class Forfeit(Struct, tag=True):

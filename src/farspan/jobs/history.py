@@ -73,11 +73,11 @@ class History(Struct):
         """Whether a site has compared its memory with this one's, since that was restored."""
         return not self.restored_us or self.told_to(peer).confirmed.time_us > self.restored_us
 
-    def note_restore(self, site: str, backup_us: int, changed_us: int, time_us: int) -> bool:
+    def note_restore(self, site: str, backup_us: int, time_us: int) -> bool:
         """Whether that is news."""
         if any(loss.found_us > backup_us and not loss.dataset for loss in self.losses):
             return False
-        since_us = max(self._date(backup_us), changed_us)  # no mark is new while a site is away
+        since_us = self._date(backup_us)
         self.losses += (Loss(site=site, witness=site, since_us=since_us, found_us=time_us),)
         self.restored_us = time_us
         return True

@@ -125,25 +125,10 @@ class Restores:
             if len(origins) - origins.count(None) < 2:
                 raise Unavailable("no other node can say whether it was restored too")
             if origins.count("copy") > origins.count("own"):
-                changed_us = await self._last_change_us()
-                await site.propose(
-                    Restored(site.name, site.peers, self._backup_us, True, changed_us)
-                )
+                await site.propose(Restored(site.name, site.peers, self._backup_us, True))
             await host.log.sync()  # another node may have said so
         self._judged_s = min(self._judged_s, monotonic())
         site.changed.fire()
-
-    async def _last_change_us(self) -> int:
-        """The site's time at the backup's last change of rows, unless that lies ahead."""
-        ledgers = self._site.rows.store.state.ledgers.values()
-        stamps = (each for ledger in ledgers for each in ledger.stamps)
-        last = max(
-            (each for each in stamps if each.time_us <= self._backup_us),
-            key=lambda each: each.time_us,
-            default=None,
-        )
-        now_us = (await self._site.host.clock.read()).least_us
-        return min(last.site_us, last.time_us) if last and last.site_us <= now_us else 0
 
     async def _ask(self, node: str) -> Origin | None:
         host = self._site.host

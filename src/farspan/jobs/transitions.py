@@ -122,8 +122,8 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             if state.history.check(site, peer, remembered, entry.time_us):
                 _follow_loss(state, peers, backup_us, forgets, entry)
             _refuse_after_loss(state, backup_us)
-        case Restored(site, peers, backup_us, forgets, changed_us):
-            if state.history.note_restore(site, backup_us, changed_us, entry.time_us):
+        case Restored(site, peers, backup_us, forgets):
+            if state.history.note_restore(site, backup_us, entry.time_us):
                 _follow_loss(state, peers, backup_us, forgets, entry)
                 _refuse_after_loss(state, backup_us)
         case Forfeit(site, deleted, refuses):

@@ -24,6 +24,7 @@ ASK_TIMEOUT_S = 2.0
 GRACE_S = 2.0  # a deletion lasts this long, unless every site has obeyed it
 REPEAT_EVERY_US = 250_000  # with the error of relating two clocks, no more than that grace
 RECENT_STAMPS = 64
+WITHDRAWAL_S = CALL_TIMEOUT_S  # for a model whose creation the deletion has overtaken
 
 
 class LastChange(Struct, frozen=True):
@@ -76,6 +77,7 @@ class Unseen:
     async def report(self, dataset: Dataset) -> None:
         """Before this site drops its rows. It may raise Unavailable while the owner is away."""
         site = self._site
+        await wait_at_most(site.host.log.until(lambda: not self._is_in_use(dataset)), WITHDRAWAL_S)
         if site.rows.last_change_us(dataset.name) and (
             self._is_in_use(dataset) or not await self._was_meant(dataset)
         ):

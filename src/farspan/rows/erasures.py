@@ -145,7 +145,8 @@ def is_older(
 ) -> Callable[[Erased], bool]:
     """Tells whether a batch's rows are older than an erasure."""
     if (name := origin_id(batch_id)) != batch_id and (origin := ledger.receipts.get(name)):
-        return lambda each: each.time_us > origin.time_us
+        as_origin = is_older(ledger, name, day)
+        return lambda each: each.time_us > origin.time_us or as_origin(each)
     load = ledger.loads.get(_load_id(batch_id))
     first_us = min(first_us, load.first_us) if load else first_us
     first_us = min(first_us, ledger.resumed.get(_load_id(batch_id), FOREVER_US))

@@ -65,6 +65,15 @@ class Intake:
             barring.check_day(as_of := as_of or (load.as_of if load else None), now)
             hashes = await host.io(segment.hash_keys, batch.keys)
             barred = await self.barring.bars(dataset, batch_id, hashes, now, as_of)
+        ledger = store.state.ledger(dataset)
+        saved = ledger.receipts.get(batch_id)
+        if saved and saved.day == day and readmission.is_due(ledger, saved):
+            ledger.check_generation(generation)
+            rest = await host.io(readmission.as_saved, ledger, saved, batch)
+            async with self._room:
+                same = (await self._build(rest))[1] == saved.digest
+            if same:
+                return await self._supplement(saved, batch, waiting)
         first_us = FOREVER_US if erasing else await self._first_saved_us(dataset, batch_id, batch)
         record: Record | None = None
         while True:  # once more for each erasure or archive that comes between

@@ -5,7 +5,7 @@ from datetime import date
 from typing import NamedTuple
 
 from farspan.rows import retention
-from farspan.rows.api import Receipt
+from farspan.rows.api import Receipt, origin_id
 from farspan.rows.state import KEPT_RECEIPTS, Ledger, State
 
 
@@ -54,6 +54,8 @@ def batches_to_send(state: State, ledger: Ledger, lost: Collection[str]) -> list
         if group.receipts is None:
             return None
         wanted += [r for r in group.receipts if r.batch_id not in ledger.resent]
+    if any(origin_id(each.batch_id) != each.batch_id for each in wanted):  # the site made it
+        return None
     return [receipt.batch_id for receipt in sorted(set(wanted), key=lambda r: r.index)]
 
 

@@ -14,7 +14,7 @@ from farspan.rows.api import Receipt, origin_id
 from farspan.rows.barring import Barring, Hashes, Lines
 from farspan.rows.batch import Batch
 from farspan.rows.retention import Period
-from farspan.rows.state import Ledger
+from farspan.rows.state import Erased, Ledger
 
 
 def batches_to_repeat(ledger: Ledger) -> list[str]:
@@ -28,18 +28,30 @@ def is_due(ledger: Ledger, receipt: Receipt) -> bool:
     """Not once the window, a correction or a full load has ended its rows."""
     if receipt.batch_id not in ledger.lifted or ledger.has_expired(receipt.day):
         return False
+    if origin_id(receipt.batch_id) != receipt.batch_id:  # no client can send it
+        return False
     load = progress.load_of(ledger, receipt.batch_id)
     if load and (load.progress.stopped or progress.number_in(load, receipt.batch_id) is None):
         return False
     return progress.written(ledger, receipt.day).full_from_us <= receipt.time_us
 
 
+def as_saved(ledger: Ledger, receipt: Receipt, batch: Batch) -> Batch:
+    """Less the users who were left out, whose lines a loader may now send otherwise."""
+    barring = erasures.later_than(ledger, receipt.batch_id, receipt.day)
+    return erasures.without(batch, barring + _lifted(ledger, receipt))[0]
+
+
+def _lifted(ledger: Ledger, receipt: Receipt) -> list[Erased]:
+    stamps = ledger.lifted.get(receipt.batch_id, ())
+    return [each for each in ledger.erased if each.time_us in stamps]
+
+
 async def supplement(
     barring: Barring, ledger: Ledger, receipt: Receipt, batch: Batch, hashes: Hashes
 ) -> Batch:
     """Given the batch as it was sent, and the hashes of its keys."""
-    stamps = ledger.lifted.get(receipt.batch_id, ())
-    lifted = [each for each in ledger.erased if each.time_us in stamps]
+    lifted = _lifted(ledger, receipt)
     since = [each for each in ledger.erased if each.time_us > receipt.time_us]
     barring_still = since + erasures.later_than(ledger, receipt.batch_id, receipt.day)
     chosen = erasures.are_in(hashes, lifted) & ~erasures.are_in(hashes, barring_still)

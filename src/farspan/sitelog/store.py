@@ -115,6 +115,8 @@ class LogFile:
                 if db.execute("PRAGMA user_version").fetchone() != (FORMAT,):
                     raise _Damaged("its header has another format")
                 self._read(db, empty)
+            # A write begins the journal anew. A restart would replay just part of a rotten one.
+            self._db.execute(f"PRAGMA user_version = {FORMAT}")
         except _READ_ERRORS as error:
             if cause := _outside_cause(error):
                 raise Unavailable(f"cannot check the site log {self._path}: {cause}") from error
