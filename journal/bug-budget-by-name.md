@@ -17,6 +17,9 @@ A dataset counts the exposure of every dataset that has shown a quarter of them.
 | Pairs of key and item, not whole rows | Dense tables of the same users, and habits in a window, would all be twins. |
 | Sampling by content, whatever the key | It must read every row before each offer, and short rows agree by chance. |
 
+An independent, model-run test of this found that five segments of the users added up against a dataset of all of them, and that two twins each took the whole nightly pace.
+A dataset now counts the dearest group of twins that one of its sampled keys is in, and twins that have had a night within 36 hours share the pace.
+
 **Also.** A restored site booked what it paid again on its witness's last day, though its own rows may have been of the next. It now adds a day.
 
 **Cost.** Each private job first reads up to a million entries and writes one entry to the site log. A dataset's samples take up to 19 KB there.

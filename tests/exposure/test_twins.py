@@ -1,5 +1,6 @@
 """The same rows keep their exposure under another dataset's name, or another day."""
 
+import itertools
 from datetime import timedelta
 
 import numpy as np
@@ -194,3 +195,30 @@ async def test_a_restored_site_pays_as_if_its_rows_were_a_day_ahead(stage, days,
     seen = Witnessed({day_of(failpoints.now_us()) - timedelta(days): 3.0}, 2, 0.0)
     await (own := budget(stage)).recover({"w": seen})
     assert own.standing("w").spent == spent
+
+
+def pay_for_job(site, name, numbers, warm, night=0):
+    rows = b"".join(int(n).to_bytes(7) + bytes(2) for n in numbers)
+    meet(site, name, Sample(rows, 1.0, night * 86_400 * 10**6, NO_DAY))
+    why = purpose(warm)
+    allowance = offer(borne(site, name, None)[0], LIMIT, why)
+    site[name].pay(Bill(f"{night}", why, allowance), b"%d" % night, allowance.usual, LIMIT)
+    return allowance.usual
+
+
+def test_only_twins_with_the_same_users_add_up():
+    site = {}
+    for part in range(5):
+        assert pay_for_job(site, f"part{part}", range(part, 100, 5), False) == 3
+    second = pay_for_job(site, "all", range(100), False)
+    assert 1.5 < second < 2
+    third = pay_for_job(site, "copy", range(100), False)
+    books, sharing = borne(site, "copy", None)
+    assert books.spent(None) == pytest.approx(3 + second + third) and sharing == ["all", "part0"]
+
+
+def test_twins_share_the_nights_so_that_a_year_of_them_fits():
+    site = {}
+    for night, name in itertools.product(range(366), "ab"):
+        pay_for_job(site, name, range(100), night > 0, night)
+    assert borne(site, "a", None)[0].spent(None) <= LIMIT

@@ -18,6 +18,7 @@ KEPT_BILLS = 64  # the repeat of an older job pays again
 KEPT_JOBS = 4096  # a loss of older ones is judged by the sums alone
 DIGEST_BYTES = 16
 SLACK = 1 + 1e-9  # for the rounding of sums
+NIGHT_US = 36 * 3600 * 10**6  # with time to spare
 NO_DAY = date.max  # the rows of a dataset without a window never leave
 
 ByDay = dict[date, float]
@@ -93,6 +94,9 @@ class Books(Struct):
     samples: list[Sample] = []  # of the jobs' rows, oldest first
     twins: dict[str, date] = {}  # whose samples have its present rows, with the first such's day
     excused: dict[str, ByDay] = {}  # by its renewals, of what other datasets had paid
+    present: int = -1  # the sample that stands for the last job's rows
+    met_us: int = 0  # that job's cutoff
+    nightly_twins: int = 0  # that share the nights' pace; only `borne` sets it
 
     def owed(self) -> ByDay:
         """What no renewal has forgiven."""
@@ -118,6 +122,9 @@ class Books(Struct):
         else:
             return 0
         return len(others)
+
+    def had_night_near(self, time_us: int) -> bool:
+        return abs(self.met_us - time_us) < NIGHT_US and any(b.purpose.warm for b in self.bills)
 
     def pay(
         self,
@@ -231,7 +238,8 @@ class Books(Struct):
 def meet(site: dict[str, Books], dataset: str, sample: Sample) -> None:
     """Before a job: find the datasets, its own too, that have shown its rows."""
     own = site.setdefault(dataset, Books())
-    own.samples, own.twins = with_sample(own.samples, sample), {}
+    own.samples, own.twins, own.met_us = with_sample(own.samples, sample), {}, sample.cutoff_us
+    own.present = next((s.number for s in own.samples if sample.rows and s.stands_for(sample)), -1)
     for name, books in site.items():
         if days := [each.last_day for each in books.samples if each.is_twin(sample)]:
             own.twins[name] = min(days)
@@ -241,23 +249,36 @@ def meet(site: dict[str, Books], dataset: str, sample: Sample) -> None:
 def borne(
     site: Mapping[str, Books], dataset: str, window: Window | None
 ) -> tuple[Books, list[str]]:
-    """A dataset's books with all that its rows have borne, and the datasets that add to them.
-
-    Rows that are still there when all of their days have left the window keep their exposure.
-    """
+    """A dataset's books with the most that any of its rows has borne, and who adds to them."""
     own = site.get(dataset, Books())
-    first, owed, sharing = own.first_day(window) if window else date.min, ByDay(), []
-    for name, since in sorted(({dataset: NO_DAY} | own.twins).items()):
-        books, excused, more = site.get(name, own), own.excused.get(name, {}), 0.0
-        stayed = since < (first if window else NO_DAY)
-        kept_from = since - timedelta(books.window_days) if stayed else NO_DAY
-        for day, paid in books.paid.items():
-            amount = paid - max(books.forgiven.get(day, 0.0), excused.get(day, 0.0))
-            if day >= min(kept_from, first):
-                _add(owed, NO_DAY if day >= kept_from else day, amount)
-                more += amount * (name != dataset or day < first)
-        sharing += [name] * (more > 0)
-    return replace(own, paid=owed, forgiven={}), sharing
+    first = own.first_day(window) if window else date.min
+    parts = {name: _part(site[name], own, name, window) for name in sorted(own.twins)}
+    owed, sharing = parts.pop(dataset, None) or own.owed(), []
+    if any(amount > 0 for day, amount in own.owed().items() if day < first and day not in owed):
+        sharing.append(dataset)
+    sums = {n: math.fsum(a for day, a in part.items() if day >= first) for n, part in parts.items()}
+    others = [name for name in sums if sums[name] > 0]
+    if len(others) > 1 and (
+        rows := next((s for s in own.samples if s.number == own.present), None)
+    ):
+        groups = rows.groups({name: site[name].samples for name in others})
+        others = max(groups, key=lambda names: sum(sums[n] for n in names), default=others)
+    for name in others:
+        for day, amount in parts[name].items():
+            _add(owed, day, amount)
+    nightly = sum(site[name].had_night_near(own.met_us) for name in others)
+    return replace(own, paid=owed, forgiven={}, nightly_twins=nightly), sharing + others
+
+
+def _part(twin: Books, own: Books, name: str, window: Window | None) -> ByDay:
+    """Rows that are still there when all of their days have left the window keep their exposure."""
+    since, excused, owed = own.twins[name], own.excused.get(name, {}), ByDay()
+    stayed = since < (own.first_day(window) if window else NO_DAY)
+    kept_from = since - timedelta(twin.window_days) if stayed else NO_DAY
+    for day, paid in twin.paid.items():
+        amount = paid - max(twin.forgiven.get(day, 0.0), excused.get(day, 0.0))
+        _add(owed, NO_DAY if day >= kept_from else day, amount)
+    return owed
 
 
 def used_up(warm: bool, spent: float, limit: float, window: Window | None) -> Refused:

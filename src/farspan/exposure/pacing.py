@@ -39,7 +39,7 @@ def offer(
     share = SPARE_SHARE * (1 - COLD_MARGIN * SPARE_SHARE) ** ahead
     if purpose.warm:
         pace = _pace(books, limit, window)
-        usual = pace / (1 + books.models_beside(purpose.model))
+        usual = pace / (1 + books.models_beside(purpose.model)) / (1 + books.nightly_twins)
         if usual <= left * SLACK:
             spare = max(0.0, _spare(books, limit, window, pace))
             return Allowance(usual, usual + share * spare)
@@ -76,7 +76,9 @@ def standing(books: Books, dataset: str, limit: float, window: Window | None) ->
         dataset=dataset,
         limit=limit,
         spent=spent,
-        nightly=pace / (1 + (before.models_beside(last) if last else 0)),
+        nightly=pace
+        / (1 + (before.models_beside(last) if last else 0))
+        / (1 + books.nightly_twins),
         nights_left=nights_left,
         renewal=books.renewal,
     )

@@ -4,7 +4,7 @@ A sample has the rows with the lowest key hashes, so any two samples are of the 
 it keeps the mark that an erasure would keep of its key, and two bytes of a hash of its entries.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from datetime import date
 
 from msgspec import Struct
@@ -49,6 +49,18 @@ class Sample(Struct, frozen=True):
         """Whether a good part of either one's rows are in the other."""
         fewer = min(self._rows_in(other), other._rows_in(self))
         return self._common(other) >= max(_TWIN_SHARE * fewer, 1)
+
+    def groups(self, others: Mapping[str, Sequence["Sample"]]) -> list[list[str]]:
+        """For each row, the others that have its key, or whose samples may stop short of it."""
+        marks = self.marks()
+        groups: list[list[str]] = [[] for _ in marks]
+        for name, samples in others.items():
+            theirs = {mark for sample in samples for mark in sample.marks()}
+            covered = min(sample.span for sample in samples) / self.span
+            for at, mark in enumerate(marks):
+                if mark in theirs or (covered < 1 and at >= covered * len(marks) / 2):
+                    groups[at].append(name)
+        return groups
 
     def stands_for(self, new: "Sample") -> bool:
         return self._common(new) >= _KNOWN_SHARE * len(new.rows) / _ROW_BYTES
