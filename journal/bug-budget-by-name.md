@@ -19,12 +19,13 @@ A dataset counts the exposure of every dataset that has shown a quarter of them.
 
 An independent, model-run test of this found that five segments of the users added up against a dataset of all of them, and that two twins each took the whole nightly pace.
 A dataset now counts the dearest group of twins that one of its sampled keys is in, and twins that have had a night within 36 hours share the pace.
+A twin with a window counted for good with all of its nights. It now counts with its dearest window, unless its own rows outlast that.
 
 **Also.** A restored site booked what it paid again on its witness's last day, though its own rows may have been of the next. It now adds a day.
 
 **Cost.** Each private job first reads up to a million entries and writes one entry to the site log. A dataset's samples take up to 19 KB there.
 A second dataset of the same rows gets a second model's allowance, 1.8 for 3.
 
-**Left.** Rows under other keys, and datasets that have had no job since an upgrade or a wipe, are not recognised. Rows that were dated more than a day ahead can lose exposure early after a restore.
+**Left.** Rows under other keys, a part that is too small to be in the whole's sample, and datasets that have had no job since an upgrade or a wipe, are not recognised. Rows that were dated more than a day ahead can lose exposure early after a restore.
 
 **Tests.** `tests/exposure/test_twins.py`.

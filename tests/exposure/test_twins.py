@@ -222,3 +222,15 @@ def test_twins_share_the_nights_so_that_a_year_of_them_fits():
     for night, name in itertools.product(range(366), "ab"):
         pay_for_job(site, name, range(100), night > 0, night)
     assert borne(site, "a", None)[0].spent(None) <= LIMIT
+
+
+@pytest.mark.parametrize(("step", "nights_borne"), [(SAMPLED_ROWS, 8), (0, 40)])
+def test_a_twin_s_window_counts_for_as_long_as_rows_stayed_in_it(step, nights_borne):
+    site = {}
+    for night in range(40):
+        day = START + timedelta(night)
+        meet(site, "w", sample(range(step * night, step * night + SAMPLED_ROWS), day))
+        bill = Bill(str(night), purpose(True), Allowance(0.1, 0.1))
+        site["w"].pay(bill, b"%d" % night, 0.1, LIMIT, Window(day, 7), day)
+    meet(site, "ever", sample(range(SAMPLED_ROWS), NO_DAY))
+    assert borne(site, "ever", None)[0].spent(None) == pytest.approx(0.1 * nights_borne)

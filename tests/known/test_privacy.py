@@ -15,8 +15,11 @@ from farspan.errors import Refused
 from farspan.exposure.books import NO_DAY, Witnessed
 from farspan.jobs.api import JobRequest, Resume
 from farspan.rows.batch import Batch
+from farspan.rows.segment import hash_keys
+from farspan.rows.texts import Texts
 from farspan.sim.inprocess import fit
 from farspan.specs import COLD_ALLOWANCE, ModelSpec
+from tests.exposure.test_twins import first_job
 from tests.jobs.stage import COLUMNS, SITES, on_stage
 from tests.leak.observe import Watcher
 from tests.privacy import trials
@@ -104,6 +107,15 @@ async def test_the_same_rows_under_other_keys_keep_their_exposure(stage):
     await stage.jobs["a"].submit(JobRequest(model="copy"), "second")
     await stage.wait("second")
     assert stage.spent("a", "copy") > 1.1 * COLD_ALLOWANCE.usual
+
+
+@known("a sample of a large dataset may have none of a small part's keys")
+@on_stage()
+async def test_a_small_part_of_a_large_dataset_keeps_its_exposure(stage):
+    keys = [f"user{number}" for number in range(20_000)]
+    await first_job(stage, "whole", sp.csr_array(np.ones((len(keys), 1))), keys)
+    part = [keys[at] for at in np.argsort(hash_keys(Texts.of(keys)))[-50:]]
+    assert await first_job(stage, "part", sp.csr_array(np.ones((50, 1))), part) < 2
 
 
 @known("a version of an earlier release is no parent, and cold jobs may not take the nights' part")

@@ -2,8 +2,10 @@
 
 import hashlib
 import math
+from bisect import bisect
 from collections.abc import Mapping
 from datetime import date, timedelta
+from itertools import accumulate
 from typing import NamedTuple
 
 from msgspec import Struct, msgpack
@@ -275,10 +277,25 @@ def _part(twin: Books, own: Books, name: str, window: Window | None) -> ByDay:
     since, excused, owed = own.twins[name], own.excused.get(name, {}), ByDay()
     stayed = since < (own.first_day(window) if window else NO_DAY)
     kept_from = since - timedelta(twin.window_days) if stayed else NO_DAY
+    kept = ByDay()
     for day, paid in twin.paid.items():
         amount = paid - max(twin.forgiven.get(day, 0.0), excused.get(day, 0.0))
-        _add(owed, NO_DAY if day >= kept_from else day, amount)
+        (kept if day >= kept_from else owed)[day] = amount
+    if kept:  # a row that passed through another dataset's window bore only that many days
+        there_days = (max(kept) - twin.twins.get(name, max(kept))).days
+        passed = twin is not own and there_days <= twin.window_days > 0
+        owed[NO_DAY] = _dearest(kept, twin.window_days) if passed else math.fsum(kept.values())
     return owed
+
+
+def _dearest(amounts: ByDay, days: int) -> float:
+    """The most that was paid on a day and so many after it."""
+    dates = sorted(amounts)
+    sums, numbers = (
+        [0.0, *accumulate(map(amounts.__getitem__, dates))],
+        [d.toordinal() for d in dates],
+    )
+    return max(sums[bisect(numbers, day + days)] - sums[at] for at, day in enumerate(numbers))
 
 
 def used_up(warm: bool, spent: float, limit: float, window: Window | None) -> Refused:
