@@ -48,7 +48,7 @@ def list_versions(model: str, profile: ProfileOption = None, as_json: JsonOption
             f"{s.rows:,}",
             f"{s.columns:,}",
             "unknown" if s.missed_estimate is None else f"{s.missed_estimate:.3%}",
-            "" if s.drift is None else f"{s.drift:.3f}",
+            "unknown" * bool(s.most_drift) if s.drift is None else f"{s.drift:.3f}",
             s.copies,
         ]
         for s in history

@@ -112,7 +112,7 @@ def _check_not_left(
 ) -> None:
     """Releases before 0.2.0 noted no drift and no rollback. One shows only in the next parent."""
     by_number = {summary.version: summary for summary in history}
-    if to is None or by_number[to].drift is not None:
+    if to is None or (by_number[to].drift, by_number[to].most_drift) != (None, None):
         return
     if (parent := by_number[current].parent) is not None and parent < to:
         raise Refused(

@@ -111,6 +111,7 @@ class VersionSummary(Struct, frozen=True, kw_only=True):
     missed_estimate: float | None  # privacy's cost included
     copies: int  # of its least copied block, on nodes that are up
     drift: float | None = None
+    most_drift: float | None = None  # as in `Solution`, for one that could not be measured
     held_back: list[str] = []  # why it is not the latest, and no job may start from it
     unaware: list[str] = []  # the sites that have yet to follow an admin's choice of it
     rolled_back: bool = False  # an admin has chosen an earlier one

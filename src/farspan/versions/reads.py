@@ -93,6 +93,7 @@ class Reads:
                 missed_estimate=held.manifest.solution.quality.missed_in_all,
                 copies=min(len(live.intersection(nodes)) for nodes in held.holders),
                 drift=held.manifest.drift,
+                most_drift=held.manifest.solution.most_drift,
                 held_back=verdicts[number],
                 rolled_back=bool(held.rolled_back_by),
                 unaware=history.unaware(self.peers()) if number == history.latest else [],
