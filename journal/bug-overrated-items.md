@@ -18,8 +18,8 @@ On 34 fresh jobs, the median error fell from 0.17 to 0.00 and the largest from 0
 So that a wrong guess empties no model, a line with 85% of signal is rated 0.3 at least.
 
 That curve was too low where the values differ much, as on Gowalla, whose recall fell to 0.77: there the guides are right, and a faint line that follows them is too.
-So a line is also rated at its share of signal after denoising, times d / (d + 0.3), where d is that deviation of the logarithms, if that is higher. A night does so only for items that its
-parent published or that its counts show, or it would take in the empty items that the first job's counts barred. This curve alone would publish nothing of short, even rows.
+So a line is also rated at its share of signal after denoising, times d / (d + 0.3), where d is that deviation of the logarithms, if that is higher. A night does so only for items that the
+first job published or that a count has shown, or it would take in the empty items that the first job's counts barred. Going by the parent alone lost a tenth of Gowalla's items in six nights. This curve alone would publish nothing of short, even rows.
 
 ## Items of no row
 

@@ -32,7 +32,7 @@ PINNED = {  # cold, then warm
     "thin": ["af3d8d8b8501295d", "7b65c28de2edf0a1"],
     "thin private": ["9eeb5eb3fdaafaba", "6b8f7d61fe68561a"],
     "thin wide": ["69f5918423ff69e2", "cbe7fe1c07764deb"],
-    "thin wide private": ["a81c555761409352", "f0df18756f06d9f7"],
+    "thin wide private": ["a81c555761409352", "868f0973003cfabb"],
 }
 NEW_ROWS = 60
 SETTINGS = SolverSettings(max_privacy_cost=1)

@@ -115,3 +115,13 @@ def test_faint_lines_of_strong_tastes_are_published_with_true_ratings():
     sites = generated(10_000, 15_000, 6, sites=6, values="binary")
     result = private(sites, 32)
     assert result.solution.quality.resolved_items > 0.15 and abs(overrating(sites, result)) < 0.15
+
+
+def test_a_faint_line_that_one_night_left_out_comes_back():
+    sites = generated(10_000, 15_000, 6, sites=6, values="binary")
+    night = private(sites, 32, first := private(sites, 32))
+    faint = (first.reliability > 0.32) & (first.reliability < 0.4)
+    left, _, right = np.linalg.svd(night.components * ~faint, full_matrices=False)
+    fields = {"reliability": night.reliability * ~faint, "components": left @ right}
+    back = private(sites, 32, night._replace(**fields)).reliability[faint] > 0
+    assert faint.sum() > 200 and back.mean() > 0.75

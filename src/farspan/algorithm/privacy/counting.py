@@ -29,9 +29,10 @@ class Counted(NamedTuple):
     share: float  # the site's, of the rows
     unexplained: float  # of tonight's shortfall. It is carried on, so that small rises add up.
 
-    def vouched(self, layout: Layout, strip: int) -> Array | bool:
-        """Whether each item is known to have rows. A first job's ratings allow for that already."""
-        return self.variance is None or self.counts[layout.span(strip), 0] > 0
+    def vouched(self, layout: Layout, items: Array | None, strip: int) -> Array | bool:
+        """A `lines.Vouched`, of those items or all. A first job's ratings allow for its counts."""
+        span = layout.span(strip)
+        return self.variance is None or self.counts[span if items is None else items[span], 0] > 0
 
     async def kept(self, items: Array | None) -> Callable[[], Awaitable[float]]:
         """`Solution.shortfall`, for a version that keeps those items' counts, or else all."""

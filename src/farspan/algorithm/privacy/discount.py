@@ -5,13 +5,13 @@ journal/bug-ratings-of-wrong-components.md has the fit.
 """
 
 import math
-from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
 from farspan.algorithm.columns import Columns
+from farspan.algorithm.privacy.lines import Vouched
 from farspan.algorithm.privacy.price import Price
 from farspan.algorithm.publish import Places
 from farspan.arrays import Array, reciprocal
@@ -34,7 +34,7 @@ class Discount(NamedTuple):
     price: Price
     bounded: Array | None  # the Ritz values, with the spares'. An average has no spares.
     published: int  # items
-    vouched: Callable[[int], Array | bool]  # whether a strip's items are known to have rows
+    vouched: Vouched
 
     def applied(self, w: Block, places: Places, reliability: Block) -> Block:
         """The ratings to publish. The price is for all lines of `w`, so none becomes unresolved."""

@@ -39,6 +39,7 @@ _HOPEFUL = 0.05  # a cosine
 _LOW_CAPS = 0.72  # the cosine that the averaging loop's caps leave to a line without noise
 
 Inherited = Callable[[slice], Awaitable[Parent]]
+Vouched = Callable[[int], Array | bool]  # whether each of a strip's items is known to have rows
 
 
 class State(NamedTuple):
@@ -69,7 +70,7 @@ async def measured(
 
 
 async def resolve(
-    rows: Rows, guard: Guard, state: State, parent: Inherited | None
+    rows: Rows, guard: Guard, state: State, parent: Inherited | None, counted: Vouched
 ) -> tuple[State, Block]:
     """Without the lines that are mostly noise. Also each item's reliability.
 
@@ -102,7 +103,7 @@ async def resolve(
         vouched = ratings.vouched(rows.columns, rows.layout.span(strip), old)[:, None]
         seen, share = power * reciprocal(power + doubt), np.minimum(share, vouched)
         for each in most:  # only counts can bar an item of no row, and a night's are too noisy
-            trusted = (old.reliability[:, None] > 0) | (vouched == 1) if old else True
+            trusted = np.reshape(counted(strip), (-1, 1))
             share = np.minimum(share, np.maximum(each(), seen * state.distinct * trusted))
         kept = np.sqrt(share * (1 - seen) * reciprocal(seen * (1 - share)))
         share = np.maximum(share, _least_cosine(lines, doubt / (rows.columns.rows * values)))

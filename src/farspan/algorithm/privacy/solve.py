@@ -77,7 +77,8 @@ async def solve(
 
     source.begin("price")
     bounded, averaged = state.ritz.values, state.spares is not None
-    state, reliability = await lines.resolve(rows, guard, state, parent if warm else None)
+    vouched = partial(counted.vouched, rows.layout, chosen.items if chosen else None)
+    state, reliability = await lines.resolve(rows, guard, state, parent if warm else None, vouched)
     resolved, entries = await _resolved(rows, reliability)
     basis, ritz = state.basis, state.ritz
     w = cached(site, "unsorted components", rows.split.holders, basis.strips(ritz.mix))
@@ -100,7 +101,7 @@ async def solve(
         block.drop()
     cost = watch.cost(measured, whole.columns.rows)
     _check(job, cost, cost)
-    vouched = partial(counted.vouched, whole.layout)
+    vouched = partial(counted.vouched, whole.layout, None)
     discount = Discount(whole.columns, measured, None if averaged else bounded, resolved, vouched)
     rated = discount.applied(unsorted, places, reliability)
     if spares and not state.spares:  # those have the lines' own cosines
