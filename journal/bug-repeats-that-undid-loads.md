@@ -20,3 +20,6 @@
 An independent, model-run test of these fixes found that a supplement counted as new lines when the day was mended forward again, that a folder's batch was refused once its loader left old lines out,
 and that repairing two loads of the same lines made the second a new one. A supplement is now as old as its batch's lines, a batch is compared without the users whom it left out, and it repairs only its own file.
 A repairing run that is repeated after the repair is still a new load, like any rerun without an id.
+
+That test also found the first fault in a rerun that repairs a lost list of awaited items, which now goes on as the earlier load. And a load of 0.2.0 counted as older than an erasure of any day,
+so giving that its true day erased users who had come back. Its `as_of` now counts. That rule only ever bars less, so old entries replay as they did.

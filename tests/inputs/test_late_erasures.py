@@ -5,7 +5,9 @@ from datetime import timedelta
 import pytest
 
 from farspan.errors import Conflict
+from farspan.rows.api import BUCKETS, Load, LoadRequest
 from farspan.rows.batch import Batch
+from farspan.rows.commands.loads import Begin
 from tests.inputs.test_reruns import TODAY, at_a_site  # noqa: F401
 from tests.support.site import eventually
 
@@ -180,3 +182,35 @@ def test_each_of_two_lost_loads_of_the_same_lines_can_be_sent_again(at_a_site):
         for _ in range(2):
             assert site.load(FIRST).batches_found
         site.check([*FIRST, ("cy", 1, 8), ("bo", 1, 16)])
+
+
+def test_a_load_of_0_2_0_is_newer_than_an_erasure_of_an_earlier_day(at_a_site):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", 2)
+        request = LoadRequest(
+            op="replace", content="0" * 17, bounds=[0, BUCKETS], columns=2, name="old", as_of=ago(3)
+        )
+        site.cut()  # the dataset is older than the load
+        site.call(site.service.store.table.propose(Begin("d", request), Load))
+        erase(site, 0)
+        batch = Batch(["ann", "bo"], [0, 1, 2], [0, 0], [1, 2])
+        assert site.client.put("d", "old:0", batch).erased_rows == 1
+        erase(site, 5)
+        site.client.put("d", "old:0", batch)
+        site.check(FIRST)
+
+
+def test_a_rerun_that_repairs_the_awaited_items_undoes_no_later_load(at_a_site):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", items=["a"])
+        before = row_files(site)
+        site.client.await_items("d", ["new"])
+        files, lines = row_files(site) - before, [("ann", "a", 1), ("ann", "new", 2)]
+        site.load(lines, unknown_items="skip")
+        site.load([("ann", "a", 4)], op="add")
+        destroy(site, files, 1)
+        site.load(lines, unknown_items="skip")
+        site.client.add_items("d", ["new"])
+        site.check([*lines, ("ann", "a", 4)])

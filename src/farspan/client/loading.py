@@ -287,7 +287,10 @@ def save(
         raise BadInput("a full load without a single row would remove every row")
     # Before the load begins, so that every run finds the same numbers.
     if new := staged.columns.new.texts.to_pylist():
+        lost = 0 if run.name else client.holdings(dataset).lost_awaited
         client.await_items(dataset, new)
+        if lost and client.holdings(dataset).lost_awaited < lost:
+            run = _as_repeat(client, dataset, staged, run)
     load = _begin(client, dataset, staged, run)
     try:
         receipts = _send(client, dataset, staged, load, run, on_progress)
@@ -329,6 +332,16 @@ def save(
         corrected=load.corrects,
         seal_held=label is not None and not client.sealed(dataset, label),
     )
+
+
+def _as_repeat(client: RowsClient, dataset: str, staged: Staged, run: Run) -> Run:
+    """It has repaired what an earlier load of its lines saved, so it must not undo later loads."""
+    for seen in client.loads(dataset, None):
+        if (seen.name, seen.content) == (None, staged.content):
+            with suppress(Conflict):  # that is of another day or kind
+                _try(client, dataset, staged, repeat := replace(run, name=seen.id))
+                return repeat
+    return run
 
 
 def _held(staged: Staged, earlier: Iterable[Sampled]) -> list[int]:

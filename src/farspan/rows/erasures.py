@@ -11,7 +11,7 @@ from farspan.errors import Conflict
 from farspan.rows import forgotten
 from farspan.rows.api import UNDO, Receipt, origin_id
 from farspan.rows.batch import Batch
-from farspan.rows.expiry import day_of
+from farspan.rows.expiry import day_of, start_us
 from farspan.rows.segment import hash_keys
 from farspan.rows.state import FOREVER_US, Erased, Ledger
 from farspan.rows.texts import Texts
@@ -153,12 +153,16 @@ def is_older(
     if sent := forgotten.find_in(ledger.first_sent, batch_id):
         first_us = min(first_us, sent.time_us)
     dated = day or (load and load.exported)
+    as_of = load.as_of if load else None  # 0.2.0 kept the start of that day as the load's age
+    export_of_0_2 = as_of if as_of and first_us == start_us(as_of) else None
 
     def covers(each: Erased) -> bool:
         if load and load.alone_from_us and batch_id.startswith(f"{load.id}:{UNDO}"):
             return load.alone_from_us < (each.first_us or each.time_us)  # its rows are that old
         if dated and each.day and (day or each.backdated or dated <= each.day):
             return dated <= each.day
+        if each.backdated and each.day and export_of_0_2 and export_of_0_2 > each.day:
+            return False
         if load and load.written_us is not None and load.written_us < each.asked_us:
             return True
         return first_us < (each.first_us or each.time_us)
