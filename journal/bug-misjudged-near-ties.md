@@ -8,6 +8,8 @@
 
 **Fix.** From a cost of 1%, each spare counts as two deviations of that noise stronger, and each gap as that much narrower (`price._ties`). Variances whose noise alone lifts them over the total are scaled to it.
 
+A default night beside two small sites also missed 1.5% for 0.7%: noise had made a weak direction a component, whose measured variance then lay under the spares'. Every job now counts what the spares top, beyond 0.3%.
+
 **What failed.** Starting all margins of dear jobs at 0.7%, with one more deviation on trends, kept the bound in all 1,426 recorded jobs. But five tests of close prices then failed, one with 1.9% for a true 0.6%.
 Slopes from pooled residuals mended nothing, and refused 37 more of 347 cheap jobs.
 

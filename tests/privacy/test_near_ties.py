@@ -1,8 +1,12 @@
 """Jobs whose noise is as large as the gaps between their variances."""
 
+import numpy as np
 import pytest
 
-from tests.algorithm import sweep
+from farspan.algorithm.privacy import solve
+from tests.algorithm import sweep, tables
+from tests.privacy.test_figures import private, thirds
+from tests.privacy.test_trends import excess
 
 NOISY = {"a spare tops a component": 100_203, "drowned components": 100_125}
 
@@ -14,6 +18,23 @@ def remarks(seed):
 @pytest.mark.parametrize("name", NOISY)
 def test_near_ties_that_noise_has_misjudged_are_priced(name):
     assert "misses" not in remarks(NOISY[name])
+
+
+def test_a_component_that_lies_under_a_spare_is_priced(monkeypatch):
+    """As when noise has raised its value, which leaves no residual."""
+    refine, k = solve._refine, 4
+
+    async def misjudged(*arguments):
+        state, left = await refine(*arguments)
+        ritz, order = state.ritz, np.arange(len(state.ritz.values))
+        order[k - 1 : k + 2] = k + 1, k - 1, k
+        values = np.maximum.accumulate(ritz.values[order][::-1])[::-1]
+        ritz = ritz._replace(values=values, mix=ritz.mix[:, order], centre=ritz.centre[order])
+        return state._replace(ritz=ritz), left
+
+    sites = thirds(tables.ones(np.random.default_rng(2), 40_000, 200, 12))
+    monkeypatch.setattr(solve, "_refine", misjudged)
+    assert excess(sites, private(sites, k)) <= 0
 
 
 def test_the_variances_noise_does_not_raise_the_total_variance():

@@ -55,6 +55,7 @@ _PLATEAU = 0.05, 0.1  # of eigenvalue k: how far below it the last spares lie on
 _STIRRED = 0.015, 0.025  # residuals: from which components may have slid off their peaks there
 _DEAR = 0.01, 0.03  # costs. Below them, lone rows would make a job dear for nothing.
 _NOISY, _MISJUDGED = (0.009, 0.011), 2  # costs from which `_ties` counts, and its deviations
+_TIED = 0.003  # of the variance: what a spare may seem to add, within the bound's own slack
 _NEAR_TIES = 0.6  # of a dear job's residuals: what they miss of a flat spectrum
 # Where further passes would gain about this much, residuals point above that eigenvalue.
 _UNSETTLED, _UNSETTLED_SHARE = 0.02, 0.6
@@ -190,15 +191,19 @@ def _on_plateau(values: Array, k: int, gap: float) -> float:
     )
 
 
+def _clear_spares(ritz: Ritz, k: int) -> Array:
+    spares = ritz.values[k:-SCOUTS]
+    return spares[spares > _FAR * ritz.noise]
+
+
 def _ties(values: Array, ritz: Ritz, gaps: Array, squares: Array, priced: float) -> float:
     """What more the components may lack, if the Gram matrices' noise has misjudged near ties.
 
     A wrong choice among those shows in no residual. So each spare may be stronger than it seems,
     beyond the trends that are `priced`, and each residual may lie that much nearer.
     """
-    (own, spares), doubt = np.split(ritz.values, [len(values)]), _MISJUDGED * ritz.noise
-    spares = spares[:-SCOUTS][spares[:-SCOUTS] > _FAR * ritz.noise]
-    rivals = (spares + doubt) * max(values.sum() / (own.sum() or 1), 1)
+    k, doubt = len(values), _MISJUDGED * ritz.noise
+    rivals = (_clear_spares(ritz, k) + doubt) * max(values.sum() / (ritz.values[:k].sum() or 1), 1)
     near, far = (np.sqrt(a * a / 4 + squares) - a / 2 for a in ((gaps - doubt).clip(0), gaps))
     return max(spikes.gain(values, rivals, 0 * values) - priced, 0) + float((near - far).sum())
 
@@ -305,8 +310,12 @@ def _appraised(
     gain += max(trends, hidden) - displaced
     gain += spikes.gain(values / (1 + max(joint.misplaced[0], 0)), rivals, np.zeros(len(values)))
     gain += blurred + _UNSETTLED_SHARE * missed * missed / (missed + _UNSETTLED) * values.sum()
+    # A component whose value the noise had raised is now seen to lie under a spare.
+    topped = spikes.gain(values, _clear_spares(state.ritz, len(values)), 0 * values)
+    topped = max(topped - max(trends, hidden) - _TIED * values.sum(), 0)
+    gain += topped
     noisy = float(np.interp(gain / (values.sum() + gain or 1), _NOISY, (0, 1)))
-    gain += noisy * _ties(values, state.ritz, gaps, signed.clip(0), max(trends, hidden))
+    gain += noisy * _ties(values, state.ritz, gaps, signed.clip(0), max(trends, hidden) + topped)
     doubt = 2 * noise
     captured, gain = values.sum() - doubt, min(gain, _MOST_PROBED * joint.scalars[0])
     cost = min(1, (gain + astray) / (captured + gain)) if captured > 0 else 1.0
