@@ -55,7 +55,7 @@ class Intake:
         host, store, erasing = self._host, self._store, batch.op == "erase"
         if erasing:
             await store.reserves.release_where_full()
-        declared = await self._check(dataset, batch_id, batch, day, full_from, waiting)
+        declared = await self._check(dataset, batch_id, batch, day, full_from, waiting, generation)
         if as_of and not erasing:
             raise BadInput("only an erasure takes as_of; for rows, give it to their load")
         now = await host.clock.exact() if erasing else UNKNOWN
@@ -249,6 +249,7 @@ class Intake:
         day: date | None,
         full_from: str | None,
         waiting: bool,
+        generation: int | None,
     ) -> Dataset:
         """The declaration that the batch fits. This node's log may lag, so only a yes counts."""
         host, store = self._host, self._store
@@ -268,6 +269,7 @@ class Intake:
                 awaited = ledger.awaited_count if ledger.pieces else MAX_COLUMNS
                 await host.io(batch.check_width, ledger.dataset.columns, awaited * waiting)
         if batch.op != "erase" and _is_orphan(ledger, batch_id):
+            ledger.check_generation(generation)
             raise Conflict(
                 f"site {host.config.site} has no record of the load of batch {batch_id}, as after "
                 "a restore; run the load again"
