@@ -46,17 +46,19 @@ Doubtful old checks were run against the present code. The campaign and the leak
   Its zeros exaggerate that. But the published ones average 0.53 for a true 0.34, and a sixth of them point the wrong way. Their medians pass, by 0.02.
 - **A hopeless job runs its passes.** On 4,000 flat rows the true cost is 8.7%, and the forecast is 0.25% to 98%. So the default limit refuses the job only after it has spent its exposure. The changelog states this.
 
-## From 7ca4bf6 to 19c9b8f
+## From 7ca4bf6 to 8455126
 
 A second independent, model-run review, by the same method. Files that only gained tests, or the restorations above, have no row.
 
 | file under `tests/` | what changed | verdict |
 | --- | --- | --- |
-| `inputs/test_reruns.py` | Correcting a load of 0.1.0 must be refused, where it had to work. | **Weaker: the old form fails,** even after a rerun has matched the batch. It is the cost of [sparing a program's batches](bug-a-program-s-batches.md). No documented batch id has a load's form. |
+| `inputs/test_reruns.py` | Correcting a load of 0.1.0 must be refused, where it had to work. | **Weaker: the old form fails,** even after a rerun has matched the batch. It is the cost of [sparing a program's batches](bug-a-program-s-batches.md), which the changelog states. No documented batch id has a load's form. |
 | `inputs/test_unsampled.py` | After three loads of 0.2.0, an addition with half of their lines needs an id. | **Weaker: the old form fails.** That refusal is false, but adds nothing twice. A moved test has its default sizes again. |
 | `jobs/test_identity.py`, `jobs/test_lifecycle.py` | A rival model is created while the dataset's owner is up, and its delivery is held back. | The checks are the same, but of **a smaller promise.** The old forms fail, as `model create` now needs the owner. |
 | `jobs/test_unseen.py` | A mock lets a model be created without the owner. | **Restored:** it also runs without the mock, where the creation fails and leaves its model. |
 | `inputs/test_quiet_misreads.py` | A later file. An empty list is refused only in a correction or a full load. A day that has all of the last one's lines needs another file name. | **Weaker than at first,** on purpose. Both first forms fail. No wrong rows follow. |
+| `jobs/test_repeats_after_a_restore.py` | A later file. The test that a backup is dated by its last rows is gone. | **Weaker than at first,** as [that fix was taken back](bug-repeats-that-undid-loads.md). Other tests still check that the date is never late. |
+| `versions/test_old_rollbacks.py` | One more case. | Stricter. |
 | `inputs/test_added_before.py` | The warning that additions cannot be compared is gone. | As strict. They are now compared, and the rows are checked. |
 | `leak/test_variance.py` | A night's probes may show only what is paid, for four times that. | Stricter. |
 | `leak/test_outsized.py` | A later file. A small site's usual rows are forced into the figures. | As strict: without that there are none to compare. |
@@ -67,4 +69,4 @@ A second independent, model-run review, by the same method. Files that only gain
 | `known/test_clients.py`, `known/test_rows.py` | Seven tests moved. A copied file and a network disk's file are refused, where they had to load without the erased user. | As strict on the rows: nobody comes back. The sorted file's first case is **restored.** |
 | `known/test_sites.py` | Two tests moved. The absent site's model must have been confirmed. | As strict for a confirmed model. An unconfirmed one can still lose its dataset, which is recorded as a loss. |
 
-The new asynchronous tests passed three times on a loaded machine. One race was mended: `engine/test_lasting.py` could open a file that had just taken a closed one's number.
+The new tests of jobs, exposure and disks that depend on background work passed three to six times on a loaded machine. One race was mended: `engine/test_lasting.py` could open a file that had just taken a closed one's number.
