@@ -50,7 +50,7 @@ _MOST_NOISE = 0.5  # on the probes, over a residual's square
 # A residual is taken to lie some way from eigenvalue k down to chance: less far, the more evenly
 # the items share the variance, unless many passes have drawn out what lies near that eigenvalue.
 _EVENNESS, _GAPS, _LEAST_HEADROOM = (0.3, 0.75), ((0.9, 0.45), (0.9, 0.62)), 0.15
-_MANY_PASSES = 6
+_MANY_PASSES, _MOST_ENTRIES = 6, 0.5
 _PLATEAU = 0.05, 0.1  # of eigenvalue k: how far below it the last spares lie on one, and off one
 _STIRRED = 0.015, 0.025  # residuals: from which components may have slid off their peaks there
 _DEAR = 0.01, 0.03  # costs. Below them, lone rows would make a job dear for nothing.
@@ -84,6 +84,7 @@ class Origin(NamedTuple):
     spares: Block | None  # the next best directions come first
     sums: trace.OwnSums
     resolved_entries: float  # this site's, exactly
+    resolved_items: int
 
 
 def probes_for(rows: Rows) -> Directions:
@@ -110,9 +111,9 @@ async def price(
     def appraise(reports: list[Report], along: Array, beside: Array) -> bytes:
         astray = _astray(reports, columns, first_noise) if checked else 0.0
         probed = agreed.total([report.probed for report in reports])
-        values, residuals, *scalars = _appraised(
-            reports, probed, columns, rows.layout.settings.centre, along, beside, astray, state
-        )
+        known = along, beside, astray, state, origin.resolved_items
+        centre = rows.layout.settings.centre
+        values, residuals, *scalars = _appraised(reports, probed, columns, centre, *known)
         removed = sum(report.scalars[4] for report in reports)
         removed -= 2 * sum_cover(columns, outlet) * math.sqrt(columns.private_sites)
         return pack(
@@ -172,6 +173,16 @@ def _astray(reports: list[Report], columns: Columns, first_noise: float) -> floa
     first = first_noise * columns.sum_noise * columns.scale / columns.count_noise
     usual = 2 * first * first * columns.private_sites * columns.used_count
     return max(float(square) - usual, 0) / columns.rows
+
+
+def _effective(columns: Columns, k: int, resolved: int, entries: float) -> float:
+    """How many items share the variance. A night's noise makes all of a wide catalogue seem to.
+
+    But if the `resolved` items have most `entries`, there cannot be many more than those.
+    """
+    effective, most = columns.effective_count(k), resolved / (entries * entries or 1)
+    uneven = entries >= _MOST_ENTRIES and most < _EVENNESS[0] * columns.used_count < effective
+    return max(most if uneven else effective, 1)
 
 
 def _unbounded_spares(values: Array, bounded: Ritz) -> Array:
@@ -242,6 +253,7 @@ def _appraised(
     beside: Array,
     astray: float,
     state: State,
+    resolved: int,
 ) -> tuple[Array, Array, float, float, float, float]:
     """The fields of `Price`. `along` and `beside` are the components' and the spares' probes."""
     joint, n = (
@@ -274,7 +286,8 @@ def _appraised(
         )
         couplings = _couplings(strongest[: len(along)], probed, squares)
     least = max(values.min(), 1e-6 * values.max())
-    effective = max(columns.effective_count(len(values)), 1)
+    entries = float(np.clip(joint.scalars[2] / max(columns.entries, 1), 0, 1))
+    effective = _effective(columns, len(values), resolved, entries)
     chance = (whole - values.sum()) * (1 / effective + 1 / n)
     headroom = max(least - chance, _LEAST_HEADROOM * least)
     settled, missed = state.missed is not None and state.round >= _MANY_PASSES, state.missed or 0
@@ -334,6 +347,5 @@ def _appraised(
     misplaced = max(misplaced, 0) * (1 + _FAR * BLUR) + 2 * math.sqrt(unsure)
     blur = 1.5 * doubt * noised / np.linalg.norm(noised) * along.any(axis=0)  # three deviations
     misplaced += float((blur * reciprocal(np.maximum(values - blur, blur / _MOST_ERROR))).max())
-    entries = float(np.clip(joint.scalars[2] / max(columns.entries, 1), 0, 1))
     residuals = (np.sqrt(squares) * reciprocal(values))[: len(values) * clear]
     return values, residuals, whole, cost, misplaced, entries

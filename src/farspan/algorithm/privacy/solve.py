@@ -94,7 +94,8 @@ async def solve(
         w = chosen.regrouped("components", _columns(w, np.arange(k)))
         w = cached(site, "components by whole strips", whole.split.holders, w)
         reliability = chosen.scattered("reliability", reliability)
-    origin = Origin(job, state, mean.is_blended(job, whole.columns), places, spares, sums, entries)
+    blended = mean.is_blended(job, whole.columns)
+    origin = Origin(job, state, blended, places, spares, sums, entries, resolved)
     unsorted = _columns(w, np.arange(k))
     measured = await price(whole, guard, origin, unsorted, scores, probes)
     for block in probes.scores, *scores.blocks:
