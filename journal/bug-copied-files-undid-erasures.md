@@ -28,6 +28,8 @@ That first took any condition with the id for such a deletion, also `item = 2`; 
 
 **Weighed and dropped.** A sample of an earlier load's lines also matches each later snapshot, in which a user may truly have returned. A hash of the erased row would let a reader of the disks confirm its items.
 
+A later test found that a deletion of the user still cleared her after a `RESTORE` had undone it. Only deletions since the last restore count now.
+
 **What has no fix.** A copy that the site first sees after the erasure has the bytes and the time of a new export with a returning user, so it counts as new. So do old lines that were mixed with new ones
 outside a Delta table or in one whose log has been cleaned since, and a matrix that has grown. `--as-of` dates them. `tests/known/test_clients.py` shows it.
 

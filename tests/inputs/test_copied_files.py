@@ -234,3 +234,23 @@ def test_a_correction_may_drop_the_old_lines_and_keep_a_returned_user(at_a_site,
         write_csv(old, NEW)
         ingest(site.connection, "d", folder, **night)
         site.check([*NEW, BO])
+
+
+@pytest.mark.parametrize("again", [False, True], ids=["restored", "deleted again"])
+def test_a_deletion_that_a_restore_undid_clears_no_user(at_a_site, tmp_path_factory, again):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", 4)
+        write_deltalake(folder := tmp_path_factory.mktemp("input"), table([ANN, ("cy", 1, 1)]))
+        erase(site, "ann")
+        DeltaTable(folder).delete("\"user\" = 'ann'")
+        DeltaTable(folder).restore(0)
+        if again:
+            DeltaTable(folder).delete("\"user\" = 'ann'")
+        write_deltalake(folder, table([BO, *[ANN] * again]), mode="append")
+        DeltaTable(folder).optimize.compact()
+        if again:
+            ingest(site.connection, "d", folder)
+        else:
+            refused(site, folder)
+        site.check([ANN, BO, ("cy", 1, 1)] * again)

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 from datetime import datetime
 from functools import cache, partial
+from itertools import takewhile
 from math import inf
 from typing import Any, NamedTuple
 from urllib.parse import unquote
@@ -125,7 +126,8 @@ def open_delta(
         return [part(gone, older) if gone else None, part(come) if come else None]
 
     def deleted(version: int, user: str) -> bool:
-        conditions = map(_deletion, rewrites_since(version))
+        standing = takewhile(lambda each: each.get("operation") != "RESTORE", commits())
+        conditions = (_deletion(each) for each in standing if each["version"] > version)
         return any(user in _listed(each, source.roles[0]) for each in conditions)
 
     def carried(version: int, user: str) -> bool:
