@@ -12,13 +12,15 @@ from farspan.algorithm.privacy.noise import GRAM_SHARE
 from farspan.dataflow.messages import Message
 from farspan.dataflow.site import Address
 from farspan.errors import Refused
-from farspan.exposure.books import NO_DAY, Witnessed
+from farspan.exposure.books import NO_DAY, Bill, Witnessed, borne, meet
+from farspan.exposure.twins import SAMPLED_ROWS, Sample
 from farspan.jobs.api import JobRequest, Resume
 from farspan.rows.batch import Batch
 from farspan.rows.segment import hash_keys
 from farspan.rows.texts import Texts
 from farspan.sim.inprocess import fit
 from farspan.specs import COLD_ALLOWANCE, ModelSpec
+from tests.exposure.test_books import LIMIT, purpose
 from tests.exposure.test_twins import first_job
 from tests.jobs.stage import COLUMNS, SITES, on_stage
 from tests.leak.observe import Watcher
@@ -116,6 +118,25 @@ async def test_a_small_part_of_a_large_dataset_keeps_its_exposure(stage):
     await first_job(stage, "whole", sp.csr_array(np.ones((len(keys), 1))), keys)
     part = [keys[at] for at in np.argsort(hash_keys(Texts.of(keys)))[-50:]]
     assert await first_job(stage, "part", sp.csr_array(np.ones((50, 1))), part) < 2
+
+
+def sample_of(hashes):
+    """As a site takes it of rows whose keys have these hashes, of 48 bits."""
+    lowest = np.sort(hashes)[:SAMPLED_ROWS]
+    rows = b"".join(int(each).to_bytes(7) + bytes(2) for each in lowest)
+    return Sample(rows, float(lowest[-1]) / 2**48, 0, NO_DAY)
+
+
+@known("a row beyond a larger twin's sample is taken to be in that twin, so in all of them at once")
+def test_segments_without_a_common_user_do_not_add_up_against_a_smaller_dataset():
+    """The pilot has a tenth of each segment, and each user has borne one first job."""
+    segments, site = np.random.default_rng(3).integers(2**48, size=(3, 4000)), {}
+    bill = Bill("first", purpose(False), COLD_ALLOWANCE)
+    for name, hashes in zip(("free", "family", "premium"), segments, strict=True):
+        meet(site, name, sample_of(hashes))
+        site[name].pay(bill, b"first", COLD_ALLOWANCE.usual, LIMIT)
+    meet(site, "pilot", sample_of(segments[:, :400].ravel()))
+    assert borne(site, "pilot", None)[0].spent(None) == pytest.approx(COLD_ALLOWANCE.usual)
 
 
 @known("a version of an earlier release is no parent, and cold jobs may not take the nights' part")
