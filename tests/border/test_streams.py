@@ -38,11 +38,17 @@ def test_bulk_is_spread_over_streams_and_survives_the_loss_of_one(
                 which = names("a", 40, round_)
                 return asyncio.gather(collect(b, which, 300_000), publish(a, which, 300_000, "b"))
 
-            await trade(1)
+            async def fill_the_link(round_):
+                """All is ready first, or on a busy machine the sender would set the pace."""
+                which = names("a", 40, round_)
+                await publish(a, which, 300_000, "b")
+                await collect(b, which, 300_000)
+
+            await fill_the_link(1)
             streams = link._direct().channel.streams
             for round_ in range(2, 10):  # with BBR, each stream needs a new measure of the speed
                 if link._direct().streams_tried < fewest:
-                    await trade(round_)
+                    await fill_the_link(round_)
             await eventually(lambda: len(streams) >= fewest)
             carried = await w.quiet()
             assert carried <= await w.metered() < 1.01 * carried
