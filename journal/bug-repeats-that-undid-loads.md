@@ -23,3 +23,6 @@ A repairing run that is repeated after the repair is still a new load, like any 
 
 That test also found the first fault in a rerun that repairs a lost list of awaited items, which now goes on as the earlier load. And a load of 0.2.0 counted as older than an erasure of any day,
 so giving that its true day erased users who had come back. Its `as_of` now counts. That rule only ever bars less, so old entries replay as they did.
+
+**Two faults of these fixes,** found by a further independent, model-run test, are mended too. A newer or full export that repaired the awaited items was taken for a repeat, and dropped.
+And of two lost loads with the same lines, reruns never reached the earlier if the later was the site's last. The last two tests of `tests/inputs/test_late_erasures.py` show them.

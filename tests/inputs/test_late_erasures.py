@@ -214,3 +214,35 @@ def test_a_rerun_that_repairs_the_awaited_items_undoes_no_later_load(at_a_site):
         site.load(lines, unknown_items="skip")
         site.client.add_items("d", ["new"])
         site.check([*lines, ("ann", "a", 4)])
+
+
+def test_the_earlier_of_two_lost_loads_is_repaired_if_the_later_is_the_last(at_a_site):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", 2)
+        site.load(FIRST)
+        files = row_files(site)
+        site.load([("cy", 1, 8)], op="add")
+        before = row_files(site)
+        site.load(FIRST)
+        destroy(site, files | (row_files(site) - before), 2)
+        for _ in range(2):
+            assert site.load(FIRST).batches_found
+        assert not site.client.holdings("d").batches_to_send
+        site.check([*FIRST, ("cy", 1, 8)])
+
+
+@pytest.mark.parametrize("more", [{"as_of": ago(1)}, {"full": True}], ids=["later", "full"])
+def test_a_newer_export_that_repairs_the_awaited_items_is_a_new_load(at_a_site, more):
+    @at_a_site
+    def story(site):
+        site.client.create_dataset("d", items=["a"])
+        before = row_files(site)
+        site.client.await_items("d", ["new"])
+        files, lines = row_files(site) - before, [("ann", "a", 1), ("ann", "new", 2)]
+        site.load(lines, unknown_items="skip", as_of=ago(3))
+        site.load([("ann", "a", 4)], op="add")
+        destroy(site, files, 1)
+        site.load(lines, unknown_items="skip", **more)
+        site.client.add_items("d", ["new"])
+        site.check(lines)

@@ -337,7 +337,9 @@ def save(
 def _as_repeat(client: RowsClient, dataset: str, staged: Staged, run: Run) -> Run:
     """It has repaired what an earlier load of its lines saved, so it must not undo later loads."""
     for seen in client.loads(dataset, None):
-        if (seen.name, seen.content) == (None, staged.content):
+        later = (run.as_of or date.min) > (seen.as_of or date.min)
+        says_more = later or (run.intent.full and not seen.full)
+        if (seen.name, seen.content) == (None, staged.content) and not says_more:
             with suppress(Conflict):  # that is of another day or kind
                 _try(client, dataset, staged, repeat := replace(run, name=seen.id))
                 return repeat

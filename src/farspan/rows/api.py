@@ -260,6 +260,8 @@ class Seen(Struct, frozen=True):
     left_out: int
     returning: int
     run_index: int
+    as_of: date | None = None
+    full: bool | None = None
 
 
 class Size(Struct, frozen=True):

@@ -45,7 +45,17 @@ def seen(ledger: Ledger, name: str | None) -> list[Seen]:
     """The latest loads, or all of one name, oldest first."""
     loads = named(ledger, name) if name else [e for e in ledger.loads.values() if e.op != "erase"]
     return [
-        Seen(e.id, e.name, e.content, e.progress.erased_rows, e.left_out, e.returning, e.run_index)
+        Seen(
+            e.id,
+            e.name,
+            e.content,
+            e.progress.erased_rows,
+            e.left_out,
+            e.returning,
+            e.run_index,
+            e.as_of,
+            e.full,
+        )
         for e in loads[-LISTED_LOADS:]
     ]
 

@@ -153,8 +153,12 @@ class Begin(Change):
             anew = (is_later and last.progress.erased_rows) or self._would_keep_others(ledger, last)
             mixed = self.redoes and progress.was_overlapped(ledger, last)
             anew = anew or (self.redoes and new.op == "erase" and last.finished and not new.as_of)
-            if new.op == "add" or (latest and not anew and not mixed):
+            if new.op == "add":
                 return last
+            if latest and not anew and not mixed:
+                wanted = self.repeats.wanted if self.repeats else ()
+                earlier = self._repeated(ledger, new) if wanted and last.id not in wanted else None
+                return earlier or last
             if (mixed or not latest) and (repeated := self._repeated(ledger, new)):
                 return repeated
         former_id = self.request.former_id
