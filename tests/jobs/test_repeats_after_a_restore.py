@@ -103,7 +103,10 @@ async def test_a_loader_that_outlives_a_restore_adds_nothing_twice(stage, monkey
 @on_stage()
 async def test_a_leap_at_the_last_rows_does_not_date_a_restore_late(stage):
     def marked_after(time_us):
-        return stage.table("b").history.told_to("a").confirmed.time_us > time_us
+        """By the true time. A mark that was begun in the leap may be logged after it."""
+        history = stage.table("b").history
+        is_true = history.dates[-1][1] <= failpoints.now_us()
+        return is_true and history.told_to("a").confirmed.time_us > time_us
 
     await noted(stage, "b")
     failpoints.arm(failpoints.Faults(levels={"clock.offset_s": 40}))
