@@ -70,3 +70,8 @@ A second independent, model-run review, by the same method. Files that only gain
 | `known/test_sites.py` | Two tests moved. The absent site's model must have been confirmed. | As strict for a confirmed model. An unconfirmed one can still lose its dataset, which is recorded as a loss. |
 
 The new tests of jobs, exposure and disks that depend on background work passed three to six times on a loaded machine. One race was mended: `engine/test_lasting.py` could open a file that had just taken a closed one's number.
+
+An independent, model-run check of 092311d found that **the old `border/test_streams.py` was wrong, and the new one is as strict.**
+A link gets more streams only after long bursts, which a slow sender never makes. The messages are now ready first, and no assertion or limit changed.
+In the case without BBR, cut to two rounds and a wait of 10 s, a pause of 0.4 s after each message makes the old form time out, while the new one passes. The new one fails if no stream is ever added.
+It no longer checks that streams are added while messages are still being published.
