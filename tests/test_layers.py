@@ -15,7 +15,7 @@ ROOT = Path(farspan.__file__).parent
 LAYERS = [
     {"errors", "cgroups"},
     {"specs", "arrays"},
-    {"weighting", "keystream", "parameters"},
+    {"weighting", "keystream", "accountant", "parameters"},
     {"concurrency", "config", "failpoints", "heap", "steady"},
     {"disk", "supervisor"},
     {"kernels"},

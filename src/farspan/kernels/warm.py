@@ -20,6 +20,7 @@ from farspan.kernels import (
     tally,
 )
 from farspan.kernels.runs import Crowded
+from farspan.keystream import KEY_BYTES, Key
 
 _SIDE = 64
 _WIDTHS = (8, 16, 32, 64, 96, 128, 256)
@@ -124,6 +125,7 @@ def _pass_over_matrices() -> None:
     row, ones = np.arange(_SIDE, dtype=np.int32), np.ones(_SIDE, np.float32)
     products.add_loadings(row[:, None], compact.of(row[:, None], 1))
     gaussian.add_gaussian(np.zeros((1, 1), np.float32), np.zeros((1, 1), np.uint16), ones[:1])
+    gaussian.normal(Key(bytes(KEY_BYTES)), (1,))
     dense.add_digits(np.zeros((1, _SIDE), np.int64), ones, 1.0, 1.0)
     dense.halves(dense.extremes(ones[:, None]))
     for values in ones, ones.astype(np.float64):
