@@ -13,7 +13,7 @@ ROOT = Path(farspan.__file__).parent
 
 # From the bottom up. A part may import those in lower layers, never one beside or above it.
 LAYERS = [
-    {"errors", "cgroups"},
+    {"errors", "cgroups", "placement"},
     {"specs", "arrays"},
     {"weighting", "keystream", "accountant", "parameters"},
     {"concurrency", "config", "failpoints", "heap", "steady"},
@@ -35,7 +35,7 @@ LAYERS = [
     {"cli"},
 ]
 HEIGHT = {part: height for height, layer in enumerate(LAYERS) for part in layer}
-PURE = {"arrays", "weighting", "kernels", "codec", "sums", "algorithm"}
+PURE = {"arrays", "placement", "weighting", "kernels", "codec", "sums", "algorithm"}
 IMPURE = {"asyncio", "socket", "time", "farspan.disk", "farspan.config", "farspan.failpoints"}
 
 

@@ -46,6 +46,7 @@ class NodeEntry(Spec, frozen=True, kw_only=True):
 
     address: Address
     listen: Address | None = None  # where to bind, if not at ``address``
+    zone: Name | None = None  # the nodes that may fail with it; default: none
     data_dir: str | None = None
     threads: Positive | None = None
     memory_bytes: Positive | None = None
@@ -60,6 +61,7 @@ class SiteEntry(Spec, frozen=True, kw_only=True):
     """One site. Other sites read only its addresses and its certificate."""
 
     nodes: Annotated[dict[Name, NodeEntry], Meta(min_length=MIN_NODES, max_length=MAX_NODES)]
+    copies: Annotated[int, Meta(ge=2, le=3)] = 2  # of rows, versions and the ledger
     policy: Policy = "private"
     exposure_limit: Annotated[float, Meta(ge=1e-6, le=1e9)] = EXPOSURE_LIMIT  # of each dataset
     rehearsal_seed: int | None = None  # replaces the site's secret, and so voids its privacy
@@ -80,6 +82,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     node: str
     sites: list[str]  # sorted
     nodes: dict[str, str]  # this site's node -> address
+    zones: dict[str, str]  # this site's node -> its zone, if it has one
+    copies: int
     peers: dict[str, dict[str, str]]  # other site -> node -> address as seen from this site
     listen: str
     data_dir: Path
@@ -145,6 +149,8 @@ class FederationConfig(Spec, frozen=True, kw_only=True):
             node=node,
             sites=sorted(self.sites),
             nodes=addresses.pop(site),
+            zones={name: each.zone for name, each in home.nodes.items() if each.zone},
+            copies=home.copies,
             peers=addresses,
             listen=entry.listen or entry.address,
             data_dir=folder / (entry.data_dir or Path(self.data_dir, site, node)),

@@ -132,7 +132,7 @@ class Simulation:
         roster = core.journal.roster
         members = [self.nodes[name] for name in roster.addresses]
         running = {node.name: node.core.incarnation for node in members if node.core}
-        wanted = keepers_wanted(len(members) - len(roster.draining))
+        wanted = keepers_wanted(roster.placement)
         return (
             roster.keepers.items() <= running.items()
             and min(wanted, len(running.keys() - roster.draining)) <= len(roster.keepers) <= wanted

@@ -34,7 +34,7 @@ sim = typer.Typer(help="Run a federation on this machine, and break it.", no_arg
 app.add_typer(sim, name="sim")
 
 Folder = Annotated[Path, Option(envvar="FARSPAN_SIM", help="The federation's folder.")]
-Target = Annotated[str, Argument(metavar="SITE[/NODE]", help="A node, or all nodes of a site.")]
+Target = Annotated[str, Argument(metavar="SITE[/NODE]", help="A node, a zone or a whole site.")]
 Site = Annotated[str, Argument()]
 Other = Annotated[str | None, Argument(help="Default: every other site.")]
 Undo = Annotated[bool, Option("--undo", help="End this fault.")]
@@ -43,6 +43,12 @@ OneWay = Annotated[bool, Option("--one-way", help="Stop only what the first one 
 
 def _shape(
     nodes: Annotated[int | None, Option(help="Nodes at each site. Default: 3.")] = None,
+    zones: Annotated[
+        int | None, Option(help="At each site. Node i is in zone i modulo this: z0, z1, ...")
+    ] = None,
+    copies: Annotated[
+        int | None, Option(min=2, max=3, help="Of each stored file. Default: 2.")
+    ] = None,
     threads: Annotated[
         int | None, Option(min=1, help="Of each node. Default: a share of the cores.")
     ] = None,
@@ -68,6 +74,8 @@ def _shape(
     """Those arguments of `Federation` that the user has chosen."""
     shape: dict[str, Any] = {
         "nodes": nodes,
+        "zones": zones,
+        "copies": copies,
         "threads": threads,
         "memory_bytes": parse_bytes(memory) if memory else None,
         "policy": None if policy is None else _policy(policy),
@@ -215,7 +223,7 @@ def isolate(
     undo: Undo = False,
     folder: Folder = FOLDER,
 ) -> None:
-    """Part a node from the rest of its own site."""
+    """Part a node or a zone from the rest of its own site."""
     if "/" not in target.rstrip("/"):
         raise BadInput(f"name one node, such as {target}/n0; `farspan sim cut` parts a whole site")
     _on_nodes(folder, "isolate", target, not undo, one_way)

@@ -36,7 +36,9 @@ class Federation:
 
     Nodes are named n0, n1, ... Further keywords are settings of every site, as in the configuration
     file, and `overrides` gives single sites their own. Where a method's `node` may be left out, it
-    acts on all of the site's nodes. A `nursery` that was started early has its code loaded sooner.
+    acts on all of the site's nodes. With `zones`, node i is in zone z0, z1, ... by i modulo that
+    number, and a fault may name a zone in place of a node. A `nursery` that was started early has
+    its code loaded sooner.
     """
 
     def __init__(
@@ -46,6 +48,7 @@ class Federation:
         nodes: int | Mapping[str, int] = MIN_NODES,
         wan: Wan | None = Wan(),  # noqa: B008
         *,
+        zones: int | None = None,
         policy: Policy = "private",
         threads: int | None = None,
         memory_bytes: int | None = None,
@@ -58,6 +61,8 @@ class Federation:
         counts = dict.fromkeys(self.sites, nodes) if isinstance(nodes, int) else nodes
         for count in counts.values():
             _check_count("nodes at a site", count, MIN_NODES, MAX_NODES)
+        if zones is not None:
+            _check_count("zones", zones, 1, max(counts.values()))
         everyone = [(site, f"n{i}") for site in self.sites for i in range(counts[site])]
         settings |= {
             "policy": policy,
@@ -75,7 +80,7 @@ class Federation:
             self.links = Links(self.sites, wan)
             stack.callback(self.links.close)
             own = {site: {**settings, **overrides.get(site, {})} for site in self.sites}
-            self.layout = Layout(self.folder, self.links, own)
+            self.layout = Layout(self.folder, self.links, own, zones)
             stack.callback(self.layout.close)
             stack.callback(self._disconnect)
             self.layout.add(everyone)
@@ -101,8 +106,17 @@ class Federation:
             raise NotFound(f"there is no site {site!r}; the sites are {', '.join(self.sites)}")
         return list(self.layout.addresses[site])
 
+    def zones(self, site: str) -> dict[str, list[str]]:
+        """The nodes of each zone."""
+        zones: dict[str, list[str]] = {}
+        for node in self.nodes(site):
+            if zone := self.layout.config.sites[site].nodes[node].zone:
+                zones.setdefault(zone, []).append(node)
+        return zones
+
     def address(self, site: str, node: str) -> str:
-        self._select(site, node)
+        if self._select(site, node) != [node]:
+            raise BadInput(f"{node} is a zone of {site}; name one of its nodes")
         return self.layout.addresses[site][node]
 
     def profile(self, site: str, role: str = "admin") -> Path:
@@ -301,11 +315,12 @@ class Federation:
         self.links.restore(self._pairs(site, other) if site else self.links.normal)
 
     def isolate(self, site: str, node: str, isolated: bool = True, one_way: bool = False) -> None:
-        """Part a node from the rest of its own site. One way: only what it sends is lost."""
-        others = [name for name in self.nodes(site) if name != node]
+        """Part a node or zone from the rest of its site. One way: only what it sends is lost."""
+        inside = self._select(site, node)
+        others = [name for name in self.nodes(site) if name not in inside]
         self._set_levels(site, node, {f"rpc.cut.{name}": float(isolated) for name in others})
         for name in [] if one_way else others:
-            self._set_levels(site, name, {f"rpc.cut.{node}": float(isolated)})
+            self._set_levels(site, name, {f"rpc.cut.{each}": float(isolated) for each in inside})
 
     def part(self, site: str, node: str, other: str, parted: bool = True) -> None:
         """Cut the link between two nodes of a site, and no other."""
@@ -314,9 +329,11 @@ class Federation:
 
     def _select(self, site: str, node: str | None) -> list[str]:
         nodes = self.nodes(site)
-        if node is not None and node not in nodes:
+        if node is None or node in nodes:
+            return nodes if node is None else [node]
+        if node not in self.zones(site):
             raise NotFound(f"{site} has no node {node!r}; its nodes are {', '.join(nodes)}")
-        return nodes if node is None else [node]
+        return self.zones(site)[node]
 
     def _pairs(self, site: str, other: str | None, one_way: bool = False) -> list[Pair]:
         self.nodes(site), self.nodes(other or site)

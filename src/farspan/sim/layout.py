@@ -25,13 +25,20 @@ class Layout:
     A folder that was used before keeps its ports where they are free, since profiles name them.
     """
 
-    def __init__(self, folder: Path, links: Links, settings: Mapping[str, dict[str, Any]]) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        links: Links,
+        settings: Mapping[str, dict[str, Any]],
+        zones: int | None = None,
+    ) -> None:
         self.folder = folder
         self.config_file = folder / CONFIG_FILE
         self.profiles = folder / "profiles"
         self.config: FederationConfig
         self.addresses: dict[str, dict[str, str]] = {site: {} for site in settings}
         self._links = links
+        self._zones = zones
         self._settings = dict(settings)
         self._routes: dict[str, dict[str, dict[str, str]]] = {site: {} for site in settings}
         self._sockets: list[socket.socket] = []
@@ -83,9 +90,10 @@ class Layout:
                 "nodes": {
                     node: {
                         "address": address,
+                        **({"zone": f"z{index % self._zones}"} if self._zones else {}),
                         **self._settings[site].get("nodes", {}).get(node, {}),
                     }
-                    for node, address in addresses.items()
+                    for index, (node, address) in enumerate(addresses.items())
                 },
                 "routes": self._routes[site],
             }

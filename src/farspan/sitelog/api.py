@@ -4,6 +4,8 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from farspan.placement import MIN_COPIES
+
 
 class Member(Struct, frozen=True):
     """A node that belongs to the site, whether or not it is up."""
@@ -30,3 +32,4 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     speed: float  # what one thread has achieved lately, where 1 is 50 GFLOP/s
     hardware: Hardware | None = None
     disk_hangs: bool = False
+    copies: int = MIN_COPIES  # as its configuration has it

@@ -1,7 +1,7 @@
 """Says in words why a node cannot use the site log, and what an operator can do."""
 
-from farspan.config import MIN_NODES
 from farspan.sitelog.core import Core
+from farspan.sitelog.keepers import is_awaited
 
 RECOVER = "`farspan node recover`"
 
@@ -39,4 +39,4 @@ def _awaited(core: Core) -> bool:
     roster = core.journal.open_rosters()[-1]
     if core.node in roster.keepers:
         return roster.keepers[core.node] != core.incarnation
-    return len(roster.keepers) < MIN_NODES and core.node not in roster.draining
+    return is_awaited(roster, core.node)

@@ -17,8 +17,9 @@ from statistics import median_low
 
 from msgspec.structs import replace
 
+from farspan.placement import Placement
 from farspan.sitelog.journal import Journal
-from farspan.sitelog.keepers import MIN_KEEPERS, keepers_wanted
+from farspan.sitelog.keepers import MIN_KEEPERS, spread_keepers
 from farspan.sitelog.messages import PollReply, Roster
 
 KEPT_ERAS = 256
@@ -96,10 +97,10 @@ class Election:
 
     def plan_force(self) -> None:
         self._electorate = self._members()
-        keepers = sorted(self._electorate.items())[: keepers_wanted(len(self._electorate))]
-        self.roster = replace(
-            self._journal.roster, keepers=dict(keepers), forced=True, eras=self._eras()
-        )
+        roster = self._journal.roster
+        names = spread_keepers(Placement(frozenset(self._electorate), roster.zones))
+        keepers = {node: self._electorate[node] for node in names}
+        self.roster = replace(roster, keepers=keepers, forced=True, eras=self._eras())
 
     def voters(self) -> set[str]:
         return set(self._electorate or self._journal.roster.keepers)

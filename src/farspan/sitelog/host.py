@@ -65,6 +65,7 @@ class Host:
             incarnation=secrets.randbits(52) + 1,
             speed=speed,
             hardware=hardware,
+            copies=config.copies,
         )
         self.supervisor = Supervisor()
         self.log = SiteLog(config, rpc, info, self.now_us, self.supervisor)

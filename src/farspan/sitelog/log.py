@@ -11,12 +11,13 @@ from msgspec.structs import replace
 from farspan.concurrency import wait_at_most
 from farspan.config import NodeConfig
 from farspan.errors import NotFound, Unavailable
+from farspan.placement import Placement
 from farspan.sitelog.api import Member, NodeInfo
 from farspan.sitelog.core import FORCE_EXPIRY_S
 from farspan.sitelog.diagnosis import diagnose
 from farspan.sitelog.disk_watch import watch_disk
 from farspan.sitelog.machine import ATTEMPTS
-from farspan.sitelog.messages import AddNode, DrainNode, RemoveNode
+from farspan.sitelog.messages import AddNode, Change, DrainNode, RemoveNode, SetCopies, SetZone
 from farspan.sitelog.quorum import QuorumReads
 from farspan.sitelog.replica import Replica
 from farspan.sitelog.requests import Requests
@@ -26,6 +27,7 @@ from farspan.transport import attempts
 from farspan.transport.rpc import Rpc
 
 HAND_OVER_TIMEOUT_S = 2.0
+SETTING_RETRY_S = 1.0
 ATTEMPT_TIMEOUT_S = 4.0  # outlasts an election
 
 
@@ -53,6 +55,7 @@ class SiteLog:
     ) -> None:
         self._node = config.node
         self._address = config.address
+        self._zone = config.zones.get(config.node)
         self._data_dir = config.data_dir
         self.info = info
         self._supervisor = supervisor
@@ -201,6 +204,10 @@ class SiteLog:
             for node, address in sorted(roster.addresses.items())
         }
 
+    def placement(self) -> Placement:
+        """The members' zones, and how many copies the site keeps."""
+        return self._replica.core.journal.roster.placement
+
     def live(self) -> list[str]:
         """The members that the leader heard from lately and that can take work, sorted."""
         heard = self._heard()
@@ -315,13 +322,43 @@ class SiteLog:
                 if not self.caught_up:
                     self._replica.caught_up = True
                     self._replica.changed.fire()
-                await self.changed()
+                if not self._unlogged_setting():
+                    await self.changed()
+                    continue
+                with contextlib.suppress(Unavailable):
+                    await self._log_setting()
+                await self.changed(SETTING_RETRY_S)
                 continue
             with contextlib.suppress(Unavailable):
                 member = self.members().get(self._node)
                 if member and member.address != self._address:
                     await self.add_node(self._node, self._address)
+                if self._zone and not self.caught_up:  # it takes no copy before its zone is known
+                    await self._log_setting()
                 await self._nodes.propose((self._node, self.info))
+
+    async def _log_setting(self) -> None:
+        await self.sync()
+        if change := self._unlogged_setting():
+            await self._requests.change(change, PROPOSE_TIMEOUT_S)
+
+    def _unlogged_setting(self) -> Change | None:
+        """What the roster lacks of this node's configuration.
+
+        Each node speaks for its own zone. `copies` changes once most members agree, so that a node
+        with an old file cannot make the site drop its third copies.
+        """
+        roster, copies = self._replica.core.journal.roster, self.info.copies
+        if self._node not in roster.addresses:
+            return None
+        change: Change | None = None
+        if roster.zones.get(self._node) != self._zone:
+            change = SetZone(self._node, self._zone)
+        elif roster.copies != copies:
+            infos = (info for node, info in self._nodes.state.items() if node in roster.addresses)
+            if 2 * sum(info.copies == copies for info in infos) > len(roster.addresses):
+                change = SetCopies(copies)
+        return change if change and not (self.differs or self.is_ahead) else None
 
     def _term_in_office(self) -> int | None:
         core = self._replica.core

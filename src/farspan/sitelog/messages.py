@@ -1,14 +1,17 @@
 """What the nodes of a site store and send to agree on a log."""
 
+from functools import cached_property
 from typing import Literal
 
 from msgspec import Struct
+
+from farspan.placement import MIN_COPIES, Placement
 
 FORMAT = 1  # of these types, on disk and on the wire
 SLOW_BYTES_PER_S = 10e6
 
 
-class Roster(Struct, frozen=True, array_like=True):
+class Roster(Struct, frozen=True, array_like=True, dict=True):
     """Who belongs to the site and who votes. It takes effect as soon as it is in a node's log.
 
     A keeper is one run of a node's process. After a restart the node is a stranger that must be
@@ -20,6 +23,12 @@ class Roster(Struct, frozen=True, array_like=True):
     draining: frozenset[str] = frozenset()
     forced: bool = False  # written by an operator's recovery, which overrides earlier rosters
     eras: tuple[int, ...] = ()  # a random number for each of the site's last restarts
+    zones: dict[str, str] = {}  # node -> its zone, if it has one
+    copies: int = MIN_COPIES
+
+    @cached_property
+    def placement(self) -> Placement:
+        return Placement(frozenset(self.addresses) - self.draining, self.zones, self.copies)
 
     @property
     def quorum(self) -> int:
@@ -125,4 +134,13 @@ class RemoveNode(Struct, frozen=True, tag=True):
     node: str
 
 
-Change = AddNode | DrainNode | RemoveNode
+class SetZone(Struct, frozen=True, tag=True):
+    node: str
+    zone: str | None
+
+
+class SetCopies(Struct, frozen=True, tag=True):
+    copies: int
+
+
+Change = AddNode | DrainNode | RemoveNode | SetZone | SetCopies

@@ -44,7 +44,7 @@ class Replica:
         self._config = config
         self._rpc = rpc
         self._supervisor = supervisor
-        self._empty = origin(first_roster(config.nodes))
+        self._empty = origin(first_roster(config.nodes, config.zones, config.copies))
         self.core = Core(config.node, incarnation, Journal(self._empty), Random(), now_us)
         self.machine = Machine()
         self.changed = Wakeup()  # applied state, leader, roster or liveness
