@@ -87,33 +87,15 @@ def test_0_1_may_be_pandas_header(tmp_path):
 
 
 @pytest.mark.parametrize("save", [pq.write_table, pyarrow.feather.write_feather])
-@pytest.mark.parametrize("order", ["ascending", "descending"])
-@pytest.mark.parametrize("by", ["item", "created_at", "score_time"])
-def test_the_file_of_a_sorted_arrow_table_has_a_wrong_range_index(tmp_path, save, order, by):
-    frame = pd.DataFrame(
-        {
-            "item": list("badcfe"),
-            "value": 1,
-            "created_at": pd.to_datetime([2, None, 3, 1, 5, 4], unit="D"),
-            "score_time": [1.0, np.nan, 3, 5, 2, 4],
-            "kind": pd.Categorical(list("xyxzxy")),
-        },
-        pd.RangeIndex(6, name="user"),
-    )
+@pytest.mark.parametrize("order", [[0, 1, 2], [1, 0, 2], [2, 1, 0]])
+def test_users_are_never_taken_from_a_file_s_note_of_a_range_index(tmp_path, save, order):
+    frame = pd.DataFrame({"item": ["a", "b", "c"]}, pd.RangeIndex(3, name="user"))
     path = tmp_path / ("a.parquet" if save is pq.write_table else "a.arrow")
-    save(pa.table(frame), path, **({} if save is pq.write_table else {"chunksize": 1}))
-    assert read(path, value_column="value") == {str(n): {x: 1} for n, x in enumerate("badcfe")}
-    table = pa.table(frame).sort_by([("value", order), (by, order)])
-    save(table, path, **({} if save is pq.write_table else {"chunksize": 1}))
-    with pytest.raises(BadInput, match=f"in the order of '{by}'.*reset_index"):
-        read(path, value_column="value")
-
-
-def test_two_sorted_rows_show_that_too(tmp_path):
-    frame = pd.DataFrame({"item": ["b", "a"]}, pd.RangeIndex(2, name="user"))
-    pq.write_table(pa.table(frame).sort_by("item"), path := tmp_path / "sorted.parquet")
+    save(pa.table(frame).take(order), path)
     with pytest.raises(BadInput, match="reset_index"):
         read(path)
+    save(pa.table(frame.reset_index()).take(order), path)
+    assert read(path) == read(frame) == {"0": {"a": 1}, "1": {"b": 1}, "2": {"c": 1}}
 
 
 def test_durations_in_microseconds_are_no_times():

@@ -308,6 +308,10 @@ def test_a_frame_s_index_stands_first(tmp_path, saved):
     assert load(frame.set_index("who")) == expected
     assert load(frame.iloc[[2, 0, 1]]) == expected
     ranged = frame[["what", "count"]].set_axis(pd.RangeIndex(4, 10, 2, name="who"))
+    if saved != "memory":  # a file has only a note of the range
+        with pytest.raises(BadInput, match="reset_index"):
+            load(ranged)
+        ranged = ranged.reset_index()
     assert load(ranged) == {"4": {"10": 5}, "6": {"20": 3}, "8": {"10": 4}}
     with pytest.raises(BadInput, match="--value-column"):
         load(frame.rename(columns={"count": "total"}).groupby(["who", "what"]).sum())

@@ -4,9 +4,6 @@ import shutil
 from contextlib import suppress
 
 import numpy as np
-import pandas as pd
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
@@ -15,7 +12,6 @@ from farspan.errors import BadInput, Conflict, Unavailable
 from tests.client.test_lost_axes import groups, span
 from tests.client.test_two_readings import X, model
 from tests.inputs import test_reruns
-from tests.inputs.support import read
 from tests.inputs.test_added_among_many import backfill
 from tests.inputs.test_grown import NEW, OLD, add, crash, table, write_csv
 from tests.inputs.test_old_files import ANN, BO, erase
@@ -60,14 +56,6 @@ def test_a_transposed_matrix_from_before_the_last_items_were_added_is_not_scored
     with suppress(BadInput):
         scores = model(first_width=1).transform(X[:, :39].T)
     assert scores is None
-
-
-@pytest.mark.xfail(strict=True, reason="nothing shows a shuffle", raises=AssertionError)
-def test_the_file_of_a_shuffled_arrow_table_keeps_the_users_of_its_range_index(tmp_path):
-    frame = pd.DataFrame({"item": ["a", "b", "c"]}, pd.RangeIndex(3, name="user"))
-    pq.write_table(pa.table(frame).take([1, 0, 2]), path := tmp_path / "shuffled.parquet")
-    with suppress(BadInput):
-        assert read(path) == {"0": {"a": 1}, "1": {"b": 1}, "2": {"c": 1}}
 
 
 @pytest.mark.xfail(strict=True, reason="it looks like a user's return", raises=AssertionError)

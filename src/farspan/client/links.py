@@ -21,6 +21,7 @@ from farspan.transport.api import Failure
 
 CONNECT_TIMEOUT_S = 3.0
 MAX_IDLE_PER_NODE = 32
+MAX_IDLE_S = 30.0  # a node closes a connection after twice this, and a firewall may hide that
 PULSE_S = 1.5  # a request that takes longer checks that its node lives, and waits this long to hear
 
 
@@ -45,7 +46,7 @@ class Links:
         self.profile = path
         self.context = _context(path, profile)
         self._lock = threading.Lock()
-        self._idle: dict[str, list[http.client.HTTPSConnection]] = {}
+        self._idle: dict[str, list[tuple[http.client.HTTPSConnection, float]]] = {}
         self._pid = os.getpid()
 
     def borrow(self, address: str) -> http.client.HTTPSConnection:
@@ -54,8 +55,8 @@ class Links:
         with self._lock:
             idle = self._idle.get(address, [])
             while idle:
-                link = idle.pop()
-                if _still_open(link):
+                link, until_s = idle.pop()
+                if time.monotonic() < until_s and _still_open(link):
                     return link
                 link.close()
         return self._new(address, CONNECT_TIMEOUT_S)
@@ -64,7 +65,7 @@ class Links:
         with self._lock:
             idle = self._idle.setdefault(address, [])
             if link.sock is not None and len(idle) < MAX_IDLE_PER_NODE:
-                idle.append(link)
+                idle.append((link, time.monotonic() + MAX_IDLE_S))
                 return
         link.close()
 
@@ -77,11 +78,12 @@ class Links:
             return isinstance(error, TimeoutError)
         return False
 
-    def close(self) -> None:
+    def close(self, address: str | None = None) -> None:
+        """Close the idle connections to one node, or to all."""
         with self._lock:
-            idle, self._idle = self._idle, {}
-        for links in idle.values():
-            for link in links:
+            idle = [self._idle.pop(each, []) for each in ([address] if address else [*self._idle])]
+        for links in idle:
+            for link, _ in links:
                 link.close()
 
     def _new(self, address: str, timeout_s: float) -> http.client.HTTPSConnection:
@@ -125,6 +127,8 @@ class Exchange:
                 body = response.read()
         except BaseException as error:
             link.close()
+            if isinstance(error, TimeoutError):  # whatever cut this one has cut the idle ones too
+                self._links.close(self.address)
             if just_shook_hands and isinstance(error, ssl.SSLError | ConnectionError):
                 raise Unavailable(f"it hung up, and may not trust {self._links.profile}") from error
             if isinstance(error, OSError | http.client.HTTPException):

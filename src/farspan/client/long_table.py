@@ -90,7 +90,7 @@ def _holds_times(column: Any) -> bool:
     return first.dtype.kind == "M" or any(isinstance(value, date) for value in first)
 
 
-def _index_in_arrow(table: Any) -> tuple[list[str], dict[str, range]]:
+def _index_in_arrow(table: Any) -> tuple[list[str], list[str]]:
     return pandas_index(
         table.schema if hasattr(table, "column_names") and hasattr(table, "schema") else None
     )

@@ -8,6 +8,7 @@ from itertools import product
 import pyarrow as pa
 
 from farspan.errors import BadInput
+from farspan.inputs.changes import check_no_change, markers_among
 from farspan.inputs.entries import Heading, Source
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.partitions import Partition, check_id
@@ -22,6 +23,7 @@ class Choice:
     positions: list[int]
     constants: Mapping[int, str | None]  # by position, the value of each partition column
     heading: Heading
+    markers: Mapping[int, str]  # by position, the stored columns that may show a change feed
 
     @property
     def stored(self) -> list[int]:
@@ -57,13 +59,14 @@ def choose(
     added = {key: value for key, value in partitions.items() if key not in names}
     constants = {at: each.value for at, each in enumerate(added.values(), len(names))}
     every = [*names, *added]
+    markers = markers_among(every)
     layout = Layout(
         numbered=0 if has_header else len(names),
         index=index,
         partitions=constants,
         outside=[at for at in constants if added[every[at]].outside],
         not_values=[at for at, v in constants.items() if not re.fullmatch(r"-?[\d.]*", v or "")],
-        idle=[*idle, *(at for at in constants if is_period(every[at]))],
+        idle=[*idle, *markers, *(at for at in constants if is_period(every[at]))],
     )
     positions = choose_columns(name, every, options, layout)
     chosen, order = (
@@ -78,7 +81,11 @@ def choose(
             asked[r] is None and role_of(n) != r for r, n in zip(ROLES[:2], chosen, strict=False)
         ),
     )
-    choice = Choice(chosen, positions, constants, heading)
+    markers = [at for at in markers if at not in positions]
+    for at in constants.keys() & markers:
+        check_no_change(every[at], pa.array([constants[at]], pa.string()), lambda _: name)
+    stored_markers = {at: every[at] for at in markers if at not in constants}
+    choice = Choice(chosen, positions, constants, heading, stored_markers)
     if not choice.stored:
         raise BadInput(f"{name}: the user or the item must be a column in the file")
     for role, at in zip(ROLES[:2], positions, strict=False):

@@ -13,6 +13,7 @@ import pyarrow.csv
 from msgspec import structs
 
 from farspan.errors import BadInput
+from farspan.inputs.changes import check_no_change
 from farspan.inputs.choice import Choice, choose
 from farspan.inputs.decimals import Numbers
 from farspan.inputs.dialect import COMMENT, Dialect, is_number, known_names, sniff
@@ -22,7 +23,9 @@ from farspan.inputs.ids import as_texts
 from farspan.inputs.lines import LineBlock, read_blocks
 from farspan.inputs.odd_lines import (
     check_no_comment,
+    check_no_escape,
     check_no_other_header,
+    check_no_rule,
     check_no_stray_quote,
     check_not_the_header,
 )
@@ -151,7 +154,7 @@ def _parse(
     dialect: Dialect, choice: Choice, spellings: list[Spelling], block: LineBlock
 ) -> tuple[list[pa.Array], Where, float]:
     syntax, positions = dialect.syntax, choice.stored
-    block = syntax.well_quoted(syntax.standard(block), positions)
+    raw, block = block, syntax.well_quoted(syntax.standard(block), positions)
     try:
         columns = _split(block, dialect, positions)
     except pa.ArrowInvalid:
@@ -186,9 +189,19 @@ def _parse(
     elif len(columns) == 2 and spellings:  # else a header's value would not be a number
         check_no_other_header(columns, dialect, where)
         check_no_comment(block, dialect)
+    for at, name in choice.markers.items():
+        check_no_change(name, _split(block, dialect, [at])[0].take(kept), where)
     columns = choice.columns(columns, len(kept))
     for spelling, ids in zip(spellings, columns, strict=False):
         spelling.check(ids, where)
+    if spellings and ("---" in block.text or "===" in block.text):
+        check_no_rule(columns[:2], where)
+    if spellings and "\\" in block.text:
+        roles = {at: role for role, at in zip(ROLES[:2], choice.positions, strict=False)}
+        unread = syntax.well_quoted(syntax.standard(raw, backslash="/"), positions)
+        unread = replace(unread, text=_empty_blank_lines(unread.text, syntax.separator))
+        for at in roles.keys() & positions:
+            check_no_escape(_split(unread, dialect, [at])[0].take(kept), roles[at], syntax, where)
     return list(map(_as_integers, columns)), where, block.done
 
 

@@ -20,6 +20,7 @@ DELIMITERS = ("\t", ";", ",", "|")
 ONLY_BY_OPTION = ("::", "\x01", ":", " ")  # names hold these too often for a file to prove them
 SAMPLE_LINES = 1000
 COMMENT = r"[#%]+\s.*|sep=.?"
+RULE = r"[-=]+"  # a field of a line that is drawn across a table
 WORDS = r"[^\W\d]{2}[^\d@]*(\d{1,3}([_ -]\D*)?)?"  # as in `isbn10`, or `ga360_id`
 NUMBER = r"(?i)[+-]?([.,]?\d([\d.,]|[ '\xa0\u202f]\d{3})*(e[+-]?\d+)?|nan|inf(inity)?)"
 
@@ -59,6 +60,10 @@ def sniff(head: LineBlock, options: ReadOptions) -> Dialect:
         raise _no_delimiter(head, f"{name_delimiter(delimiter)} does not split it")
     line, first = sample[start]
     below = [fields for _, fields in sample[start + 1 :] if fields != first]
+    is_underlined = has_header is not False and any(
+        is_rule(fields) for _, fields in sample[start + 1 : start + 2]
+    )
+    below = below[is_underlined:]
     rest = [fields for fields in below if len(fields) == len(first)]
     if has_header is None:
         has_header = _is_header(head.place(line), first, rest, options)
@@ -68,6 +73,8 @@ def sniff(head: LineBlock, options: ReadOptions) -> Dialect:
         names = [str(at + 1) for at in range(len(first))]
         return Dialect(syntax, names, False, title_lines, title_lines, [first, *rest])
     skipped_lines = title_lines + 1 + "".join(first).count("\n")
+    if is_underlined:
+        skipped_lines = head.first_line + sample[start + 1][0]
     if below and all(len(fields) == len(first) + 1 for fields in below):
         raise BadInput(
             f"{head.place(sample[start + 1][0])}: expected {len(first)} fields, but each line has "
@@ -163,6 +170,11 @@ def _check_title(
                 + (", and if that line is data too, --no-header" if has_header else "")
                 + (", and if not, quote its first field" if texts[line][:1] in ("#", "%") else "")
             )
+
+
+def is_rule(fields: Sequence[str]) -> bool:
+    """Whether it is a line such as sqlcmd prints below the header. A lone `-` may be an id."""
+    return all(re.fullmatch(RULE, text) for text in fields) and max(map(len, fields)) > 2
 
 
 def is_number(text: str) -> bool:

@@ -10,6 +10,7 @@ import io
 import re
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -85,12 +86,17 @@ class Syntax:
         if held:
             yield held
 
-    def standard(self, block: LineBlock) -> LineBlock:
-        """The same lines with `separator` between fields, and with quotes doubled inside quotes."""
+    def standard(self, block: LineBlock, backslash: str = "\\") -> LineBlock:
+        """The same lines with `separator` between fields, and with quotes doubled inside quotes.
+
+        An escaped backslash becomes `backslash`.
+        """
         text = block.text
         if self.quoting == "backslash":
             start = rf"(?:^|(?<={re.escape(self.delimiter)})) *"
-            text = re.sub(rf'(?ms){start}"(?:[^"\\]|\\.)*"', _unescape, text)
+            text = re.sub(
+                rf'(?ms){start}"(?:[^"\\]|\\.)*"', partial(self._unescape, backslash), text
+            )
         if self.separator != self.delimiter:
             quoted = "" if self.quoting == "none" else f"(?:{QUOTED})?"
             between = " +" if self.delimiter == " " else re.escape(self.delimiter)
@@ -98,6 +104,10 @@ class Syntax:
             ended = pc.replace_substring_regex(_scalar(text), field, rf"\1{STAND_IN}\2")
             text = ended.as_py().replace(f"{STAND_IN}\n", "\n")[:-1]
         return replace(block, text=text)
+
+    def _unescape(self, backslash: str, field: re.Match[str]) -> str:
+        meant = {"\\": backslash, '"': '""', "\n": "\n", self.delimiter[0]: self.delimiter[0]}
+        return re.sub(r"(?s)\\(.)", lambda escape: meant.get(escape[1], escape[0]), field[0])
 
     def records(self, block: LineBlock) -> Iterator[tuple[int, list[str]]]:
         """Each record of a standard block, with its line. Slow: it serves samples and errors."""
@@ -149,7 +159,3 @@ class Syntax:
 
 def _scalar(text: str) -> pa.Scalar:
     return pa.scalar(text + "\n", pa.large_string())
-
-
-def _unescape(field: re.Match[str]) -> str:
-    return re.sub(r'\\(["\\])', lambda escape: '""' if escape[1] == '"' else "\\", field[0])

@@ -34,10 +34,15 @@ TABLE_FORMATS = {
 }
 MARKERS = (DELTA_LOG, ".hoodie", "_spark_metadata", "metadata", "snapshot")  # to look for by name
 DENIED = r"ACCESS_DENIED|PERMISSION_DENIED|Error: 403|AuthorizationPermissionMismatch"
-HIDDEN = r"\..*|_[^=]*|.*_\$folder\$"
+# What a file system or a desktop keeps in a folder.
+SYSTEM = (
+    r"lost\+found|\$RECYCLE\.BIN|System Volume Information|[#@](recycle|eaDir)|__MACOSX"
+    r"|Thumbs\.db|desktop\.ini"
+)
+HIDDEN = rf"\..*|_[^=]*|.*_\$folder\$|{SYSTEM}"
 NO_DATA = (
     r"_SUCCESS.*|_(common_)?metadata|_(started|committed)_.*|.*_\$folder\$"
-    r"|\.(.*\.crc|DS_Store|(git)?keep)"
+    rf"|\.(.*\.crc|DS_Store|(git)?keep)|{SYSTEM}"
 )
 
 
@@ -137,6 +142,8 @@ class Walker:
         elif kind == FileType.Directory:
             check_plain(place, listing)
             unfinished.check_finished(place, listing)
+            manifests = unfinished.checked_manifests(place, listing)
+            listing = {name: kind for name, kind in listing.items() if name not in manifests}
             folder = self._with_partition(place, place.path.name, named)
             finished = place.finished or SUCCESS in listing
             self._needs_markers |= SUCCESS in listing

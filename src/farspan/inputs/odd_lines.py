@@ -10,8 +10,9 @@ import pyarrow.compute as pc
 
 from farspan.errors import BadInput
 from farspan.inputs.choice import Choice
-from farspan.inputs.dialect import Dialect, is_number, stem
+from farspan.inputs.dialect import RULE, Dialect, is_number, is_rule, stem
 from farspan.inputs.entries import Where, reject
+from farspan.inputs.fields import Syntax
 from farspan.inputs.lines import LineBlock
 from farspan.inputs.roles import KNOWN_NAMES, is_time, role_of
 
@@ -46,6 +47,38 @@ def check_no_other_header(columns: Sequence[pa.Array], dialect: Dialect, where: 
                 f"{where(int(line))}: the header changes here; load the parts as files of their "
                 f"own, or if {fields[0]!r} and {fields[1]!r} are ids, pass --verbatim-ids"
             )
+
+
+def check_no_rule(ids: Sequence[pa.Array], where: Where) -> None:
+    """Raise BadInput for a line of dashes other than that below the header."""
+    drawn = reduce(pc.and_, (pc.match_substring_regex(column, f"^{RULE}$") for column in ids))
+    for line in np.flatnonzero(drawn.to_numpy(zero_copy_only=False)):
+        if is_rule(fields := [column[line].as_py() for column in ids]):
+            raise BadInput(
+                f"{where(int(line))}: {fields!r:.80} is a line drawn across the table; remove it, "
+                "or if these are ids, pass --verbatim-ids"
+            )
+
+
+def check_no_escape(ids: pa.Array, role: str, syntax: Syntax, where: Where) -> None:
+    r"""Raise BadInput if every backslash in a column begins an escape, as in `AC\\DC` or `a\tb`.
+
+    One that begins none, as in `CORP\ann`, shows that the writer takes them for text.
+    """
+    letters = "|[tnr]" * (syntax.delimiter == "\t" or syntax.quoting == "backslash")
+    marks = re.escape(syntax.delimiter[0] + "\\\"'\n")
+    escape = rf"\\([{marks}]|$|[0-3][0-7]{{2}}|x[\da-fA-F]{{2}}|u[\da-fA-F]{{4}}{letters})"
+    marked = pc.match_substring(ids, "\\")
+    rest = pc.replace_substring_regex(ids.filter(marked), escape, "")
+    if not pc.match_substring(rest, "\\").true_count:
+        reject(
+            marked.to_numpy(zero_copy_only=False),
+            where,
+            lambda line: (
+                f"the {role} {ids[line].as_py():.80} has an escape that is not understood; "
+                "export plain CSV or Parquet, or if backslashes are just text, pass --verbatim-ids"
+            ),
+        )
 
 
 def check_no_comment(block: LineBlock, dialect: Dialect) -> None:

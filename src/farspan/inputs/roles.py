@@ -69,24 +69,24 @@ def is_time(name: str) -> bool:
     return is_period(name) or _is(MOMENT, name)
 
 
-def pandas_index(schema: Any) -> tuple[list[str], dict[str, range]]:
+def pandas_index(schema: Any) -> tuple[list[str], list[str]]:
     """The Arrow columns that were a frame's index, and those of them that are a mere range."""
-    index, ranges = [], {}
+    index, ranges = [], []
     for level in (getattr(schema, "pandas_metadata", None) or {}).get("index_columns", []):
         if isinstance(level, str):
             index += [level] if level in schema.names else []
         elif level["name"] is not None and str(level["name"]) not in schema.names:
             index.append(str(level["name"]))
-            ranges[index[-1]] = range(level["start"], level["stop"], level["step"])
+            ranges.append(index[-1])
     return index, ranges
 
 
 def check_stored(name: str, chosen: Sequence[str], ranges: Collection[str]) -> None:
-    """For an Arrow table in memory, which keeps a frame's range even when it is sorted."""
+    """Arrow keeps a frame's `RangeIndex` as a note, which stays the same when rows are moved."""
     for column in (each for each in chosen if each in ranges):
         raise BadInput(
             f"{name} has {column!r} only as the range of a frame's index, which is wrong if the "
-            "table was sorted since; pass the frame itself, or call its `reset_index()` first"
+            "rows were moved since; call the frame's `reset_index()` before you write or convert it"
         )
 
 

@@ -22,11 +22,12 @@ from farspan.inputs.choice import check_all_or_no_values, check_same_headers, ch
 from farspan.inputs.delimited import open_delimited
 from farspan.inputs.delta import open_delta
 from farspan.inputs.entries import Entries, Source
-from farspan.inputs.files import COMPRESSIONS, URL, File, State, locate, shown
+from farspan.inputs.files import URL, File, State, locate, shown
 from farspan.inputs.folders import Found, Walker
 from farspan.inputs.matrix_market import open_matrix_market
 from farspan.inputs.options import Format, ReadOptions
 from farspan.inputs.partitions import day_of_path, states_day
+from farspan.inputs.repeated import check_no_repeats
 from farspan.inputs.svmlight import open_svmlight
 from farspan.inputs.tables import open_arrow, open_frame, open_parquet
 from farspan.inputs.threads import map_ahead
@@ -42,6 +43,14 @@ FORMATS: dict[Format, tuple[Callable[[File, ReadOptions], Source], tuple[str, ..
     "npy": (open_npy, (".npy",)),
 }
 TEXTS = ("csv", "svmlight", "mtx", None)
+SIGNATURES = {
+    b"\x1f\x8b": ("gzip", ".gz"),
+    b"BZh": ("bz2", ".bz2"),
+    b"\x28\xb5\x2f\xfd": ("zstd", ".zst"),
+    b"\xfd7zXZ": ("xz", ""),
+    b"\x04\x22\x4d\x18": ("lz4", ""),
+    b"PK\x03\x04": ("zip", ""),
+}
 TINY_BYTES, SMALL_BYTES = 2**18, 2**23  # files between these are best read side by side
 DAMAGE = (
     OSError,
@@ -70,8 +79,7 @@ def open_sources(
     walker = Walker((shown(part) for part in parts if isinstance(part, str | os.PathLike)), full)
     shared = {"as_in_0_1": as_in_0_1, "decimal_marks": {}}  # by all of its files
     sources = [source for part in parts for source in _open(part, options, walker, shared)]
-    _check_each_once(sources)
-    _check_no_packed_copies(sources)
+    check_no_repeats(sources)
     check_no_rewrite([each.name for each in sources if each.identity])
     check_same_roles(sources)
     check_same_headers(sources)
@@ -88,31 +96,6 @@ def readings(sources: Sequence[Source]) -> list[str]:
         f"{first}{f' and {len(more):,} more' if more else ''}: {reading}"
         for reading, (first, *more) in alike.items()
     ]
-
-
-def _check_each_once(sources: Sequence[Source]) -> None:
-    seen: dict[object, Source] = {}
-    for source in filter(lambda each: each.identity and each.reading, sources):
-        for partition in source.partitions[1:] or [{}]:  # those of a Delta table
-            if (
-                other := seen.setdefault((source.identity, *partition.items()), source)
-            ) is not source:
-                raise BadInput(
-                    f"{other.name} and {source.name} are the same file or table, whose lines would "
-                    "count twice; name it once, or remove the link"
-                )
-
-
-def _check_no_packed_copies(sources: Sequence[Source]) -> None:
-    seen: dict[str, Source] = {}
-    for source in filter(lambda each: each.identity and each.reading, sources):
-        stem, suffix = os.path.splitext(name := os.path.normpath(source.name))
-        other = seen.setdefault(stem if suffix.lower() in COMPRESSIONS else name, source)
-        if other is not source:
-            raise BadInput(
-                f"{other.name} and {source.name} seem to be one file and its compressed copy, "
-                "whose lines would count twice; remove one, or if they differ, rename it"
-            )
 
 
 def check_row_order(sources: Sequence[Source]) -> None:
@@ -155,12 +138,26 @@ def _open(
             found = walker.walk(named := replace(locate(data), **shared))
         alone = all(each.place.is_local for each in found)
         try:
+            if not options.format:
+                _check_no_side_file([each.place for each in found if each.delta is None])
             sources = list(map_ahead(partial(_open_found, options, named), found, alone))
         except BadInput:
             _check_same_files(walker, named, found)
             raise
         _check_same_files(walker, named, found)
         yield from sources or [_no_rows(shown(data))]
+
+
+def _check_no_side_file(files: Sequence[File]) -> None:
+    """Beside files that show their format, `--format` would only read a README as rows."""
+    others = [file for file in files if not _format_of(file)]
+    for file in others if len(others) < len(files) else ():
+        if not file.finished or file.state().size_bytes:
+            raise BadInput(
+                f"the name {file} does not show its format, unlike the others in its folder; if it "
+                "holds rows, give it their ending, and otherwise put _ before its name, or name "
+                "only the files with rows"
+            )
 
 
 def _check_same_files(walker: Walker, named: File, found: Sequence[Found]) -> None:
@@ -232,6 +229,7 @@ def _open_file(file: File, options: ReadOptions) -> Source:
         source = _opened(file.name, kind, partial(FORMATS[kind][0], file, options))
     except BadInput:
         _check_unchanged(file, state)
+        _check_not_packed(file, kind)
         raise
 
     def read() -> Iterator[Entries]:
@@ -245,6 +243,20 @@ def _open_file(file: File, options: ReadOptions) -> Source:
     small = (TINY_BYTES if file.is_local else 0) < size_bytes <= SMALL_BYTES
     written_ns = cache(_naming_damage(file.name, kind)(file.written_ns))
     return replace(source, read=read, small=small, written_ns=written_ns)
+
+
+def _check_not_packed(file: File, kind: Format) -> None:
+    """Names the cause, where a file cannot be read since it is not what its name says."""
+    with _naming_damage(file.name, "a file"), file.open() as raw:
+        start = raw.read(8)
+    for signature, (tool, ending) in SIGNATURES.items():
+        is_expected = tool == file.compression or (tool, kind) == ("zip", "npz")
+        if start.startswith(signature) and not is_expected:
+            renaming = f"rename it to end in {ending}, or " if ending and kind in TEXTS else ""
+            raise BadInput(
+                f"{file} is compressed with {tool}, so it cannot be read as {kind}; "
+                f"{renaming}unpack it"
+            ) from None
 
 
 def _check_unchanged(file: File, state: State) -> None:

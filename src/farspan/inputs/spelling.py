@@ -20,7 +20,7 @@ DECOMPOSED = "is not in Unicode's composed form (NFC), and would not match one t
 NUMBER = r"^[+-]?\d[\d.,' ]*$"
 GAP = r"^(?i:na|n/a|nan|null|none|nil)$"
 ANYWHERE = {
-    r"^(\\N|NULL|#(N/A|DIV/0!|VALUE!|REF!|NAME\?|NUM!|NULL!)|<NA>|\(null\))$": MISSING,
+    r"^(\\{1,2}N|NULL|#(N/A|DIV/0!|VALUE!|REF!|NAME\?|NUM!|NULL!)|<NA>|\(null\))$": MISSING,
     r"^[+-]?\d+([.,]\d+)?[eE][+-]\d+$": REWRITTEN,
     r"[\x00\x1b\x{a0}\x{200b}\x{202f}\x{feff}]": INVISIBLE,
 }

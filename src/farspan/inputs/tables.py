@@ -1,5 +1,6 @@
 """Parquet files, Arrow files and Arrow tables, with a user, an item and perhaps a value a row."""
 
+import sys
 import uuid
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
@@ -10,13 +11,13 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from farspan.errors import BadInput
+from farspan.inputs.changes import check_no_change
 from farspan.inputs.choice import choose
 from farspan.inputs.entries import CHUNK_ENTRIES, Entries, Source, Where, convert, reject
 from farspan.inputs.files import File
 from farspan.inputs.folders import not_plain
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.partitions import Partition
-from farspan.inputs.ranges import check_unsorted, sortable
 from farspan.inputs.roles import ROLES, check_no_times, check_stored, pandas_index
 from farspan.inputs.spelling import spellings_for
 from farspan.inputs.threads import map_ahead
@@ -118,23 +119,20 @@ def open_frame(frame: Any, options: ReadOptions, name: str = "the table") -> Sou
     """An Arrow table, or a data frame or series with the Arrow interface."""
     if hasattr(type(frame), "to_frame"):  # such as what `groupby(...).size()` gives
         frame = frame.to_frame(frame.name or "value")
+    is_pandas = isinstance(frame, getattr(sys.modules.get("pandas"), "DataFrame", ()))
     try:
-        table = pa.table(frame)
+        if is_pandas and frame.index.name is not None:  # even a range becomes a column
+            table = pa.Table.from_pandas(frame, preserve_index=True)
+        else:
+            table = pa.table(frame)
     except TypeError as error:
         raise BadInput(
             f"{name} cannot be read: {error}. It needs plain columns for the user, the item and "
             "the value. With a sparse column for each item, pass frame.sparse.to_coo()"
         ) from None
     source = open_batches(
-        name,
-        table.schema,
-        lambda _: ((b, 1.0) for b in table.to_batches()),
-        options,
-        {},
-        in_memory=True,
+        name, table.schema, lambda _: ((b, 1.0) for b in table.to_batches()), options, {}
     )
-    if not hasattr(frame, "iloc"):
-        check_stored(name, source.roles, pandas_index(table.schema)[1])
     return replace(source, maybe_spent=not (len(table) or hasattr(frame, "__len__")))
 
 
@@ -146,7 +144,6 @@ def open_batches(
     partitions: Mapping[str, Partition],
     idle: Sequence[str] = (),
     small: bool = False,
-    in_memory: bool = False,
 ) -> Source:
     """Any typed table. The columns named in `idle` get no role unless an option gives them one.
 
@@ -166,8 +163,13 @@ def open_batches(
     chosen = [names[at] for at in choice.stored]
     if twice := [column for column in chosen if names.count(column) > 1]:
         raise BadInput(f"{name} has several columns named {twice[0]!r}")
-    stored = [column for column in chosen if column not in ranges]
-    for column in stored:
+    check_stored(name, chosen, ranges)
+    markers = [
+        column
+        for column in choice.markers.values()
+        if schema.names.count(column) == 1 and not pa.types.is_nested(schema.field(column).type)
+    ]
+    for column in chosen:
         _check_type(name, schema.field(column))
     spellings = spellings_for(options)
 
@@ -175,15 +177,16 @@ def open_batches(
         start, (table, done) = numbered[0] * CHUNK_ENTRIES, numbered[1]
 
         def column(label: str) -> pa.Array:
-            if label in ranges:
-                numbers = start + np.arange(len(table))
-                return pa.array(ranges[label].start + ranges[label].step * numbers)
             table[label].validate(full=True)  # Arrow's readers trust a file's offsets and UTF-8
             parts = [_plain(part, f"{name}, column {label!r}") for part in table[label].chunks]
             return parts[0] if len(parts) == 1 else pa.concat_arrays(parts)
 
-        arrays = choice.columns(list(map(column, chosen)), len(table))
-        entries = table_entries(arrays, lambda i: f"{name}, row {start + 1 + i}", done)
+        def where(entry: int) -> str:
+            return f"{name}, row {start + 1 + entry}"
+
+        for label in markers:
+            check_no_change(label, column(label), where)
+        entries = table_entries(choice.columns(list(map(column, chosen)), len(table)), where, done)
         check_no_times(name, choice.names, entries.values, options)
         for spelling, ids in zip(spellings, (entries.keys, entries.items), strict=False):
             if pa.types.is_large_string(ids.type):
@@ -191,17 +194,9 @@ def open_batches(
         return entries
 
     def read() -> Iterator[Entries]:
-        if (ranged := ranges.keys() & chosen) and not in_memory:
-            keys = sortable(schema)
-            check_unsorted(name, ranged, keys, (batch for batch, _ in batches(keys)))
-        rows = 0
+        stored = [*chosen, *markers]
         parts = ((batch.select(stored), done) for batch, done in batches(stored))
-        for entries in map_ahead(chunk, enumerate(_regroup(parts)), alone=small):
-            yield entries
-            rows += len(entries.keys)
-        for label in ranged:
-            if len(ranges[label]) != rows:
-                raise BadInput(f"{name} has {rows} rows, but pandas' index {label!r} does not")
+        yield from map_ahead(chunk, enumerate(_regroup(parts)), alone=small)
 
     return Source(
         name, "table", read, reading=choice.describe(), roles=choice.names, heading=choice.heading

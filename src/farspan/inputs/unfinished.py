@@ -3,7 +3,9 @@
 import re
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
+from contextlib import suppress
 from pathlib import PurePosixPath
+from typing import NamedTuple
 
 import msgspec
 from pyarrow.fs import FileSelector, FileType
@@ -12,7 +14,8 @@ from farspan.errors import BadInput
 from farspan.inputs.files import File
 from farspan.inputs.partitions import is_partition
 
-STAGING = r"_temporary|__magic.*|\.(spark|hive)-staging.*"  # of a job that writes the whole folder
+# Of a job that writes the whole folder.
+STAGING = r"_temporary|__magic.*|\.(spark|hive)-staging.*|beam-temp-.*|\.temp-beam.*"
 SCRATCH = r"_?_tmp([._].*)?|\.~tmp~|\.rsync-partial|\.distcp\.tmp.*|\.azDownload-.*"
 # Each has the name that the file will get. The second is rsync's.
 COPIES = (
@@ -20,7 +23,8 @@ COPIES = (
     r"\.(.+\.\w+|part-.+)\.(?!backup|sha\d+|sample|snappy)[A-Za-z0-9]{6}",
 )
 # Each shard may have its own hash before the extension. `week-1-of-2027` is none.
-SHARD = r"(.*)-(?!\d{1,3}-of-20\d\d(?!\d))(\d+)-of-(\d+)[^.]*(.*)"
+SHARD = r"(.*)-(?!\d{1,3}-of-20\d\d(?!\d))(\d+)-of-(\d+)(?:[-_](?!\d{8}\b)[\da-f]{8,})?([^/]*)"
+MANIFEST = r"[^.]*manifest"  # Redshift's list of the files that it has written
 COMMIT, CHECKPOINT = r"\d{20}\.json", r"\d{20}\.checkpoint(\..+)?\.(parquet|json)"  # in a Delta log
 
 
@@ -30,6 +34,28 @@ class _Commit(msgspec.Struct):
     removed: list[str] = []
 
 
+class _Entry(msgspec.Struct):
+    url: str
+
+
+class _Manifest(msgspec.Struct):
+    entries: list[_Entry]
+
+
+class Shard(NamedTuple):
+    """A name such as `plays-00001-of-00003.csv`."""
+
+    start: str
+    number: int
+    total: int
+    end: str
+
+
+def shard_of(name: str) -> Shard | None:
+    found = re.fullmatch(SHARD, name)
+    return Shard(found[1], int(found[2]), int(found[3]), found[4]) if found else None
+
+
 def check_finished(folder: File, listing: Mapping[str, FileType]) -> None:
     """Raise BadInput if a folder that is read as a whole may lack files."""
     check_no_job(folder, listing)
@@ -37,16 +63,44 @@ def check_finished(folder: File, listing: Mapping[str, FileType]) -> None:
         is_data = kind == FileType.Directory and is_partition(name)
         if not is_data and (re.fullmatch(SCRATCH, name) or _final_name(name) is not None):
             raise _unfinished(folder, name)
-    shards: defaultdict[tuple[str, ...], set[str]] = defaultdict(set)
+    shards: defaultdict[tuple[str, int, str], set[int]] = defaultdict(set)
     for name in listing:
-        if not name.startswith(".") and (shard := re.fullmatch(SHARD, name)):
-            shards[shard.group(1, 3, 4)].add(shard[2])
+        if not name.startswith(".") and (shard := shard_of(name)):
+            shards[shard.start, shard.total, "".join(shard.end.partition(".")[1:])].add(
+                shard.number
+            )
     for (start, total, end), numbers in shards.items():
-        if (count := len(numbers)) < int(total):
+        if (count := len(numbers)) < total:
             raise BadInput(
-                f"{folder} has only {count} of the files {start}-*-of-{total}{end}, so it is "
+                f"{folder} has only {count} of the files {start}-*-of-{total:05}{end}, so it is "
                 "unfinished; wait for the others, or to load just these, name them"
             )
+
+
+def checked_manifests(folder: File, listing: Mapping[str, FileType]) -> set[str]:
+    """A folder's manifests, which hold no rows. Raises BadInput unless it has just their files."""
+    listed: dict[str, set[str]] = {}
+    for name in listing:
+        if re.fullmatch(MANIFEST, name) and listing[name] == FileType.File:
+            with (folder / name).open() as file, suppress(msgspec.DecodeError):
+                entries = msgspec.json.decode(file.read(), type=_Manifest).entries
+                listed[name] = {PurePosixPath(entry.url).name for entry in entries}
+    if not listed or FileType.Directory in listing.values():  # its files are in partitions
+        return set(listed)
+    known = set().union(*listed.values())
+    for name, files in listed.items():
+        if missing := files - set(listing):
+            raise BadInput(
+                f"{folder} lacks {min(missing)}, which its {name} lists, so it is unfinished; wait "
+                "for the others, or to load just these, name them"
+            )
+        series = set(map(_series, files))
+        if stale := [each for each in listing if each not in known and _series(each) in series]:
+            raise BadInput(
+                f"{folder} holds {stale[0]}, which its {name} does not list, so it is left from an "
+                "earlier export; remove it"
+            )
+    return set(listed)
 
 
 def check_no_job(folder: File, listing: Collection[str]) -> None:

@@ -1,0 +1,45 @@
+"""Change feeds, whose updates and deletions would add up to no state of the table."""
+
+import re
+from collections.abc import Sequence
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from farspan.inputs.entries import Where, reject
+
+# The column that a tool adds, and its values on a line that is not a plain new one.
+MARKERS = {
+    # Delta, Iceberg, BigQuery, Snowflake, Hudi, Debezium, Flink, SQL Server, GoldenGate
+    r"_change_type|metadata\$action|_hoodie_operation|__op|_row_?kind|sys_change_operation": (
+        r"[+-]?[ud]|delete.*|update.*|upsert"
+    ),
+    r"op|op_type": r"[+-]?[ud]",  # AWS DMS. Other tables have such a column too, with words in it.
+    r"__\$operation": r"[134]",
+    r"__deleted|_(fivetran|metadata)_deleted|_(hoodie|peerdb)_is_deleted": r"true|t|1",
+    r"_(ab_cdc|sdc)_deleted_at": r"\d.*",  # Airbyte, Singer
+}
+
+
+def markers_among(names: Sequence[str]) -> list[int]:
+    """The positions of the columns that say what kind of change each line is."""
+    return [at for at, name in enumerate(names) if _changes(name)]
+
+
+def check_no_change(name: str, column: pa.Array, where: Where) -> None:
+    """Raise BadInput for the first line that a marker shows to be an update or a deletion."""
+    texts = column.cast(pa.large_string())
+    changed = pc.match_substring_regex(texts, f"^({_changes(name)})$", ignore_case=True)
+    reject(
+        changed.fill_null(False).to_numpy(zero_copy_only=False),
+        where,
+        lambda line: (
+            f"{name} is {texts[line].as_py()!r}, so this is a change feed, whose updated and "
+            "deleted lines would be summed with the others; export the table's present rows, or "
+            "if every line is one of those, leave that column out"
+        ),
+    )
+
+
+def _changes(name: str) -> str | None:
+    return next((MARKERS[each] for each in MARKERS if re.fullmatch(each, name.lower())), None)

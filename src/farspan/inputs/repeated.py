@@ -1,0 +1,66 @@
+"""Files of one load whose names show that they hold the same lines, which would count twice."""
+
+import os
+import re
+from collections.abc import Sequence
+
+from farspan.errors import BadInput
+from farspan.inputs.entries import Source
+from farspan.inputs.files import COMPRESSIONS
+from farspan.inputs.unfinished import shard_of
+
+COPY = (
+    r"( \(\d{1,2}\)| - Copy( \(\d+\))?| copy( \d+)?| \(copy\))(?=\.[^/]*$)"  # as desktops name one
+)
+
+
+def check_no_repeats(sources: Sequence[Source]) -> None:
+    """Raise BadInput if two sources are one file, a file and its copy, or of two runs of a job."""
+    files = [each for each in sources if each.identity and each.reading]
+    _check_each_once(files)
+    _check_no_copies([each.name for each in files])
+    _check_one_set_of_shards([each.name for each in files])
+
+
+def _check_each_once(sources: Sequence[Source]) -> None:
+    seen: dict[object, Source] = {}
+    for source in sources:
+        for partition in source.partitions[1:] or [{}]:  # those of a Delta table
+            other = seen.setdefault((source.identity, *partition.items()), source)
+            if other is not source:
+                raise BadInput(
+                    f"{other.name} and {source.name} are the same file or table, whose lines would "
+                    "count twice; name it once, or remove the link"
+                )
+
+
+def _check_no_copies(names: Sequence[str]) -> None:
+    seen: dict[str, str] = {}
+    for name in names:
+        other = seen.setdefault(re.sub(COPY, "", _unpacked(name)), name)
+        if other != name:
+            copy = "compressed copy" if _unpacked(other) == _unpacked(name) else "copy"
+            raise BadInput(
+                f"{other} and {name} seem to be one file and its {copy}, whose lines would count "
+                "twice; remove one, or if they differ, rename it"
+            )
+
+
+def _check_one_set_of_shards(names: Sequence[str]) -> None:
+    """A second run may choose another number of shards, or put another hash in their names."""
+    sets: dict[tuple[str, str], tuple[int, dict[int, str]]] = {}
+    for name in names:
+        if shard := shard_of(_unpacked(name)):
+            total, files = sets.setdefault((shard.start, shard.end), (shard.total, {}))
+            if total != shard.total or shard.number in files:
+                other = files.get(shard.number) or min(files.values())
+                raise BadInput(
+                    f"{other} and {name} are shards of two runs of one export, whose lines would "
+                    "count twice; remove the older run's files, or name only the newer ones"
+                )
+            files[shard.number] = name
+
+
+def _unpacked(name: str) -> str:
+    stem, suffix = os.path.splitext(name := os.path.normpath(name))
+    return stem if suffix.lower() in COMPRESSIONS else name
