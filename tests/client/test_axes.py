@@ -103,6 +103,6 @@ def test_a_matrix_from_before_new_items_is_scored():
     early = np.hstack([X[:, :30], np.zeros((7, 10))])
     for form in np.asarray, scipy.sparse.csr_array:
         rows = form(X[:, :30])
-        close(OLD.transform(rows), OLD.transform(early))
-        assert OLD.recommend(rows) == OLD.recommend(early) and rows.shape == (7, 30)
-        close(OLD.fraud_score(rows), OLD.fraud_score(early))
+        close(OLD.transform(rows, pad=True), OLD.transform(early))
+        assert OLD.recommend(rows, pad=True) == OLD.recommend(early) and rows.shape == (7, 30)
+        close(OLD.fraud_score(rows, pad=True), OLD.fraud_score(early))

@@ -56,7 +56,7 @@ def test_integer_labels_are_positions_only_if_they_cannot_be_other_items(form):
     check(model().transform(form(shuffled([0, 1, 2]))))
     for names in (list("abc"), list("012")):
         check(model(names).transform(form(X)))
-    check(model(list("abc")).transform(form(X[:, :2])), X * [1, 1, 0])
+    check(model(list("abc")).transform(form(X[:, :2]), pad=True), X * [1, 1, 0])
     for names, rows in (("201", X), ("ab0", X), ("abc", shuffled([0, 1, 2]))):
         with pytest.raises(BadInput, match=r"rename\(columns=str\)"):
             model(list(names)).transform(form(rows))

@@ -44,15 +44,15 @@ def test_a_table_needs_its_base_if_the_dataset_was_loaded_with_one(models):
             with pytest.raises(BadInput, match="numbered from 1"):
                 model.transform(table)
         scores = model.transform(LongTable(FROM_ONE, index_base=1))
-        np.testing.assert_allclose(scores, model.transform(X))
+        np.testing.assert_allclose(scores, model.transform(X, pad=True))
 
 
-def test_no_matrix_is_narrower_than_the_dataset_ever_was(models):
+def test_a_narrower_matrix_is_refused_with_the_remedy(models):
     for model in models:
-        for rows in X[:, :59], X[:30].T, pd.DataFrame(X[:, :30]), [[9, 15, 20]]:
-            with pytest.raises(BadInput, match="a matrix needs one for each item"):
+        for rows in X, X[:30].T, pd.DataFrame(X[:, :30]), [[9, 15, 20]]:
+            with pytest.raises(BadInput, match="pad=True"):
                 model.transform(rows)
-        assert model.transform(X).shape == (600, 5)
+        assert model.transform(X, pad=True).shape == (600, 5)
 
 
 def test_a_version_has_its_components_gram_matrix(models):

@@ -107,6 +107,6 @@ def test_every_id_from_0_up_is_still_no_list_of_columns(count):
         late.transform([{n: 1} for n in range(count)])
 
 
-def test_a_matrix_may_be_as_narrow_as_the_dataset_was():
-    (widened := model()).names.first_width = 4
-    close(widened.transform(X[:, :4]), widened.transform(X * (np.arange(20) < 4)))
+def test_aligned_scores_take_a_narrower_matrix_too():
+    aligned = model().aligned_to(model())
+    close(aligned.transform(X[:, :4], pad=True), aligned.transform(X * (np.arange(20) < 4)))

@@ -1,5 +1,8 @@
 """Rows that fit two readings are refused, with the way to say which is meant."""
 
+from decimal import Decimal
+from uuid import UUID
+
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -19,20 +22,26 @@ X = np.random.default_rng(0).integers(2, size=(10, 40))
 RANGED = pd.DataFrame({"item": [1, 0]}, pd.RangeIndex(2, name="user"))
 
 
-def model(first_width=0):
-    made = model_of(np.eye(40, 2), np.zeros(40), np.ones(2))
-    made.names.first_width = first_width
-    return made
+def model():
+    return model_of(np.eye(40, 2), np.zeros(40), np.ones(2))
 
 
-@pytest.mark.parametrize("first_width", [0, 1])
 @pytest.mark.parametrize("form", [np.asarray, pd.DataFrame, scipy.sparse.csr_array])
-def test_a_transposed_matrix_is_refused_though_the_dataset_may_have_been_so_narrow(
-    first_width, form
-):
-    with pytest.raises(BadInput, match=r"may be transposed.*pad them"):
-        model(first_width).transform(form(X.T))
-    np.testing.assert_array_equal(model(first_width).transform(form(X[:, :10])), X[:, :2])
+@pytest.mark.parametrize("rows", [X.T, X[:, :39].T, X[:, :39]])
+def test_a_narrower_matrix_may_be_transposed_and_is_refused(rows, form):
+    with pytest.raises(BadInput, match="pad=True"):
+        model().transform(form(rows))
+
+
+@pytest.mark.parametrize("form", [np.asarray, pd.DataFrame, scipy.sparse.csr_array])
+@pytest.mark.parametrize(
+    "method", ["transform", "reconstruction_error", "t_squared", "fraud_score", "recommend"]
+)
+def test_its_caller_may_declare_that_it_lacks_the_last_items(method, form):
+    score = getattr(model(), method)
+    np.testing.assert_array_equal(score(form(X[:, :10]), pad=True), score(X * (np.arange(40) < 10)))
+    with pytest.raises(BadInput, match="pad=True"):
+        score(form(X[:, :10]))
 
 
 @pytest.mark.parametrize("form", [list, pd.DataFrame])
@@ -46,9 +55,27 @@ def test_a_transposed_matrix_is_refused_though_the_dataset_may_have_been_so_narr
 )
 def test_so_are_item_numbers(rows, other, form):
     with pytest.raises(BadInput, match=other):
-        model(first_width=1).transform(form(rows))
+        model().transform(form(rows))
     padded = np.pad(rows, [(0, 0), (0, 40 - len(rows[0]))])
-    np.testing.assert_array_equal(model(first_width=1).transform(padded), padded[:, :2])
+    np.testing.assert_array_equal(model().transform(padded), padded[:, :2])
+
+
+@pytest.mark.parametrize(
+    ("ids", "kind"),
+    [
+        ([Decimal(7), Decimal(80)], pa.decimal128(38, 0)),
+        ([Decimal("7.00"), Decimal("80.00")], pa.decimal128(10, 2)),
+        ([UUID(int=7).bytes, UUID(int=2**127).bytes], pa.uuid()),
+        ([b"jazz", "müsli".encode()], pa.binary()),
+    ],
+)
+def test_a_reader_takes_the_ids_that_a_load_takes(ids, kind):
+    column = pa.array(ids, kind)
+    table = pa.table({"user": column, "item": column.take([1, 0]), "rating": [2, 3]})
+    names = [str(user) for user in LongTable(table).users]
+    assert read(table) == {names[0]: {names[1]: 2}, names[1]: {names[0]: 3}}
+    scorer = model_of(np.eye(2), np.zeros(2), np.ones(2), names)
+    assert scorer.transform(table).tolist() == [[0, 2], [3, 0]]
 
 
 @pytest.mark.parametrize("use", [read, LongTable, model().transform])

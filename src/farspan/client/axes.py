@@ -142,8 +142,8 @@ class Aligned(FittedTransformer):
         origin = msgspec.structs.replace(axes.origin, version=self.axes_version)
         return axes._replace(origin=origin, variance=self._variance, offset=self.offset_)
 
-    def _transform(self, rows: Rows) -> Doubles:
-        return self.model._transform(rows) @ self.rotation_ + self.offset_
+    def _transform(self, rows: Rows, pad: bool = False) -> Doubles:
+        return self.model._transform(rows, pad) @ self.rotation_ + self.offset_
 
     def _row_labels(self, rows: Rows) -> Any:
         return self.model._row_labels(rows)

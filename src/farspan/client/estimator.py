@@ -22,15 +22,18 @@ class FittedTransformer(ABC):
     _output: str | None = None  # None follows scikit-learn's configuration
 
     @abstractmethod
-    def _transform(self, rows: Any) -> Doubles: ...
+    def _transform(self, rows: Any, pad: bool = False) -> Doubles: ...
 
     @abstractmethod
     def _row_labels(self, rows: Any) -> Any:
         """The pandas index of the result, or None for 0, 1, 2 and so on."""
 
-    def transform(self, rows: Any) -> Any:
-        """The float64 scores (rows, k), after the model's weighting and centring."""
-        scores, sklearn = self._transform(rows), sys.modules.get("sklearn")
+    def transform(self, rows: Any, *, pad: bool = False) -> Any:
+        """The float64 scores (rows, k), after the model's weighting and centring.
+
+        With `pad`, a matrix may lack the last columns, as from before those items were added.
+        """
+        scores, sklearn = self._transform(rows, pad), sys.modules.get("sklearn")
         output = self._output or (sklearn and sklearn.get_config()["transform_output"])
         if output == "pandas":
             names = self.get_feature_names_out()

@@ -43,11 +43,10 @@ class Index:
     """Made by `Model.index`. It pickles, and is safe to share between threads."""
 
     def __init__(
-        self, model: "Model", version: LocalVersion, sample: Rows, n: int, recall: float
+        self, model: "Model", version: LocalVersion, matrix: Any, n: int, recall: float
     ) -> None:
         if not 0 < recall <= 1:
             raise BadInput(f"recall is {recall}, but must be above 0 and at most 1")
-        matrix = model.matrix(sample)
         if (count := matrix.shape[0]) < FEWEST_SAMPLE_ROWS:
             raise BadInput(f"the sample has {count} rows, but needs {FEWEST_SAMPLE_ROWS} or more")
         matrix = matrix[np.random.default_rng(0).permutation(count)[:_MOST_SAMPLE_ROWS]]
@@ -78,9 +77,11 @@ class Index:
                     return
         self._tail, self.probes, self.recall = None, None, 1.0
 
-    def recommend(self, rows: Rows, exclude: Iterable[Item] = ()) -> list[list[Scored]]:
+    def recommend(
+        self, rows: Rows, exclude: Iterable[Item] = (), *, pad: bool = False
+    ) -> list[list[Scored]]:
         """Like `Model.recommend(rows, n)`: for each row, unseen items and their values."""
-        parts = self._parts(self.model.matrix(rows), self.model.names.mask(exclude))
+        parts = self._parts(self.model.matrix(rows, pad=pad), self.model.names.mask(exclude))
         return [picks for best in parts for picks in best.ranked(self.model.names)]
 
     def _reaches(self, recall: float, matrix: Any, exact: Best) -> bool:

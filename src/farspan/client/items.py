@@ -92,7 +92,6 @@ class ItemNames:
 
     def __init__(self, catalogue: Catalogue, width: int, cuts: Collection[Cut] = ()) -> None:
         self.width = width
-        self.first_width = min((cut.first_columns for cut in cuts), default=0)
         self.index_bases = sorted({base for cut in cuts for base in cut.index_bases})
         self._catalogue = catalogue
         self._only_columns: set[int] = set()  # integers that are no other item's name

@@ -1,6 +1,8 @@
 """Reads a table with a user, an item and perhaps a value on each line, with numpy alone."""
 
+from contextlib import suppress
 from datetime import date
+from decimal import Decimal
 from typing import Any
 from uuid import UUID
 
@@ -73,8 +75,10 @@ def column_labels(table: Any) -> list[Any] | None:
 
 def column_values(column: Any) -> NDArray[Any]:
     """A missing value becomes None or NaN."""
-    if getattr(column, "null_count", 0) and hasattr(column, "to_pylist"):
-        return np.array(column.to_pylist(), object)  # Arrow would fill in a dictionary's gaps
+    # Arrow would fill in a dictionary's gaps, and give a UUID as its bytes.
+    is_uuid = getattr(getattr(column, "type", None), "extension_name", None) == "arrow.uuid"
+    if (is_uuid or getattr(column, "null_count", 0)) and hasattr(column, "to_pylist"):
+        return np.array(column.to_pylist(), object)
     return np.asarray(column)
 
 
@@ -116,14 +120,24 @@ def _distinct(ids: NDArray[Any], role: str) -> tuple[list[Any], NDArray[np.int64
         ids = ids.astype(np.int64)
     places: dict[Any, int] = {}
     positions = np.array([places.setdefault(one, len(places)) for one in ids.tolist()], np.int64)
-    for one, place in places.items():
+    spellings = [_as_loaded(one) for one in places]
+    for place, one in enumerate(spellings):
         if isinstance(one, bool) or not isinstance(one, str | int | np.integer | UUID) or one == "":
             line = (positions == place).argmax()
             raise BadInput(
                 f"the table, row {line + 1}: the {role} is {one!r}, not text or a whole number"
             )
     texts: dict[str, int] = {}  # a load takes 7 and "7" for one id
-    merged = np.array([texts.setdefault(str(one), len(texts)) for one in places], np.int64)
-    spellings = list(places)
+    merged = np.array([texts.setdefault(str(one), len(texts)) for one in spellings], np.int64)
     firsts = np.unique(merged, return_index=True)[1]
     return [spellings[first] for first in firsts], merged[positions]
+
+
+def _as_loaded(one: Any) -> Any:
+    """A load takes a whole decimal, as warehouses write ids, for an integer, and bytes for text."""
+    if isinstance(one, Decimal) and one.is_finite() and one == one.to_integral_value():
+        return int(one)
+    if isinstance(one, bytes):
+        with suppress(UnicodeDecodeError):
+            return one.decode()
+    return one

@@ -20,16 +20,16 @@ _LONG_WIDTH = 4  # columns: the user, the item, the value and a time
 _COLUMN_NUMBER = re.compile(r"[0-9]{1,18}")
 
 
-def as_matrix(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
+def as_matrix(rows: Rows, names: ItemNames, allow_unknown: bool, pad: bool = False) -> Any:
     """A checked float64 CSR copy, with duplicates summed and no stored zeros.
 
-    It has D columns, and then, if they are allowed, one for each unknown item. Rows with fewer
-    columns are from before the last items were added, and so lack those.
+    It has D columns, and then, if they are allowed, one for each unknown item. With `pad`, a
+    matrix may have fewer columns, as from before the last items were added.
     """
     import scipy.sparse
 
     try:
-        matrix = scipy.sparse.csr_array(_read(rows, names, allow_unknown))
+        matrix = scipy.sparse.csr_array(_read(rows, names, allow_unknown, pad))
         matrix.check_format(full_check=True)
     except (TypeError, ValueError) as error:
         raise BadInput(
@@ -39,7 +39,7 @@ def as_matrix(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
     width = matrix.shape[1]
     if width > names.width and not allow_unknown:
         raise BadInput(f"the rows have {width} columns, but the version has {names.width}")
-    _check_wide_enough(width, names)
+    _check_wide_enough(width, names, pad)
     matrix.resize(matrix.shape[0], max(width, names.width))
     matrix.sum_duplicates()
     matrix.eliminate_zeros()
@@ -49,48 +49,15 @@ def as_matrix(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
     return matrix
 
 
-def _check_wide_enough(width: int, names: ItemNames) -> None:
-    """No matrix is from before the dataset was declared, and a very narrow one is a table."""
-    is_table = not names.first_width and width <= _LONG_WIDTH < names.width // _LONG_WIDTH
-    if is_table or width < min(names.first_width, names.width):
+def _check_wide_enough(width: int, names: ItemNames, pad: bool) -> None:
+    """A narrow matrix may also be transposed, lists of item numbers, or a table of ids."""
+    if width < names.width and not pad:
         raise BadInput(
-            f"the rows have {width} columns, but the version has {names.width}, and a matrix needs "
-            "one for each item; pass lists of items as {item: 1}, and a table of users and items "
-            "as `farspan.LongTable(table, user_column=..., item_column=...)`"
+            f"the rows have {width} columns, but the version has {names.width}. If they are "
+            "from before new items were added, pass `pad=True`. A matrix needs a row for each user "
+            "and a column for each item; pass lists of items as {item: 1}, and a table of users "
+            "and items as `farspan.LongTable(table, user_column=..., item_column=...)`"
         )
-
-
-def _one_reading(rows: Any, names: ItemNames) -> Any:
-    """A narrow matrix is from before the last items were added, unless it may be something else."""
-    count, width = rows.shape
-    if not (count and 0 < width < names.width):
-        return rows
-    _check_wide_enough(width, names)
-    other = "transposed" if count == names.width else None
-    if isinstance(rows, np.ndarray) and not other:
-        other = _other_reading(rows, names)
-    if other:
-        raise BadInput(
-            f"the rows have {width} columns, but the version has {names.width}, so they may be "
-            f"{other}, or from before new items were added; in that case, pad them with zeros to "
-            "the version's width, as with a sparse matrix's `resize`"
-        )
-    return rows
-
-
-def _other_reading(rows: NDArray[np.float64], names: ItemNames) -> str | None:
-    def are_numbers(values: NDArray[np.float64]) -> bool:
-        return bool(((values >= 0) & (values == np.floor(values))).all())
-
-    width, ids = rows.shape[1], rows[:, :2]
-    is_slim = 1 < width <= _LONG_WIDTH < names.width // _LONG_WIDTH
-    if is_slim and are_numbers(ids) and ids.max() >= _LONG_WIDTH:
-        return "a table of users and items, which needs `farspan.LongTable`"
-    # A row's counts repeat, above all 0, and its items do not. The first row rules most out.
-    distinct = all(are_numbers(part) and np.diff(np.sort(part)).all() for part in (rows[:1], rows))
-    if distinct and width <= rows.max() <= names.width:
-        return "lists of items, which need to be {item: 1}"
-    return None
 
 
 def row_labels(rows: Rows, names: ItemNames) -> Any:
@@ -107,7 +74,7 @@ def _as_table(rows: Rows, names: ItemNames) -> Rows:
     return LongTable(rows) if _is_long(rows, names) else rows
 
 
-def _read(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
+def _read(rows: Rows, names: ItemNames, allow_unknown: bool, pad: bool) -> Any:
     import scipy.sparse
 
     def entries(count: int, row: Any, columns: NDArray[np.int64], values: Any) -> Any:
@@ -116,7 +83,7 @@ def _read(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
 
     if scipy.sparse.issparse(rows):
         _check_numbers(rows.dtype)
-        return _one_reading(_two_dimensional(rows).astype(np.float64), names)
+        return _two_dimensional(rows).astype(np.float64)
     if isinstance(rows, Mapping):
         raise BadInput("rows must be a list of {item: value}; put a single row in a list")
     rows = _as_table(rows, names)
@@ -125,9 +92,7 @@ def _read(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
         columns = names.columns(items, allow_unknown)[rows.item_positions]
         return entries(len(rows.users), rows.rows, columns, rows.values)
     if (labels := column_labels(rows)) is not None:
-        columns = _label_columns(labels, names, allow_unknown)
-        if labels == list(range(len(labels))):
-            _one_reading(_table_values(rows), names)
+        columns = _label_columns(labels, names, allow_unknown, pad)
         users = [label for label, role in usual_roles(rows).items() if role == "user"]
         users += pandas_index(getattr(rows, "schema", None))[0]
         # A pivot may have its users beside its items, and they are no unknown item.
@@ -143,11 +108,12 @@ def _read(rows: Rows, names: ItemNames, allow_unknown: bool) -> Any:
             columns = names.columns(labels, allow_unknown)
         else:
             distinct = list(dict.fromkeys(labels))
-            found = dict(zip(distinct, _label_columns(distinct, names, allow_unknown), strict=True))
+            places = _label_columns(distinct, names, allow_unknown, pad)
+            found = dict(zip(distinct, places, strict=True))
             columns = np.array([found[label] for label in labels], np.int64)
         row = np.repeat(np.arange(len(rows)), [len(row) for row in labelled])
         return entries(len(rows), row, columns, [value for row in labelled for _, value in row])
-    return _one_reading(_two_dimensional(_numbers(rows)), names)
+    return _two_dimensional(_numbers(rows))
 
 
 def _is_long(rows: Rows, names: ItemNames) -> bool:
@@ -200,7 +166,9 @@ def _labelled_rows(rows: Sequence[Any]) -> list[list[tuple[Any, Any]]] | None:
     return labelled if len(labelled) == len(rows) else None
 
 
-def _label_columns(labels: list[Any], names: ItemNames, allow_unknown: bool) -> NDArray[np.int64]:
+def _label_columns(
+    labels: list[Any], names: ItemNames, allow_unknown: bool, pad: bool
+) -> NDArray[np.int64]:
     """The column that each of a table's labels stands for."""
     if not all(isinstance(x, str | int | np.integer) and not isinstance(x, bool) for x in labels):
         raise BadInput("each column's label must be an item's name or a whole number")
@@ -208,7 +176,7 @@ def _label_columns(labels: list[Any], names: ItemNames, allow_unknown: bool) -> 
     if labels and labels == positions.tolist():  # as in a frame that was made from an array
         named = names.columns(map(str, labels), True) if names.has_catalogue else positions
         if ((named >= names.width) | (named == positions)).all():
-            _check_wide_enough(len(labels), names)
+            _check_wide_enough(len(labels), names, pad)
             return positions
     if not names.has_catalogue and any(names.index_bases):
         raise BadInput(

@@ -185,9 +185,9 @@ class Model(FittedTransformer):
         """As `lookup`, by column index even where the items' names are numbers."""
         return self._source.items(self.names.indices(columns))
 
-    def matrix(self, rows: Rows) -> Any:
+    def matrix(self, rows: Rows, *, pad: bool = False) -> Any:
         """Rows of any form as a CSR array (rows, D) of their raw values."""
-        matrix = as_matrix(rows, self.names, self.ignore_unknown)
+        matrix = as_matrix(rows, self.names, self.ignore_unknown, pad)
         width = self.n_features_in_
         return matrix[:, :width] if matrix.shape[1] > width else matrix
 
@@ -210,8 +210,8 @@ class Model(FittedTransformer):
         aligned = Aligned(self, axes.axes() if isinstance(axes, Model) else axes)
         return aligned.set_output(transform=self._output)
 
-    def _transform(self, rows: Rows) -> Doubles:
-        return self._scores(*self._weighted(rows))
+    def _transform(self, rows: Rows, pad: bool = False) -> Doubles:
+        return self._scores(*self._weighted(rows, pad))
 
     def _row_labels(self, rows: Rows) -> Any:
         return row_labels(rows, self.names)
@@ -223,23 +223,23 @@ class Model(FittedTransformer):
             raise BadInput(f"scores have shape {z.shape}, but need (rows, {self.n_components_})")
         return np.hstack([z @ block.components.T + block.mean for _, block in self.blocks()])
 
-    def reconstruction_error(self, rows: Rows) -> Doubles:
+    def reconstruction_error(self, rows: Rows, *, pad: bool = False) -> Doubles:
         """Each row's squared distance from the model's subspace, also called Q or SPE."""
-        x, block = self._weighted(rows)
+        x, block = self._weighted(rows, pad)
         scores = self._scores(x, block)
         error: Doubles = self._distances(x, block) - (scores @ self._inverse_gram * scores).sum(
             axis=1
         )
         return error.clip(min=0)
 
-    def t_squared(self, rows: Rows) -> Doubles:
+    def t_squared(self, rows: Rows, *, pad: bool = False) -> Doubles:
         """Hotelling's T-squared of each row, over the components that have any variance."""
         variance = self.explained_variance_
         real = variance > _ZERO_VARIANCE * variance[0]
-        result: Doubles = np.square(self._transform(rows)[:, real]) @ (1 / variance[real])
+        result: Doubles = np.square(self._transform(rows, pad)[:, real]) @ (1 / variance[real])
         return result
 
-    def fraud_score(self, rows: Rows) -> Doubles:
+    def fraud_score(self, rows: Rows, *, pad: bool = False) -> Doubles:
         """How badly each row's items go together: about 1 for random items, and less for real ones.
 
         It is 1, less the mean correlation between pairs of the row's known items, plus the share
@@ -247,7 +247,7 @@ class Model(FittedTransformer):
         round. Busy users make all items correlate, so a row's product with the mean is held fixed.
         Where real rows have many unresolved items too, those only count as uncorrelated.
         """
-        matrix = as_matrix(rows, self.names, allow_unknown=True)
+        matrix = as_matrix(rows, self.names, allow_unknown=True, pad=pad)
         x, block = self._narrowed(matrix[:, : self.n_features_in_].sign())
         directions = self._directions(block.components, apart_from=self._mean_scores)
         own = abs(x) @ np.einsum("ij,ij->i", directions, directions, dtype=np.float64)
@@ -260,20 +260,26 @@ class Model(FittedTransformer):
         return score
 
     def recommend(
-        self, rows: Rows, n: int = 10, exclude_seen: bool = True, exclude: Iterable[Item] = ()
+        self,
+        rows: Rows,
+        n: int = 10,
+        exclude_seen: bool = True,
+        exclude: Iterable[Item] = (),
+        *,
+        pad: bool = False,
     ) -> list[list[Scored]]:
         """For each row, the `n` items with the highest reconstructed value, best first.
 
         None is among `exclude`, which may also have items that the version lacks.
         """
-        barred = self.names.mask(exclude)
-        return self.best_items(self.matrix(rows), n, exclude_seen, barred).ranked(self.names)
+        barred, matrix = self.names.mask(exclude), self.matrix(rows, pad=pad)
+        return self.best_items(matrix, n, exclude_seen, barred).ranked(self.names)
 
-    def index(self, sample: Rows, n: int = 10, recall: float = 0.95) -> Index:
+    def index(self, sample: Rows, n: int = 10, recall: float = 0.95, *, pad: bool = False) -> Index:
         """A faster `recommend`, tuned to give rows like `sample` that share of their top `n`."""
         local = self.download()
         assert isinstance(local._source, LocalVersion)
-        return Index(local, local._source, sample, n, recall)
+        return Index(local, local._source, self.matrix(sample, pad=pad), n, recall)
 
     def best_items(
         self, matrix: Any, n: int, exclude_seen: bool = True, barred: Mask | None = None
@@ -354,8 +360,8 @@ class Model(FittedTransformer):
         x = type(matrix)((matrix.data, indices, matrix.indptr), (matrix.shape[0], len(used)))
         return x, self._source.items(used)
 
-    def _weighted(self, rows: Rows) -> tuple[Any, Parameters]:
-        x, block = self._narrowed(self.matrix(rows))
+    def _weighted(self, rows: Rows, pad: bool) -> tuple[Any, Parameters]:
+        x, block = self._narrowed(self.matrix(rows, pad=pad))
         values = weigh(x.indptr, x.indices, x.data, self.manifest.model.weighting, block.idf)
         x.data = values.astype(np.float64, copy=False)
         return x, block
