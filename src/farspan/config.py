@@ -15,7 +15,6 @@ from farspan.errors import BadInput
 from farspan.specs import MAX_SITES, Name, Policy, Spec, old_policy_words, plain_words
 
 FORMAT_VERSION = 1
-COPIES = 2  # the nodes that hold each file of rows, block, message and line of the ledger
 MIN_NODES = 3
 MAX_NODES = 64
 MIB = 2**20

@@ -52,7 +52,13 @@ class Placement:
 
         Zones without a copy come first. If too few of them are up, a zone gets a second copy.
         """
-        free = [node for node in live if node in self.nodes and node not in holders]
+        return self._fill(holders, [n for n in live if n in self.nodes and n not in holders])
+
+    def best(self, holders: Iterable[str]) -> list[str]:
+        """Those to keep, if a file has more copies than it needs. The first are preferred."""
+        return self._fill((), list(holders))
+
+    def _fill(self, holders: Collection[str], free: list[str]) -> list[str]:
         held, chosen = set(map(self.zone_of, holders)), []
         for node in free:
             if len(held) < self.wanted and self.zone_of(node) not in held:

@@ -1,6 +1,7 @@
 """The gateway's index of one job's messages at its site.
 
-A new message can be read and sent at once, from memory. It goes to two disks in the background.
+A new message can be read and sent at once, from memory. It goes to two disks in the background,
+in two zones if it can. It can be made again, so a site with three copies gives it no third.
 """
 
 import asyncio
@@ -11,8 +12,8 @@ from collections.abc import Callable, Sequence
 
 from farspan.border.messages import MessageName
 from farspan.border.store import KEEP, NAMES, READ, Message, Store, Where, packed
-from farspan.config import COPIES
 from farspan.errors import Refused, Unavailable
+from farspan.placement import MIN_COPIES
 from farspan.sitelog.host import Host
 
 COPY_BATCH_BYTES = 4 * 2**20
@@ -147,17 +148,23 @@ class MessageIndex:
         roomy = shutil.disk_usage(self._host.config.data_dir).free > SPARE_DISK_BYTES
         return [self._node, *nodes] if roomy else [*nodes, self._node]
 
+    def _second_places(self, holder: str | None) -> list[str]:
+        """`_places`, with the holder's zone last."""
+        zone_of = self._host.log.placement().zone_of
+        nodes = [node for node in self._places() if node != holder]
+        return sorted(nodes, key=lambda node: bool(holder and zone_of(node) == zone_of(holder)))
+
     def _check(self, name: MessageName) -> None:
         self._single[name] = None
         self._work.set()
 
     async def _load_enough(self, group: asyncio.TaskGroup) -> None:
-        """Messages have two copies, so one silent node, such as a paused gateway, can wait."""
-        others = [group.create_task(self._load(node)) for node in self._live]
+        """Messages have two copies, so one silent zone, such as a paused gateway's, can wait."""
+        others = {node: group.create_task(self._load(node)) for node in self._live}
         await self._load(self._node)
-        while waiting := [load for load in others if not load.done()]:
-            heard = sum(load.done() and load.result() for load in others)
-            if heard and len(others) - heard < COPIES:
+        while waiting := [load for load in others.values() if not load.done()]:
+            silent = [node for node, load in others.items() if not (load.done() and load.result())]
+            if len(silent) < len(others) and not self._host.log.placement().is_enough(silent):
                 return
             await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
 
@@ -220,7 +227,7 @@ class MessageIndex:
                 holder, batch = await self._next_batch()
                 try:
                     if batch:
-                        await self._keep([n for n in self._places() if n != holder], batch)
+                        await self._keep(self._second_places(holder), batch)
                 except Unavailable:
                     self._single.update((name, None) for name, _ in batch)
                     await asyncio.sleep(RETRY_S)
@@ -237,7 +244,7 @@ class MessageIndex:
             del self._single[name]
             if not holders and name in self._unwritten:
                 continue  # made again, and queued again once it is written
-            if len(holders) < COPIES and (message := await self.read(name)) is not None:
+            if len(holders) < MIN_COPIES and (message := await self.read(name)) is not None:
                 holder = holders[0] if holders else holder
                 batch.append((name, message))
                 if (size_bytes := size_bytes + len(message.payload)) > COPY_BATCH_BYTES:

@@ -1,4 +1,4 @@
-"""Writes the audit ledger at the gateway. A payload leaves only once its line is on two disks."""
+"""Writes the audit ledger at the gateway. A payload leaves only once its line is stored."""
 
 import asyncio
 import secrets
@@ -9,7 +9,6 @@ from farspan.border.api import LEDGER_HEADER, Crossing
 from farspan.border.lines import checked_line
 from farspan.border.segments import APPEND, Piece
 from farspan.concurrency import Wakeup, together
-from farspan.config import COPIES
 from farspan.errors import FarspanError
 from farspan.sitelog.host import Host
 
@@ -29,15 +28,21 @@ class _Segment:
         self.lines = bytearray(LEDGER_HEADER)
         self._copied: dict[str, int] = {}
         self._due: dict[str, int] = {}  # for each keeper that is being written to
+        self._failing: set[str] = set()  # those whose last write failed
         self._progress = Wakeup()
 
     async def flush(self, hurry: bool) -> None:
-        """Wait until two keepers have the lines. In a hurry, ask a third only if one is slow."""
+        """Wait until enough keepers have the lines. In a hurry, ask more only if one is slow."""
         length = len(self.lines)
         started_at = monotonic()
-        while sum(copied >= length for copied in self._copied.values()) < COPIES:
-            few = hurry and monotonic() - started_at < HEDGE_S
-            self._copy_to(self._keepers()[: COPIES if few else None], length)
+        while True:
+            placement, keepers = self._host.log.placement(), self._keepers()
+            holders = [node for node, copied in self._copied.items() if copied >= length]
+            targets = placement.targets(holders, (n for n in keepers if n not in self._failing))
+            if not targets and placement.is_enough(holders):
+                break
+            few = hurry and targets and monotonic() - started_at < HEDGE_S
+            self._copy_to(targets if few else keepers, length)
             await self._progress.wait(HEDGE_S if few else RETRY_S)
         if not hurry:
             self._copy_to(self._keepers(), length)
@@ -59,8 +64,11 @@ class _Segment:
             while (offset := self._copied.get(node, 0)) < self._due[node]:
                 piece = Piece(self._name, offset, bytes(self.lines[offset:]))
                 self._copied[node] = await self._host.rpc.call(node, APPEND, piece, CALL_TIMEOUT_S)
+                self._failing.discard(node)
                 self._progress.fire()
         except FarspanError:
+            self._failing.add(node)
+            self._progress.fire()
             await asyncio.sleep(RETRY_S)
         finally:
             del self._due[node]
@@ -75,7 +83,7 @@ class Ledger:
         self._gathering: set[_Segment] = set()  # those with lines that may be in memory only
 
     async def record(self, crossings: Iterable[Crossing]) -> None:
-        """Add lines, and wait until two nodes have them."""
+        """Add lines, and wait until enough nodes have them."""
         await self._add(crossings).flush(hurry=True)
 
     def note(self, crossing: Crossing) -> None:
@@ -83,7 +91,7 @@ class Ledger:
         self._add([crossing])
 
     async def flush(self) -> None:
-        """Wait until two nodes have every line, also of a segment that has just filled up."""
+        """Wait until enough nodes have every line, also of a segment that has just filled up."""
         await together(segment.flush(hurry=False) for segment in self._gathering)
 
     def _add(self, crossings: Iterable[Crossing]) -> _Segment:

@@ -13,7 +13,6 @@ from msgspec import Struct
 
 from farspan.border.lines import first_difference, sound_length
 from farspan.concurrency import wait_at_most
-from farspan.config import COPIES
 from farspan.disk import make_folder, sync_path, writing_to
 from farspan.errors import Conflict, NotFound, Unavailable
 from farspan.failpoints import failpoint
@@ -73,10 +72,10 @@ class Segments:
         heard = await self._survey()
         if (wanted := heard.get(node)) is None:  # it may have any of them
             wanted = {segment: length for segment, (length, _) in _longest(heard).items()}
-        members = self._host.log.members().items()
-        lasting = [heard.get(n, {}) for n, member in members if n != node and not member.draining]
+        placement = self._host.log.placement()
+        others = (placement.nodes & heard.keys()) - {node}
         return sum(
-            sum(held.get(segment, 0) >= length for held in lasting) < COPIES
+            not placement.is_safe([n for n in others if heard[n].get(segment, 0) >= length])
             for segment, length in wanted.items()
         )
 
@@ -86,8 +85,10 @@ class Segments:
         calls = [self._host.rpc.call(node, LENGTHS, None) for node in nodes]
         answers = await asyncio.gather(*calls, return_exceptions=True)
         heard = {node: a for node, a in zip(nodes, answers, strict=True) if isinstance(a, dict)}
-        silent = [node for node, member in members.items() if member.keeper and node not in heard]
-        if len(silent) > 1 or not heard:
+        keepers = [node for node, member in members.items() if member.keeper]
+        silent, placement = [n for n in keepers if n not in heard], self._host.log.placement()
+        fewest = min(placement.wanted, len(keepers) // 2 + 1)  # a gateway has a quorum to write to
+        if not heard or (len(silent) >= fewest and placement.is_enough(silent)):
             raise Unavailable(f"the ledger may be incomplete without keepers {', '.join(silent)}")
         return heard
 

@@ -56,8 +56,11 @@ def _describe(status: SiteStatus) -> str:
     page = f" (page: https://{address}/)" if address else ""
     parts = [f"site {status.site}: {verdict}, as node {status.node} sees it{page}"]
     parts += [printable(f"{p.severity}: {p.cause}\n  {p.advice}") for p in status.problems]
+    if survival := status.survival:
+        margin = f"With {survival.copies} copies, it can now lose {survival.now}."
+        parts.append("\n".join([margin, *survival.limits]))
     sections = [
-        (["node", "state", "role", "address", "free disk", "device"], _nodes(status)),
+        (["node", "state", "role", "address", "free disk", "device", "zone"], _nodes(status)),
         (["link to", "state", "round trip", "speed to here"], _links(status)),
         (
             ["dataset", "owner", "columns", "batches", "stored", "exposure budget"],
@@ -78,6 +81,7 @@ def _nodes(status: SiteStatus) -> Rows:
             node.address,
             describe_bytes(node.health.free_disk_bytes) if node.health else UNKNOWN,
             node.health.device if node.health else UNKNOWN,
+            node.zone or UNKNOWN,
         ]
         for node in status.nodes
     ]

@@ -39,7 +39,7 @@ class MemberStatus(Struct, frozen=True, kw_only=True):
     leader: bool
     keeper: bool
     draining: bool
-    needed_for: int  # batches and blocks that would have under two copies without it
+    needed_for: int  # batches and blocks that would be short of copies without it
 
 
 class AddNode(Spec, frozen=True):

@@ -15,7 +15,7 @@ logger = logging.getLogger(__name__)
 
 
 class Members:
-    """``needed_for(node)`` counts what would have under two copies without that node.
+    """``needed_for(node)`` counts what would be short of copies without that node.
 
     ``outdate_copies()`` keeps a node that has not heard of a drain from adding to that count.
     """

@@ -36,7 +36,7 @@ LINK_FIELDS = [
 DATASET_FIELDS = [
     ("dataset_batches", "batches", "Receipts given"),
     ("dataset_stored_bytes", "stored_bytes", "Of one copy"),
-    ("dataset_files_short_of_copies", "short_of_copies", "With under two copies on live nodes"),
+    ("dataset_files_short_of_copies", "short_of_copies", "In too few live nodes or zones"),
     ("dataset_files_unreadable", "unreadable", "With no copy on a live node"),
 ]
 EXPOSURE_FIELDS = [
@@ -122,6 +122,13 @@ class _Reading:
         severities = [problem.severity for problem in site.problems]
         problems = {severity: severities.count(severity) for severity in ("critical", "warning")}
         yield _family("problems", "As `farspan status` lists them", "severity", problems)
+        if survival := site.survival:
+            for name, meaning, value in [
+                ("survives_disks", "How many the site could lose now", survival.now.disks),
+                ("survives_zone", "1 if the site could lose any zone now", survival.now.zone),
+                ("files_short_of_copies", "Of rows and versions", survival.short_of_copies),
+            ]:
+                yield GaugeMetricFamily(f"farspan_{name}", meaning, float(value))
         yield _family("jobs", "Recent jobs", "state", Counter(job.state for job in site.jobs))
         yield from _fields(LINK_FIELDS, "peer", site.links)
         yield from _fields(DATASET_FIELDS, "dataset", {each.name: each for each in site.datasets})

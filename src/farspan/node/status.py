@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import Counter
 from importlib import resources
 from typing import Annotated
 
@@ -18,8 +19,16 @@ from farspan.jobs.service import JobService
 from farspan.jobs.status import setbacks
 from farspan.node.api import Health
 from farspan.node.process import Process
-from farspan.node.status_api import DatasetStatus, NodeState, NodeStatus, Problem, SiteStatus
+from farspan.node.status_api import (
+    DatasetStatus,
+    NodeState,
+    NodeStatus,
+    Problem,
+    SiteStatus,
+    Survival,
+)
 from farspan.node.status_problems import find_problems
+from farspan.node.survival import assess
 from farspan.rows.service import RowService
 from farspan.sitelog.api import Member
 from farspan.sitelog.host import Host
@@ -98,6 +107,7 @@ class Status:
             setbacks=setbacks(site),
             losses=self._jobs.sites.losses(),
             sites=sites,
+            survival=self._survival(nodes),
         )
         status.problems.extend(find_problems(status))
         status.problems.extend(
@@ -125,7 +135,17 @@ class Status:
             role="leader" if node == log.leader else "keeper" if member.keeper else "follower",
             threads=threads,
             health=health,
+            zone=log.placement().zones.get(node),
         )
+
+    def _survival(self, nodes: list[NodeStatus]) -> Survival:
+        """A node that is not ready may have lost copies that the log still lists."""
+        log = self._host.log
+        ready = {node.node for node in nodes if node.state in ("up", "draining")}
+        files = Counter(tuple(f.intact_on(ready)) for f in self._rows.store.state.files.values())
+        files.update(tuple(ready.intersection(each)) for each in self._versions.holders())
+        keepers = {node for node, member in log.members().items() if member.keeper}
+        return assess(log.placement(), keepers, ready, files)
 
     async def _links(self, within_s: float) -> dict[str, LinkState]:
         if leader := self._host.log.leader:

@@ -22,6 +22,7 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     threads: int | None  # None: it has never joined
     health: Health | None  # None: it does not answer the node that was asked
     checkup: Checkup | None = None
+    zone: str | None = None
 
 
 class DatasetStatus(Struct, frozen=True, kw_only=True):
@@ -33,6 +34,28 @@ class DatasetStatus(Struct, frozen=True, kw_only=True):
     short_of_copies: int  # files
     unreadable: int
     exposure: Standing | None = None  # None: the site's policy is open
+
+
+class Margin(Struct, frozen=True):
+    """What a site can lose at once, while it keeps all its data and goes on working."""
+
+    disks: int  # any so many
+    zone: bool  # or any one zone
+
+    def __str__(self) -> str:
+        disks = ("no disk", "any one disk", "any two disks")[self.disks]
+        return f"{disks}, or any one zone" if self.zone else disks
+
+
+class Survival(Struct, frozen=True, kw_only=True):
+    """The site's margin now, and what its settings give it when all is well."""
+
+    copies: int
+    zones: list[str]
+    now: Margin
+    healthy: Margin
+    short_of_copies: int  # files and blocks with too few copies, or in too few zones
+    limits: list[str] = []  # why its zones or its third copy give it less than they could
 
 
 class Problem(Struct, frozen=True):
@@ -59,4 +82,5 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     setbacks: dict[str, JobStatus | None] = {}  # by model: its last job, which published nothing
     losses: list[Loss] = []  # of every site
     sites: Sites | None = None
+    survival: Survival | None = None
     problems: list[Problem] = []  # gravest first

@@ -2,10 +2,10 @@
 
 from collections.abc import Iterator
 
-from farspan.config import COPIES
 from farspan.jobs.api import loss_finding
 from farspan.jobs.checkup import parted
 from farspan.node.status_api import NodeStatus, Problem, SiteStatus
+from farspan.placement import MIN_COPIES, Placement
 
 LOW_DISK_BYTES = 2**30
 CERTIFICATE_NOTICE_DAYS = 30
@@ -20,7 +20,7 @@ DAY_S = 86_400
 def find_problems(status: SiteStatus) -> list[Problem]:
     problems = [*_of_site(status), *_of_links(status), *_of_data(status), *_of_jobs(status)]
     problems += [*_of_federation(status), *_of_disks(status), *_of_local_links(status)]
-    problems += _of_budgets(status)
+    problems += [*_of_budgets(status), *_of_survival(status)]
     for node in status.nodes:
         problems += _of_node(status, node)
     return sorted(problems, key=lambda problem: problem.severity != "critical")
@@ -107,7 +107,9 @@ def _of_disks(status: SiteStatus) -> Iterator[Problem]:
             )
     writing = [node for node in answering if node.node not in failing]
     keepers, kept = (sum(n.role != "follower" for n in each) for each in (status.nodes, writing))
-    if failing and (len(writing) < COPIES or 2 * kept <= keepers):
+    zones = {node.node: node.zone for node in status.nodes if node.zone}
+    placement = Placement(frozenset(node.node for node in status.nodes), zones)
+    if failing and (not placement.is_enough([n.node for n in writing]) or 2 * kept <= keepers):
         cause = (
             f"too few nodes of site {status.site} can write, so it saves no rows and runs no jobs"
         )
@@ -155,6 +157,21 @@ def _of_links(status: SiteStatus) -> Iterator[Problem]:
             yield Problem("warning", subject, cause, "Check NTP: cutoffs are times of day.")
 
 
+def _of_survival(status: SiteStatus) -> Iterator[Problem]:
+    """A site without zones or a third copy has no margin that other problems do not describe."""
+    survival = status.survival
+    if not survival or not (survival.zones or survival.copies > MIN_COPIES):
+        return
+    causes = []
+    if survival.now != survival.healthy:
+        causes.append(f"can now lose {survival.now}, and not {survival.healthy}")
+    if count := survival.short_of_copies:
+        causes.append(f"has {count} files with too few copies, or in too few zones")
+    if causes:
+        advice = "It makes that good by itself once its nodes are up. Stop no others until then."
+        yield Problem("warning", status.site, f"site {status.site} {'; it '.join(causes)}", advice)
+
+
 def _of_data(status: SiteStatus) -> Iterator[Problem]:
     stores = [(f"dataset {d.name}", d.unreadable, d.short_of_copies) for d in status.datasets]
     stores += [
@@ -168,7 +185,7 @@ def _of_data(status: SiteStatus) -> Iterator[Problem]:
             advice = "Start the nodes that are down. For lost rows, see `farspan dataset show`."
             yield Problem("critical", subject, cause, advice)
         elif short:
-            cause = f"part of {subject} has only one copy on nodes that are up"
+            cause = f"part of {subject} is short of copies on nodes that are up"
             advice = "The site copies it again by itself. Stop no other node until then."
             yield Problem("warning", subject, cause, advice)
 

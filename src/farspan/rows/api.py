@@ -322,7 +322,7 @@ class Holdings(Struct, frozen=True):
     last_receipt_index: int  # 0 if there is none
     segments: int
     stored_bytes: int  # of one copy
-    short_of_copies: int  # files with fewer than two copies on live nodes
+    short_of_copies: int  # files with too few copies, or in too few zones, on live nodes
     unreadable: int  # files with no copy on a live node
     history_from_us: int  # the earliest cutoff that a new job may ask for
     seals: list[Seal]

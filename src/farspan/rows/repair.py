@@ -1,4 +1,4 @@
-"""Makes copies again when they are lost, corrupt, or on a node that is away or leaving.
+"""Replaces copies that are lost, corrupt, in one zone, or on a node that is away or leaving.
 
 With nothing else to do, it moves one copy of each compacted file to the node that jobs read it at.
 """
@@ -7,15 +7,15 @@ import asyncio
 import logging
 import random
 import time
+from functools import cache
 
-from farspan.config import COPIES
 from farspan.dataflow.homes import home
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows.commands.upkeep import Recopied
 from farspan.rows.records import SLOTS
 from farspan.rows.state import File
-from farspan.rows.store import CALL_TIMEOUT_S, Store, Whole
+from farspan.rows.store import CALL_TIMEOUT_S, CHECK, Store, Whole
 from farspan.rows.timing import Timing
 from farspan.transport.api import Method
 
@@ -50,27 +50,36 @@ class Repairer:
             await asyncio.sleep(ticks * timing.tick_s)
             now_s, live = time.monotonic(), log.live()
             seen_s = {n: now_s if n in live else seen_s.get(n, now_s) for n in log.members()}
-            safe = {
+            lasting = {
                 node
                 for node, member in log.members().items()
                 if not member.draining and now_s - seen_s[node] <= timing.repair_after_s
             }
-            if looked_at == (view := (log.applied_index, safe, live)):
+            if looked_at == (view := (log.applied_index, lasting, live)):
                 continue
-            repairs = self._plan(safe, live) or self._plan_moves(live)
+            repairs = self._plan(lasting, live) or self._plan_moves(live)
             results = await asyncio.gather(*(self._repair(*repair) for repair in repairs))
             looked_at = None if repairs else view
             ticks = min(2 * ticks, LONGEST_BACKOFF_TICKS) if repairs and not any(results) else 1
 
-    def _plan(self, safe: set[str], live: list[str]) -> list[tuple[str, str]]:
-        """(source node, file) for some of the files that lack a safe copy."""
-        repairs = []
-        for name, file in self._store.state.files.items():
-            intact = _intact(file)
-            if len(safe.intersection(intact)) < COPIES:
-                sources = [node for node in intact if node in live]
-                if sources:
-                    repairs.append((max(sources, key=safe.__contains__), name))
+    def _plan(self, lasting: set[str], live: list[str]) -> list[tuple[str, str]]:
+        """(source node, file) for some of the files that could be safer, or have extra copies."""
+        placement = self._host.log.placement()
+
+        @cache
+        def source(intact: tuple[str, ...], listed: int) -> str | None:
+            holders = lasting.intersection(intact)
+            extra = listed > placement.wanted and len(holders) >= placement.wanted
+            if not extra and not placement.targets(holders, live):
+                return None
+            sources = (node for node in intact if node in live)
+            return max(sources, key=lasting.__contains__, default=None)
+
+        repairs = [
+            (node, name)
+            for name, file in self._store.state.files.items()
+            if (node := source(_intact(file), len(file.copies)))
+        ]
         return random.sample(repairs, min(len(repairs), REPAIRS_A_PASS))
 
     def _plan_moves(self, live: list[str]) -> list[tuple[str, str, str]]:
@@ -106,13 +115,36 @@ class Repairer:
                 raise Unavailable(f"node {node} does not hold it")
             before = dict(file.copies)
             content = await store.read_own(Whole(before[node], file.digest))
-            kept = {node: before[node]} if node in store.open_nodes() else {}
-            avoid = [other for other in store.open_nodes() if other != to] if to else list(kept)
-            after = kept | await store.write(content, COPIES - len(kept), avoid)
+            sound = await self._sound_holders(file)
+            placement = self._host.log.placement()
+            new = await store.write(content, placement.targets([to], sound) if to else sound, to)
+        kept = placement.best(dict.fromkeys([*new, *sound]))
+        # While the file is short, a copy on a node that is away or leaving is better than none.
+        away = set(self._host.log.members()).difference(store.open_nodes(), kept)
+        kept += file.intact_on(away & before.keys())[: placement.wanted - len(kept)]
+        after = {each: (before | new)[each] for each in kept}
+        if after == before and not file.damaged:
+            raise Unavailable("no other node takes a copy")
         failpoint("rows.before_recopy")
         await store.table.propose(Recopied(name, before, after))
         failpoint("rows.after_recopy")
 
+    async def _sound_holders(self, file: File) -> list[str]:
+        """This node first. The others read their copies, since no good one may go for a bad one."""
+        store, here = self._store, self._host.config.node
 
-def _intact(file: File) -> list[str]:
-    return [node for node in file.copies if node not in file.damaged]
+        async def reads(node: str) -> bool:
+            try:
+                await store.ask(node, CHECK, Whole(copies[node], file.digest), CALL_TIMEOUT_S)
+            except Unavailable:
+                return False
+            return True
+
+        copies, up = dict(file.copies), store.open_nodes()
+        others = [node for node in file.intact_on(up) if node != here]
+        answers = zip(others, await asyncio.gather(*map(reads, others)), strict=True)
+        return [here] * (here in up) + [node for node, sound in answers if sound]
+
+
+def _intact(file: File) -> tuple[str, ...]:
+    return tuple(node for node in file.copies if node not in file.damaged)

@@ -3,7 +3,6 @@
 import logging
 from contextlib import suppress
 
-from farspan.config import COPIES
 from farspan.errors import Unavailable
 from farspan.rows import losses
 from farspan.rows.commands.batches import Resent
@@ -43,11 +42,11 @@ async def restore(store: Store, name: str, content: Bytes) -> None:
     """Write a file's content afresh, unless a copy proves to be intact."""
     if name not in store.state.files:
         return
-    before = dict(store.state.files[name].copies)
+    before, digest = dict(store.state.files[name].copies), store.state.files[name].digest
     with suppress(Unavailable):
         await store.check(name)
         return
-    after = await store.write(content, COPIES)
+    after = (await store.save(content, digest)).copies
     await store.table.propose(Recopied(name, before, after))
     await store.check(name)
     logger.warning("row file %s had no intact copy, and was stored again", name)

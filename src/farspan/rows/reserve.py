@@ -4,7 +4,6 @@ import asyncio
 import time
 from contextlib import suppress
 
-from farspan.config import COPIES
 from farspan.disk import LEAST_RESERVE_BYTES, reserve_of, writing_to
 from farspan.errors import Unavailable
 from farspan.sitelog.host import Host
@@ -57,8 +56,9 @@ class Reserves:
             return False
 
         asked = {node: host.spawn(ask(node)) for node in host.log.members()}
-        full = await asyncio.gather(*(asked[node] for node in host.log.live() if node in asked))
-        return any(full) and full.count(False) < COPIES
+        live = [node for node in host.log.live() if node in asked]
+        roomy = [node for node in live if not await asked[node]]
+        return roomy != live and not host.log.placement().is_enough(roomy)
 
     def _release(self) -> bool:
         self._own.release_if_full()

@@ -6,7 +6,6 @@ from datetime import date
 
 from msgspec.structs import replace
 
-from farspan.config import COPIES
 from farspan.errors import Conflict, NotFound, Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows import (
@@ -366,7 +365,7 @@ class RowService:
         files = [state.files[name] for name in [*ledger.segments, *pieces]]
         traces = (state.files[name] for name in ledger.archives)  # no job needs a lost one
         files += [file for file in traces if file.intact_on(live)]
-        copies = [len(file.intact_on(live)) for file in files]
+        holders = [file.intact_on(live) for file in files]
         lost = losses.unreadable(state, ledger.segments, live)
         members, days = self.host.log.members(), erasures.days_by_stamp(ledger)
         purges = [
@@ -386,8 +385,8 @@ class RowService:
             last_receipt_index=next((r.index for r in reversed(ledger.receipts.values())), 0),
             segments=len(ledger.segments),
             stored_bytes=sum(file.size_bytes for file in files),
-            short_of_copies=sum(count < COPIES for count in copies),
-            unreadable=copies.count(0),
+            short_of_copies=len(files) - sum(map(self.host.log.placement().is_safe, holders)),
+            unreadable=holders.count([]),
             history_from_us=ledger.horizon_us,
             seals=[
                 Seal(dataset, *seal)

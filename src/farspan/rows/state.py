@@ -18,7 +18,7 @@ KEPT_STAMPS = 2**16  # a dataset; beyond that, the older ones are thinned out
 
 
 class File(Struct):
-    """Immutable bytes, of which two nodes each have a copy."""
+    """Immutable bytes, of which two or three nodes each have a copy."""
 
     digest: str
     size_bytes: int

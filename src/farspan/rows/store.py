@@ -1,11 +1,11 @@
-"""Immutable files on two of the site's nodes: writing them, and reading from whichever is up."""
+"""Immutable files on two or three nodes: writing them, and reading from whichever is up."""
 
 import asyncio
 import errno
 import logging
 import secrets
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from itertools import cycle
 from random import random, shuffle
@@ -14,11 +14,11 @@ from typing import Annotated
 import numpy as np
 from msgspec import Meta, Struct
 
-from farspan.config import COPIES
 from farspan.disk import reading_from, write_durably
 from farspan.errors import Refused, Unavailable
 from farspan.failpoints import failpoint
 from farspan.kernels.jit import frozen
+from farspan.placement import MIN_COPIES
 from farspan.rows import pages, records
 from farspan.rows.commands import Command, apply
 from farspan.rows.pages import Bytes, Span
@@ -96,54 +96,66 @@ class Store:
     async def save(
         self, content: Bytes, digest: str, urgent: bool = False, new_rows: bool = False
     ) -> File:
-        """Fsync the content on two nodes. It is garbage unless the log names it soon."""
-        return File(digest, len(content), await self.write(content, COPIES, (), urgent, new_rows))
+        """Fsync the content on enough nodes. It is garbage unless the log names it soon."""
+        copies = await self.write(content, urgent=urgent, new_rows=new_rows)
+        kept = self.host.log.placement().best(copies)
+        return File(digest, len(content), {node: copies[node] for node in kept})
 
     async def write(
         self,
         content: Bytes,
-        count: int,
-        avoid: Sequence[str] = (),
+        held: Collection[str] = (),
+        only: str | None = None,
         urgent: bool = False,
         new_rows: bool = False,
     ) -> dict[str, str]:
-        """Fsync `count` new copies, passing over nodes that fail or are slow."""
+        """Fsync the copies that a file on `held` lacks, and return them. There may be extra ones.
+
+        A node that fails is passed over. One that is slow is awaited only if no other would do.
+        """
         log = self.host.log
-        if len(self.open_nodes()) < COPIES:
+        if not log.placement().is_enough(self.open_nodes()):
             await log.sync()
             await log.changed(PATIENCE_S / 10)  # liveness follows an election
-        spare = [node for node in self.open_nodes() if node not in avoid]
-        shuffle(spare)
+        order = [only] if only else list(log.members())
+        shuffle(order)
         writing: dict[asyncio.Task[None], tuple[str, str]] = {}
         copies: dict[str, str] = {}
-        causes: list[str] = []
-        slow = 0
+        failed: dict[str, str] = {}  # by node, the cause
+        slow: set[str] = set()
         try:
-            while len(copies) < count:
-                if len(copies) + len(writing) + len(spare) < count:
+            while True:  # each node is tried once
+                placement, holders, up = log.placement(), {*held, *copies}, set(self.open_nodes())
+                usable = [node for node in order if node in up and node not in failed]
+                if not placement.is_enough(holders.union(usable)):
                     raise Unavailable(
-                        f"site {self.host.config.site} cannot keep copies on {COPIES} nodes: "
-                        + ("; ".join(causes) or f"only {self.open_nodes()} take rows")
+                        f"site {self.host.config.site} cannot keep copies on "
+                        f"{placement.describe_enough()}: "
+                        + ("; ".join(failed.values()) or f"only {sorted(up)} take rows")
                     )
-                while spare and len(copies) + len(writing) < count + slow:
-                    node, copy = spare.pop(), f"{self.state.epoch}-{secrets.token_hex(12)}"
+                if not placement.targets(holders, usable):
+                    return copies
+                busy = {node for node, _ in writing.values()}
+                idle = [node for node in usable if node not in busy]
+                for node in placement.targets(holders | (busy - slow), idle):
+                    copy = f"{self.state.epoch}-{secrets.token_hex(12)}"
                     wanted = Write(copy, content, urgent, new_rows)
                     call = self.ask(node, WRITE, wanted, CALL_TIMEOUT_S)
                     writing[asyncio.create_task(call)] = node, copy
                 done, _ = await asyncio.wait(
                     writing, timeout=_patience_s(len(content)), return_when="FIRST_COMPLETED"
                 )
-                slow += not done
+                if not done:
+                    slow.update(node for node, _ in writing.values())
                 for task in done:
                     node, copy = writing.pop(task)
                     if error := task.exception():
-                        causes.append(f"node {node}: {error}")
-                    elif len(copies) < count:
+                        failed[node] = f"node {node}: {error}"
+                    else:
                         copies[node] = copy
         finally:
             for task in writing:
                 task.cancel()
-        return copies
 
     async def read_pages(
         self,
@@ -158,6 +170,7 @@ class Store:
         """
         choices = self._by_preference([each.name for each in ranges])
         files = [self.state.files[each.name] for each in ranges]
+        most = max(map(len, choices), default=MIN_COPIES)
         buffers: list[Words] = []
         spans: dict[int, Span] = {}
         unknown: defaultdict[int, dict[str, str]] = defaultdict(dict)  # by range and node
@@ -177,11 +190,11 @@ class Store:
                     elif place in answer.unknown:
                         unknown[i][node] = answer.unknown[place]
 
-        for attempt, timeout_s in enumerate(_timeouts_s(expected_bytes)):
+        for attempt, timeout_s in enumerate(_timeouts_s(expected_bytes, most)):
             plan: dict[str, dict[int, Range]] = {}
             for i, each in enumerate(ranges):
                 if i not in spans:
-                    node, copy = choices[i][attempt % COPIES]
+                    node, copy = choices[i][attempt % len(choices[i])]
                     plan.setdefault(node, {})[i] = Range(copy, each.start, each.stop)
             await asyncio.gather(*(read_from(*call, timeout_s) for call in plan.items()))
             if len(spans) == len(ranges):
@@ -210,7 +223,8 @@ class Store:
 
     async def _ask_a_holder(self, name: str, method: Method[Whole, Answer]) -> Answer:
         (choices,), file = self._by_preference([name]), self.state.files[name]
-        for (node, copy), timeout_s in zip(cycle(choices), _timeouts_s(file.size_bytes)):
+        timeouts_s = _timeouts_s(file.size_bytes, len(choices))
+        for (node, copy), timeout_s in zip(cycle(choices), timeouts_s):
             with suppress(Unavailable):
                 return await self.ask(node, method, Whole(copy, file.digest), timeout_s)
         raise self._unreadable(choices)
@@ -338,9 +352,9 @@ def _at_odds(answer: Pages, due: Sequence[tuple[Range, File, Segment | None]]) -
     return wrong
 
 
-def _timeouts_s(size_bytes: int) -> list[float]:
+def _timeouts_s(size_bytes: int, copies: int) -> list[float]:
     """Each copy is tried with little patience, and then with much."""
-    return [_patience_s(size_bytes)] * COPIES + [CALL_TIMEOUT_S] * COPIES
+    return [_patience_s(size_bytes)] * copies + [CALL_TIMEOUT_S] * copies
 
 
 def _patience_s(size_bytes: int) -> float:

@@ -1,18 +1,17 @@
-"""Moves blocks between a site's nodes: two copies on the way in, any good copy on the way out."""
+"""Moves blocks between a site's nodes: all copies on the way in, any good copy on the way out."""
 
 import asyncio
 import contextlib
 import logging
 import time
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from functools import partial
 
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from farspan.config import COPIES
 from farspan.errors import Unavailable
 from farspan.sitelog.host import Host
 from farspan.transport.api import Answer, Method, Request
@@ -75,13 +74,13 @@ class Copies:
         return [n for n in nodes if n in live and n in members and not members[n].draining]
 
     async def put(self, name: str, payload: NDArray[np.uint8]) -> list[str]:
-        """Store a block on two nodes, this one first if it can."""
+        """Store a block on enough nodes, this one first if it can."""
         targets = sorted(self._targets(name), key=lambda node: node != self._node)
         send = partial(self._call, method=_PUT, request=_File(name, payload))
-        nodes, errors = await _on_enough(targets, COPIES, send)
-        if len(nodes) < COPIES:
+        nodes, errors = await self._spread((), targets, send)
+        if not (placement := self._host.log.placement()).is_enough(nodes):
             raise Unavailable(
-                f"a version's block needs {COPIES} nodes, but {len(nodes)} of the "
+                f"a version's block needs {placement.describe_enough()}, but {len(nodes)} of the "
                 f"{len(targets)} that are up took it. {' '.join(errors)}"
             )
         return sorted(nodes)
@@ -93,23 +92,22 @@ class Copies:
         async def ask(node: str) -> None:
             found[node] = set(await self._call(node, _NAMES, True))
 
-        live = self._host.log.live()
-        await _on_enough(live, len(live), ask)
+        await _failures({node: ask(node) for node in self._host.log.live()})
         return found
 
     async def restore(self, names: list[str], survey: dict[str, set[str]]) -> list[list[str]]:
-        """Copy each file that is short of copies, if possible. Returns who then has each."""
+        """Copy each file that is not safe, if possible. Returns who then has each."""
         slots = asyncio.Semaphore(_CONCURRENT_COPIES)
-        lasting = set(self.lasting(survey))
+        lasting, placement = set(self.lasting(survey)), self._host.log.placement()
 
         async def one(name: str) -> list[str]:
             holders = [node for node, files in survey.items() if name in files]
-            missing = COPIES - len(lasting.intersection(holders))
-            if holders and missing > 0:
+            held = lasting.intersection(holders)
+            if holders and not placement.is_safe(held):
                 targets = [n for n in self._targets(name) if n in survey and n not in holders]
                 pull = partial(self._call, method=_PULL, request=_Pull(name, holders))
                 async with slots:
-                    added, errors = await _on_enough(targets, missing, pull)
+                    added, errors = await self._spread(held, targets, pull)
                 if added or errors:
                     logger.info(
                         "block file %s has new copies on %s; failures: %s", name, added, errors
@@ -118,6 +116,19 @@ class Copies:
             return sorted(holders)
 
         return await asyncio.gather(*map(one, names))
+
+    async def _spread(
+        self, held: Collection[str], nodes: list[str], copy_to: Callable[[str], Awaitable[object]]
+    ) -> tuple[list[str], list[str]]:
+        """Copy to the best of `nodes`, and to another for each that fails: (successes, errors)."""
+        done: list[str] = []
+        errors: list[str] = []
+        while batch := self._host.log.placement().targets([*held, *done], nodes):
+            nodes = [node for node in nodes if node not in batch]
+            failed = await _failures({node: copy_to(node) for node in batch})
+            done += [node for node in batch if node not in failed]
+            errors += failed.values()
+        return done, errors
 
     async def block(self, held: Held, index: int) -> NDArray[np.uint8]:
         """A whole block, verified against its digest."""
@@ -274,20 +285,6 @@ async def _failures(calls: dict[str, Awaitable[object]]) -> dict[str, str]:
             raise result
     outcomes = zip(calls, results, strict=True)
     return {node: f"{node}: {r}." for node, r in outcomes if isinstance(r, Unavailable)}
-
-
-async def _on_enough(
-    nodes: list[str], count: int, call: Callable[[str], Awaitable[object]]
-) -> tuple[list[str], list[str]]:
-    """Call the first `count` nodes, and the next for each that fails: (successes, errors)."""
-    done: list[str] = []
-    errors: list[str] = []
-    while nodes and (missing := count - len(done)):
-        batch, nodes = nodes[:missing], nodes[missing:]
-        failed = await _failures({node: call(node) for node in batch})
-        done += [node for node in batch if node not in failed]
-        errors += failed.values()
-    return done, errors
 
 
 def _unreadable(held: Held, index: int, errors: list[str]) -> Unavailable:

@@ -1,6 +1,6 @@
 """A site's versions, as jobs and the engine use them.
 
-A job stages each block on two nodes, then holds the version in the site log, where it is still
+A job stages each block on enough nodes, then holds the version in the site log, where it is still
 invisible. Once two sites hold it and the decision to commit, the job publishes it.
 """
 
@@ -9,7 +9,6 @@ import math
 
 import numpy as np
 
-from farspan.config import COPIES
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.failpoints import failpoint
 from farspan.parameters import Parameters
@@ -64,11 +63,11 @@ class VersionService:
         self._upkeep.unfinished_jobs = unfinished_jobs
 
     async def stage(self, job: str, index: int, block: Parameters) -> StagedBlock:
-        """Fsync one block of a job's result on two nodes."""
+        """Fsync one block of a job's result on enough nodes."""
         return await self.import_block(job, await self._host.compute(encode, index, block))
 
     async def hold(self, manifest: Manifest, blocks: list[StagedBlock]) -> None:
-        """Record a version, unseen by readers, after checking that two nodes have each block.
+        """Record a version, unseen by readers, after checking that enough nodes have each block.
 
         After `Unavailable`, stage the blocks again: their nodes may have been lost.
         """
@@ -82,10 +81,11 @@ class VersionService:
             raise BadInput(f"only some blocks of job {manifest.job} have their items' reliability")
         names = [file_name(manifest.job, digest) for digest in digests]
         holders = await self._copies.restore(names, await self._copies.survey())
-        if short := [index for index, nodes in enumerate(holders) if len(nodes) < COPIES]:
+        placement = self._host.log.placement()
+        if short := [i for i, nodes in enumerate(holders) if not placement.is_enough(nodes)]:
             raise Unavailable(
-                f"{len(short)} blocks of job {manifest.job} are on fewer than {COPIES} nodes that "
-                f"are up, such as block {short[0]}"
+                f"{len(short)} blocks of job {manifest.job} are on fewer than "
+                f"{placement.describe_enough()} that are up, such as block {short[0]}"
             )
         if solution.overlap is not None and manifest.parent is not None:
             parent = await self._held(manifest.model.name, manifest.parent)
@@ -262,11 +262,15 @@ class VersionService:
     def blocks_needing(self, node: str) -> int:
         """How many blocks would be short of copies without `node`. A drain waits for 0."""
         others = set(self._copies.lasting(self._host.log.live())) - {node}
+        placement = self._host.log.placement()
         return sum(
-            node in nodes and len(others.intersection(nodes)) < COPIES
-            for held in self._table.state.every()
-            for nodes in held.holders
+            node in nodes and not placement.is_safe(others.intersection(nodes))
+            for nodes in self.holders()
         )
+
+    def holders(self) -> list[list[str]]:
+        """The nodes that the site log lists for each block of each version."""
+        return [nodes for held in self._table.state.every() for nodes in held.holders]
 
     async def _held(self, model: str, number: int) -> Held:
         if not self._table.state.find(model, number):

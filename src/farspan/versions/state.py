@@ -60,7 +60,7 @@ class Versions(Struct):
 
 
 class Hold(Struct, tag=True):
-    """Record a version whose blocks are all on two nodes."""
+    """Record a version whose blocks are all on enough nodes."""
 
     held: Held
 

@@ -10,9 +10,9 @@ import logging
 import time
 from collections.abc import Callable, Mapping
 
-from farspan.config import COPIES
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
+from farspan.placement import MIN_COPIES
 from farspan.sitelog.host import Host
 from farspan.sitelog.table import Table
 from farspan.versions.copies import Copies
@@ -60,7 +60,11 @@ class Upkeep:
             return "it is comparing its versions with the site log"
         live = set(self._host.log.live())
         blocks = (nodes for held in self._table.state.every() for nodes in held.holders)
-        count = sum(len(nodes) < COPIES and not live.isdisjoint(nodes) for nodes in blocks)
+        here, wanted = self._host.config.node, self._host.log.placement().wanted
+        count = sum(
+            len(nodes) < (MIN_COPIES if here in nodes else wanted) and not live.isdisjoint(nodes)
+            for nodes in blocks
+        )
         self._made_good = not count
         return f"{count} blocks of versions are being copied again" if count else None
 
@@ -119,17 +123,19 @@ class Upkeep:
         """Changes whenever a copy may have been lost."""
         log = self._host.log
         nodes = [log.node_info(node) for node in log.live()]
-        return nodes, log.members(), [held.holders for held in self._table.state.every()]
+        holders = [held.holders for held in self._table.state.every()]
+        return nodes, log.members(), log.placement(), holders
 
     async def _repair_once(self) -> bool:
-        """Restore copies, and record where they are. True if all blocks then have enough."""
+        """Restore copies, and record where they are. True if all blocks are then safe."""
         versions = self._table.state.every()  # before the survey, which must see their files
         survey = await self._copies.survey() if versions else {}
         silent = self._host.log.members().keys() - survey.keys()
         lasting, enough = set(self._copies.lasting(survey)), True
+        placement = self._host.log.placement()
         for held in versions:
             found = await self._copies.restore(held.files(), survey)
-            enough &= all(len(lasting.intersection(nodes)) >= COPIES for nodes in found)
+            enough &= all(placement.is_safe(lasting.intersection(nodes)) for nodes in found)
             # A silent node stays listed, since it may come back with the only copy.
             pairs = zip(found, held.holders, strict=True)
             await self._place(

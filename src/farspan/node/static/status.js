@@ -72,9 +72,16 @@ function drawNodes() {
     node.health?.device,
     bytes(node.health?.free_disk_bytes),
     node.health && duration((node.health.now_us - node.health.started_us) / 1e6),
+    node.zone,
   ]);
-  const header = ["node", "state", "role", "address", "threads", "device", "free disk", "up for"];
-  fill("nodes", table(header, rows));
+  const header = ["node", "state", "role", "address", "threads", "device", "free disk", "up for", "zone"];
+  fill("nodes", table(header, rows), note(margin(status.survival)));
+}
+
+function margin({ copies, now, limits }) {
+  const disks = ["no disk", "any one disk", "any two disks"][now.disks];
+  const words = `With ${copies} copies, the site can now lose ${disks}${now.zone ? ", or any one zone" : ""}.`;
+  return [words, ...limits].join(" ");
 }
 
 function drawLinks() {

@@ -150,7 +150,7 @@ class Mark(Change):
 
 
 class Recopied(Change):
-    """Replace a file's copies with two that were just verified, unless they changed meanwhile."""
+    """Replace a file's copies with those that a repair chose, unless they changed meanwhile."""
 
     file: str
     before: dict[str, str]
