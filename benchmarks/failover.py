@@ -10,6 +10,8 @@ import argparse
 import statistics
 import tempfile
 import time
+from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 from jobs import load
@@ -45,7 +47,7 @@ def mend(federation: Federation, site: str) -> None:
 def run(
     federation: Federation,
     request: JobRequest,
-    lose: tuple[str, str] | None = None,
+    strike: Callable[[], object] | None = None,
     in_round: int = 0,
 ) -> Run:
     """The last site, which loses no node, watches the rounds."""
@@ -54,8 +56,8 @@ def run(
 
     def watch(status: JobStatus) -> None:
         nonlocal lost_at_s
-        if lose and not lost_at_s and status.progress and status.progress.round >= in_round:
-            federation.kill(*lose)
+        if strike and not lost_at_s and status.progress and status.progress.round >= in_round:
+            strike()
             lost_at_s = time.monotonic() - start_s
 
     status = watcher.jobs.wait(watcher.jobs.submit(request).job, on_status=watch)
@@ -80,7 +82,8 @@ def measure_jobs(federation: Federation, request: JobRequest, repeats: int) -> N
         print(f"{site} with a node down throughout: {short.seconds:.1f} s")
         for role in ("leader", "follower"):
             for in_round in (1, whole.rounds - 1) * repeats:
-                hit = run(federation, request, (site, victim(federation, site, role)), in_round)
+                strike = partial(federation.kill, site, victim(federation, site, role))
+                hit = run(federation, request, strike, in_round)
                 mend(federation, site)
                 left = max(0.0, 1 - hit.lost_at_s / whole.seconds)
                 capacity_s = left * max(0.0, short.seconds - whole.seconds)

@@ -24,6 +24,8 @@ def main() -> int:
     parser.add_argument("--folder", type=Path, help="for the record and the nodes' logs")
     parser.add_argument("--sites", type=int, default=3, choices=range(2, 13), metavar="N")
     parser.add_argument("--nodes", type=int, default=3, help="at each simulated site")
+    parser.add_argument("--zones", type=int, help="at each; faults then also hit whole zones")
+    parser.add_argument("--copies", type=int, default=2, help="with 3, disks are wiped in pairs")
     parser.add_argument("--disasters", type=int, help="restores, losses of two disks and wipes")
     parser.add_argument("--change-sites", action="store_true", help="add one, and retire one")
     parser.add_argument("--policy", default="private", choices=get_args(Policy), help="the sites'")
@@ -53,6 +55,8 @@ def main() -> int:
             options.change_sites,
             options.policy,
             options.power_loss,
+            options.zones,
+            options.copies,
         )
     print(describe(folder), flush=True)
     if options.record_only:

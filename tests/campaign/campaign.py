@@ -49,6 +49,8 @@ def simulate(
     change_sites: bool = False,
     policy: Policy = "private",
     power_loss: bool = False,
+    zones: int | None = None,
+    copies: int = 2,
 ) -> None:
     """Record a campaign on a simulated federation. One site has so little memory that it spills."""
     record = Record(folder)
@@ -58,6 +60,8 @@ def simulate(
         folder / "federation",
         names,
         nodes,
+        zones=zones,
+        copies=copies,
         policy=policy,
         rehearsal_seed=seed,
         threads=2,

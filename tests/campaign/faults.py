@@ -1,6 +1,7 @@
 """Hits a simulated federation with faults, several at once, and undoes each after a while.
 
-A site loses one disk at a time, but for the disasters, which come one after another.
+A site loses no more disks at once than its settings allow: one, those of a zone, or two with three
+copies. The disasters are the exception, and come one after another.
 """
 
 import random
@@ -41,6 +42,7 @@ TRAP_WAIT_S = 25.0  # some points are passed once in a job
 POLL_S = 0.2
 RELAY_WAIT_S = 8.0  # a link is relayed only while something waits on it
 RELAY_FAULTS = ("kill", "stop", "pause", "isolate", "fill disk")
+ZONE_FAULTS = ("kill", "stop", "pause", "isolate", "isolate one way", "fill disk", "wipe")
 LOOP_TRIES = 4  # an error that a loop has met counts as this many
 STEPS = {"jobs": ("fix", "grant", "decide", "tally"), "sitelog": ("write", "checkpoint")}
 AFTER_A_LOSS = ("recopy", "place", "checkpoint")  # steps that only a lost disk brings on soon
@@ -183,7 +185,13 @@ class Saboteur:
         if chance.random() < 0.5:
             with suppress(Unavailable):
                 node = federation.health(site, node).leader or node
-        if kind in ("wipe", "roll back"):
+        zones = [zone for zone, nodes in federation.zones(site).items() if node in nodes]
+        if zones and kind in ZONE_FAULTS and chance.random() < 0.5:
+            self._strike_a_zone(kind, site, zones[0], chance)
+        elif kind == "wipe" and federation.layout.config.sites[site].copies > 2:
+            other = chance.choice([each for each in federation.nodes(site) if each != node])
+            self._wipe_together("wipe of two disks", site, [node, other])
+        elif kind in ("wipe", "roll back"):
             self._lose_disk(kind, site, node)
         elif kind in ("restart site", "restart all"):
             self._restart(kind, [site] if kind == "restart site" else federation.sites, hold_s)
@@ -200,6 +208,34 @@ class Saboteur:
         else:
             with self._holding(site, node), self._node_fault(kind, site, node, chance):
                 time.sleep(hold_s)
+
+    def _strike_a_zone(self, kind: str, site: str, zone: str, chance: random.Random) -> None:
+        nodes = self._federation.zones(site)[zone]
+        if kind == "wipe":
+            self._wipe_together("wipe of a zone", site, nodes)
+            return
+        self._record.add(Fault(kind="zone hit", site=site, node=zone, detail=kind))
+        with self._holding_some(site, nodes), self._node_fault(kind, site, zone, chance):
+            time.sleep(LONGEST_LAG_S * chance.random())  # at times, until repair has begun
+
+    def _wipe_together(self, kind: str, site: str, nodes: list[str]) -> None:
+        """Does nothing unless the site's status says that it can lose them."""
+        federation = self._federation
+        if self._locks["disk", site].locked() or site not in self._workload.members:
+            return
+        with (
+            self._locks["disk", site],
+            self._holding_some(site, nodes),
+            self._locks["levers", site],
+            suppress(Unavailable),
+        ):
+            status = federation.connect(site).call("GET", url("status"), SiteStatus, timeout_s=5)
+            margin, zones = status.survival.now, federation.zones(site).values()
+            if margin.disks >= len(nodes) or (margin.zone and nodes in zones):
+                for step in (federation.kill, federation.wipe):
+                    for node in nodes:
+                        step(site, node)
+                self._record.add(Fault(kind=kind, site=site, node=" ".join(nodes)))
 
     def _strike_a_relay(self, chance: random.Random, hold_s: float) -> None:
         """Cut one link, wait until a third site carries it, and then hit that site's gateway."""
@@ -362,8 +398,15 @@ class Saboteur:
     def _holding_all(self, *sites: str) -> Iterator[None]:
         with ExitStack() as stack:
             for site in sites:
-                for node in self._federation.nodes(site):
-                    stack.enter_context(self._holding(site, node))
+                stack.enter_context(self._holding_some(site, self._federation.nodes(site)))
+            yield
+
+    @contextmanager
+    def _holding_some(self, site: str, nodes: list[str]) -> Iterator[None]:
+        """Every lane takes nodes in the same order, so that no two wait for each other."""
+        with ExitStack() as stack:
+            for node in sorted(nodes):
+                stack.enter_context(self._holding(site, node))
             yield
 
     def _lose_disk(self, kind: str, site: str, node: str) -> None:
