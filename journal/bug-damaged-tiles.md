@@ -11,6 +11,6 @@ At first only tiles that had just been spilled got one. A second test showed tha
 
 **Test.** `test_tiles_that_a_disk_has_damaged_are_laid_out_again` in `tests/engine/test_lasting.py`. Without the fix, the components have other bits. Also the last of `tests/engine/test_tile_cache.py`.
 
-**Not covered.** Scratch that is damaged while its job runs. That job can commit a wrong version. Its lasting tiles are caught by the next.
+**Since then,** [all scratch files have checksums](scratch-checksums.md), which took the place of this one.
 
 **Cost.** Each job reads its lasting tiles twice more.

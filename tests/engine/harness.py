@@ -1,6 +1,9 @@
 """Runs jobs on a simulated federation through the ordinary clients, and makes their data."""
 
 import itertools
+import os
+from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 import scipy.sparse as sp
@@ -78,6 +81,23 @@ def split(matrix, shares=(0.5, 0.3, 0.2)):
     matrix = sp.csr_array(matrix)
     ends = np.round(np.cumsum([0, *shares]) * matrix.shape[0]).astype(int)
     return [matrix[start:stop] for start, stop in itertools.pairwise(ends)]
+
+
+def damage_scratch(pid, folder):
+    """Flip a bit in each scratch file that a process has under a folder. Returns how many."""
+    seen = set()  # a mapped file has two descriptors
+    for link in list(Path(f"/proc/{pid}/fd").iterdir()):
+        with suppress(FileNotFoundError):
+            held = os.open(link, os.O_PATH)  # the node may close it, and give its number to another
+            try:
+                target = os.readlink(own := f"/proc/self/fd/{held}")
+                is_scratch = "/scratch/" in target and target.startswith(str(folder))
+                if is_scratch and target not in seen and os.path.getsize(own) > 1000:
+                    np.memmap(own, np.uint8)[1000:1001] ^= 1
+                    seen.add(target)
+            finally:
+                os.close(held)
+    return len(seen)
 
 
 def same_bits(a, b):

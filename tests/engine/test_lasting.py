@@ -1,12 +1,9 @@
 """Real nodes keep their tiles from night to night, and give them up with the rows."""
 
-import os
 import re
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import suppress
 from multiprocessing import get_context
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -18,7 +15,7 @@ from farspan.sim.federation import Federation
 from farspan.sim.inprocess import fit
 from farspan.specs import Allowance
 from tests.algorithm.test_lasting import SETTINGS, SITES, K, long_rows
-from tests.engine.harness import Run
+from tests.engine.harness import Run, damage_scratch
 from tests.engine.test_replay import a_worker, scratch_files
 from tests.jobs.test_faults import until
 
@@ -138,26 +135,14 @@ def test_tiles_leave_a_full_disk_and_go_with_their_dataset(tmp_path, pinned):
         until(lambda: not sites_with_files() and not nights.metric("tile_rows_kept").total())
 
 
-def damage_if_scratch(link):
-    """The file is held first, since the node may close it and give its number to another."""
-    held = os.open(link, os.O_PATH)
-    try:
-        if "/scratch/" in os.readlink(own := f"/proc/self/fd/{held}"):
-            np.memmap(own, np.uint8)[1000:1100] = 1
-    finally:
-        os.close(held)
-
-
 @pytest.mark.parametrize("erasure", [False, True])
 def test_tiles_that_a_disk_has_damaged_are_laid_out_again(tmp_path, pinned, erasure):
     """An erasure copies the tiles without a job."""
     with federation_of(tmp_path, threads=2, memory_bytes=2**20) as federation:
         nights = Nights(federation, pinned, top=3)
         nights.fit()
-        pids = [federation.state(SITES[0], node).pid for node in federation.nodes(SITES[0])]
-        for link in [link for pid in pids for link in Path(f"/proc/{pid}/fd").iterdir()]:
-            with suppress(FileNotFoundError):
-                damage_if_scratch(link)
+        for node in federation.nodes(SITES[0]):
+            damage_scratch(federation.state(SITES[0], node).pid, tmp_path)
         if erasure:
             nights.erase_last(10)
         assert nights.fit()["laid out by row"]

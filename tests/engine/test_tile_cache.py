@@ -1,9 +1,9 @@
 """Tiles that no job owns: what leaves them, and what they give way to."""
 
 import asyncio
+import os
 from datetime import timedelta
 from pathlib import Path
-from types import SimpleNamespace
 
 import numpy as np
 import scipy.sparse as sp
@@ -12,10 +12,11 @@ from farspan.algorithm.lasting import Kept
 from farspan.kernels import products
 from farspan.rows.batch import Batch
 from farspan.runtime import lasting
-from farspan.runtime.lasting import Entry, JobTiles, Matrix, Slot, TileCache
+from farspan.runtime.lasting import Entry, Matrix, Slot, TileCache
 from farspan.runtime.scratch import Key, Scratch
 from farspan.runtime.spill import Spill
 from farspan.specs import Weighting
+from tests.engine.harness import damage_scratch
 from tests.kernels.test_patch import assert_same
 from tests.rows.support import quick_service
 from tests.rows.test_retention import noon, set_day, today  # noqa: F401
@@ -112,20 +113,15 @@ def test_tiles_that_count_as_in_memory_are_checked_too(tmp_path):
             await cache.rows.catalogues.set_width("d", COLUMNS)
             await cache.rows.put("d", "rows", counts(0, 200))
             cut = await cache.rows.cut("d", None, "job")
-            tiles = (await tiles_of(cache.rows, cut))["row"]
-            tiles = tiles._replace(values=tiles.values.copy())
-
-            async def keep(name, unit, arrays):
-                return scratch.hold(Key("job", name, unit), arrays, AMPLE_BYTES)
-
-            order = SimpleNamespace(job="job", cut=cut, model=MATRIX)
-            assignment = SimpleNamespace(order=order, last_shards=0)
-            job = JobTiles(cache, SimpleNamespace(keep=keep), assignment)
-            await job.put("row", 0, Kept(1, np.arange(200), True), "tiles", tiles)
-            await job.drop_damaged()
-            assert job.get("row", 0)
-            tiles.values[0] ^= 2
-            await job.drop_damaged()
-            assert not job.get("row", 0)
+            tiles = scratch.spill(Key("old", "tiles", 0), (await tiles_of(cache.rows, cut))["row"])
+            scratch.hold(key := Key("job", "tiles", 0), tiles, AMPLE_BYTES)
+            cache.set(
+                slot := Slot(MATRIX, "row", 0), Entry(Kept(1, np.arange(200), True), key, cut)
+            )
+            await cache.check(MATRIX)
+            assert cache.get(slot) and scratch.resident_bytes(key)
+            assert damage_scratch(os.getpid(), tmp_path)
+            await cache.check(MATRIX)
+            assert not cache.get(slot)
 
     asyncio.run(main())

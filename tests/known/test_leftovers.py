@@ -1,6 +1,5 @@
 """Open bugs of scratch, reruns, deletions and leaks. Each test fails until its bug is fixed."""
 
-import tempfile
 from contextlib import suppress
 
 import numpy as np
@@ -13,7 +12,6 @@ from farspan.jobs import deletion
 from farspan.jobs.commands import DropDataset
 from farspan.jobs.models import create_model
 from farspan.rows.batch import Batch
-from farspan.runtime.scratch import Key, Scratch
 from tests.inputs import test_reruns
 from tests.inputs.test_added_before import add_as_0_2_0
 from tests.inputs.test_grown import OLD, table, write_csv
@@ -31,21 +29,6 @@ at_a_site = test_reruns.at_a_site
 
 def known(reason):
     return pytest.mark.xfail(strict=True, reason=reason, raises=AssertionError)
-
-
-@known("only the tiles that last between jobs have a checksum")
-def test_scratch_that_a_disk_has_damaged_is_not_handed_out(tmp_path, monkeypatch):
-    scratch, key = Scratch(tmp_path / "scratch"), Key("job", "scores", 0)
-    value = np.arange(2**15)
-    with tempfile.TemporaryFile(dir=tmp_path) as file:
-        monkeypatch.setattr(tempfile, "TemporaryFile", lambda **_: file)
-        scratch.spill(key, [value])
-        file.seek(1000)
-        file.write(b"\xff")
-        file.flush()
-        with suppress(FarspanError):
-            found = scratch.get(key)
-            assert found is None or np.array_equal(found[0], value)
 
 
 @known("the loader left them out, so the site does not know which erasure did")

@@ -60,13 +60,14 @@ class Forward(NamedTuple):
             return w
 
         def multiply(pairs: list[tuple[Arrays, Array]], strips: range, w: Records) -> None:
-            if not strips.start:
-                for _, z in pairs:
-                    z.fill(0)
-            products.add_scores(pairs, layout.span(strips.start).start, w, site.device)
-            if strips.stop == layout.strips:
-                for _, z in pairs:
-                    z -= np.sum(shifts, axis=0).astype(z.dtype)
+            with site.changing([z for _, z in pairs]):
+                if not strips.start:
+                    for _, z in pairs:
+                        z.fill(0)
+                products.add_scores(pairs, layout.span(strips.start).start, w, site.device)
+                if strips.stop == layout.strips:
+                    for _, z in pairs:
+                        z -= np.sum(shifts, axis=0).astype(z.dtype)
 
         async def count_rows(shard: int) -> int:
             return products.rows_of(await self.tiles(shard))

@@ -10,7 +10,7 @@ import asyncio
 from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, Sequence
-from contextlib import nullcontext
+from contextlib import AbstractContextManager, nullcontext
 from typing import Any, NamedTuple, TypeVar, TypeVarTuple
 
 from numpy.typing import DTypeLike
@@ -193,6 +193,10 @@ class Site(ABC):
     @abstractmethod
     async def allocate(self, shape: tuple[int, int], dtype: DTypeLike) -> Array:
         """An uninitialised array, in a file if memory is short. Keeping it takes no copy."""
+
+    def changing(self, arrays: Arrays) -> AbstractContextManager[None]:
+        """Allocated arrays may be changed only within this, so that files keep their checksums."""
+        return nullcontext()
 
     # The site's write-once messages, which outlast its nodes. All but `read` are for the leader.
 

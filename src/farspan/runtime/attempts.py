@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import secrets
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 
 import msgspec
@@ -11,9 +12,12 @@ import msgspec
 from farspan.border.exchange import Exchange
 from farspan.border.messages import MessageName
 from farspan.concurrency import first_of, together
+from farspan.dataflow.site import Address
 from farspan.errors import Unavailable
+from farspan.failpoints import failpoint
 from farspan.rows.service import RowService
-from farspan.runtime.calls import OPEN, Assignment
+from farspan.runtime.calls import OPEN, VERIFY, Assignment
+from farspan.runtime.damage import Damage
 from farspan.runtime.estimate import usual_rounds
 from farspan.runtime.order import Order, Progress
 from farspan.runtime.placement import spare_gateway
@@ -31,6 +35,7 @@ Result = tuple[Solution, list[StagedBlock]]
 _TICK_S = 0.5
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.05, 2.0
 _OPEN_TIMEOUT_S = 30.0
+_VERIFY_TIMEOUT_S = 3600.0  # a node reads all its scratch files
 _TRIES_FOR_EACH_END = 3  # of a cut. The end that stays may lack rows that only the other has.
 _UNMOVED_PHASES = ("starting", "snapshot", "publish")  # moving work would repeat all of them
 _FIRST_REST_S, _LONGEST_REST_S = 1.0, 15.0  # after a trial that finds nothing
@@ -52,6 +57,7 @@ class Attempts:
         exchange: Exchange,
         join: Join,
         stragglers: Stragglers,
+        damage: Damage,
         last_shards: int,
     ) -> None:
         self._host = host
@@ -60,6 +66,8 @@ class Attempts:
         self._exchange = exchange
         self._join = join
         self._stragglers = stragglers
+        self._damage = damage
+        self._remade = defaultdict[int, set[Address]](set)  # by era
         self._last_shards = last_shards
         self._lags = Lags()
         self._slow: dict[str, float] = {}  # each such node's pace
@@ -84,12 +92,38 @@ class Attempts:
         config = self._host.config
         policy = await self._pinned("policy", msgspec.json.encode(config.policy))
         first_leader = (await self._pinned("leader", config.node.encode())).decode()
+        first_era = int(await self._pinned("era", b"%d" % self._damage.era()))
         site, program = await self._assemble(policy, first_leader, timeline)
+        if (era := site.assignment.era) != first_era:
+            site.remade = self._remade[era]
         timeline.follow(site.waiting_on, site.trace)
-        solution, receipts = await first_of(program(), self._watch(site, timeline))
+        try:
+            solution, receipts = await first_of(program(), self._watch(site, timeline))
+        except Unavailable:
+            raise
+        except Exception:
+            await self._verify(site)  # damage may be the cause
+            raise
+        await self._verify(site)
         timeline.end_phase()
         blocks = [msgspec.msgpack.decode(receipt, type=StagedBlock) for receipt in receipts]
         return solution, sorted(blocks, key=lambda block: block.index)
+
+    async def _verify(self, site: NodeSite) -> None:
+        """Raise `Unavailable` if the attempt may have read a damaged scratch file."""
+        host, era = self._host, site.assignment.era
+        failpoint("engine.before_verify")
+
+        async def ask(node: str) -> None:
+            try:
+                await host.call_while_up(node, VERIFY, era, _VERIFY_TIMEOUT_S)
+            except Unavailable:
+                if node in site.nodes:  # else it has logged what it found, or is lost
+                    raise
+
+        await together(map(ask, {*site.nodes, *self._slow}))
+        await host.log.sync()
+        await self._damage.check(era)
 
     async def _pinned(self, kind: str, own: bytes) -> bytes:
         """What the leader that began the job noted, before anything depended on it."""
@@ -114,6 +148,7 @@ class Attempts:
                 order=self._order,
                 policy=policy,
                 attempt=secrets.randbits(62),
+                era=self._damage.era(),
                 leader=self._host.config.node,
                 size_bound=self._rows.size_bound(self._order.cut),
                 last_shards=self._last_shards,

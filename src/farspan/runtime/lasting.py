@@ -1,9 +1,7 @@
 """The tiles that a node keeps between jobs. They are scratch, so they do not survive a restart."""
 
 import asyncio
-import logging
 import shutil
-import zlib
 from collections import Counter
 from contextlib import suppress
 from datetime import timedelta
@@ -17,7 +15,7 @@ from farspan.algorithm.job import Shard
 from farspan.algorithm.lasting import Kept, TileOrder
 from farspan.arrays import Array
 from farspan.concurrency import together
-from farspan.dataflow.site import Arrays, Site
+from farspan.dataflow.site import Arrays
 from farspan.errors import FarspanError
 from farspan.failpoints import level
 from farspan.heap import release_freed_memory
@@ -26,8 +24,8 @@ from farspan.rows.service import RowService
 from farspan.rows.shards import Only, slots_of
 from farspan.rows.state import Ledger
 from farspan.rows.stubs import Listing
-from farspan.runtime.calls import Assignment
 from farspan.runtime.scratch import Key, Scratch
+from farspan.runtime.site import NodeSite
 from farspan.runtime.trace import on_disk
 from farspan.sitelog.host import Host
 from farspan.specs import Cut, Weighting
@@ -36,8 +34,6 @@ _TICK_S = 1.0
 _SPARE_DISK_SHARE, _AMPLE_DISK_BYTES = 0.1, 2**33
 _SHARDS_A_LISTING = 16  # which asks for some of each file
 NO_JOB = ""
-
-logger = logging.getLogger(__name__)
 
 
 class Matrix(NamedTuple):
@@ -62,7 +58,6 @@ class Entry(NamedTuple):
     kept: Kept
     key: Key
     cut: Cut
-    checksum: int | None = None
 
 
 class TileCache:
@@ -97,24 +92,19 @@ class TileCache:
 
     def get(self, slot: Slot) -> tuple[Kept, Crowded] | None:
         entry = self._entries.get(slot)
-        tiles = entry and self._scratch.get(entry.key)
+        tiles = entry and self._scratch.peek(entry.key)
         return (entry.kept, Crowded(*tiles)) if entry and tiles else None
 
-    async def checksum(self, tiles: Arrays) -> int:
-        """Also of those that count as in memory, which may still be an earlier job's files."""
-        return await self._host.compute(_checksum, tiles)
-
-    async def drop_damaged(self, matrix: Matrix) -> None:
+    async def check(self, matrix: Matrix) -> None:
         """Before a job uses the tiles that others have left."""
         await together(self._check(slot) for slot in self.slots() if slot.matrix == matrix)
 
     async def _check(self, slot: Slot) -> None:
-        entry, found = self._entries.get(slot), self.get(slot)
-        if not entry or not found or entry.checksum is None:
-            return
-        if await self._host.compute(_checksum, found[1]) != entry.checksum:
-            logger.warning("tiles of dataset %s are damaged", slot.matrix.dataset)
-            self.forget(slot)
+        entry = self._entries.get(slot)
+        if entry and self._scratch.has_files(entry.key):
+            await self._host.compute(self._scratch.get, entry.key)
+            if self._scratch.damaged:
+                self.forget(slot)
 
     def set(self, slot: Slot, entry: Entry) -> None:
         self.forget(slot)
@@ -125,6 +115,15 @@ class TileCache:
         if (entry := self._entries.pop(slot, None)) and entry.key.job == NO_JOB:
             self._scratch.drop(entry.key)
 
+    def forget_all(self) -> None:
+        for slot in self.slots():
+            self.forget(slot)
+
+    def unused_keys(self) -> list[Key]:
+        """Of the tiles that no running job can have read."""
+        entries, running = self._entries.items(), self._running.values()
+        return [entry.key for slot, entry in entries if slot.matrix not in running]
+
     def slots(self) -> list[Slot]:
         return list(self._entries)
 
@@ -132,7 +131,7 @@ class TileCache:
         """How many the tiles of each order have."""
         rows = Counter[str]()
         for slot, entry in self._entries.items():
-            rows[slot.order] += len(entry.kept.identities) * bool(self._scratch.get(entry.key))
+            rows[slot.order] += len(entry.kept.identities) * bool(self._scratch.peek(entry.key))
         return rows
 
     def _new_key(self) -> Key:
@@ -212,9 +211,8 @@ class TileCache:
             return
         key = self._new_key()
         await self._host.io(self._scratch.keep_like, entry.key, key, left[1])
-        checksum = await self.checksum(left[1])
         if self._entries.get(slot) is entry:
-            self.set(slot, Entry(left[0], key, cut, checksum))
+            self.set(slot, Entry(left[0], key, cut))
         else:
             self._scratch.drop(key)
 
@@ -222,19 +220,18 @@ class TileCache:
 class JobTiles:
     """An `algorithm.lasting.Lasting`, for one attempt."""
 
-    def __init__(self, cache: TileCache, site: Site, assignment: Assignment) -> None:
-        job, self.last_shards = assignment.order, assignment.last_shards
+    def __init__(self, cache: TileCache, site: NodeSite) -> None:
+        job, self.last_shards = site.assignment.order, site.assignment.last_shards
         self._cache = cache
         self._site = site
-        self._job = job.job
         self._cut = job.cut
         ledger = cache.rows.store.state.ledgers.get(job.cut.dataset)
         generation = ledger.dataset.generation if ledger else -1
         self._matrix = Matrix(job.cut.dataset, generation, job.model.weighting)
         cache.open(job.job, self._matrix)
 
-    async def drop_damaged(self) -> None:
-        await self._cache.drop_damaged(self._matrix)
+    async def check(self) -> None:
+        await self._cache.check(self._matrix)
 
     def note_shards(self, count: int) -> None:
         self._cache.shards[self._cut.dataset] = count
@@ -258,8 +255,8 @@ class JobTiles:
         self, order: TileOrder, shard: int, kept: Kept, name: str, tiles: Arrays
     ) -> Arrays:
         self.forget(order, shard)
-        key, stored = Key(self._job, name, shard), await self._site.keep(name, shard, tiles)
-        entry = Entry(kept, key, self._cut, await self._cache.checksum(tiles))
+        stored = await self._site.keep(name, shard, tiles)
+        entry = Entry(kept, self._site.key(name, shard), self._cut)
         self._cache.set(Slot(self._matrix, order, shard), entry)
         return stored
 
@@ -276,13 +273,6 @@ class JobTiles:
             lambda: on_disk("rows", self._cache.rows.listing(self._cut, *listed)),
         )
         return listing.within(*slots_of(shard, count))
-
-
-def _checksum(tiles: Arrays) -> int:
-    checksum = 0
-    for array in tiles:
-        checksum = zlib.crc32(np.ascontiguousarray(array).reshape(-1).view(np.uint8).data, checksum)
-    return checksum
 
 
 def _listed(shard: int, count: int) -> tuple[int, int]:

@@ -9,8 +9,8 @@ import sys
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -33,6 +33,7 @@ class Key(NamedTuple):
     job: str
     name: str
     unit: int
+    era: int = 0  # see `runtime.damage`
 
 
 class _Item(NamedTuple):
@@ -41,7 +42,7 @@ class _Item(NamedTuple):
 
 
 class Scratch:
-    """Thread-safe. `spill`, `keep_like` and `release` may block on the disk."""
+    """Thread-safe. `get`, `spill`, `keep_like`, `changing` and `release` may block on the disk."""
 
     def __init__(self, folder: Path) -> None:
         shutil.rmtree(folder, ignore_errors=True)
@@ -55,9 +56,33 @@ class Scratch:
         self.make_room: Callable[[int], None] = lambda _: None  # by dropping so many bytes
 
     def get(self, key: Key) -> Arrays | None:
+        """`peek`, after a check of the value's files. None if any file has been found damaged."""
+        arrays = self.peek(key)
+        self._spill.verify(arrays or ())
+        return None if self.damaged else arrays
+
+    def peek(self, key: Key) -> Arrays | None:
         """The value, if it is here. Its arrays must not be changed."""
         item = self._items.get(key)
         return None if item is None else item.arrays
+
+    def has_files(self, key: Key) -> bool:
+        """Even a value that counts as in memory may be made of another's files."""
+        return self._spill.has_any(self.peek(key) or ())
+
+    @property
+    def damaged(self) -> bool:
+        """Whether a file has failed a check. Then any value may have been made from it."""
+        return self._spill.damaged
+
+    def checks(self, unread: Iterable[Key] = ()) -> list[Callable[[], None]]:
+        """The work after which `damaged` covers every read so far. It leaves out some values."""
+        return self._spill.checks([array for key in unread for array in self.peek(key) or ()])
+
+    def start_over(self) -> None:
+        """Forget all values, and any damage to them."""
+        self.drop_where(lambda _: True)
+        self._spill.start_over()
 
     def hold(self, key: Key, arrays: Arrays, limit_bytes: int) -> Arrays | None:
         """Keep a value in memory and return it, unless all that is there would pass the limit."""
@@ -95,7 +120,7 @@ class Scratch:
             self.spill(key, arrays)
 
     def spill(self, key: Key, arrays: Arrays) -> Arrays:
-        """Keep a value on disk, and return it as `get` would."""
+        """Keep a value on disk, and return it as `peek` would."""
         with self._writing():
             kept = [a if a.nbytes <= _SMALL_BYTES else self._spill.write(a) for a in arrays]
         with self._lock:
@@ -115,6 +140,10 @@ class Scratch:
         with self._lock:
             return self._allocated.setdefault(id(array), array)
 
+    def changing(self, arrays: Arrays) -> AbstractContextManager[None]:
+        """Allocated arrays may be changed only within this."""
+        return self._spill.changing(arrays)
+
     def _count(self, size_bytes: int) -> None:
         with self._lock:
             self._resident_bytes += size_bytes
@@ -132,6 +161,10 @@ class Scratch:
         for key in filter(unwanted, keys):
             self.drop(key)
 
+    def rest(self, reason: str) -> None:
+        """Have `check` raise for a while."""
+        self._failure = time.monotonic(), reason
+
     def check(self) -> None:
         """Raise if the disk has failed lately."""
         if self._failure and time.monotonic() < self._failure[0] + _REST_S:
@@ -148,6 +181,6 @@ class Scratch:
             self._reserve.spare()
             yield
         except OSError as error:
-            self._failure = time.monotonic(), f"cannot write job scratch: {error.strerror}"
+            self.rest(reason := f"cannot write job scratch: {error.strerror}")
             self.release()
-            raise Unavailable(self._failure[1]) from error
+            raise Unavailable(reason) from error

@@ -10,18 +10,19 @@ import msgspec
 from farspan.algorithm.job import Job
 from farspan.algorithm.solve import solve
 from farspan.border.exchange import Exchange
-from farspan.concurrency import first_of
+from farspan.concurrency import first_of, together_within
 from farspan.errors import FarspanError, NotFound, Refused, Unavailable
 from farspan.exposure.service import Budget
 from farspan.heap import release_above, release_freed_memory
 from farspan.kernels.device import Device
 from farspan.rows.service import RowService
 from farspan.runtime.attempts import Attempts, Result
-from farspan.runtime.calls import CALL, OPEN, Assignment, Call, Reply
+from farspan.runtime.calls import CALL, OPEN, VERIFY, Assignment, Call, Reply
+from farspan.runtime.damage import Damage
 from farspan.runtime.lasting import NO_JOB, JobTiles, TileCache
 from farspan.runtime.memory import divide
 from farspan.runtime.order import Order, Progress
-from farspan.runtime.scratch import Scratch
+from farspan.runtime.scratch import Key, Scratch
 from farspan.runtime.secret import Secret
 from farspan.runtime.site import NodeSite
 from farspan.runtime.source import NodeSource
@@ -49,12 +50,14 @@ class Engine:
         self._scratch = Scratch(host.config.data_dir / "scratch")
         rows.store.caches.append(self._drop_erased)  # first, since it hands tiles to their cache
         self.tiles = TileCache(host, rows, self._scratch)
+        self._damage = Damage(host, self._scratch, self._start_over)
         self._secret = Secret(host)
         self._stragglers = Stragglers(host)
         self.budget = Budget(host, rows)
         self._sites: dict[str, NodeSite] = {}
         host.rpc.serve(OPEN, self._open)
         host.rpc.serve(CALL, self._serve)
+        host.rpc.serve(VERIFY, self._verify)
 
     async def run(
         self, order: Order, exchange: Exchange, on_progress: Callable[[Progress], None]
@@ -63,7 +66,14 @@ class Engine:
         await self._secret.establish()
         shards = self.tiles.shards.get(order.cut.dataset, 0)
         attempts = Attempts(
-            self._host, self._rows, order, exchange, self._join, self._stragglers, shards
+            self._host,
+            self._rows,
+            order,
+            exchange,
+            self._join,
+            self._stragglers,
+            self._damage,
+            shards,
         )
         return await attempts.run(on_progress)
 
@@ -91,19 +101,37 @@ class Engine:
             self._sites.pop(job).close()
             self.tiles.close(job)
 
+    def _start_over(self) -> None:
+        for site in self._sites.values():
+            site.close(self._damage.error())
+        self.tiles.forget_all()
+        self._host.spawn(self._clean_up())
+
+    async def _verify(self, era: int) -> None:
+        checks = self._scratch.checks(unread=self.tiles.unused_keys())
+        slots = asyncio.Semaphore(self._host.config.threads)
+        await together_within(slots, self._host.compute, checks)
+        await self._damage.check(era)
+
     async def _clean_up(self) -> None:
         for _ in range(2):  # again, for what the jobs' last threads put there meanwhile
-            self._scratch.drop_where(lambda key: key.job not in (NO_JOB, *self._sites))
+            self._scratch.drop_where(self._is_left_over)
             await self._host.io(self._scratch.release)
             await asyncio.sleep(_SETTLE_S)
         if not self._sites:
             await self._host.io(release_freed_memory)
+
+    def _is_left_over(self, key: Key) -> bool:
+        site = self._sites.get(key.job)
+        return key.job != NO_JOB and (site is None or site.assignment.era != key.era)
 
     def _join(
         self, assignment: Assignment, exchange: Exchange | None, timeline: Timeline | None
     ) -> tuple[NodeSite, Callable[[], Coroutine[Any, Any, tuple[Solution, list[bytes]]]]]:
         """This node's view of an attempt, and its copy of the program."""
         order, config = assignment.order, self._host.config
+        if assignment.era != self._damage.era():
+            raise self._damage.error()
         if assignment.policy != msgspec.json.encode(config.policy):
             raise Refused(
                 f"site {config.site}: node {config.node} has another policy than the one that the "
@@ -129,9 +157,13 @@ class Engine:
         memory = divide(
             config.memory_bytes - relayed_bytes, config.threads, job.columns, strip_bytes
         )
-        site = NodeSite(self._host, self._scratch, assignment, memory, exchange, self._device)
+        site = NodeSite(
+            self._host, self._scratch, self._damage, assignment, memory, exchange, self._device
+        )
         arithmetic = self._host.log.arithmetic()
-        source = NodeSource(assignment, self._rows, self._versions, arithmetic, timeline)
+        source = NodeSource(
+            assignment, self._rows, self._versions, arithmetic, timeline, site.begin_phase
+        )
         if exchange is not None:
             source.payer = self.budget.payer(
                 order.job,
@@ -145,10 +177,11 @@ class Engine:
         if order.job in self._sites:
             self._sites[order.job].close()
         self._sites[order.job] = site
-        tiles = JobTiles(self.tiles, site, assignment)
+        tiles = JobTiles(self.tiles, site)
 
         async def solving() -> tuple[Solution, list[bytes]]:
-            await tiles.drop_damaged()
+            await tiles.check()
+            await self._damage.check(assignment.era)
             return await solve(site, job, source, tiles)
 
         async def program() -> tuple[Solution, list[bytes]]:
@@ -168,7 +201,7 @@ class Engine:
         self._scratch.check()
         log = self._host.log
         await log.until(lambda: log.caught_up and log.applied_index >= assignment.order.cut.index)
-        await log.until(lambda: self._secret.known)
+        await log.until(lambda: self._secret.known and self._damage.era() >= assignment.era)
         known = self._sites.get(assignment.order.job)
         if known is None or known.assignment.attempt != assignment.attempt:
             self._host.spawn(_follow(self._join(assignment, None, None)[1]()))

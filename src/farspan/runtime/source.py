@@ -1,5 +1,7 @@
 """What the algorithm gets from a site's rows and versions, on one of its real nodes."""
 
+from collections.abc import Callable
+
 import msgspec
 
 from farspan.algorithm.job import Shard
@@ -23,6 +25,7 @@ class NodeSource:
         versions: VersionService,
         arithmetic: str,
         timeline: Timeline | None,
+        on_phase: Callable[[], None],
     ) -> None:
         self.size_bound = assignment.size_bound
         self.arithmetic = arithmetic
@@ -30,6 +33,7 @@ class NodeSource:
         self._rows = rows
         self._versions = versions
         self._timeline = timeline
+        self._on_phase = on_phase
         self.payer: Payer | None = None
 
     async def shard(self, index: int, count: int) -> Shard:
@@ -56,6 +60,7 @@ class NodeSource:
         await self._rows.note_blocking_row(self._order.job, self._order.cut, key_hash, cause)
 
     def begin(self, phase: str, round: int | None = None) -> None:
+        self._on_phase()
         if self._timeline is not None:
             self._timeline.begin(phase, round)
 

@@ -153,7 +153,9 @@ class _Worker:
         try:
             result = await site.run(program(site, run.jobs[name], source))
         except Refused as error:
+            await site.verify()  # damage may be the cause
             raise Refused(f"{error}{source.blamed}") from None
+        await site.verify()
         site.begin("")
         return result, source
 

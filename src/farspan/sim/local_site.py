@@ -6,7 +6,7 @@ import struct
 import time
 from collections.abc import Awaitable, Callable, Hashable, Iterable, Sequence
 from concurrent.futures import Executor
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from functools import partial
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
@@ -19,7 +19,7 @@ from farspan.arrays import Array
 from farspan.dataflow.local import LocalSite, Mail
 from farspan.dataflow.shared import Shared
 from farspan.dataflow.site import Address, Arrays
-from farspan.errors import Refused
+from farspan.errors import Refused, Unavailable
 from farspan.runtime.memory import Memory
 from farspan.runtime.scratch import Key, Scratch
 from farspan.specs import RoundTimes
@@ -96,6 +96,7 @@ class PlainSite(LocalSite):
         self.common: Common | None = None  # with those
         self._thread_count, self._kept_bytes = threads, memory.kept_bytes
         self._scratch, self._traffic = Scratch(folder), traffic
+        self._folder = folder
         self._payloads: dict[Address, Array] = {}
         self._writers: dict[str, asyncio.StreamWriter] = {}
         self._phase, self._began = RoundTimes(name="loading"), time.monotonic()
@@ -156,7 +157,7 @@ class PlainSite(LocalSite):
         return lambda: result
 
     def cached(self, name: str, unit: int) -> Arrays | None:
-        return self._scratch.get(Key("", name, unit))
+        return self._scratch.peek(Key("", name, unit))
 
     async def keep(self, name: str, unit: int, arrays: Arrays) -> Arrays:
         held = self._scratch.hold(Key("", name, unit), arrays, self._kept_bytes)
@@ -167,6 +168,17 @@ class PlainSite(LocalSite):
 
     async def allocate(self, shape: tuple[int, int], dtype: DTypeLike) -> Array:
         return self._scratch.allocate(shape, np.dtype(dtype), self._kept_bytes)
+
+    def changing(self, arrays: Arrays) -> AbstractContextManager[None]:
+        return self._scratch.changing(arrays)
+
+    async def verify(self) -> None:
+        """Raise if a file has been damaged. Those hold the site's only copy of its messages."""
+        await self.each(self._scratch.checks(), self.compute)
+        if self._scratch.damaged:
+            raise Unavailable(
+                f"the disk of {self._folder} has damaged a scratch file; check it, and run again"
+            )
 
     async def store(self, address: Address, payload: bytes) -> None:
         self.take(address, *await self.keep(str(address), 0, [np.frombuffer(payload, np.uint8)]))
