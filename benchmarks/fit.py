@@ -21,7 +21,7 @@ import numpy as np
 import scipy.sparse
 
 from farspan.inputs.generate import Recipe, matrix
-from farspan.report.accuracy import Truth, check, exact_pca
+from farspan.report.accuracy import Truth, bounded, check, exact_pca
 
 SITE_SHARES = (0.30, 0.22, 0.17, 0.14, 0.10, 0.07)
 
@@ -68,13 +68,14 @@ def split(path):
     return [whole[start:stop] for start, stop in pairwise(ends)]
 
 
-def exact_answer(files, matrices, k, centre=True):
+def exact_answer(files, matrices, k, centre=True, row_bound=None):
     """An answer that was kept for a larger k serves as well."""
     kind = "centred" if centre else "plain"
+    kind += f"-within-{row_bound!r}" if row_bound else ""
     for kept in files[0].parent.glob(f"exact-*-{kind}.npz"):
         if int(kept.name.split("-")[1]) >= k:
             return Truth.load(kept)
-    truth = exact_pca(matrices, k, centre)
+    truth = exact_pca(bounded(matrices, row_bound), k, centre)
     truth.save(files[0].with_name(f"exact-{k}-{kind}.npz"))
     return truth
 
@@ -83,10 +84,11 @@ def judge(files, out, manifest):
     """Against the exact answer. What privacy reports as its cost comes on top of the loss."""
     settings, k = manifest["settings"], manifest["k"]
     matrices = [scipy.sparse.load_npz(file) for file in files]
-    truth = exact_answer(files, matrices, k, settings["centre"])
+    row_bound = (manifest.get("privacy") or {}).get("row_bound")
+    truth = exact_answer(files, matrices, k, settings["centre"], row_bound)
     result = [np.load(out / f"{name}.npy") for name in ("components", "explained_variance", "mean")]
     terms = {"loss": settings["loss"], "privacy_cost": manifest["quality"].get("privacy_cost") or 0}
-    return check(matrices, *result, truth, centre=settings["centre"], **terms)
+    return check(matrices, *result, truth, centre=settings["centre"], row_bound=row_bound, **terms)
 
 
 def run_once(files, options):

@@ -22,7 +22,7 @@ from fit import split
 
 from farspan.algorithm.layout import Layout
 from farspan.inputs.generate import Recipe, matrix
-from farspan.report.accuracy import check, exact_pca
+from farspan.report.accuracy import bounded, check, exact_pca
 from farspan.sim.inprocess import fit
 from farspan.specs import SolverSettings
 
@@ -95,11 +95,9 @@ def main():
     for night, (rows, trends) in enumerate(chain):
         start = time.process_time()
         result = fit(rows, options.k, settings, policy=options.policy, parent=result, warm=True)
-        cpu_s, solution, truth = (
-            time.process_time() - start,
-            result.solution,
-            exact_pca(rows, options.k),
-        )
+        cpu_s, solution = time.process_time() - start, result.solution
+        rows = bounded(rows, solution.row_bound)
+        truth = exact_pca(rows, options.k)
         answer = result.components, solution.explained_variance, result.mean
         accuracy = check(rows, *answer, truth, privacy_cost=solution.quality.privacy_cost)
         used = abs(truth.components).max(axis=0) > 1e-12

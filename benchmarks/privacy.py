@@ -10,19 +10,16 @@ with an optional kind of values. Jobs run in this process, with the cluster's bi
 import farspan.node.pinning  # noqa: F401, I001
 
 import argparse
-from datetime import date, timedelta
 from itertools import pairwise
 
 import numpy as np
 import scipy.sparse as sp
 
 from farspan.config import EXPOSURE_LIMIT
-from farspan.exposure.books import Bill, Books, Purpose, Window
-from farspan.exposure.pacing import offer
 from farspan.inputs.generate import Recipe, matrix
-from farspan.report.accuracy import check, exact_pca
-from farspan.sim.inprocess import fit
-from farspan.specs import ModelSpec, SolverSettings
+from farspan.report.accuracy import bounded, check, exact_pca
+from farspan.sim.chain import Chain
+from farspan.specs import SolverSettings
 
 SHARES = 0.30, 0.22, 0.17, 0.14, 0.10, 0.07
 HELD_OUT, HIDDEN, LISTED = 0.1, 0.2, 20  # of the rows, of their items, and items recommended
@@ -77,21 +74,14 @@ def by_popularity(rows, result, exact):
 def nights(matrices, k, seed, options):
     """The last night's rows and result. With a window, each night replaces one day's rows."""
     settings, result, days = SolverSettings(seed=seed, max_privacy_cost=1), None, options.window
-    books, model = Books(), ModelSpec(name="model", dataset="rows", k=k)
+    chain = Chain(days or 0, options.limit, options.epsilon)
     for night in range(options.nights):
         own = matrices
         if days:
             day = [rows.shape[0] // (days + options.nights) for rows in matrices]
             own = [x[night * n :][: days * n] for x, n in zip(matrices, day, strict=True)]
-        today = date(2025, 1, 1) + timedelta(night)
-        window = Window(today, days) if days else None
-        purpose = Purpose.of(model, settings, night or None, night)
-        allowance = offer(books, options.limit, purpose, window)
-        how = {"parent": result, "warm": night > 0, "allowance": allowance}
-        result = fit(own, k, settings, policy=options.policy, secret=seed, **how)
-        bill, quality = Bill(str(night), purpose, allowance), result.solution.quality
-        for digest, exposure in result.paid[0].items():
-            books.pay(bill, digest, exposure, options.limit, window, today)
+        result = chain.night(own, k, settings, policy=options.policy, secret=seed)
+        quality = result.solution.quality
         print(
             f"  night {night}: reported {quality.privacy_cost:.3%}, exposure {quality.exposure}, "
             f"{result.solution.rounds} rounds, {result.bits_per_entry:.1f} bits per entry",
@@ -102,6 +92,7 @@ def nights(matrices, k, seed, options):
 
 def measure(matrices, held, k, seed, options):
     matrices, result = nights(matrices, k, seed, options)
+    matrices = bounded(matrices, result.solution.row_bound)
     solution, truth = result.solution, exact_pca(matrices, k)
     accuracy = check(matrices, result.components, solution.explained_variance, result.mean, truth)
     words = f"true cost {accuracy.missed:.3%}, reported {solution.quality.privacy_cost:.3%}"
@@ -128,6 +119,7 @@ def main():
     parser.add_argument("--recall", action="store_true", help="on a tenth of the rows, held out")
     parser.add_argument("--window", type=int, help="in days; the rows also cover the later nights")
     parser.add_argument("--limit", type=float, default=EXPOSURE_LIMIT, help="of the exposure")
+    parser.add_argument("--epsilon", type=float, help="the sites' other limit")
     options = parser.parse_args()
     for name in options.data:
         matrices, held = hold_out(load(name)) if options.recall else (load(name), None)

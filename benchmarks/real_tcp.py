@@ -70,11 +70,14 @@ def judge(model, recipe, options):
     rows = [sp.vstack([deployed.generated(recipe, run) for run in own]) for own in runs]
     folder = options.cache / hashlib.sha256(repr((recipe, options.night)).encode()).hexdigest()[:16]
     folder.mkdir(parents=True, exist_ok=True)
-    truth = exact_answer([folder / "rows"], rows, options.k)
+    row_bound = model.manifest.solution.row_bound
+    truth = exact_answer([folder / "rows"], rows, options.k, row_bound=row_bound)
     blocks = [block for _, block in model.blocks()]
     w, mean = np.vstack([b.components for b in blocks]).T, np.hstack([b.mean for b in blocks])
     cost = model.manifest.solution.quality.privacy_cost or 0
-    return check(rows, w, model.explained_variance_, mean, truth, privacy_cost=cost)
+    return check(
+        rows, w, model.explained_variance_, mean, truth, privacy_cost=cost, row_bound=row_bound
+    )
 
 
 def show_use(use):

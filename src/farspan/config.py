@@ -62,7 +62,8 @@ class SiteEntry(Spec, frozen=True, kw_only=True):
     nodes: Annotated[dict[Name, NodeEntry], Meta(min_length=MIN_NODES, max_length=MAX_NODES)]
     copies: Annotated[int, Meta(ge=2, le=3)] = 2  # of rows, versions and the ledger
     policy: Policy = "private"
-    exposure_limit: Annotated[float, Meta(ge=1e-6, le=1e9)] = EXPOSURE_LIMIT  # of each dataset
+    exposure_limit: Annotated[float, Meta(ge=1e-6, le=1e9)] = EXPOSURE_LIMIT  # of each ledger
+    epsilon: Annotated[float, Meta(ge=0.01, le=1e6)] | None = None  # its limit for a whole row
     rehearsal_seed: int | None = None  # replaces the site's secret, and so voids its privacy
     limits: Limits = Limits()
     threads: Positive | None = None  # default: every core that the process may use
@@ -72,6 +73,10 @@ class SiteEntry(Spec, frozen=True, kw_only=True):
     version_lease_s: Annotated[float, Meta(ge=0)] = 3600.0  # an older one is kept after a read
     # Another site's nodes at the addresses that reach them from here: site -> node -> address.
     routes: dict[Name, dict[Name, Address]] = msgspec.field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        if self.epsilon and self.policy == "open":
+            raise BadInput('a site whose policy is "open" adds no noise, so it has no `epsilon`')
 
 
 class NodeConfig(Struct, frozen=True, kw_only=True):
@@ -93,6 +98,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     device: DeviceKind
     policy: Policy
     exposure_limit: float
+    epsilon: float | None
     rehearsal_seed: int | None
     limits: Limits
     keep_versions: int
@@ -160,6 +166,7 @@ class FederationConfig(Spec, frozen=True, kw_only=True):
             device=entry.device or home.device,
             policy=home.policy,
             exposure_limit=home.exposure_limit,
+            epsilon=home.epsilon,
             rehearsal_seed=home.rehearsal_seed,
             limits=home.limits,
             keep_versions=home.keep_versions,

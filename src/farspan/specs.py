@@ -70,6 +70,8 @@ class ModelSpec(Spec, frozen=True, kw_only=True):
     max_privacy_cost: Share = MAX_PRIVACY_COST  # of exact PCA's variance; 1 accepts any cost
     max_drift: Share | None = None  # past either of these, a version waits to be promoted
     max_row_change: Share | None = None  # of any one site's rows
+    # A private job scales longer rows down to this length. None: the first job picks one.
+    row_bound: Annotated[float, Meta(ge=1e-30, le=1e30)] | None = None
 
 
 class SolverSettings(Spec, frozen=True, kw_only=True):
@@ -102,13 +104,27 @@ class Cut(Struct, frozen=True):
 
 
 class Allowance(Struct, frozen=True):
-    """The exposure that a job may add: the sum of 1 / sigma^2 over its passes and moments."""
+    """What a job may spend. Exposure is the sum of 1 / sigma^2 over its passes and moments."""
 
     usual: float  # what it plans its noise for
     most: float  # with further passes, for a trend or a failed check
+    usual_mu_squared: float | None = None  # the same for a whole row, if a site limits `epsilon`
+    most_mu_squared: float | None = None
 
 
 COLD_ALLOWANCE = Allowance(3.0, 4.5)  # of a dataset's first job, under the default limit
+
+
+class Guarantee(Struct, frozen=True):
+    """The differential privacy of all jobs so far, for adding or removing one row."""
+
+    epsilon: float
+    delta: float
+    complete: bool  # False: it leaves out jobs that had no such figure, as in earlier releases
+
+    def __str__(self) -> str:
+        left_out = "" if self.complete else ", not counting jobs of earlier releases"
+        return f"epsilon {self.epsilon:,.1f} at delta {self.delta:g}{left_out}"
 
 
 SKETCH_PROBES = 32
@@ -134,6 +150,24 @@ class Quality(Struct, frozen=True, kw_only=True):
         """The estimate with privacy's cost on top. That cost's check sees all that is missed."""
         cost = self.privacy_cost + self.shield_cost
         return (cost or None) if self.missed_estimate is None else self.missed_estimate + cost
+
+
+class Privacy(Struct, frozen=True, kw_only=True):
+    """What a private job did to the rows, and its differential privacy for one whole row."""
+
+    row_bound: float  # longer rows were scaled down to this length
+    bounded_share: float  # of the rows, with noise
+    epsilon: float
+    delta: float
+    mu_squared: float  # which adds up over jobs; see `accountant`
+
+
+class Forecast(Struct, frozen=True):
+    """What privacy would cost a job, as a share of exact PCA's variance, and that job's epsilon."""
+
+    least_cost: float
+    most_cost: float
+    epsilon: float
 
 
 class Outside(Struct, frozen=True):
@@ -173,6 +207,12 @@ class Solution(Struct, frozen=True, kw_only=True):
     spare_variances: list[float] | None = None  # under noise, along the version's first spares
     # The most that the variance along the components may have risen, over the parent's first.
     most_drift: float | None = None
+    privacy: Privacy | None = None  # None if all sites were open, and in earlier releases
+
+    @property
+    def row_bound(self) -> float | None:
+        """The result is of the weighted rows scaled down to this length, if any."""
+        return self.privacy.row_bound if self.privacy else None
 
 
 class RoundTimes(Struct, kw_only=True):

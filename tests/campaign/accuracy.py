@@ -6,12 +6,14 @@ import numpy as np
 from scipy import sparse
 from scipy.sparse.linalg import LinearOperator, eigsh
 
+from farspan.report.exact import bounded
 from farspan.versions.api import Manifest
 
 
 def broken_terms(manifest: Manifest, table: np.ndarray, pooled: sparse.csr_array) -> Iterator[str]:
     """Of the accuracy contract, or under noise of the bound that replaces it."""
     solution, loss = manifest.solution, manifest.settings.loss
+    [pooled] = bounded([pooled], solution.row_bound)
     k, components, mean = solution.k, table[:, :-1].astype(float), pooled.mean(axis=0)
 
     def covariance(v: np.ndarray) -> np.ndarray:

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from datetime import timedelta
 from itertools import pairwise
 
-from farspan.exposure.books import SLACK
+from farspan.exposure.ledger import SLACK
 from farspan.jobs.carried_time import TOLERANCE_US
 from farspan.rows.expiry import day_of
 from tests.campaign.data import DAY_ROWS

@@ -8,8 +8,9 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from farspan.exposure import ledger
 from farspan.exposure.api import Standing
-from farspan.exposure.books import used_up
+from farspan.exposure.books import NO_DAY, Books
 from farspan.specs import COLD_ALLOWANCE
 from tests.campaign import broken, validators
 from tests.campaign.campaign import describe, judge, simulate
@@ -214,7 +215,9 @@ def test_only_a_budget_that_jobs_have_used_up_excuses_a_refusal(
     job = max((c.manifest.job for c in facts.versions.values()), key=facts.job_spans.get)
     for name, plan in facts.plans.items():  # the recorded sites were open, and offered none
         facts.plans[name] = replace(plan, allowance=COLD_ALLOWANCE)
-    reason = str(used_up(False, spent, limit, None))
+    reason = str(
+        ledger.Ledger({"d": Books(paid={NO_DAY: spent})}, "d").used_up(ledger.Limit(limit), False)
+    )
     facts.endings[job] = replace(facts.endings[job], state="refused", reason=reason)
     assert excused != any("ended as refused" in finding for finding in validators.resumed(facts))
 

@@ -89,7 +89,7 @@ class Adder:
             if script.pays:
                 terms = order.model, order.settings, order.start, order.cut, order.allowance
                 digest = hashlib.sha256(own + repr((number, order.start)).encode()).digest()
-                pay = self.budget.payer(order.job, *terms, order.repeat)
+                pay = self.budget.payer(order.job, *terms, order.repeat, order.restart)
                 await pay(digest, order.allowance.usual / script.rounds)
             mine = names[order.sites.index(site)]
             await exchange.put(mine, own + bytes(script.padding_bytes))

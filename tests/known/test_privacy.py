@@ -1,28 +1,16 @@
 """Open bugs of privacy. Each test shows one, and fails until it is fixed."""
 
-from contextlib import suppress
-
 import numpy as np
 import pytest
 import scipy.sparse as sp
-from msgspec.structs import replace
 
 from farspan.algorithm.moments import unpack_tally
 from farspan.algorithm.privacy.noise import GRAM_SHARE
 from farspan.dataflow.messages import Message
 from farspan.dataflow.site import Address
-from farspan.errors import Refused
-from farspan.exposure.books import NO_DAY, Bill, Witnessed, borne, meet
-from farspan.exposure.twins import SAMPLED_ROWS, Sample
-from farspan.jobs.api import JobRequest, Resume
-from farspan.rows.batch import Batch
-from farspan.rows.segment import hash_keys
-from farspan.rows.texts import Texts
+from farspan.jobs.api import Resume
 from farspan.sim.inprocess import fit
-from farspan.specs import COLD_ALLOWANCE, ModelSpec
-from tests.exposure.test_books import LIMIT, purpose
-from tests.exposure.test_twins import first_job
-from tests.jobs.stage import COLUMNS, SITES, on_stage
+from tests.jobs.stage import SITES, on_stage
 from tests.leak.observe import Watcher
 from tests.privacy import trials
 from tests.privacy.test_price import ANY_COST, MIDDLING, SMALL, generated, with_bots
@@ -94,62 +82,6 @@ async def test_a_restore_refunds_nothing_of_a_job_that_ended_while_others_lagged
     await eventually(lambda: stage.table("b").history.open_loss())
     await stage.operator["b"].resume(Resume(rows="lost"))
     assert stage.spent("b") >= paid
-
-
-@known("a site knows its rows again by their keys")
-@on_stage()
-async def test_the_same_rows_under_other_keys_keep_their_exposure(stage):
-    stage.script.pays = True
-    await stage.rows["a"].create_dataset("copy", columns=COLUMNS)
-    await stage.jobs["a"].create_model(ModelSpec(name="copy", dataset="copy", k=3))
-    await stage.jobs["a"].wait_declared("copy")
-    for dataset in "d", "copy":
-        await stage.rows["a"].put(dataset, "same", Batch([dataset], [0, 2], [1, 2], [1, 1]))
-    await stage.commit("first")
-    await stage.jobs["a"].submit(JobRequest(model="copy"), "second")
-    await stage.wait("second")
-    assert stage.spent("a", "copy") > 1.1 * COLD_ALLOWANCE.usual
-
-
-@known("a sample of a large dataset may have none of a small part's keys")
-@on_stage()
-async def test_a_small_part_of_a_large_dataset_keeps_its_exposure(stage):
-    keys = [f"user{number}" for number in range(20_000)]
-    await first_job(stage, "whole", sp.csr_array(np.ones((len(keys), 1))), keys)
-    part = [keys[at] for at in np.argsort(hash_keys(Texts.of(keys)))[-50:]]
-    assert await first_job(stage, "part", sp.csr_array(np.ones((50, 1))), part) < 2
-
-
-def sample_of(hashes):
-    """As a site takes it of rows whose keys have these hashes, of 48 bits."""
-    lowest = np.sort(hashes)[:SAMPLED_ROWS]
-    rows = b"".join(int(each).to_bytes(7) + bytes(2) for each in lowest)
-    return Sample(rows, float(lowest[-1]) / 2**48, 0, NO_DAY)
-
-
-@known("a row beyond a larger twin's sample is taken to be in that twin, so in all of them at once")
-def test_segments_without_a_common_user_do_not_add_up_against_a_smaller_dataset():
-    """The pilot has a tenth of each segment, and each user has borne one first job."""
-    segments, site = np.random.default_rng(3).integers(2**48, size=(3, 4000)), {}
-    bill = Bill("first", purpose(False), COLD_ALLOWANCE)
-    for name, hashes in zip(("free", "family", "premium"), segments, strict=True):
-        meet(site, name, sample_of(hashes))
-        site[name].pay(bill, b"first", COLD_ALLOWANCE.usual, LIMIT)
-    meet(site, "pilot", sample_of(segments[:, :400].ravel()))
-    assert borne(site, "pilot", None)[0].spent(None) == pytest.approx(COLD_ALLOWANCE.usual)
-
-
-@known("a version of an earlier release is no parent, and cold jobs may not take the nights' part")
-@on_stage()
-async def test_a_budget_with_room_for_nights_goes_on_after_an_upgrade(stage):
-    stage.script.quality = replace(stage.script.quality, exposure=3.0)
-    await stage.commit("old")
-    budget = stage.services("a").jobs.site.engine.budget
-    await budget.recover({"d": Witnessed({NO_DAY: 8.7}, 0, 0.0)})
-    await stage.submit("night")
-    with suppress(Refused):
-        await stage.wait("night")
-    assert (await stage.jobs["a"].status("night")).state == "committed"
 
 
 @known("the true cost and the total variance both follow such a row")

@@ -17,18 +17,17 @@ import json
 import sys
 import tempfile
 from contextlib import ExitStack
-from datetime import date, timedelta
+from datetime import timedelta
 
 import numpy as np
 import scipy.sparse as sp
 
 from farspan.config import EXPOSURE_LIMIT
 from farspan.errors import Refused
-from farspan.exposure.books import Bill, Books, Purpose, Window
-from farspan.exposure.pacing import offer
 from farspan.inputs.generate import Recipe, matrix
+from farspan.sim.chain import Chain
 from farspan.sim.federation import Federation
-from farspan.specs import ModelSpec, SolverSettings
+from farspan.specs import SolverSettings
 from tests.engine.harness import Run
 from tests.leak.evidence import Collection, of_model, redrawn, stack_of
 from tests.leak.marks import mark
@@ -96,13 +95,9 @@ class Trial:
         self.nightly = list(self.members[0][: options.nights - 1])
         self.members[0] = self.members[0][options.nights - 1 :]
         self.collection, self.last, self.sums, self.taps = Collection(), None, ([], []), 0
-        self.books, self.sought, self.jobs, self.refused = Books(), None, 0, 0
-        self.today, self.sensed = date(2025, 1, 1), Sensed(self.victim)
+        self.sought, self.jobs, self.refused = None, 0, 0
+        self.chain, self.sensed = Chain(options.window or 0, options.limit), Sensed(self.victim)
         self.run = None if options.no_processes else self._start(stack)
-
-    @property
-    def window(self):
-        return Window(self.today, self.options.window) if self.options.window else None
 
     def _plant(self, rng):
         width, sites = self.rows.shape[1], range(1, self.options.sites)
@@ -130,28 +125,20 @@ class Trial:
     def job(self, warm, joined, k=None, **fields):
         """Runs it, unless the budget has no room. Another `k` is another model."""
         options, settings = self.options, SolverSettings(max_privacy_cost=1, **fields)
-        model = ModelSpec(name=f"k{k or options.k}", dataset="rows", k=k or options.k)
-        start = self.last.version if warm else None
-        purpose = Purpose.of(model, settings, start, sum(map(len, self.members)))
+        watcher = Watcher(self.chain.job)
         try:
-            allowance = offer(self.books, options.limit, purpose, self.window)
+            result, products = watcher.run(
+                *([self.rows[own] for own in self.members], k or options.k, settings),
+                policy=options.policy,
+                secret=options.secret,
+                parent=None if k else self.last,
+                warm=warm,
+                threads=options.threads,
+            )
         except Refused:
             self.refused += 1
             return
-        watcher = Watcher()
-        result, products = watcher.run(
-            *([self.rows[own] for own in self.members], model.k, settings),
-            policy=options.policy,
-            secret=options.secret,
-            parent=None if k else self.last,
-            warm=warm,
-            allowance=allowance,
-            threads=options.threads,
-        )
         self.last, self.jobs = self.last if k else result, self.jobs + 1
-        bill = Bill(str(self.jobs), purpose, allowance)
-        for digest, exposure in result.paid[self.victim].items():
-            self.books.pay(bill, digest, exposure, options.limit, self.window, self.today)
         if self.run and not k:
             self._on_processes(settings, warm)
         if options.policy != "open":
@@ -183,7 +170,7 @@ class Trial:
         options = self.options
         for night in range(options.nights):
             if night:
-                self.today += timedelta(1)
+                self.chain.today += timedelta(1)
                 self.add_rows(0, [self.nightly.pop()])
             if options.joining and night == options.nights // 2:
                 self.add_rows(self.victim, self.joining)
@@ -219,7 +206,7 @@ class Trial:
         options, own = self.options, np.isin(np.arange(len(self.held)), self.sought)
         clean = self.collection.evidence((self.rows[own] != 0).sum(axis=0), clean=True)
         for exposure, draw in itertools.product(options.redraw, range(options.draws)):
-            evidence = redrawn(clean, exposure / self.books.spent(None), (draw, int(exposure)))
+            evidence = redrawn(clean, exposure / self.chain.ledger.spent(), (draw, int(exposure)))
             yield exposure, *mark(search(evidence, options.starts), self.rows, own, self.held)
 
 
@@ -234,7 +221,7 @@ def main():
         print(f"Redrawn at {exposure:g}: {own}\n  held-out rows: {chance}", file=sys.stderr)
     summary = {source: own._asdict() for source, (own, _) in found.items()}
     summary |= {"sought": len(trial.sought), "tapped": trial.taps, "jobs": trial.jobs}
-    summary |= {"refused": trial.refused, "exposure": trial.books.spent(None)}
+    summary |= {"refused": trial.refused, "exposure": trial.chain.ledger.spent()}
     print(json.dumps(summary | {"privacy_cost": result.solution.quality.privacy_cost}))
     return any(own.solo_half for own, _ in found.values())
 

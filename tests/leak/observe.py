@@ -46,7 +46,8 @@ class Seen(NamedTuple):
 class Watcher:
     """Notes each product's directions and scales, which every site knows, and the first's masks."""
 
-    def __init__(self):
+    def __init__(self, fit=inprocess.fit):
+        self.fit = fit
         self.private, self.coded, self.items, self.sketcher = {}, {}, None, Sketcher()
 
     def run(self, *arguments, **options):
@@ -63,7 +64,7 @@ class Watcher:
                 stack.enter_context(patch.object(owner, name, spying(getattr(owner, name), spy)))
             for owner, name, spy in self.sketcher.waits:
                 stack.enter_context(patch.object(owner, name, waiting(getattr(owner, name), spy)))
-            result = inprocess.fit(*arguments, **options)
+            result = self.fit(*arguments, **options)
         decoded = [self._decode(result, round, **each) for round, each in self.private.items()]
         return result, [*self.coded.values(), *decoded]
 

@@ -80,6 +80,8 @@ ALLOWED = {
         "POST /v1/datasets/{dataset}/quarantines",
         "POST /v1/datasets/{dataset}/extensions",
         "POST /v1/datasets/{dataset}/exposure/renew",
+        "POST /v1/datasets/{dataset}/exposure/separate",
+        "POST /v1/datasets/{dataset}/exposure/share",
         "POST /v1/models/{model}/rollback",
         "POST /v1/models/{model}/promote",
         "GET /v1/audit/segments",

@@ -10,7 +10,15 @@ from farspan.dataflow.messages import Split
 from farspan.dataflow.site import Site
 from farspan.keystream import Key
 from farspan.parameters import Parameters
-from farspan.specs import COLD_ALLOWANCE, Allowance, ModelSpec, Policy, Solution, SolverSettings
+from farspan.specs import (
+    COLD_ALLOWANCE,
+    Allowance,
+    Forecast,
+    ModelSpec,
+    Policy,
+    Solution,
+    SolverSettings,
+)
 
 
 @dataclass(frozen=True)
@@ -66,6 +74,7 @@ class Source(Protocol):
 
     size_bound: tuple[int, int]  # rows and entries; the same at all nodes
     arithmetic: str  # the fingerprint of the nodes' arithmetic
+    snapshot: bytes  # the same only in a repeat of the job: any load changes it
 
     async def shard(self, index: int, count: int) -> Shard:
         """One of `count` equal ranges of key hashes."""
@@ -79,11 +88,20 @@ class Source(Protocol):
     async def stage(self, strip: int, parameters: Parameters) -> bytes:
         """Save one strip of the result, which is packed, and return its receipt."""
 
-    async def pay(self, digest: bytes, exposure: float) -> None:
-        """Book a pass before the leader sends any of it. A digest that was paid for is free.
+    async def pay(self, digest: bytes, exposure: float, mu_squared: float | None = None) -> None:
+        """Book a release before the leader sends any of it. A digest that was paid for is free.
 
+        `mu_squared` is for a whole row. Without it, the site's total says that it is incomplete.
         Raises `Refused` past the job's allowance or the site's limit. Other nodes return at once.
         """
+
+    async def note_bounded(
+        self, row_bound: float, rows: int, long_rows: int, removed_share: float
+    ) -> None:
+        """Tell this site's own status what the bound did. Other nodes return at once."""
+
+    def note_forecast(self, forecast: Forecast) -> None:
+        """Before a cold job's passes, and before it is refused. It may raise to end the job."""
 
     async def blame(self, key_hash: int, cause: str) -> None:
         """Let this site's operator find the row that stops the job."""

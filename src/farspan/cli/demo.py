@@ -42,7 +42,7 @@ def demo(
     from farspan.client.export import make_output_folder
     from farspan.inputs.arrays import open_matrix
     from farspan.inputs.generate import Recipe, matrix
-    from farspan.report.accuracy import check, exact_pca
+    from farspan.report.accuracy import bounded, check, exact_pca
     from farspan.sim.fitting import read_inputs
 
     if picture and picture.suffix != ".png":
@@ -61,6 +61,7 @@ def demo(
         steps.show("checking", 0.0, words := "exact PCA of the pooled rows, which no site could do")
         names = ("components", "explained_variance", "mean")
         components, variances, mean = (np.load(result / f"{name}.npy") for name in names)
+        matrices = list(bounded(matrices, (manifest["privacy"] or {}).get("row_bound")))
         truth = exact_pca(matrices, K)
         cost = manifest["quality"]["privacy_cost"]
         accuracy = check(matrices, components, variances, mean, truth, privacy_cost=cost)

@@ -7,6 +7,7 @@ from typer import Option, Typer
 from farspan.cli.common import JsonOption, ProfileOption, connect, show
 from farspan.client.operator import OperatorClient
 from farspan.errors import BadInput
+from farspan.exposure.api import Standing
 
 app = Typer()
 exposure_app = Typer(help="This site's privacy budget. `farspan status` shows what is spent.")
@@ -20,11 +21,36 @@ def renew(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Give a dataset its whole exposure budget again, at this site."""
+    """Give a dataset, and all that share its ledger, the whole budget again at this site."""
     if not yes:
         raise BadInput(
             f"the other sites keep what they have seen, so the rows now in dataset {dataset} "
             "will have shown more than the limit allows; add --yes to accept that"
         )
-    standing = OperatorClient(connect(profile)).renew_exposure(dataset)
+    _show(dataset, OperatorClient(connect(profile)).renew_exposure(dataset), as_json)
+
+
+@exposure_app.command()
+def separate(
+    dataset: str,
+    yes: Annotated[bool, Option("--yes", help="Its users are in no other dataset.")] = False,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Give a dataset a ledger of its own at this site, with the whole limit."""
+    if not yes:
+        raise BadInput(
+            f"a user who is in dataset {dataset} and in another could then show twice what the "
+            "limit allows; add --yes to accept that"
+        )
+    _show(dataset, OperatorClient(connect(profile)).separate_exposure(dataset), as_json)
+
+
+@exposure_app.command()
+def share(dataset: str, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """Put a dataset into the ledger that this site's datasets share, with what it has spent."""
+    _show(dataset, OperatorClient(connect(profile)).share_exposure(dataset), as_json)
+
+
+def _show(dataset: str, standing: Standing | None, as_json: bool) -> None:
     show(standing, as_json, f"dataset {dataset}: {standing or 'the open policy has no budget'}")

@@ -127,8 +127,19 @@ class OperatorClient:
         return self._connection.call("POST", url("resume"), list[Loss], json=word)
 
     def renew_exposure(self, dataset: str) -> Standing | None:
-        """Forgive what this site has spent of a dataset's budget. None: its policy is open."""
-        path = url("datasets", dataset, "exposure", "renew")
+        """Forgive what this site has spent of a dataset's ledger. None: its policy is open."""
+        return self._change_ledger(dataset, "renew")
+
+    def separate_exposure(self, dataset: str) -> Standing | None:
+        """Give a dataset a ledger of its own at this site. What its jobs have paid goes with it."""
+        return self._change_ledger(dataset, "separate")
+
+    def share_exposure(self, dataset: str) -> Standing | None:
+        """Put a dataset into this site's shared ledger, with what its jobs have paid."""
+        return self._change_ledger(dataset, "share")
+
+    def _change_ledger(self, dataset: str, change: str) -> Standing | None:
+        path = url("datasets", dataset, "exposure", change)
         standing: Standing | None = self._connection.call("POST", path, Standing | None)
         return standing
 

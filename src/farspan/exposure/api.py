@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from farspan.specs import Name
+from farspan.specs import Guarantee, Name
 
 
 class Renewal(Struct, frozen=True):
@@ -12,8 +12,24 @@ class Renewal(Struct, frozen=True):
     time_us: int
 
 
+class Bounded(Struct, frozen=True):
+    """What the row bound did to this site's rows in a job. It is exact, and stays at the site."""
+
+    job: str
+    row_bound: float
+    rows: int
+    long_rows: int  # that were scaled down
+    removed_share: float  # of the site's variance
+
+    def __str__(self) -> str:
+        return (
+            f"the row bound of {self.row_bound:.3g} scaled down {self.long_rows:,} of this site's "
+            f"{self.rows:,} rows, and removed {self.removed_share:.2%} of their variance"
+        )
+
+
 class Standing(Struct, frozen=True, kw_only=True):
-    """One site's budget for one dataset. Exposure is the sum of 1 / sigma^2 over all passes."""
+    """A dataset's ledger at one site. Exposure is the sum of 1 / sigma^2 over all passes."""
 
     dataset: Name
     limit: float
@@ -21,16 +37,24 @@ class Standing(Struct, frozen=True, kw_only=True):
     nightly: float  # what a warm job of each model may spend
     nights_left: int | None  # None: exposure leaves the window as fast as the nights add it
     renewal: Renewal | None = None  # the latest
-    shared_with: tuple[str, ...] = ()  # datasets in which the same rows bore some of `spent`
+    shared_with: tuple[str, ...] = ()  # the ledger's other datasets that bore some of `spent`
+    noise: float = 1.0  # of those nights, over that of a ledger with room to spare
+    epsilon_limit: float | None = None  # the site's `epsilon`
+    epsilon_spent: float = 0.0  # that still counts
+    total: Guarantee | None = None  # of all jobs ever; None in jobs of earlier releases
 
     @property
     def left(self) -> float:
         return max(0.0, self.limit - self.spent)
 
     def __str__(self) -> str:
-        spent = f"{self.spent:.3g} of {self.limit:g} spent"
+        words = f"{self.spent:.3g} of {self.limit:g} spent"
+        if self.epsilon_limit:
+            words = f"epsilon {self.epsilon_spent:.3g} of {self.epsilon_limit:g} spent"
         if self.shared_with:
-            spent += f" (with what the same rows showed in {', '.join(self.shared_with)})"
+            words += f" (with {', '.join(self.shared_with)})"
         if self.nights_left is None:
-            return f"{spent}, and the window renews it"
-        return f"{spent}, and {self.nights_left} night{'s' * (self.nights_left != 1)} left"
+            words += ", and the window renews it"
+        else:
+            words += f", and {self.nights_left} night{'s' * (self.nights_left != 1)} left"
+        return words + f" at {self.noise:.1f} times the usual noise" * (self.noise > 1)

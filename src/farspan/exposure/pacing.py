@@ -1,11 +1,12 @@
 """How much of what is left a job may spend, so that the nights last. No I/O and no clock."""
 
 import math
-from collections.abc import Iterable, Iterator
-from datetime import timedelta
+from collections.abc import Iterable
 
+from farspan.accountant import epsilon_of, mu_squared_for
 from farspan.exposure.api import Standing
-from farspan.exposure.books import SLACK, Books, Purpose, Window, used_up
+from farspan.exposure.books import Books, Purpose
+from farspan.exposure.ledger import SLACK, Ledger, Limit
 from farspan.specs import Allowance
 
 YEAR_NIGHTS = 365
@@ -15,6 +16,32 @@ COLD_MARGIN = 1.5  # for its further passes
 SPARE_SHARE = 0.35  # of what the nights can spare, for one job
 THINNEST_NIGHT = 1 / 4  # of the full pace, however much other jobs take; it doubles sigma
 THINNEST_COLD = 1 / 16  # of a night at the full pace
+
+
+class Pace:
+    """The nights' part of one limit."""
+
+    def __init__(self, ledger: Ledger, limit: Limit) -> None:
+        window, owed = ledger.window, ledger.owed(limit.whole)
+        self.left = room = limit.most - math.fsum(owed.values())
+        self.full = NIGHTS_SHARE * limit.most / (window.days + 1 if window else YEAR_NIGHTS)
+        self.thinnest = THINNEST_NIGHT * self.full
+        # Numbers of nights from now, each with the room that there is for them all.
+        self.rooms = [] if window else [(max(1, round(YEAR_NIGHTS - ledger.own.nights)), room)]
+        for night in range(window.days + 1 if window else 0):
+            self.rooms.append((night + 1, room))
+            room += owed.get(night, 0.0)
+        lasting = min(room / nights for nights, room in self.rooms)
+        self.night = _stepped(self.full, max(lasting, self.thinnest))  # for all models together
+
+    def spare(self, night: float) -> float:
+        """What can be spent now, and still leave room for such nights."""
+        return min(room - nights * night for nights, room in self.rooms)
+
+
+def limits_of(exposure_limit: float, epsilon: float | None = None) -> list[Limit]:
+    """From a private site's settings."""
+    return [Limit(exposure_limit), *([Limit(mu_squared_for(epsilon), True)] if epsilon else [])]
 
 
 def repeated(books: Books, purpose: Purpose, asked: Allowance | None = None) -> Allowance | None:
@@ -29,87 +56,69 @@ def repeated(books: Books, purpose: Purpose, asked: Allowance | None = None) -> 
 
 
 def offer(
-    books: Books, limit: float, purpose: Purpose, window: Window | None = None, ahead: int = 0
+    ledger: Ledger, limits: list[Limit], purpose: Purpose, ahead: int = 0, restart: bool = False
 ) -> Allowance:
     """What this site lets a new job spend. Raises `Refused` if that is too little to be of use.
 
-    `ahead` counts the unfinished cold jobs, which take their shares first.
+    `ahead` counts the unfinished cold jobs, which take their shares first. A `restart` may take
+    from the nights' part, since no night can run before it.
     """
-    full, left = _full_pace(limit, window), limit - books.spent(window)
-    share = SPARE_SHARE * (1 - COLD_MARGIN * SPARE_SHARE) ** ahead
+    return Allowance(
+        *(x for limit in limits for x in _offer(ledger, limit, purpose, ahead, restart))
+    )
+
+
+def _offer(
+    ledger: Ledger, limit: Limit, purpose: Purpose, ahead: int, restart: bool
+) -> tuple[float, float]:
+    pace, share = Pace(ledger, limit), SPARE_SHARE * (1 - COLD_MARGIN * SPARE_SHARE) ** ahead
     if purpose.warm:
-        pace = _pace(books, limit, window)
-        usual = pace / (1 + books.models_beside(purpose.model)) / (1 + books.nightly_twins)
-        if usual <= left * SLACK:
-            spare = max(0.0, _spare(books, limit, window, pace))
-            return Allowance(usual, usual + share * spare)
+        usual = pace.night / ledger.nightly_jobs(purpose.model)
+        if usual <= pace.left * SLACK:
+            return usual, usual + share * max(0.0, pace.spare(pace.night))
     else:
-        affordable = share * _spare(books, limit, window, THINNEST_NIGHT * full)
-        if affordable >= THINNEST_COLD * full:
-            usual = _stepped(COLD_SHARE * limit, affordable)
-            return Allowance(usual, COLD_MARGIN * usual)
-    raise used_up(purpose.warm, limit - left, limit, window)
+        affordable = share * (pace.left if restart else pace.spare(pace.thinnest))
+        if affordable >= THINNEST_COLD * pace.full:
+            usual = _stepped(COLD_SHARE * limit.most, affordable)
+            return usual, COLD_MARGIN * usual
+    raise ledger.used_up(limit, purpose.warm)
 
 
 def least(offers: Iterable[Allowance]) -> Allowance:
     """What every site allows."""
-    pairs = [(each.usual, each.most) for each in offers] or [(0.0, 0.0)]
-    return Allowance(*map(min, zip(*pairs, strict=True)))
+    each = [(o.usual, o.most, o.usual_mu_squared, o.most_mu_squared) for o in offers]
+    parts = (min(filter(None, part), default=None) for part in zip(*each, strict=True))
+    return Allowance(*parts) if each else Allowance(0.0, 0.0)  # type: ignore[arg-type]
 
 
-def kept_for_nights(books: Books, limit: float, window: Window | None) -> float:
-    """The part of what is left that no cold job may take, whatever its allowance."""
-    spare = _spare(books, limit, window, THINNEST_NIGHT * _full_pace(limit, window))
-    return limit - books.spent(window) - spare
+def with_nights_kept(ledger: Ledger, limit: Limit) -> Limit:
+    """With the part of what is left that no cold job may take, whatever its allowance."""
+    pace = Pace(ledger, limit)
+    return limit._replace(kept=pace.left - pace.spare(pace.thinnest))
 
 
-def standing(books: Books, dataset: str, limit: float, window: Window | None) -> Standing:
+def standing(ledger: Ledger, limits: list[Limit]) -> Standing:
     """As status shows it."""
-    pace, spent = _pace(books, limit, window), books.spent(window)
-    nights_left: int | None = int(max(0.0, limit - spent) * SLACK / pace)
-    if window:
-        short = (n for n, room in _rooms(books, limit, window) if n * pace > room * SLACK)
-        nights_left = next((max(0, n - 1) for n in short), None)
-    last = next((b.purpose.model for b in reversed(books.bills) if b.purpose.warm), None)
-    before = Books(bills=books.bills[:-1])
+    paces, bills = [Pace(ledger, limit) for limit in limits], ledger.own.bills
+    if ledger.window:
+        ends = [n - 1 for p in paces for n, room in p.rooms if n * p.night > room * SLACK]
+    else:
+        ends = [int(max(0.0, p.left) * SLACK / p.night) for p in paces]
+    last = next((b.purpose.model for b in reversed(bills) if b.purpose.warm), "")
+    models = 1 + Books(bills=bills[:-1]).models_beside(last)
     return Standing(
-        dataset=dataset,
-        limit=limit,
-        spent=spent,
-        nightly=pace
-        / (1 + (before.models_beside(last) if last else 0))
-        / (1 + books.nightly_twins),
-        nights_left=nights_left,
-        renewal=books.renewal,
+        dataset=ledger.dataset,
+        limit=limits[0].most,
+        spent=ledger.spent(),
+        nightly=paces[0].night / models / ledger.nightly_jobs(""),
+        nights_left=min(ends, default=None),
+        renewal=ledger.renewal,
+        shared_with=ledger.others(),
+        noise=max(math.sqrt(p.full / p.night) for p in paces),
+        epsilon_limit=next((round(epsilon_of(x.most), 6) for x in limits if x.whole), None),
+        epsilon_spent=epsilon_of(max(0.0, ledger.spent(True))),
+        total=ledger.total(),
     )
-
-
-def _full_pace(limit: float, window: Window | None) -> float:
-    return NIGHTS_SHARE * limit / (window.days + 1 if window else YEAR_NIGHTS)
-
-
-def _rooms(books: Books, limit: float, window: Window | None) -> Iterator[tuple[int, float]]:
-    """Numbers of nights from now, each with the room that there is for them all."""
-    spent = books.spent(window)
-    if window is None:
-        yield max(1, round(YEAR_NIGHTS - books.nights)), limit - spent
-        return
-    owed, first = books.owed(), books.first_day(window)
-    for night in range(window.days + 1):
-        yield night + 1, limit - spent
-        spent -= owed.get(first + timedelta(night), 0.0)
-
-
-def _pace(books: Books, limit: float, window: Window | None) -> float:
-    """A night's exposure, for all models together."""
-    full = _full_pace(limit, window)
-    lasting = min(room / nights for nights, room in _rooms(books, limit, window))
-    return _stepped(full, max(lasting, THINNEST_NIGHT * full))
-
-
-def _spare(books: Books, limit: float, window: Window | None, pace: float) -> float:
-    """What can be spent now, and still leave room for the nights at this pace."""
-    return min(room - nights * pace for nights, room in _rooms(books, limit, window))
 
 
 def _stepped(top: float, most: float) -> float:

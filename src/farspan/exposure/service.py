@@ -1,45 +1,28 @@
 """The exposure books in the site log."""
 
-import asyncio
 from collections.abc import Awaitable, Callable
 from datetime import date, timedelta
 from functools import partial
 from typing import NamedTuple
 
 from aiohttp import web
-from msgspec import Struct
-from msgspec.structs import replace
 
-from farspan.errors import NotReady, Refused, Unavailable
+from farspan.errors import Refused
 from farspan.exposure import pacing
-from farspan.exposure.api import Renewal, Standing
-from farspan.exposure.books import (
-    NO_DAY,
-    Bill,
-    Books,
-    ByDay,
-    Purpose,
-    Window,
-    Witnessed,
-    borne,
-    meet,
-)
-from farspan.exposure.sampling import sample_of
-from farspan.exposure.twins import Sample
+from farspan.exposure.api import Bounded, Standing
+from farspan.exposure.books import NO_DAY, Bill, Books, Purpose, Witnessed
+from farspan.exposure.commands import Assign, Command, Note, Pay, Recover, Renew, apply
+from farspan.exposure.earlier import Forget
+from farspan.exposure.ledger import Ledger, Window
 from farspan.failpoints import failpoint
-from farspan.rows import erasures
 from farspan.rows.expiry import day_of
 from farspan.rows.service import RowService
-from farspan.rows.state import Erased
 from farspan.sitelog.host import Host
-from farspan.sitelog.table import Entry
 from farspan.specs import Allowance, Cut, ModelSpec, SolverSettings
 from farspan.transport.http import caller, json_response, path_name
 
-RETRY_S = 1.0
-
-Payer = Callable[[bytes, float], Awaitable[None]]
-"""Takes a pass's digest and its exposure."""
+Payer = Callable[[bytes, float, float | None], Awaitable[None]]
+"""Takes a release's digest, its exposure, and its mu squared for a whole row."""
 
 
 class Offer(NamedTuple):
@@ -49,99 +32,28 @@ class Offer(NamedTuple):
     repeated: Allowance | None  # what the same job had before, as far as this site can tell
 
 
-class Pay(Struct, tag=True):
-    """Pay for one pass."""
-
-    dataset: str
-    bill: Bill
-    digest: bytes
-    exposure: float
-    limit: float | None
-    window: Window | None
-    last_day: date
-    kept: float = 0.0
-    repeat: bool = False
-    by_job: bool = False  # earlier releases kept only sums
-
-
-class Renew(Struct, tag=True):
-    dataset: str
-    paid: ByDay
-    by: str
-    twins: dict[str, ByDay] = {}  # what those had paid
-
-
-class Recover(Struct, tag=True):
-    dataset: str
-    seen: Witnessed
-    lost: bool = True  # whether this site has lost its past, and so must pay
-    ahead_days: int = 0
-
-
-class Meet(Struct, tag=True):
-    dataset: str
-    sample: Sample
-
-
-class Forget(Struct, tag=True):
-    """Take erased rows out of a sample."""
-
-    dataset: str
-    number: int
-    marks: list[bytes]
-
-
-Command = Pay | Renew | Recover | Meet | Forget
-
-
-def _apply(state: dict[str, Books], command: Command, entry: Entry) -> None:
-    books = state.get(command.dataset, Books())
-    match command:
-        case Pay(name, bill, digest, exposure, limit, window, last_day, kept, repeat, by_job):
-            beside = borne(state, name, window)[0].spent(window) - books.spent(window)
-            books.pay(bill, digest, exposure, limit, window, last_day, kept, repeat, by_job, beside)
-        case Renew(_, paid, by, twins):
-            books.renew(paid, Renewal(by, entry.time_us))
-            books.excused |= twins
-        case Recover(_, seen, True, ahead_days):
-            books.recover(seen, ahead_days)
-        case Recover(_, seen):
-            books.hear(seen)
-        case Meet(name, sample):
-            state[name] = books
-            meet(state, name, sample)
-        case Forget(_, number, marks):
-            books.samples = [s.without(marks) if s.number == number else s for s in books.samples]
-    state[command.dataset] = books
-
-
 class Budget:
     """Any node can read it. A site whose policy is open has no limit, and witnesses the others."""
 
     def __init__(self, host: Host, rows: RowService) -> None:
-        self._host = host
-        self._rows = rows
-        self._limit = host.config.exposure_limit
-        self.enforced = host.config.policy != "open"
-        self._table = host.log.table("exposure", dict[str, Books], Command, {}, _apply)
-        host.log.while_leader("exposure.forget", self._keep_forgetting)
-        host.api.route("POST", "/v1/datasets/{dataset}/exposure/renew", "admin", self._renew)
+        self._host, self._rows, config = host, rows, host.config
+        self.enforced = config.policy != "open"
+        self._limits = pacing.limits_of(config.exposure_limit, config.epsilon) * self.enforced
+        self._table = host.log.table("exposure", dict[str, Books], Command, {}, apply)
+        host.log.while_leader("exposure.forget", self._forget_samples)
+        path = "/v1/datasets/{dataset}/exposure/"
+        host.api.route("POST", path + "renew", "admin", self._renew)
+        host.api.route("POST", path + "separate", "admin", partial(self._assign, False))
+        host.api.route("POST", path + "share", "admin", partial(self._assign, True))
 
     def standing(self, dataset: str) -> Standing | None:
         """Today's, unless the site's policy is open."""
-        if not self.enforced:
-            return None
-        books, sharing = borne(self._table.state, dataset, window := self._window(dataset))
-        standing = pacing.standing(books, dataset, self._limit, window)
-        return replace(standing, shared_with=tuple(sharing))
+        return pacing.standing(self._ledger(dataset), self._limits) if self.enforced else None
 
-    async def meet(self, cut: Cut) -> None:
-        """Before a job's offer: learn under which names and days its rows have been shown."""
-        if self.enforced:
-            sample = await sample_of(self._rows, cut, self._last_day(cut))
-            failpoint("exposure.before_meet")
-            await self._table.propose(Meet(cut.dataset, sample))
-            failpoint("exposure.after_meet")
+    def sharing(self, dataset: str) -> set[str]:
+        """The datasets of its ledger, also those that have had no job yet."""
+        site = {each.name: Books.new() for each in self._rows.datasets()} | self._table.state
+        return set(Ledger(site, dataset).members)
 
     def offer(
         self,
@@ -151,20 +63,21 @@ class Budget:
         cut: Cut,
         ahead: int = 0,
         asked: Allowance | None = None,
+        restart: bool = False,
     ) -> Offer:
-        """What a job may spend, by this site's books.
+        """What a job may spend, by this site's ledger.
 
         `start` is the version that a warm job starts from. Raises `Refused` if there is no room,
         unless the job may be a free repeat.
         """
-        books, purpose = self._borne(cut), self._purpose(model, settings, start, cut)
-        repeated, window = pacing.repeated(books, purpose, asked), self._window(cut.dataset, cut)
+        ledger, purpose = self._ledger(cut.dataset, cut), self._purpose(model, settings, start, cut)
+        repeated = pacing.repeated(ledger.own, purpose, asked)
         if not self.enforced:
             return Offer(None, repeated)
         try:
-            return Offer(pacing.offer(books, self._limit, purpose, window, ahead), repeated)
+            return Offer(pacing.offer(ledger, self._limits, purpose, ahead, restart), repeated)
         except Refused as error:
-            if repeated:  # if it is none, its first new pass is refused
+            if repeated:  # if it is none, its first new release is refused
                 return Offer(repeated, repeated)
             raise self._named(cut, error) from None
 
@@ -177,43 +90,68 @@ class Budget:
         cut: Cut,
         allowance: Allowance,
         repeat: bool = False,
+        restart: bool = False,
     ) -> Payer:
-        """Returns once a pass is paid for in the site log. Raises `Refused` if it may not be."""
+        """Returns once a release is paid for in the site log. Raises `Refused` if it may not be."""
         if self.enforced and not allowance.usual:
             raise Refused(
                 f"site {self._host.config.site} has become private since the job was planned, so "
                 "the job has no part of its exposure budget; submit it again"
             )
         bill = Bill(job, self._purpose(model, settings, start, cut), allowance)
-        return partial(self._pay, bill, cut, repeat)
+        return partial(self._pay, bill, cut, repeat, restart)
 
     async def _pay(
-        self, bill: Bill, cut: Cut, repeat: bool, digest: bytes, exposure: float
+        self,
+        bill: Bill,
+        cut: Cut,
+        repeat: bool,
+        restart: bool,
+        digest: bytes,
+        exposure: float,
+        mu_squared: float | None = None,
     ) -> None:
-        window, last_day = self._window(cut.dataset, cut), self._last_day(cut)
-        limit = self._limit if self.enforced else None
-        kept = 0.0
-        if limit is not None and not bill.purpose.warm:
-            kept = pacing.kept_for_nights(self._borne(cut), limit, window)
+        if mu_squared is None and self._host.config.epsilon:
+            raise self._named(cut, Refused("`epsilon` is set, and a message has no bound on a row"))
+        ledger = self._ledger(cut.dataset, cut)
+        window, days = ledger.window, self._rows.holdings(cut.dataset).days
+        limits = self._limits
+        if not (bill.purpose.warm or restart):
+            limits = [pacing.with_nights_kept(ledger, limit) for limit in limits]
+        command = Pay(
+            cut.dataset,
+            bill,
+            digest,
+            float(exposure),
+            window,
+            last_day=max([window.today, *days]) if window else NO_DAY,  # a load may be dated ahead
+            repeat=repeat,
+            by_job=True,
+            mu_squared=None if mu_squared is None else float(mu_squared),
+            limits=limits,
+            today=ledger.today,
+            time_us=ledger.time_us,
+        )
         failpoint("exposure.before_pay")
         try:
-            await self._table.propose(
-                Pay(
-                    cut.dataset,
-                    bill,
-                    digest,
-                    float(exposure),
-                    limit,
-                    window,
-                    last_day,
-                    kept,
-                    repeat,
-                    by_job=True,
-                )
-            )
+            await self._table.propose(command)
         except Refused as error:
             raise self._named(cut, error) from None
         failpoint("exposure.after_pay")
+
+    def snapshot(
+        self, model: ModelSpec, settings: SolverSettings, start: int | None, cut: Cut
+    ) -> bytes:
+        """The same only in a repeat of the job. A rehearsal's bits depend on the rows alone."""
+        rehearsal = self._host.config.rehearsal_seed is not None
+        return b"" if rehearsal else self._purpose(model, settings, start, cut).identity
+
+    async def note(self, model: ModelSpec, bounded: Bounded) -> None:
+        await self._table.propose(Note(model.dataset, model.name, bounded))
+
+    def bounded(self, model: ModelSpec) -> Bounded | None:
+        """As `note` was last told."""
+        return self._table.state.get(model.dataset, Books()).bounded.get(model.name)
 
     async def testify(self) -> dict[str, Witnessed]:
         """For a site that has lost its own books, by dataset."""
@@ -223,81 +161,44 @@ class Budget:
     async def recover(self, witnessed: dict[str, Witnessed], lost: bool = True) -> None:
         """Take in what another site has witnessed. After a loss, pay for what is new."""
         for dataset, seen in witnessed.items():
-            await self._table.propose(Recover(dataset, seen, lost, ahead_days=1))
+            await self._table.propose(Recover(dataset, seen, lost, ahead_days=1, shared=True))
 
-    async def _keep_forgetting(self) -> None:
-        """No sample keeps a row that was erased after its cut."""
-        done: dict[tuple[str, int], int] = {}  # by sample, the latest erasure that it lacks
+    async def _forget_samples(self) -> None:
+        for dataset in [name for name, books in self._table.state.items() if books.samples]:
+            await self._table.propose(Forget(dataset))
 
-        def due() -> list[tuple[str, Sample, list[Erased]]]:
-            return [
-                (name, sample, later)
-                for name, books in self._table.state.items()
-                if books.samples and (lists := self._erasures(name))
-                for sample in books.samples
-                if (later := _after(lists, done.get((name, sample.number), sample.cutoff_us)))
-            ]
-
-        while True:
-            await self._host.log.until(due)
-            try:
-                for name, sample, later in due():
-                    if marks := await self._host.io(erasures.among, sample.marks(), later):
-                        await self._table.propose(Forget(name, sample.number, marks))
-                    done[name, sample.number] = max(each.time_us for each in later)
-            except (Unavailable, NotReady):
-                await asyncio.sleep(RETRY_S)
-
-    def _erasures(self, dataset: str) -> list[list[Erased]]:
-        """A deleted dataset has no erasures of its own, so all others' count."""
-        ledgers = self._rows.store.state.ledgers
-        own = [ledgers[dataset]] if dataset in ledgers else ledgers.values()
-        return [ledger.erased for ledger in own if ledger.erased]
-
-    def _borne(self, cut: Cut) -> Books:
-        return borne(self._table.state, cut.dataset, self._window(cut.dataset, cut))[0]
-
-    def _last_day(self, cut: Cut) -> date:
-        """A load may be dated ahead."""
-        window = self._window(cut.dataset, cut)
-        return max([window.today, *self._rows.holdings(cut.dataset).days]) if window else NO_DAY
-
-    def _books(self, dataset: str) -> Books:
-        return self._table.state.get(dataset, Books())
-
-    def _window(self, dataset: str, cut: Cut | None = None) -> Window | None:
-        """A job's is that of its cut, so no clock ends exposure while its rows are still read."""
-        days = self._rows.dataset(dataset).window_days
-        if cut is None:
-            return Window(day_of(self._host.now_us()), days) if days else None
-        return Window(cut.first_day + timedelta(days), days) if days and cut.first_day else None
+    def _ledger(self, dataset: str, cut: Cut | None = None) -> Ledger:
+        """A job's window is that of its cut, so no clock ends exposure while its rows are read."""
+        days, time_us = self._rows.dataset(dataset).window_days, self._host.now_us()
+        today: date | None = day_of(time_us)
+        if cut is not None:
+            today, time_us = cut.first_day and cut.first_day + timedelta(days or 0), cut.time_us
+        window = Window(today, days) if days and today else None
+        return Ledger(self._table.state, dataset, window, day_of(time_us), time_us)
 
     def _purpose(
         self, model: ModelSpec, settings: SolverSettings, start: int | None, cut: Cut
     ) -> Purpose:
-        name, config = model.dataset, self._host.config
-        without = self._rows.store.state.ledger(name).quarantined(cut.cutoff_us)
-        rows = cut.index, cut.columns, self._window(name, cut), sorted(without)
+        ledger, config = self._ledger(model.dataset, cut), self._host.config
+        without = self._rows.store.state.ledger(model.dataset).quarantined(cut.cutoff_us)
+        rows = cut.index, cut.columns, ledger.window, sorted(without)
         site = config.policy, sorted(config.sites), self._host.log.arithmetic()
-        terms = self._limit, self._books(name).renewal
+        terms = self._limits, ledger.renewal, ledger.own.shared
         return Purpose.of(model, settings, start, (rows, site), terms)
 
     def _named(self, cut: Cut, error: Refused) -> Refused:
-        name = cut.dataset
-        if sharing := borne(self._table.state, name, self._window(name, cut))[1]:
-            name += f", whose rows were also shown in {', '.join(sharing)}"
-        return Refused(f"site {self._host.config.site}, dataset {name}: {error}")
+        return Refused(f"site {self._host.config.site}, dataset {cut.dataset}: {error}")
 
     async def _renew(self, request: web.Request) -> web.Response:
         name, admin = path_name(request, "dataset"), caller(request)
         await self._host.log.sync()
-        self._rows.dataset(name)
-        books = self._books(name)
-        twins = {twin: self._books(twin).paid for twin in books.twins if twin != name}
-        await self._table.propose(Renew(name, books.paid, f"{admin.name}@{admin.site}", twins))
+        for member, books in self._ledger(name).members.items():
+            by = f"{admin.name}@{admin.site}"
+            await self._table.propose(Renew(member, books.paid, by, books.whole.paid))
         return json_response(self.standing(name))
 
-
-def _after(lists: list[list[Erased]], time_us: int) -> list[Erased]:
-    """Each list is oldest first."""
-    return [e for own in lists if own[-1].time_us > time_us for e in own if e.time_us > time_us]
+    async def _assign(self, shared: bool, request: web.Request) -> web.Response:
+        await self._host.log.sync()
+        name = self._rows.dataset(path_name(request, "dataset")).name
+        await self._table.propose(Assign(name, shared))
+        return json_response(self.standing(name))

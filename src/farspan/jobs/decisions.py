@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from farspan.border.api import ends_of_hop, second_hop
 from farspan.errors import Refused
+from farspan.exposure.ledger import weakest
 from farspan.exposure.pacing import least
 from farspan.jobs import byte_cap
 from farspan.jobs.api import Account
@@ -101,7 +102,8 @@ def _verdict(reports: dict[str, Report]) -> Outcome:
         groups.setdefault(report.digest, []).append(site)
     if len(groups) == 1:
         losses = tuple(loss for _, report in sorted(reports.items()) for loss in report.losses)
-        return Outcome("committed", cuts=_cuts(reports), losses=losses)
+        total = weakest(filter(None, (report.total_privacy for report in reports.values())))
+        return Outcome("committed", cuts=_cuts(reports), losses=losses, total_privacy=total)
     sides = " against ".join(", ".join(sites) for sites in groups.values())
     return Outcome(
         "failed",

@@ -28,7 +28,7 @@ from farspan.jobs.protocol import RECALL, REPORT, Capacity, Outcome, Report, Sta
 from farspan.jobs.site import RETRY_S, SiteServices
 from farspan.jobs.state import Job
 from farspan.runtime.order import Order, Progress
-from farspan.specs import Cut
+from farspan.specs import Cut, Guarantee
 from farspan.versions.api import Loss, Manifest
 
 MAX_INTERNAL_ERRORS = 3  # unexpected errors on one leader before the job fails
@@ -57,6 +57,7 @@ class Participant:
         self._wanted_outcome: Outcome | None = None
         self._internal_errors = 0
         self.exchange: Exchange | None = None
+        self._total_privacy: Guarantee | None = None
         self.needs_bytes = 0
         self._returned = (0, 0)
         self.progress: Progress | None = None
@@ -83,6 +84,7 @@ class Participant:
             stage=self.stage,
             cut=self._cut,
             losses=self._losses,
+            total_privacy=self._total_privacy,
             capacity=self._capacity,
             allowance=self._offer.allowance,
             repeated=self._offer.repeated,
@@ -259,7 +261,7 @@ class Participant:
             await self._measure_links()
         if self._job.plan is None:
             asked = self._job.definition
-            self._offer = await allowance.offer(
+            self._offer = allowance.offer(
                 site, self._name, asked.model.spec, asked.request, asked.parent, cut
             )
         self._capacity = site.capacity(cut)
@@ -342,6 +344,8 @@ class Participant:
         )
         await site.until(lambda: self._remembered)
         self._losses = site.state.history.losses
+        if standing := site.engine.budget.standing(cut.dataset):
+            self._total_privacy = standing.total if solution.privacy else None
         failpoint("jobs.before_hold")
         await site.versions.hold(manifest, blocks)
         await site.propose(Promise(self._name))
@@ -385,6 +389,7 @@ class Participant:
             warm=self._site.starts_from(definition.request, definition.parent),
             allowance=plan.allowance,
             repeat=plan.repeat,
+            restart=allowance.restarts(self._site, definition.request, definition.parent),
             all_decide=plan.all_decide,
         )
 
@@ -434,7 +439,12 @@ class Participant:
             submitted_us = min(self._job.cutoff_us, self._job.submitted_us)
             cutoff_us = min(cutoff_us, max(earliest_us, submitted_us))
         cutoff_us = min(cutoff_us, (await site.host.clock.read()).most_us)  # a log may be ahead
-        await self._amend(cuts=outcome.cuts, cutoff_us=cutoff_us, losses=list(outcome.losses))
+        await self._amend(
+            cuts=outcome.cuts,
+            cutoff_us=cutoff_us,
+            losses=list(outcome.losses),
+            total_privacy=outcome.total_privacy,
+        )
         if not self._at_home and (self.stage < Stage.HELD or self.idle_s() > LATE_S):
             with contextlib.suppress(FarspanError):  # an admin may have rolled it back since
                 await site.trade_choices(definition.home)

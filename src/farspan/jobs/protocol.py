@@ -14,7 +14,7 @@ from farspan.exposure.api import Standing
 from farspan.jobs.api import Account, Ending, Finding, JobRequest, Model, Plan
 from farspan.rows.api import Dataset, Meant
 from farspan.sitelog.api import Hardware
-from farspan.specs import Allowance, Cut, Name
+from farspan.specs import Allowance, Cut, Guarantee, Name
 from farspan.steady import Instant
 from farspan.transport.api import Method
 from farspan.versions.api import Loss
@@ -68,6 +68,7 @@ class Outcome(Struct, frozen=True):
     reason: str | None = None
     cuts: dict[Name, Cut] = field(default_factory=dict)  # of a commit: each site's
     losses: tuple[Loss, ...] = ()  # of a commit: every site's
+    total_privacy: Guarantee | None = None  # of a commit: the weakest of the sites'
 
     @property
     def committed(self) -> bool:
@@ -133,6 +134,7 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
     stage: Stage = Stage.JOINED
     cut: Cut | None = None
     losses: tuple[Loss, ...] = ()
+    total_privacy: Guarantee | None = None  # of its ledger, with this job
     capacity: Capacity | None = None
     allowance: Allowance | None = None  # that its exposure budget offers the job
     repeated: Allowance | None = None  # that the same job had before, if its rows here are the same

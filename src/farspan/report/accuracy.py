@@ -7,9 +7,9 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import ArrayLike
 
-from farspan.report.exact import Array, Pooled, Truth, exact_pca
+from farspan.report.exact import Array, Pooled, Truth, bounded, exact_pca
 
-__all__ = ["Accuracy", "Truth", "check", "exact_pca"]
+__all__ = ["Accuracy", "Truth", "bounded", "check", "exact_pca"]
 
 MAX_VARIANCE_ERROR = 0.02
 MAX_ANGLE_DEGREES = 10.0
@@ -55,14 +55,16 @@ def check(
     centre: bool = True,
     loss: float = 1e-3,
     privacy_cost: float = 0.0,
+    row_bound: float | None = None,
 ) -> Accuracy:
     """Judge `components` (k, D), `variances` (k,) and `mean` (D,) on the stacked `matrices`.
 
     Pass the `truth` from `exact_pca`, for this k or a larger one, to check several results.
     With a `privacy_cost`, only the captured variance is bound: noise moves the rest.
+    With a private version's `row_bound`, the rows are `bounded`, and so must those of `truth` be.
     """
     w: Array = np.asarray(components, dtype=np.float64)
-    k = len(w)
+    k, matrices = len(w), bounded(matrices, row_bound)
     truth = truth or exact_pca(matrices, k, centre)
     x = Pooled(matrices, centre)
     best = truth.variances[:k]

@@ -40,6 +40,18 @@ class Truth(NamedTuple):
             return cls(*(arrays[name] for name in cls._fields))
 
 
+def bounded(matrices: Sequence[Any], row_bound: float | None) -> Sequence[Any]:
+    """The rows as a private job has them: those longer than the bound are scaled down to it."""
+    if row_bound is None:
+        return matrices
+    parts = [scipy.sparse.csr_array(m, dtype=np.float64, copy=True) for m in matrices]
+    for rows in parts:
+        rows.sum_duplicates()
+        lengths = np.sqrt(rows.power(2).sum(axis=1))
+        rows.data *= np.repeat(row_bound / lengths.clip(row_bound), np.diff(rows.indptr))
+    return parts
+
+
 class Pooled:
     """All sites' rows as one centred float64 operator."""
 

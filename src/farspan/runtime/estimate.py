@@ -6,7 +6,6 @@ import numpy as np
 from msgspec import Struct
 
 from farspan.algorithm.layout import Layout
-from farspan.algorithm.privacy.pace import Pace
 from farspan.arrays import Array
 from farspan.runtime.popularity import Popularity
 from farspan.specs import LONG_ROW, SolverSettings
@@ -29,6 +28,7 @@ _PRIVATE_ROUNDS, _LOUD_ROUNDS = ((0.55, 0.68, 1.0), (1.7, 4.5, 8.0)), 6.4
 _DEAR, _DEAR_ROUNDS = (0.01, 0.2), 7  # a small job then spends most of its allowance
 _LEAST_HELD = 0.1  # by the components, of the variance of long rows
 _QUIET = 0.008  # a row's entries over a component's, below which nights take turns
+_SEARCHES, _SEARCHED, _TURNS = 2, 28, 4  # a night's narrow passes, their directions, and turns
 _OPENING = 2, 1  # passes before its rounds, cold and warm
 _BULKY = 2**26  # values in a product
 _CHEAP, _BULKY_CHEAP = 1e-5, (0.03, 0.002)  # loudnesses that need no masks; cold and warm
@@ -128,9 +128,9 @@ def _private(layout: Layout, warm: bool, data: Data) -> _Work:
         rounds: float = layout.settings.rounds
         searched = 1
     elif warm:
-        rounds = Pace.SEARCHES * (loudness * searched < _AUDIBLE)
+        rounds = _SEARCHES * (loudness * searched < _AUDIBLE)
         if rounds and not layout.small and data.entries / rows < _QUIET * held / width:
-            refined = searched + (1 - searched) / Pace.TURNS
+            refined = searched + (1 - searched) / _TURNS
     elif layout.small and _DEAR[0] < loudness < _DEAR[1]:
         rounds = _DEAR_ROUNDS
     else:
@@ -159,7 +159,7 @@ def _private(layout: Layout, warm: bool, data: Data) -> _Work:
 
 def searched_share(layout: Layout) -> float:
     """Of the directions, those that a private night's further rounds refine."""
-    return min(Pace.SEARCHED, layout.width - layout.k + 2, layout.width) / layout.width
+    return min(_SEARCHED, layout.width - layout.k + 2, layout.width) / layout.width
 
 
 def usual_rounds(settings: SolverSettings, warm: bool, private: bool) -> int:

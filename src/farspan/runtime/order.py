@@ -2,7 +2,15 @@
 
 from msgspec import Struct, field
 
-from farspan.specs import COLD_ALLOWANCE, Allowance, Cut, ModelSpec, RoundTimes, SolverSettings
+from farspan.specs import (
+    COLD_ALLOWANCE,
+    Allowance,
+    Cut,
+    Forecast,
+    ModelSpec,
+    RoundTimes,
+    SolverSettings,
+)
 
 
 class Order(Struct, frozen=True, kw_only=True):
@@ -20,6 +28,7 @@ class Order(Struct, frozen=True, kw_only=True):
     warm: bool = False  # start from the parent
     allowance: Allowance = COLD_ALLOWANCE
     repeat: bool = False  # as in `Plan`
+    restart: bool = False  # it is cold only since no night can start from the parent
     all_decide: bool = False  # as in `Job`
 
     @property
@@ -36,6 +45,7 @@ class Progress(Struct, kw_only=True):
     rounds_estimate: int = 0
     missed_estimate: float | None = None
     history: list[float] = field(default_factory=list)  # as in `Quality`, so far
+    forecast: Forecast | None = None  # of a private job that has no parent to start from
     trouble: str | None = None  # why the last attempt ended, until the next one gets going
     resumed: int = 0  # attempts that have ended since the job last reached a new phase
     left_out: list[str] = field(default_factory=list)  # live nodes that the work goes round

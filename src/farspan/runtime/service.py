@@ -162,7 +162,13 @@ class Engine:
         )
         arithmetic = self._host.log.arithmetic()
         source = NodeSource(
-            assignment, self._rows, self._versions, arithmetic, timeline, site.begin_phase
+            assignment,
+            self._rows,
+            self._versions,
+            self.budget,
+            arithmetic,
+            timeline,
+            site.begin_phase,
         )
         if exchange is not None:
             source.payer = self.budget.payer(
@@ -173,6 +179,7 @@ class Engine:
                 order.cut,
                 order.allowance,
                 order.repeat,
+                order.restart,
             )
         if order.job in self._sites:
             self._sites[order.job].close()

@@ -5,13 +5,14 @@ from collections.abc import Callable
 import msgspec
 
 from farspan.algorithm.job import Shard
-from farspan.exposure.service import Payer
+from farspan.exposure.api import Bounded
+from farspan.exposure.service import Budget, Payer
 from farspan.parameters import Parameters
 from farspan.rows.service import RowService
 from farspan.runtime.calls import Assignment
 from farspan.runtime.timeline import Timeline
 from farspan.runtime.trace import on_disk
-from farspan.specs import Solution
+from farspan.specs import Forecast, Solution
 from farspan.versions.service import VersionService
 
 
@@ -23,13 +24,16 @@ class NodeSource:
         assignment: Assignment,
         rows: RowService,
         versions: VersionService,
+        budget: Budget,
         arithmetic: str,
         timeline: Timeline | None,
         on_phase: Callable[[], None],
     ) -> None:
         self.size_bound = assignment.size_bound
         self.arithmetic = arithmetic
-        self._order = assignment.order
+        self._order = order = assignment.order
+        self.snapshot = budget.snapshot(order.model, order.settings, order.start, order.cut)
+        self._budget = budget
         self._rows = rows
         self._versions = versions
         self._timeline = timeline
@@ -52,9 +56,20 @@ class NodeSource:
         staged = await on_disk("staging", self._versions.stage(self._order.job, strip, parameters))
         return msgspec.msgpack.encode(staged)
 
-    async def pay(self, digest: bytes, exposure: float) -> None:
+    async def pay(self, digest: bytes, exposure: float, mu_squared: float | None = None) -> None:
         if self.payer is not None:
-            await on_disk("exposure", self.payer(digest, exposure))
+            await on_disk("exposure", self.payer(digest, exposure, mu_squared))
+
+    async def note_bounded(
+        self, row_bound: float, rows: int, long_rows: int, removed_share: float
+    ) -> None:
+        if self.payer is not None:
+            figures = float(row_bound), int(rows), int(long_rows), float(removed_share)
+            await self._budget.note(self._order.model, Bounded(self._order.job, *figures))
+
+    def note_forecast(self, forecast: Forecast) -> None:
+        if self._timeline is not None:
+            self._timeline.progress.forecast = forecast
 
     async def blame(self, key_hash: int, cause: str) -> None:
         await self._rows.note_blocking_row(self._order.job, self._order.cut, key_hash, cause)

@@ -4,7 +4,7 @@ For that, BLAS must be pinned as in a node: import `farspan.node.pinning` before
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any, NamedTuple
@@ -23,6 +23,7 @@ from farspan.rows.records import hash_texts
 from farspan.specs import (
     COLD_ALLOWANCE,
     Allowance,
+    Forecast,
     ModelSpec,
     Policy,
     Solution,
@@ -31,6 +32,9 @@ from farspan.specs import (
 )
 
 NIGHTLY_ALLOWANCE = Allowance(0.015, 0.5)  # about that of a year's nights, under the default limit
+
+Pay = Callable[[bytes, float, float], None]
+"""Takes a release's digest, exposure and mu squared. It may raise `Refused`."""
 
 
 class Result(NamedTuple):
@@ -45,6 +49,7 @@ class Result(NamedTuple):
     spares: Array | None = None  # (D, any)
     paid: Sequence[dict[bytes, float]] = ()  # each site's exposure, by digest
     idf: Array | None = None
+    forecast: Forecast | None = None
 
     @property
     def bits_per_entry(self) -> float:
@@ -57,11 +62,14 @@ class LocalSource:
     """All of a `Source` but its rows. It keeps no budget, only a list of what was paid."""
 
     arithmetic = f"{VERSION}-in-process"
+    snapshot = b""
 
     def __init__(self, parent: Result | None) -> None:
         self._parent = parent
         self.blocks: dict[int, Parameters] = {}
         self.paid: dict[bytes, float] = {}
+        self.forecast: Forecast | None = None
+        self.ledger: Pay | None = None
 
     async def parent(self, span: slice) -> Parameters:
         old = self._parent
@@ -78,8 +86,18 @@ class LocalSource:
         self.blocks[strip] = parameters
         return b""
 
-    async def pay(self, digest: bytes, exposure: float) -> None:
+    async def pay(self, digest: bytes, exposure: float, mu_squared: float | None = None) -> None:
+        if self.ledger:
+            self.ledger(digest, exposure, mu_squared or 0.0)
         self.paid[digest] = exposure
+
+    async def note_bounded(
+        self, row_bound: float, rows: int, long_rows: int, removed_share: float
+    ) -> None:
+        """The caller has the rows."""
+
+    def note_forecast(self, forecast: Forecast) -> None:
+        self.forecast = forecast
 
     async def blame(self, key_hash: int, cause: str) -> None:
         """The caller has the rows."""
@@ -132,14 +150,26 @@ def fit(
     shares: list[int] | None = None,
     threads: int = 0,
     allowance: Allowance | None = None,
+    row_bound: float | None = None,
+    ledger: Pay | None = None,
 ) -> Result:
-    """Each matrix is one site's rows. `secret` is the seed of the sites' secrets."""
+    """Each matrix is one site's rows. `secret` is the seed of the sites' secrets.
+
+    The `ledger` is the last site's.
+    """
     names, mail = [f"site{number:02}" for number in range(len(matrices))], Mail()
     version = parent.version + 1 if parent else 1
     policies = [policy] * len(names) if isinstance(policy, str) else policy
+    usual = NIGHTLY_ALLOWANCE if warm and parent else COLD_ALLOWANCE
     job = partial(
         Job,
-        model=ModelSpec(name="model", dataset="rows", k=k, weighting=weighting or Weighting()),
+        model=ModelSpec(
+            name="model",
+            dataset="rows",
+            k=k,
+            weighting=weighting or Weighting(),
+            row_bound=row_bound,
+        ),
         settings=settings or SolverSettings(),
         columns=matrices[0].shape[1],
         coordinator=names[0],
@@ -147,13 +177,14 @@ def fit(
         has_parent=parent is not None,
         warm=warm,
         parent_version=version - 1,
-        allowance=allowance or (NIGHTLY_ALLOWANCE if warm and parent else COLD_ALLOWANCE),
+        allowance=Allowance(0.0, 0.0) if set(policies) == {"open"} else allowance or usual,
     )
     jobs = [
         job(policy=own, secret=Key.for_rehearsal(secret, name))
         for own, name in zip(policies, names, strict=True)
     ]
     sources = [_Source(matrix, parent) for matrix in matrices]
+    sources[-1].ledger = ledger
 
     async def run(pool: ThreadPoolExecutor | None) -> Solution:
         sites = [LocalSite(name, names, mail, pool) for name in names]
@@ -165,4 +196,6 @@ def fit(
         solution = asyncio.run(run(pool if threads else None))
     whole = Parameters.joined(block for _, block in sorted(sources[0].blocks.items())).unpacked()
     rest = whole.reliability, whole.spares, [source.paid for source in sources], whole.idf
-    return Result(whole.components.T, whole.mean, solution, mail, version, *rest)
+    return Result(
+        whole.components.T, whole.mean, solution, mail, version, *rest, sources[0].forecast
+    )

@@ -35,7 +35,8 @@ from farspan.config import EXPOSURE_LIMIT, machine_memory_bytes
 from farspan.dataflow.site import Address, Site
 from farspan.errors import FarspanError, Refused, Unavailable
 from farspan.exposure import pacing
-from farspan.exposure.books import Books, Purpose
+from farspan.exposure.books import Purpose
+from farspan.exposure.ledger import Ledger
 from farspan.inputs.staging import Staged
 from farspan.jobs import byte_cap
 from farspan.jobs.api import JobRequest
@@ -51,7 +52,7 @@ from farspan.sim.local_rows import LocalRows
 from farspan.sim.local_site import Common, PlainSite, Traffic
 from farspan.sim.processes import fair_threads
 from farspan.sim.wan import SITE_NAMES
-from farspan.specs import Cut, ModelSpec, Policy, RoundTimes, Solution
+from farspan.specs import Allowance, Cut, ModelSpec, Policy, RoundTimes, Solution
 from farspan.transport.api import Failure
 from farspan.versions import block
 from farspan.versions.api import Manifest
@@ -201,7 +202,10 @@ def fit(
 
         expected = estimate(columns, model.k, len(names), settings)
         byte_cap.admit(request.cap_bytes, expected.bytes, len(names))
-    allowance = pacing.offer(Books(), EXPOSURE_LIMIT, Purpose.of(model, settings, None, None))
+    first = pacing.offer(
+        Ledger({}, model.dataset), pacing.limits_of(EXPOSURE_LIMIT), Purpose(model.name, False, b"")
+    )
+    allowance = Allowance(0.0, 0.0) if policy == "open" else first
     traffic = Traffic(memoryview(mmap.mmap(-1, 8 * len(names) ** 2)), names, request.cap_bytes)
     jobs = {
         name: Job(

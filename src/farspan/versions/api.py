@@ -4,7 +4,16 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
 
-from farspan.specs import MAX_COLUMNS, Cut, ModelSpec, Name, RoundTimes, Solution, SolverSettings
+from farspan.specs import (
+    MAX_COLUMNS,
+    Cut,
+    Guarantee,
+    ModelSpec,
+    Name,
+    RoundTimes,
+    Solution,
+    SolverSettings,
+)
 from farspan.versions.block import Layout
 
 MAX_LOOKUP_ITEMS = 4096
@@ -77,6 +86,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     cuts: dict[str, Cut] = field(default_factory=dict)  # by site
     kept_previous_cut: list[str] = field(default_factory=list)  # sites whose newer rows are out
     losses: list[Loss] = field(default_factory=list)  # of every site, ever
+    total_privacy: Guarantee | None = None  # of all jobs on the ledger up to this one, at any site
     retired_sites: list[str] = field(default_factory=list)  # whose rows no longer count
     seconds: float | None = None  # from submission until readable everywhere
     wan_bytes: int | None = None

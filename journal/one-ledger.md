@@ -1,0 +1,29 @@
+# One ledger, with two limits
+
+**Problem.** The budget counted only what one item's line shows, so nobody could state an epsilon. It also went by dataset, and guessed from samples of 128 rows which datasets had the same users.
+That guess had three open bugs: rows under other keys got a fresh budget, so did a part of under 2% of a dataset, and datasets with no user in common could add up.
+The samples were also hashes of users' rows in the site log, which every erasure had to chase.
+
+## Choices
+
+These were settled by argument and by `tests/exposure`.
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| The default limit | Exposure, with epsilon stated beside it. | An epsilon for all. At 12.7, a prototype lost 1.1% of the variance of 400,000 Zipf rows, 11% at 1% fill, and 65% of the recall on Gowalla, against 0.2%, 0.3% and 15%. |
+| How to count both | Each release pays two amounts into two accounts of one kind, and one pacing rule serves both. | A fixed ratio between them: it depends on the rows' lengths, and so differs by model. |
+| Which datasets share | All, unless the admin says that one has other users. | Better samples: no sample knows a user under another key. We had rejected one ledger since unrelated datasets would starve each other. That is true, but it is a refusal that names its remedy, where the guess failed silently. |
+| Where the sums are kept | Still by dataset. A ledger is a view over its members. | One sum for the site: each dataset has its own window, and `separate` could not take a dataset's past along. The stored books also stay as they are. |
+| The total | All that was ever paid, whatever has expired or been renewed. | Only what still counts: users outlive windows, so that would be false for most of them. |
+| Where a version states it | Beside the solution, from the sites' last reports. | In the solution: the sites compare its hash, and a repeat must give the same one. At the start of the job: it would miss jobs that run beside it. |
+| The first job after an upgrade | It may take from the nights' part. | Refusing it, as before: the nights that it was kept for could then never run. |
+
+**What was given up.** Rows that are loaded again under a later day no longer keep their exposure when the first day leaves the window. The total still counts them.
+
+**Old logs.** A restart applies release 0.4.0's entries with this code, so `earlier.py` still compares their samples, to find the same twins. The leader then deletes the samples.
+Twins of twins now share too, where 0.4.0 counted only the dearest group. That can only raise what is spent.
+
+**Status said "3.98 of 10 spent, and 399 nights left", and later "8.08 of 10 spent, and 428 nights left".** Both were true, as the pace had slowed. It now says how much more noise those nights have.
+
+**Left.** A site notes another's message only when it pays for its own. So a restored site gets one message back for each job that ended while all others lagged.
+Telling the others before each message would add a round trip to each pass.
