@@ -1,0 +1,128 @@
+"""Runs a private job under the default limits, and checks each of its figures in float64."""
+
+import copy
+import time
+from dataclasses import dataclass, field
+
+import numpy as np
+import scipy.sparse as sp
+from scipy.linalg import eigh
+
+from farspan.errors import Refused
+from farspan.report.exact import Pooled, bounded, exact_pca
+from farspan.specs import MAX_PRIVACY_COST, SolverSettings
+from farspan.weighting import weigh
+
+CHEAP = MAX_PRIVACY_COST / 2  # a job that truly costs less should not be refused
+DENSE_COLUMNS = 2500
+
+
+@dataclass
+class Verdict:
+    missed: float = 0.0  # of the variance of exact PCA of the bounded rows
+    reported: float = 0.0
+    refusal: str = ""  # under the default `max_privacy_cost`
+    refused_for: float = 0.0  # the exposure that it had spent by then
+    cpu_s: float = 0.0
+    words: str = ""
+    faults: list[str] = field(default_factory=list)
+
+    def __str__(self):
+        refused = f", refused for {self.refused_for:.2f}" * bool(self.refusal)
+        figures = f"missed {self.missed:.3%}, reported {self.reported:.3%}{refused}"
+        return f"{figures}, {self.words}, {self.cpu_s:.1f} CPU s {' '.join(self.faults).upper()}"
+
+
+def exact(sites, k):
+    """The best k variances, and their components as columns."""
+    if sites[0].shape[1] > DENSE_COLUMNS:
+        truth = exact_pca(sites, k)
+        return truth.variances[:k], truth.components[:k].T
+    x = sp.vstack(sites, "csr").astype(float)
+    (rows, columns), mean = x.shape, x.mean(axis=0)
+    covariance = ((x.T @ x).toarray() - rows * np.outer(mean, mean)) / (rows - 1)
+    values, vectors = eigh(covariance, subset_by_index=(columns - k, columns - 1))
+    return values[::-1], vectors[:, ::-1]
+
+
+def captured(sites, w):
+    """The variance in the span of the columns of `w`, and that along each."""
+    z = Pooled(sites, True).scores(w)
+    scatter = z.T @ z / (len(z) - 1)
+    return np.sum(np.linalg.pinv(w.T @ w, 1e-10, hermitian=True) * scatter), scatter.diagonal()
+
+
+def cosines(w, best):
+    """Each item's, with its exact loadings."""
+    left, _, right = np.linalg.svd(w.T @ best)
+    lengths = np.linalg.norm(w, axis=1) * np.linalg.norm(best, axis=1)
+    return (w @ left @ right * best).sum(axis=1) / np.maximum(lengths, 1e-300)
+
+
+def weighted(sites, weighting, idf):
+    values = (weigh(x.indptr, x.indices, x.data, weighting, idf) for x in sites)
+    return [
+        sp.csr_array((v, x.indices, x.indptr), x.shape) for v, x in zip(values, sites, strict=True)
+    ]
+
+
+def judge(chain, sites, k, raw=False, **how):
+    """The chain's next night. A refused one runs again with its cost accepted, as if for free.
+
+    With `raw`, the rows are ordinary, and so the bound itself must cost them little.
+    """
+    verdict, trial = Verdict(), copy.deepcopy(chain, {id(chain.last): chain.last})
+    try:
+        start = time.process_time()
+        result = trial.night(sites, k, **how)
+        vars(chain).update(vars(trial))
+    except Refused as error:
+        verdict.refusal, start = str(error), time.process_time()
+        verdict.refused_for = trial.ledger.spent() - chain.ledger.spent()
+        result = chain.night(sites, k, SolverSettings(max_privacy_cost=1), **how)
+    verdict.cpu_s = time.process_time() - start
+    if "weighting" in how:
+        sites = weighted(sites, how["weighting"], result.idf)
+    _check(verdict, sites, result, raw)
+    return verdict
+
+
+def _check(verdict, sites, result, raw):
+    solution, w = result.solution, result.components.T.astype(float)
+    quality, privacy, rows = solution.quality, solution.privacy, bounded(sites, solution.row_bound)
+    (values, best), (held, along) = exact(rows, solution.k), captured(rows, w)
+    verdict.missed, verdict.reported = 1 - held / values.sum(), quality.privacy_cost
+    x, real = sp.vstack(rows, "csr").astype(float), along > 1e-10 * along.max()
+    mean, variances = x.mean(axis=0), np.array(solution.explained_variance)
+    total = (x.data @ x.data - x.shape[0] * (mean @ mean)) / (x.shape[0] - 1)
+    variance_error = np.abs(variances[real] / along[real] - 1).max(initial=0)
+    shown, published = result.mean != 0, result.components.any(axis=0)
+    mean_error = np.sqrt(np.square(result.mean - mean)[shown].sum() / max(shown.sum(), 1))
+    ratings = (result.reliability - cosines(w, best))[published]
+    overrated = ratings.sum() / max(len(ratings), 1)
+    verdict.words = (
+        f"exposure {quality.exposure:.3g}, {solution.rounds} rounds, "
+        f"{published.mean():.0%} resolved, ratings {overrated:+.2f}"
+    )
+    broken = {
+        "understated": verdict.missed > SolverSettings().loss + 1.25 * verdict.reported + 1e-3,
+        "refused": verdict.refusal and verdict.missed < CHEAP,
+        "variance_error": variance_error > (quality.variance_error or np.inf),
+        "mean_noise": mean_error > 1.5 * (quality.mean_noise or np.inf),
+        "total_variance": abs(solution.total_variance / total - 1) > 0.02 + verdict.reported,
+        "ratings": abs(overrated) > 0.2,
+        "unused_items": published[x.sum(axis=0) == 0].sum() > 0.02 * published.sum() + 1,
+    }
+    if privacy:
+        lengths = np.sqrt(sp.vstack(sites, "csr").astype(float).power(2).sum(axis=1))
+        share = (lengths > privacy.row_bound).mean()
+        verdict.words += (
+            f", epsilon {privacy.epsilon:.4g}, bound {privacy.row_bound:.3g} on {share:.2%}"
+        )
+        slack = 0.25 * share + 0.005 + 100 / len(lengths)
+        broken["bounded_share"] = abs(privacy.bounded_share - share) > slack
+    if privacy and raw:
+        cost = 1 - captured(sites, best)[0] / exact(sites, solution.k)[0].sum()
+        verdict.words += f", which costs {cost:.3%}"
+        broken["dear_bound"] = cost > 0.002
+    verdict.faults = [name for name, found in broken.items() if found]
