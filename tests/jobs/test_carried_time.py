@@ -55,7 +55,7 @@ async def carried(stage):
 
 
 def _table(stage, site):
-    return stage.services(site).jobs.site.host.log._replica.machine._table("carried_time")
+    return stage.services(site).jobs.site.host.log._replica.machine.table("carried_time")
 
 
 @pytest.mark.parametrize("leap_days", [3, 30])

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from farspan.concurrency import wait_at_most
 from farspan.config import NodeConfig
 from farspan.errors import NotFound, Unavailable
 from farspan.placement import Placement
+from farspan.sitelog import restoring
 from farspan.sitelog.api import Member, NodeInfo
 from farspan.sitelog.core import FORCE_EXPIRY_S
 from farspan.sitelog.diagnosis import diagnose
@@ -62,8 +64,18 @@ class SiteLog:
         self._replica = Replica(config, rpc, info.incarnation, now_us, supervisor)
         self._requests = Requests(self._replica, rpc, now_us)
         self._quorum = QuorumReads(self._replica, rpc)
-        self._nodes = self.table("nodes", dict[str, NodeInfo], tuple[str, NodeInfo], {}, _register)
-        self._attempts = self.table(ATTEMPTS, dict[str, int], attempts.Attempt, {}, attempts.admit)
+        own = partial(self.table, restorable=False)
+        self._nodes: Table[dict[str, NodeInfo], tuple[str, NodeInfo]] = own(
+            "nodes", dict[str, NodeInfo], tuple[str, NodeInfo], {}, _register
+        )
+        self._attempts = own(ATTEMPTS, dict[str, int], attempts.Attempt, {}, attempts.admit)
+        self.restoring: Table[restoring.Restoring, restoring.Step] = own(
+            restoring.RESTORING,
+            restoring.Restoring,
+            restoring.Step,
+            restoring.Restoring(),
+            partial(restoring.apply, self._replica.machine.tables),
+        )
         self.confirmed: list[Callable[[], object]] = []
         """Each changes with what a service has confirmed, and a restore must not lose unnoticed."""
         self._duties: list[tuple[str, Loop]] = []
@@ -76,15 +88,30 @@ class SiteLog:
         command_type: Any,
         initial: State,
         apply: Callable[[State, Command, Entry], Any],
+        restorable: bool = True,
     ) -> Table[State, Command]:
         """Register a table, before the log starts.
 
         `apply` must be deterministic. It changes the state in place and returns something that
         msgspec can encode, or raises a FarspanError before it has changed anything.
         """
-        table = Table(name, state_type, command_type, initial, apply, self._propose)
+        table = Table(name, state_type, command_type, initial, apply, self._propose, restorable)
         self._replica.machine.add(table)
         return table
+
+    def dump(self) -> dict[str, bytes]:
+        """The tables that a backup has, as a checkpoint would store them."""
+        tables = self._replica.machine.tables.items()
+        return {name: table.dump() for name, table in tables if table.restorable}
+
+    def parse(self, table: str, dumped: bytes | None) -> Any:
+        """A separate state of a table. Raises `Unreadable` for a later release's."""
+        return self._replica.machine.table(table).parse(dumped)
+
+    @property
+    def frozen(self) -> bool:
+        """Whether a restore has begun and not ended, so that the tables take no command."""
+        return bool(self.restoring.state.attempt)
 
     def unapplied(self, table: Table[State, Command]) -> list[Command]:
         """The commands on this node's disk that it has yet to apply. Some may never commit."""
@@ -105,7 +132,8 @@ class SiteLog:
     def while_leader(self, name: str, duty: Loop) -> None:
         """Run `duty` whenever this node leads, with all earlier entries applied.
 
-        It is cancelled when the leadership ends, and the supervisor restarts it if it raises.
+        It is cancelled when the leadership ends or a restore begins, and the supervisor restarts
+        it if it raises.
         """
         self._duties.append((name, duty))
         if self._tasks:
@@ -145,7 +173,7 @@ class SiteLog:
 
     @property
     def applied_index(self) -> int:
-        return self._replica.machine.applied
+        return self._replica.machine.applied + self.restoring.state.skipped
 
     @property
     def applied_time_us(self) -> int:
@@ -170,8 +198,10 @@ class SiteLog:
     def saved(self) -> Entry | None:
         """The last applied entry that is on this node's disk, unless it is saving a checkpoint."""
         journal = self._replica.core.journal
-        index = min(journal.saved, journal.commit, self.applied_index)
-        return Entry(index, journal[index].time_us) if index >= journal.base else None
+        index = min(journal.saved, journal.commit, self._replica.machine.applied)
+        if index < journal.base:
+            return None
+        return Entry(index + self.restoring.state.skipped, journal[index].time_us)
 
     async def sync(self, timeout_s: float = PROPOSE_TIMEOUT_S) -> None:
         """Wait until this node has applied everything that was committed before the call."""
@@ -362,7 +392,8 @@ class SiteLog:
 
     def _term_in_office(self) -> int | None:
         core = self._replica.core
-        return core.term if self.caught_up and core.established and not core.unfit else None
+        able = self.caught_up and core.established and not (core.unfit or self.frozen)
+        return core.term if able else None
 
     async def _perform(self, name: str, duty: Loop) -> None:
         while True:

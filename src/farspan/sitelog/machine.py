@@ -7,6 +7,7 @@ from msgspec.msgpack import decode
 
 from farspan.sitelog.journal import Journal
 from farspan.sitelog.messages import Record
+from farspan.sitelog.restoring import FROZEN, RESTORING, Restoring
 from farspan.sitelog.table import Entry, Outcome, Table, Unreadable
 
 COMPACT_RECORDS = 4096
@@ -32,13 +33,18 @@ class Machine:
         self.applied = 0
         self.applied_time_us = 0
         self.installs = 0
-        self._tables: dict[str, Table[Any, Any]] = {}
+        self.tables: dict[str, Table[Any, Any]] = {}
         self._applied_bytes = 0
 
+    @property
+    def restoring(self) -> Restoring:
+        table = self.tables.get(RESTORING)
+        return table.state if table else Restoring()
+
     def add(self, table: Table[Any, Any]) -> None:
-        if self.installs or table.name in self._tables:
+        if self.installs or table.name in self.tables:
             raise ValueError(f"table {table.name} must be registered once, before the log starts")
-        self._tables[table.name] = table
+        self.tables[table.name] = table
 
     def catch_up(self, journal: Journal) -> Iterator[tuple[int, Outcome]]:
         """Apply the committed entries one by one. The caller may stop after any of them.
@@ -47,19 +53,21 @@ class Machine:
         """
         if self.installs != journal.installs:
             for name in journal.checkpoint.tables:
-                self._table(name)
-            for name, table in self._tables.items():
+                self.table(name)
+            for name, table in self.tables.items():
                 table.restore(journal.checkpoint.tables.get(name))
             self.applied, self.installs = journal.checkpoint.index, journal.installs
         while self.applied < journal.commit:
             record, outcome = journal[self.applied + 1], Outcome()
             if record.table:
-                entry = Entry(self.applied + 1, record.time_us)
+                entry = Entry(self.applied + 1 + self.restoring.skipped, record.time_us)
                 name, command, attempt = _opened(record)
                 if attempt:
-                    outcome = self._table(ATTEMPTS).run(attempt, entry)
+                    outcome = self.table(ATTEMPTS).run(attempt, entry)
+                if self.restoring.attempt and self.table(name).restorable:
+                    outcome = Outcome(error=("Unavailable", FROZEN))
                 if not outcome.error:
-                    outcome = self._table(name).run(command, entry)
+                    outcome = self.table(name).run(command, entry)
             self.applied += 1
             self.applied_time_us = record.time_us
             self._applied_bytes += len(record.command)
@@ -72,15 +80,15 @@ class Machine:
         records = (journal[index] for index in range(first, journal.last + 1))
         return [command for table, command, _ in map(_opened, records) if table == name]
 
-    def _table(self, name: str) -> Table[Any, Any]:
-        if name not in self._tables:
+    def table(self, name: str) -> Table[Any, Any]:
+        if name not in self.tables:
             raise Unreadable(f"table {name}")
-        return self._tables[name]
+        return self.tables[name]
 
     def _compact_if_due(self, journal: Journal) -> None:
         records = self.applied - journal.checkpoint.index
         if records >= self._compact_records or self._applied_bytes >= COMPACT_BYTES:
-            tables = {name: table.dump() for name, table in self._tables.items()}
+            tables = {name: table.dump() for name, table in self.tables.items()}
             # The last few stay, for nodes that are only a little behind.
             journal.compact(self.applied, tables, keep=min(records, self._compact_records) // 8)
             self._applied_bytes = 0

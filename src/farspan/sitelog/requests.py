@@ -138,7 +138,8 @@ class Requests:
         await self._replica.stepped.until(lambda: not core.handing_over)
         if attempt:
             table, command = ATTEMPTED, encode((table, command, *attempt))
-        index = self._leadership(term).append(self._now_us(), table, command)
+        now_us = max(self._now_us(), self._replica.machine.restoring.past_us + 1)
+        index = self._leadership(term).append(now_us, table, command)
         waiter = self._outcomes[term, index] = asyncio.get_running_loop().create_future()
         self._replica.step_soon()
         try:

@@ -52,8 +52,10 @@ class Table(Generic[State, Command]):
         initial: State,
         apply: Callable[[State, Command, Entry], Any],
         submit: Callable[[str, bytes, float], Awaitable[Outcome]],
+        restorable: bool = True,
     ) -> None:
         self.name = name
+        self.restorable = restorable  # backups have it; the others are about the present nodes
         self.state = copy.deepcopy(initial)
         self._initial = initial
         self._states = msgspec.msgpack.Decoder(state_type)
@@ -99,7 +101,7 @@ class Table(Generic[State, Command]):
             return Outcome(msgspec.msgpack.encode(result))
         except FarspanError as error:
             return Outcome(error=(type(error).__name__, str(error)))
-        except (MemoryError, RecursionError):
+        except (MemoryError, RecursionError, Unreadable):
             raise  # other nodes may not fail alike
         except Exception as error:
             # Every node fails alike here. Stopping would stop the site again at each restart.
@@ -114,10 +116,13 @@ class Table(Generic[State, Command]):
         return msgspec.msgpack.encode(self.state)
 
     def restore(self, dumped: bytes | None) -> None:
+        self.state = self.parse(dumped)
+
+    def parse(self, dumped: bytes | None) -> State:
         if dumped is None:
-            self.state = copy.deepcopy(self._initial)
-        else:
-            self.state = self._decode(self._states, dumped, "the checkpoint")
+            return copy.deepcopy(self._initial)
+        state: State = self._decode(self._states, dumped, "the checkpoint")
+        return state
 
     def _decode(self, decoder: msgspec.msgpack.Decoder[Any], payload: bytes, what: str) -> Any:
         try:
