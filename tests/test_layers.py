@@ -29,6 +29,7 @@ LAYERS = [
     {"exposure"},
     {"runtime"},
     {"jobs"},
+    {"backup"},
     {"node", "inputs"},
     {"client"},
     {"sim", "report"},

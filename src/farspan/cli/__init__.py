@@ -22,6 +22,7 @@ MODULES = [
     "audit",
     "deploy",
     "sites",
+    "backups",
     "exposure",
     "credentials",
     "versions",

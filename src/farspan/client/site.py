@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
 from farspan.client.audit import AuditClient
+from farspan.client.backups import BackupsClient
 from farspan.client.connection import Connection
 from farspan.client.items import SiteCatalogue
 from farspan.client.jobs import JobsClient
@@ -24,6 +25,7 @@ class Client:
         self.jobs = JobsClient(self.connection)
         self.versions = VersionsClient(self.connection)
         self.audit = AuditClient(self.connection)
+        self.backups = BackupsClient(self.connection)
 
     def ingest(self, dataset: str, data: Any, **options: Any) -> "Loaded":
         """Load files, matrices or tables. The options are those of `loading.ingest`."""

@@ -208,7 +208,7 @@ def loss_finding(loss: Loss) -> Finding:
     after = f" after {iso_time(loss.since_us)}" if loss.since_us else ""
     sign = f"is behind what site {loss.witness} remembers of it"
     if loss.witness == loss.site:
-        sign = "most of its data folders are copies" if after else "has dropped its own rows"
+        sign = "has gone back in time" if after else "has dropped its own rows"
     return Finding(
         "site",
         loss.site,

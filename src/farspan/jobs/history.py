@@ -132,7 +132,10 @@ class History(Struct):
 
 
 def _union(ours: tuple[Loss, ...], theirs: tuple[Loss, ...]) -> tuple[Loss, ...]:
-    """A site may also lose the record of a loss, or of its settlement."""
-    settled_last = sorted(ours + theirs, key=lambda loss: loss.settlement is not None)
+    """A site may also lose the record of a loss, or of its settlement.
+
+    A restore narrows the loss of a wiped site to what came after its backup.
+    """
+    settled_last = sorted(ours + theirs, key=lambda x: (x.settlement is not None, x.since_us))
     by_time = {loss.found_us: loss for loss in settled_last}
     return tuple(by_time[found_us] for found_us in sorted(by_time))

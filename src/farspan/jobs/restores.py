@@ -1,4 +1,4 @@
-"""Notices that this site was restored from a backup, which no other site need have seen.
+"""What a restore does to the site's history, and a safety net for one that nobody declared.
 
 A node notes which file holds its log. A copy of the folder has that note, and another file. Where
 a restore keeps the file, the log is behind its `Tidemark`. One such folder is only an old disk, but
@@ -15,19 +15,25 @@ from pathlib import Path
 from time import monotonic
 from typing import BinaryIO, Literal
 
+from msgspec.structs import replace
+
 from farspan.concurrency import together, wait_at_most
 from farspan.disk import make_folder, write_durably
-from farspan.errors import NotReady, Unavailable
+from farspan.errors import Conflict, NotReady, Unavailable
 from farspan.jobs.choices import outweighs
 from farspan.jobs.commands import Restored
 from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, SiteServices
+from farspan.jobs.state import Jobs
 from farspan.jobs.tidemark import Tidemark, lasting_folder
+from farspan.jobs.transitions import apply
 from farspan.sitelog.store import log_path
+from farspan.sitelog.table import Entry
 from farspan.transport.api import Method
 
 NOTE_FILE = "log-identity"
 CACHE_NOTE_FILE = "cache-identity"  # of the folder that has its tidemark, if that is to last
 DOUBT_FILE = "log-restored"  # has the backup's time, until the site has judged it
+MOVED_FILE = "log-moved"  # the operator's word that this copy replaces the original
 NOTE_EVERY_S = 0.05
 LOOK_EVERY_S = 1.0
 FS_IOC_GETVERSION = 0x80087601  # Linux: tells a file from earlier ones with its inode number
@@ -35,6 +41,50 @@ FS_IOC_GETVERSION = 0x80087601  # Linux: tells a file from earlier ones with its
 Origin = Literal["own", "copy", "empty"]
 ORIGIN: Method[float, Origin] = Method("jobs.origin_as_of", float, Origin)
 """How a node's folder stood so many seconds ago, when the asking node started."""
+STORED: Method[None, int] = Method("jobs.stored_time", None, int)
+"""The time of the last entry that a node found on its disk when it started."""
+
+
+def begin_new_history(restored: Jobs, site: SiteServices, backup_us: int, entry: Entry) -> None:
+    """Record the loss in a backup's table, before it replaces that of the empty site.
+
+    The other sites may have told the empty site that it was wiped. That is the same loss, and it
+    now reaches back only to the backup.
+    """
+    history, peers = restored.history, set(restored.membership.members(site.host.config.sites))
+    earlier = history.losses
+    backup_us = max([backup_us, *(loss.found_us for loss in earlier)])
+    apply(restored, Restored(site.name, sorted(peers - {site.name}), backup_us, True), entry)
+    (new,), known = history.losses[len(earlier) :], {loss.found_us for loss in earlier}
+    wipes = [
+        replace(loss, since_us=new.since_us)
+        for loss in site.state.history.losses
+        if not (loss.settlement or loss.dataset or loss.since_us or loss.found_us in known)
+    ]
+    history.losses = (*earlier, *(wipes or [new]))
+
+
+async def declare_in_place(site: SiteServices) -> None:
+    """The operator's word that the nodes have started from earlier copies of their folders."""
+    host = site.host
+    await host.log.sync()
+    times_us = await together(host.rpc.call(node, STORED, None) for node in host.log.live())
+    if not any(times_us):
+        raise Conflict(
+            f"every node of site {site.name} started with an empty data folder, so nothing was "
+            "restored in place; for a backup, run `farspan site restore URL`"
+        )
+    await site.propose(Restored(site.name, site.peers, min(filter(None, times_us)), True))
+    if not site.state.history.open_loss():
+        raise Conflict(
+            f"site {site.name} has settled a loss since its nodes started; if their folders were "
+            "put back after that, restart them all first"
+        )
+
+
+def adopt(data_dir: Path) -> None:
+    """The operator's word that a stopped node's folder was moved whole, and has lost nothing."""
+    write_durably(data_dir / MOVED_FILE)
 
 
 class Restores:
@@ -46,6 +96,7 @@ class Restores:
         self._note = site.host.config.data_dir / NOTE_FILE
         self._doubt = site.host.config.data_dir / DOUBT_FILE
         self._cache_note = site.host.config.data_dir / CACHE_NOTE_FILE
+        self._moved = site.host.config.data_dir / MOVED_FILE
         self._cache = _cache_identity()
         self._origin = self._look()
         self._tidemark = Tidemark(self._log_file, self._origin == "empty")
@@ -54,7 +105,9 @@ class Restores:
         self._started_s, self._judged_s = monotonic(), math.inf
         with contextlib.suppress(FileNotFoundError, ValueError):
             self._backup_us, self._origin = int(self._doubt.read_bytes()), "copy"
+        site.host.from_copy = self._moved.exists()
         site.host.rpc.serve(ORIGIN, self._answer)
+        site.host.rpc.serve(STORED, lambda _: asyncio.sleep(0, site.host.log.stored_time_us))
         site.host.keep_running("jobs.restores", self._run)
         site.may_be_restored = lambda: self.in_doubt
         site.versions.reads.check_latest = self._check_latest
@@ -69,6 +122,8 @@ class Restores:
     def _look(self) -> Origin:
         if not self._log_file.exists():
             return "empty"
+        if self._moved.exists():
+            return "own"
         with self._log_file.open("rb") as log:
             copied = self._note.exists() and self._note.read_bytes() != _identity(log)
         noted = self._cache_note.read_bytes() if self._cache_note.exists() else b""
@@ -102,6 +157,7 @@ class Restores:
                 await host.io(self._doubt.unlink, True)
                 await host.io(write_durably, self._cache_note, self._cache)
                 await host.io(write_durably, self._note, _identity(log))
+                await host.io(self._moved.unlink, True)
                 break
             await asyncio.sleep(RETRY_S)
         while await host.io(_is_at, log, self._log_file):

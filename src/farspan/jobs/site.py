@@ -99,8 +99,9 @@ class SiteServices:
 
         What the log has from before then may have come from a backup.
         """
-        self._started = self._started or (self.host.log.applied_time_us, monotonic())
-        return self._started
+        log = self.host.log
+        time_us, time_s = self._started = self._started or (log.applied_time_us, monotonic())
+        return max(time_us, log.restoring.state.replaced[1]), time_s
 
     async def await_check(self) -> None:
         """Just after a start, give the other sites a moment to show that this one is behind."""

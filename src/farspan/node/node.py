@@ -2,15 +2,16 @@
 
 import socket
 
+from farspan.backup.service import BackupService
 from farspan.border.service import Border
 from farspan.config import NodeConfig
 from farspan.jobs.service import JobService
-from farspan.node import arithmetic
+from farspan.node import arithmetic, folder
 from farspan.node.credentials import Credentials
 from farspan.node.device import open_device
 from farspan.node.members import Members
 from farspan.node.metrics import Metrics
-from farspan.node.process import Process
+from farspan.node.process import RELEASE, Process
 from farspan.node.speed import Speedometer
 from farspan.node.status import Status
 from farspan.rows.service import RowService
@@ -42,6 +43,7 @@ class Node:
         self.border = Border(host)
         self.engine = Engine(host, self.rows, self.versions, device)
         self.jobs = JobService(host, self.rows, self.versions, self.border, self.engine)
+        self.backups = BackupService(self.jobs.site, RELEASE, folder.FORMAT_VERSION)
         status = Status(host, self.process, self.rows, self.versions, self.border, self.jobs)
         Metrics(host, self.process, status, self.engine)
         Credentials(host, self.rows.store.reserves.release_where_full)

@@ -6,8 +6,10 @@ import math
 import random
 import re
 import time
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from itertools import islice
+from typing import NamedTuple
 
 from farspan.concurrency import race
 from farspan.disk import sync_path
@@ -22,6 +24,13 @@ SCRUB_BYTES_PER_S = 20e6  # at most
 NOTED_FILES = 16  # at each change of the log
 
 logger = logging.getLogger(__name__)
+
+
+class Kept(NamedTuple):
+    """The copies that the log named at some entry, and that a backup is still reading."""
+
+    entry_index: int = 0
+    copies: Collection[str] = ()
 
 
 class Sweeper:
@@ -41,6 +50,11 @@ class Sweeper:
         self._unchecked: list[str] | None = None  # copies to read before that
         self._inherited: set[str] | None = None  # unnamed copies that the first sweep found
         self._rejected: dict[str, object] = {}  # damaged copies, as they were when last read
+        self.kept: Callable[[], Kept] = Kept
+
+    def erased_index(self) -> int:
+        """The last entry that retired files with erased rows. No earlier backup may keep them."""
+        return max((purge.rewritten_index for purge in self._rewritten()), default=0)
 
     def chore(self) -> str | None:
         """What must still happen before the site can do without another node's disk."""
@@ -86,10 +100,12 @@ class Sweeper:
         # The log is read first: whatever it names was on the disk before the listing.
         index, epoch, mine = self._host.log.applied_index, store.state.epoch, self._mine()
         unconfirmed, named = self._unconfirmed_epochs(), self._named | self._named_since
-        self._named_since = set()
+        self._named_since, kept = set(), self.kept()
+        spared = kept.copies if kept.entry_index >= self.erased_index() else ()
         names = await self._host.io(self._list)
         copies = {name for name in names if re.match(COPY_PATTERN, name)}
-        unnamed = copies - mine.keys()
+        unnamed = {copy for copy in copies - mine.keys() if copy not in spared}
+        self._named_since |= copies - mine.keys() - unnamed  # they go as soon as the backup ends
         garbage = {copy for copy in unnamed if copy in named or epoch_of(copy) < epoch - 1}
         await self._host.io(self._delete, garbage, bool(unconfirmed))
         self._named = set(mine)
@@ -158,6 +174,7 @@ class Sweeper:
 
     async def _age(self, epoch: int, wanted: bool) -> None:
         """End the epoch once it has lasted long enough, if that is wanted."""
+        wanted &= not self._host.log.frozen  # a restore's copies wait for its end
         if self._epoch_seen[0] != epoch or not wanted:
             self._epoch_seen = (epoch if wanted else -1, time.monotonic())
         elif time.monotonic() > self._epoch_seen[1] + self._timing.epoch_s:

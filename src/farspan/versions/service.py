@@ -6,6 +6,7 @@ invisible. Once two sites hold it and the decision to commit, the job publishes 
 
 import asyncio
 import math
+from collections.abc import Callable, Collection
 
 import numpy as np
 
@@ -50,17 +51,26 @@ class VersionService:
     def __init__(self, host: Host) -> None:
         self._host = host
         self._table = host.log.table("versions", Versions, Command, Versions(), apply)
-        store = BlockStore(host.config.data_dir / "versions")
+        self.blocks = store = BlockStore(host.config.data_dir / "versions")
         self._copies = Copies(host, store)
         self._upkeep = Upkeep(host, self._table, store, self._copies)
         self.reads = Reads(host, self._table, self._copies, self._upkeep)
+        self.pinned_jobs: Callable[[], Collection[str]] = tuple
+        """Those whose blocks a running backup or restore needs, whatever the table says."""
+
+    @property
+    def state(self) -> Versions:
+        return self._table.state
 
     def track_jobs(self, unfinished_jobs: UnfinishedJobs) -> None:
         """Say how to read the unfinished jobs, each with its parent (model, version) or None.
 
         Their staged blocks and their parents are kept. Other staged blocks are deleted.
         """
-        self._upkeep.unfinished_jobs = unfinished_jobs
+        self._upkeep.unfinished_jobs = lambda: {
+            **dict.fromkeys(self.pinned_jobs()),
+            **unfinished_jobs(),
+        }
 
     async def stage(self, job: str, index: int, block: Parameters) -> StagedBlock:
         """Fsync one block of a job's result on enough nodes."""

@@ -1,0 +1,1 @@
+"""Backups of a site to a folder or S3, and restores from them."""

@@ -1,0 +1,223 @@
+"""One attempt at a backup, on the leader: pin, upload, write the manifest, and prune."""
+
+import asyncio
+import hashlib
+import secrets
+from collections import Counter, defaultdict
+from contextlib import suppress
+from functools import partial
+
+from farspan.backup import keys
+from farspan.backup.api import BackupRequest, Progress, Report
+from farspan.backup.contents import Stored
+from farspan.backup.manifest import KINDS, Body, Head, Item, Manifest, expired, next_name
+from farspan.backup.pins import Snapshot
+from farspan.backup.repository import FILES, MANIFESTS, Repository
+from farspan.backup.site import Draw, Site
+from farspan.backup.transfer import GREET, THREADS, UPLOAD, Done, Task, is_intact, put
+from farspan.border.accounts import DAY_US
+from farspan.border.audit import FLUSH
+from farspan.concurrency import first_of, together_within
+from farspan.errors import BadInput, FarspanError, NotFound, NotReady, Unavailable
+from farspan.failpoints import failpoint
+from farspan.sitelog.restoring import FROZEN
+
+
+class Making:
+    def __init__(
+        self, site: Site, repository: Repository, request: BackupRequest, progress: Progress
+    ) -> None:
+        self._site = site
+        self._host = site.host
+        self._run = site.transfer.run
+        self._repository = repository
+        self._request = request
+        self._progress = progress
+        self._secret = b""
+        self._stored: dict[str, int] = {}  # the files that need no upload, with their sizes
+        self._needed: dict[str, int] = {}  # the files of this backup that are in the store
+        self._uploaded: list[int] = []  # sizes
+
+    async def make(self) -> Report:
+        site, log = self._site, self._host.log
+        if log.frozen:
+            raise NotReady(FROZEN)
+        self._progress.phase = "preparing"
+        readers = await self._readers()
+        names = await self._run(self._repository.names)
+        self._stored = await self._run(self._reusable, names)
+        if not site.table.state.secret:
+            await site.table.propose(Draw(secrets.token_bytes(keys.KEY_BYTES)))
+        self._secret = site.table.state.secret
+        time_us = (await self._host.clock.read()).least_us
+        async with site.pins.pinned() as snapshot:
+            unsettled = site.services.state.history.open_loss() is not None
+            body = await first_of(self._upload(snapshot), self._yield_to_erasures(snapshot))
+        await self._check_all_are_there()
+        key = secrets.token_bytes(keys.KEY_BYTES)
+        head = Head(
+            site=site.name,
+            time_us=time_us,
+            release=site.release,
+            folder_version=site.folder_version,
+            unsettled=unsettled,
+            slots=[keys.slot_for(holder, public, key) for public, holder in readers.items()],
+            files=self._needed,
+        )
+        manifest = Manifest.of(next_name(names, time_us), head, body, key)
+        await self._run(self._write_manifest, manifest)
+        self._progress.phase = "pruning"
+        pruned, notes = await self._prune([*names, manifest.name], head)
+        return Report(
+            backup=manifest.summary(),
+            moved_files=len(self._uploaded),
+            moved_bytes=sum(self._uploaded),
+            pruned=pruned,
+            notes=notes,
+        )
+
+    async def _readers(self) -> dict[bytes, str]:
+        """By public key, who can open the backup. It also proves that the nodes share the store."""
+        site, repository, probe = self._site, self._repository, secrets.token_hex(20)
+        await self._run(repository.write, FILES, probe, b"probe")
+        try:
+            nodes = await site.transfer.ask_all(GREET, (repository.location, probe))
+        finally:
+            await self._run(repository.delete, FILES, probe)
+        authorities = self._host.rpc.identity.authorities[site.name]
+        readers = {keys.public_bytes(each.public_key()): "the authority" for each in authorities}
+        return readers | {public: f"node {node}" for node, public in nodes.items()}
+
+    def _reusable(self, names: list[str]) -> dict[str, int]:
+        """Files are written whole, so all are, unless their size has changed since."""
+        files, sizes = self._repository.files(), {}
+        for name in names[-1:]:
+            with suppress(BadInput, NotFound):
+                sizes = self._repository.manifest(name).head.files
+        return {name: size for name, size in files.items() if sizes.get(name, size) == size}
+
+    async def _yield_to_erasures(self, snapshot: Snapshot) -> None:
+        sweeper = self._site.services.rows.sweeper
+        await self._host.log.until(lambda: sweeper.erased_index() > snapshot.entry.index)
+        raise NotReady(
+            "the backup was cancelled, because an erasure fell due and the files that it was "
+            "copying must leave the disks; run it again"
+        )
+
+    async def _upload(self, snapshot: Snapshot) -> Body:
+        self._progress.phase = "uploading"
+        await self._upload_files(snapshot.files)
+        tables = {}
+        for name, dump in snapshot.tables.items():
+            digest = await self._run(hashlib.sha256, dump)
+            tables[name] = item = Item("table", digest.hexdigest())
+            if not await self._is_stored(item):
+                await self._put(item, dump)
+        index, time_us = snapshot.entry
+        ledger = await self._upload_ledger()
+        return Body(secret=self._secret, index=index, time_us=time_us, tables=tables, ledger=ledger)
+
+    async def _upload_files(self, files: list[Stored]) -> None:
+        """Each goes from one of its holders, or from the next if that fails."""
+        untried: defaultdict[Item, dict[str, str]] = defaultdict(dict)
+        for each in files:
+            name = each.item.file_name(self._secret)
+            if name in self._stored and not self._request.verify:
+                self._needed[name] = self._stored[name]
+            else:
+                untried[each.item] |= each.copies
+        self._progress.done_files, self._progress.total_files = 0, len(untried)
+        causes: defaultdict[Item, list[str]] = defaultdict(list)
+
+        def note(done: Done) -> None:
+            item = done.task.item
+            if isinstance(done.moved, str):
+                causes[item].append(f"node {done.node}: {done.moved}")
+            else:
+                del untried[item]
+                self._note(item, done.moved)
+                self._progress.done_files += 1
+
+        while untried:  # each round uses up one holder of every file
+            plan: defaultdict[str, list[Task]] = defaultdict(list)
+            live, load = set(self._host.log.live()), Counter[str]()
+            for item, copies in untried.items():
+                if not (holders := live.intersection(copies)):
+                    down = [f"node {node} is down" for node in copies]
+                    raise Unavailable(
+                        f"no node can upload a file that holds {KINDS[item.kind]}: "
+                        + ("; ".join(causes[item] + down) or "its copies are lost")
+                    )
+                load[node := min(holders, key=load.__getitem__)] += 1
+                stored = item.file_name(self._secret) in self._stored
+                plan[node].append(Task(item, copies.pop(node), stored))
+            location = self._repository.location
+            await self._site.transfer.distribute(UPLOAD, location, self._secret, plan, note)
+
+    async def _upload_ledger(self) -> dict[str, Item]:
+        """After the tables, so that it has the line of every message that they account for."""
+        host, segments = self._host, self._site.services.border.segments
+        await host.rpc.call(host.config.node, FLUSH, None)
+        items = {}
+        for segment, (length, _) in (await segments.longest()).items():
+            items[segment] = item = Item("ledger", f"{segment} {length}")
+            if not await self._is_stored(item):
+                if len(lines := await segments.read(segment)) < length:
+                    raise Unavailable(f"segment {segment} of the audit ledger is being repaired")
+                await self._put(item, lines[:length])
+        return items
+
+    async def _is_stored(self, item: Item) -> bool:
+        if item.file_name(self._secret) not in self._stored:
+            return False
+        if self._request.verify and not await self._run(
+            is_intact, self._repository, self._secret, item
+        ):
+            return False
+        self._note(item, 0)
+        return True
+
+    async def _put(self, item: Item, content: bytes) -> None:
+        self._note(item, await self._run(put, self._repository, self._secret, item, content))
+
+    def _note(self, item: Item, uploaded_bytes: int) -> None:
+        name = item.file_name(self._secret)
+        self._needed[name] = self._stored[name] = uploaded_bytes or self._stored[name]
+        self._uploaded += [uploaded_bytes] * bool(uploaded_bytes)
+
+    async def _check_all_are_there(self) -> None:
+        files = await self._run(self._repository.files)
+        if lacking := [name for name, size in self._needed.items() if files.get(name) != size]:
+            raise Unavailable(
+                f"{len(lacking)} files were removed or changed during the backup, such as "
+                f"{self._repository.shown(FILES, lacking[0])}"
+            )
+
+    def _write_manifest(self, manifest: Manifest) -> None:
+        failpoint("backup.before_manifest")
+        self._repository.write(MANIFESTS, manifest.name, manifest.stored())
+        failpoint("backup.after_manifest")
+
+    async def _prune(self, names: list[str], head: Head) -> tuple[list[str], list[str]]:
+        """Manifests go before their files. Returns the backups that went, and notes."""
+        repository, keep_days, notes = self._repository, self._request.keep_days, []
+        old = [] if keep_days is None else expired(names, head.time_us - int(keep_days * DAY_US))
+        if old and head.unsettled:
+            old = []
+            notes.append("no backup was pruned, because the site has a loss that is not settled")
+        for name in old:
+            await self._run(repository.delete, MANIFESTS, name)
+        # The files are listed first, so each that another leader's backup needs is new or named.
+        unused = set(await self._run(repository.files))
+        for name in await self._run(repository.names):
+            try:
+                unused -= (await self._run(repository.manifest, name)).head.files.keys()
+            except Unavailable:
+                raise
+            except FarspanError as error:
+                return old, [*notes, f"no file was pruned, because {error}"]
+        await self._host.log.sync()  # a leader that was replaced learns so, and stops
+        failpoint("backup.before_prune")
+        delete = partial(self._run, partial(repository.delete, FILES))
+        await together_within(asyncio.Semaphore(THREADS), delete, unused)
+        return old, notes

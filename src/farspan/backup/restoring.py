@@ -1,0 +1,256 @@
+"""One attempt at a restore, on the leader: freeze, spread the files, and replace the tables."""
+
+import hashlib
+import secrets
+from collections import defaultdict
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+import msgspec
+
+from farspan.backup import contents
+from farspan.backup.api import Progress, Report, RestoreRequest
+from farspan.backup.contents import Stored
+from farspan.backup.manifest import Body, Manifest
+from farspan.backup.repository import FILES, Repository
+from farspan.backup.site import TABLE, Site
+from farspan.backup.transfer import DOWNLOAD, UNSEAL, Done, Task, get
+from farspan.border.segments import APPEND, Piece
+from farspan.concurrency import together
+from farspan.errors import BadInput, Conflict, NotFound, Unavailable
+from farspan.exposure.books import Books
+from farspan.failpoints import failpoint
+from farspan.jobs.restores import begin_new_history
+from farspan.sitelog import restoring
+from farspan.sitelog.table import Entry, Unreadable
+from farspan.transport.authority import AUTHORITY_FILE
+
+ROUNDS = 8  # of spreading; each but the last has lost a node
+
+States = dict[str, Any]
+"""The decoded tables, by name."""
+
+
+def _keep_exposure(books: dict[str, Books], later: dict[str, Books]) -> None:
+    for dataset, each in later.items():
+        books.setdefault(dataset, Books.new()).learn(each.testify(), lost=True)
+
+
+NEVER_UNDONE: dict[str, Callable[[Any, Any], None]] = {
+    "exposure": _keep_exposure,
+    "revoked": dict.update,
+}
+"""By table: how it takes in what a later backup, or the empty site, knows."""
+
+
+class Restoring:
+    def __init__(
+        self, site: Site, repository: Repository, request: RestoreRequest, progress: Progress
+    ) -> None:
+        self._site = site
+        self._host = site.host
+        self._run = site.transfer.run
+        self._repository = repository
+        self._request = request
+        self._progress = progress
+        self._attempt = secrets.token_hex(8)
+        self._written: list[int] = []  # sizes
+        self._notes: list[str] = []
+
+    async def restore(self) -> Report:
+        site, log = self._site, self._host.log
+        self._progress.phase = "reading the backup"
+        names = await self._run(self._repository.names)
+        manifest = await self._run(self._choose, names)
+        await log.sync()
+        if site.is_replaying() and site.table.state.restored_from == manifest.summary():
+            return Report(backup=manifest.summary(), notes=["the site already has this backup"])
+        self._check_empty()
+        body = await self._open(manifest)
+        await self._run(self._check_files, manifest)
+        states = await self._run(self._read_tables, manifest, body, {*log.dump(), *body.tables})
+        for name in names[names.index(manifest.name) + 1 :]:
+            await self._take_in_later(states, name)
+        await log.restoring.propose(restoring.Freeze(self._attempt))
+        try:
+            self._check_empty()
+            async with site.pins.pinned(frozenset(contents.version_jobs(states["versions"]))):
+                await self._install(manifest, body, states)
+        except (BadInput, Conflict, NotFound):  # after any other, running it again goes on
+            await log.restoring.propose(restoring.Thaw(self._attempt))
+            raise
+        return Report(
+            backup=manifest.summary(),
+            moved_files=len(self._written),
+            moved_bytes=sum(self._written),
+            notes=self._notes,
+        )
+
+    def _choose(self, names: list[str]) -> Manifest:
+        location, wanted = self._repository.location, self._request.backup
+        if not names:
+            others = self._repository.other_sites()
+            raise NotFound(
+                f"node {self._host.config.node} finds no finished backup of site {self._site.name} "
+                f"in {location}" + (f", only of site {', '.join(others)}" if others else "")
+            )
+        if wanted and wanted not in names:
+            raise NotFound(f"{location} has no backup {wanted}; the newest is {names[-1]}")
+        manifest = self._repository.manifest(wanted or names[-1])
+        if manifest.head.folder_version > self._site.folder_version:
+            raise _too_new(manifest, f"data of version {manifest.head.folder_version}")
+        return manifest
+
+    def _check_empty(self) -> None:
+        """A wiped site has copied datasets and versions from the others. Those are not its own."""
+        services = self._site.services
+        found = list(contents.own_data(services.rows.store.state))
+        if services.versions.state.every() and not services.state.history.open_loss():
+            found.append("versions")
+        if found:
+            raise Conflict(
+                f"a restore needs empty nodes, and site {self._site.name} has {found[0]}; stop all "
+                "of its nodes, move their data folders away, and start them again"
+            )
+
+    async def _open(self, manifest: Manifest) -> Body:
+        slots = manifest.head.slots
+        if not (key := self._request.keys.get(manifest.name)):
+            answers = await self._site.transfer.ask_all(UNSEAL, slots)
+            key = next(filter(None, answers.values()), None)
+        if not key:
+            raise BadInput(
+                f"no key of these nodes opens {manifest.summary().describe_keys()}; pass one of "
+                f"those with --key, such as that time's keys/{self._site.name}/{AUTHORITY_FILE}"
+            )
+        return manifest.body(key)
+
+    def _check_files(self, manifest: Manifest) -> None:
+        """Before anything is written. Other damage shows when a file is read."""
+        found, wanted = self._repository.files(), manifest.head.files
+        if bad := [name for name, size_bytes in wanted.items() if found.get(name) != size_bytes]:
+            name = bad[0]
+            how = "is missing"
+            if name in found:
+                how = f"is damaged: it has {found[name]} bytes in place of {wanted[name]}"
+            raise BadInput(
+                f"backup {manifest.name} lacks {len(bad)} of its {len(wanted)} files; "
+                f"{self._repository.shown(FILES, name)} {how}"
+            )
+
+    def _read_tables(self, manifest: Manifest, body: Body, wanted: set[str]) -> States:
+        """As a node reads the checkpoint in its data folder, so the same migrations apply."""
+        log, states = self._host.log, {}
+        try:
+            for name in wanted:
+                item = body.tables.get(name)
+                dump = get(self._repository, body.secret, item) if item else None
+                states[name] = log.parse(name, dump)
+        except Unreadable as error:
+            raise _too_new(manifest, str(error)) from None
+        return states
+
+    async def _take_in_later(self, states: States, name: str) -> None:
+        try:
+            manifest = await self._run(self._repository.manifest, name)
+            body, wanted = await self._open(manifest), NEVER_UNDONE.keys() & states.keys()
+            _take_in(states, await self._run(self._read_tables, manifest, body, wanted))
+        except (BadInput, NotFound) as error:
+            self._notes.append(f"exposure and revocations of a later backup do not count: {error}")
+
+    async def _install(self, manifest: Manifest, body: Body, states: States) -> None:
+        services, log, attempt = self._site.services, self._host.log, self._attempt
+        epoch = services.rows.store.state.epoch  # it stands still, so nothing written is swept
+        files = list(contents.stored_files(states["rows"], states["versions"]))
+        holders, processes = await self._spread(files, body.secret, epoch)
+        contents.relocate(states["rows"], states["versions"], holders, epoch)
+        self._progress.phase = "installing the tables"
+        for segment, item in body.ledger.items():
+            lines = await self._run(get, self._repository, body.secret, item)
+            await self._copy_segment(segment, lines)
+        entry = await restoring.skip_past(log.restoring, attempt, Entry(body.index, body.time_us))
+        _take_in(states, {name: log.parse(name, dump) for name, dump in log.dump().items()})
+        begin_new_history(states["jobs"], services, body.time_us, entry)
+        states[TABLE].restored_us, states[TABLE].restored_from = entry.time_us, manifest.summary()
+        dumps = {name: await self._run(msgspec.msgpack.encode, s) for name, s in states.items()}
+        await restoring.stage(log.restoring, attempt, dumps)
+        failpoint("backup.before_replace")
+        if not processes.items() <= self._processes().items():
+            raise Unavailable("a node that holds restored files has gone down")
+        await log.restoring.propose(restoring.Replace(attempt))
+        failpoint("backup.after_replace")
+
+    def _processes(self) -> dict[str, int]:
+        """The nodes that take copies. One that has restarted may have another disk."""
+        log, store = self._host.log, self._site.services.rows.store
+        return {node: log.node_info(node).incarnation for node in store.open_nodes()}
+
+    async def _spread(
+        self, files: list[Stored], secret: bytes, epoch: int
+    ) -> tuple[dict[str, list[str]], dict[str, int]]:
+        """Every node fetches its own copies. Returns each file's holders, and their processes."""
+        progress, placement = self._progress, self._host.log.placement()
+        progress.phase = "copying files to the nodes"
+        written: set[tuple[str, int, str]] = set()  # node, its process, and the copy
+        failed: dict[str, str] = {}
+
+        def note(done: Done) -> None:
+            if isinstance(done.moved, str):
+                failed[done.node] = f"node {done.node}: {done.moved}"
+            else:
+                written.add((done.node, nodes[done.node], done.task.copy))
+                self._written += [done.moved] * bool(done.moved)
+                progress.done_files += 1
+
+        for _ in range(ROUNDS):
+            nodes = {node: run for node, run in self._processes().items() if node not in failed}
+            if not placement.is_enough(placement.targets((), nodes)):
+                break
+            holders = {f.name: placement.targets((), _by_preference(f, nodes)) for f in files}
+            plan: defaultdict[str, list[Task]] = defaultdict(list)
+            for file in files:
+                for node in holders[file.name]:
+                    copy = contents.copy_name(file, node, epoch)
+                    if (node, nodes[node], copy) not in written:
+                        plan[node].append(Task(file.item, copy))
+            if not plan:
+                return holders, nodes
+            progress.done_files, progress.total_files = 0, sum(map(len, plan.values()))
+            location = self._repository.location
+            await self._site.transfer.distribute(DOWNLOAD, location, secret, plan, note)
+        raise Unavailable(
+            f"the restored files need {placement.describe_enough()}: "
+            + ("; ".join(failed.values()) or f"only {', '.join(nodes)} are up")
+        )
+
+    async def _copy_segment(self, segment: str, lines: bytes) -> None:
+        """To the keepers that are up. The others fetch it from those."""
+        host, holders = self._host, []
+
+        async def copy(node: str) -> None:
+            with suppress(Unavailable):
+                await host.call_while_up(node, APPEND, Piece(segment, 0, lines))
+                holders.append(node)
+
+        members = host.log.members()
+        await together(copy(node) for node in host.log.live() if members[node].keeper)
+        if not host.log.placement().is_enough(holders):
+            raise Unavailable("too few keepers can store the audit ledger")
+
+
+def _take_in(states: States, later: States) -> None:
+    for name in NEVER_UNDONE.keys() & later.keys():
+        NEVER_UNDONE[name](states[name], later[name])
+
+
+def _by_preference(file: Stored, nodes: dict[str, int]) -> list[str]:
+    """By rendezvous hashing, so that the loss of a node moves only its own copies."""
+    return sorted(nodes, key=lambda node: hashlib.sha256(f"{node} {file.name}".encode()).digest())
+
+
+def _too_new(manifest: Manifest, what: str) -> BadInput:
+    return BadInput(
+        f"backup {manifest.name} has {what}, which this release cannot read; install release "
+        f"{manifest.head.release} or a later one"
+    )

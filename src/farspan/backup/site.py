@@ -1,0 +1,51 @@
+"""The parts of a site that backups and restores work with, and their own table."""
+
+from msgspec import Struct
+
+from farspan.backup.api import Backup
+from farspan.backup.pins import Pins
+from farspan.backup.transfer import Transfer
+from farspan.jobs.site import SiteServices
+from farspan.sitelog.table import Entry
+
+TABLE = "backups"
+
+
+class Backups(Struct):
+    """The table's state."""
+
+    secret: bytes = b""  # names and encrypts the stored files; a restored site goes on with it
+    restored_us: int = 0  # when a restore was last declared
+    restored_from: Backup | None = None  # None if that was in place
+
+
+class Draw(Struct, tag=True):
+    secret: bytes
+
+
+class DeclareInPlace(Struct, tag=True):
+    pass
+
+
+def _apply(state: Backups, command: Draw | DeclareInPlace, entry: Entry) -> None:
+    if isinstance(command, Draw):
+        state.secret = state.secret or command.secret
+    else:
+        state.restored_us, state.restored_from = entry.time_us, None
+
+
+class Site:
+    def __init__(self, services: SiteServices, release: str, folder_version: int) -> None:
+        self.services = services
+        self.host = host = services.host
+        self.name = services.name
+        self.release = release
+        self.folder_version = folder_version
+        self.table = host.log.table(TABLE, Backups, Draw | DeclareInPlace, Backups(), _apply)
+        self.pins = Pins(host, services.rows, services.versions)
+        self.transfer = Transfer(host, services.rows, services.versions)
+
+    def is_replaying(self) -> bool:
+        """Whether a restore was declared, and `site resume` has not followed."""
+        restored_us, losses = self.table.state.restored_us, self.services.state.history.losses
+        return any(x.found_us <= restored_us and not (x.settlement or x.dataset) for x in losses)

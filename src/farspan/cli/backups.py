@@ -1,0 +1,153 @@
+"""The commands that back a site up and restore it, and that move a node's data folder."""
+
+from pathlib import Path
+from typing import Annotated
+
+from typer import Argument, Option, Typer
+
+from farspan.backup.api import Backup, Progress, Report
+from farspan.cli.common import (
+    ConfigArgument,
+    JsonOption,
+    ProfileOption,
+    connect,
+    note,
+    show,
+    table,
+)
+from farspan.cli.deploy import node_app, site_app
+from farspan.cli.progress import Steps
+from farspan.cli.units import describe_bytes
+from farspan.client.backups import BackupsClient, OnProgress
+from farspan.client.connection import Connection
+from farspan.client.rows import RowsClient
+from farspan.config import load_node
+from farspan.errors import BadInput
+from farspan.jobs.api import iso_time
+
+app = Typer()
+
+SHOWN_LOADS = 5  # of each dataset
+URL_HELP = "A folder that all nodes share, or s3://BUCKET/PREFIX."
+Url = Annotated[str, Argument(help=URL_HELP)]
+
+NEXT_STEPS = """\
+Repeat what came after that, in its old order: loads, erasures, readmissions and quarantines.
+Then run `farspan site resume --reloaded`, or `--accept-loss` to go on without them."""
+
+
+@site_app.command()
+def backup(
+    url: Url,
+    keep_days: Annotated[
+        float | None, Option(min=0, help="Then prune older backups, which keep erased rows.")
+    ] = None,
+    verify: Annotated[
+        bool, Option("--verify", help="Read back what is stored, and replace damaged files.")
+    ] = False,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Store this site's data, encrypted, while it runs. Only new files are uploaded."""
+    with Steps(quiet=as_json) as steps:
+        client = BackupsClient(connect(profile))
+        report = client.back_up(url, keep_days=keep_days, verify=verify, on_progress=_shown(steps))
+    made = report.backup
+    lines = [
+        f"backup {made.name} of site {made.site} has {_amount(made.files, made.size_bytes)}",
+        f"uploaded {_amount(report.moved_files, report.moved_bytes)}",
+        *([f"pruned {', '.join(report.pruned)}"] if report.pruned else []),
+        f"Keep a copy of keys/{made.site}/ elsewhere: only those keys open the backup.",
+    ]
+    _show_report(report, as_json, lines)
+
+
+@site_app.command("backups")
+def list_backups(url: Url, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """List this site's finished backups, oldest first."""
+    backups = BackupsClient(connect(profile)).stored(url)
+    text = table(["backup", "time", "release", "size", "note"], list(map(_row, backups)))
+    show(backups, as_json, text if backups else "there is no backup of this site")
+
+
+@site_app.command()
+def restore(
+    url: Annotated[str | None, Argument(help=URL_HELP)] = None,
+    name: Annotated[
+        str | None, Option("--backup", help="One that `site backups` lists. Default: the newest.")
+    ] = None,
+    key: Annotated[
+        Path | None, Option(help="The authority's key, if the nodes' keys are not the old ones.")
+    ] = None,
+    in_place: Annotated[
+        bool, Option("--in-place", help="The nodes have started from snapshots of their folders.")
+    ] = False,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Fill this site's empty nodes from a backup. If it is interrupted, run it again."""
+    if in_place == (url is not None) or (in_place and (name or key)):
+        raise BadInput("give either the URL of the backups, or --in-place alone")
+    connection = connect(profile)
+    client = BackupsClient(connection)
+    if url is None:
+        losses = client.restore_in_place()
+        lines = [f"site {connection.site} is restored in place", *_last_loads(connection)]
+        show(losses, as_json, "\n".join([*lines, NEXT_STEPS]))
+        return
+    with Steps(quiet=as_json) as steps:
+        report = client.restore(url, backup=name, key_file=key, on_progress=_shown(steps))
+    used = report.backup
+    first = f"restored site {used.site} from backup {used.name}, of {iso_time(used.time_us)}"
+    _show_report(report, as_json, [first, *_last_loads(connection), NEXT_STEPS])
+
+
+@node_app.command()
+def adopt(config: ConfigArgument, site: str, node: str) -> None:
+    """Declare that a stopped node's data folder was moved whole, so that this is no restore."""
+    from farspan.jobs import restores
+    from farspan.node import folder
+    from farspan.sitelog.store import log_path
+
+    own = load_node(config, site, node)
+    if not log_path(own.data_dir).exists():
+        raise BadInput(f"{own.data_dir} has no site log; move the node's folder there first")
+    with folder.claimed(own):
+        restores.adopt(own.data_dir)
+    note(f"node {node} will take {own.data_dir} as its own, and check its files when it starts")
+
+
+def _last_loads(connection: Connection) -> list[str]:
+    """The operator goes by these, and so by no clock."""
+    rows, lines = RowsClient(connection), []
+    for dataset in rows.datasets():
+        ids = [load.id for load in rows.loads(dataset.name)]
+        earlier = f", after {len(ids) - SHOWN_LOADS} others" if len(ids) > SHOWN_LOADS else ""
+        loads = f"the loads {', '.join(ids[-SHOWN_LOADS:])}{earlier}" if ids else "no load"
+        lines.append(f"dataset {dataset.name} has {loads}")
+    return lines
+
+
+def _shown(steps: Steps) -> OnProgress:
+    def show_progress(progress: Progress) -> None:
+        done, total = progress.done_files, progress.total_files
+        share = done / total if total else 0.0
+        steps.show(progress.phase, share, f"{share:.0%} of {total} files" if done < total else "")
+
+    return show_progress
+
+
+def _show_report(report: Report, as_json: bool, lines: list[str]) -> None:
+    for text in report.notes:
+        note(text)
+    show(report, as_json, "\n".join(lines))
+
+
+def _row(backup: Backup) -> list[object]:
+    remark = backup.trouble or ("the site had an unsettled loss" if backup.unsettled else "")
+    size = describe_bytes(backup.size_bytes)
+    return [backup.name, iso_time(backup.time_us), backup.release, size, remark]
+
+
+def _amount(files: int, size_bytes: int) -> str:
+    return f"{describe_bytes(size_bytes)} in {files} files"

@@ -1,0 +1,148 @@
+"""What a restore refuses, by its cause, and leaves as it was."""
+
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+
+from farspan.errors import BadInput, Conflict, NotFound
+from tests.backup.support import SITE, flip_a_bit, manifests, site_in, stored_files
+
+
+@pytest.fixture(scope="module")
+def old(tmp_path_factory):
+    """A running site with two loads, and the store with its backup."""
+    store = tmp_path_factory.mktemp("store")
+    with site_in(tmp_path_factory.mktemp("old")) as site:
+        site.declare()
+        site.load(0)
+        site.load(1)
+        site.fit()
+        site.backups.back_up(store)
+        yield site, store
+
+
+@pytest.fixture(scope="module")
+def stranger(tmp_path_factory):
+    """Empty nodes under a new authority."""
+    with site_in(tmp_path_factory.mktemp("new")) as site:
+        yield site
+
+
+@pytest.fixture
+def store(old, tmp_path):
+    return shutil.copytree(old[1], tmp_path / "store")
+
+
+@pytest.fixture
+def key(old):
+    return old[0].federation.layout.authority(SITE).key_file
+
+
+def test_a_site_with_rows_is_not_restored(old, store):
+    with pytest.raises(Conflict, match=r"needs empty nodes.*dataset d"):
+        old[0].backups.restore(store)
+    assert old[0].loads() == [0, 1] and not old[0].operator.losses()
+
+
+def test_a_wrong_key_is_named(stranger, store, tmp_path):
+    with pytest.raises(BadInput, match=r"no key of these nodes opens.*--key"):
+        stranger.backups.restore(store)
+    own = stranger.federation.layout.authority(SITE)
+    with pytest.raises(BadInput, match="is the wrong key for backup 000001"):
+        stranger.backups.restore(store, key_file=own.key_file)
+    with pytest.raises(BadInput, match="is not the key file"):
+        stranger.backups.restore(store, key_file=own.ca_file)
+    with pytest.raises(BadInput, match="cannot read"):
+        stranger.backups.restore(store, key_file=tmp_path / "none")
+
+
+def test_damage_to_any_file_is_found(stranger, store, key):
+    damaged, kinds = set(stored_files(store)), set()
+    for path in damaged:
+        flip_a_bit(path)
+    while damaged:
+        with pytest.raises(BadInput) as refusal:
+            stranger.backups.restore(store, key_file=key)
+        path, kind = re.fullmatch(
+            "(.*), which holds (.*), is damaged: .*", str(refusal.value)
+        ).groups()
+        damaged.remove(Path(path))
+        kinds.add(kind)
+        flip_a_bit(Path(path))
+    assert len(kinds) == 3  # a lone site has no ledger
+    assert not stranger.client.rows.datasets() and not stranger.operator.losses()
+
+
+def test_a_missing_or_short_file_is_named(stranger, store, key):
+    path = stored_files(store)[3]
+    path.write_bytes(path.read_bytes()[:-1])
+    with pytest.raises(BadInput, match=f"{path} is damaged: it has"):
+        stranger.backups.restore(store, key_file=key)
+    path.unlink()
+    with pytest.raises(BadInput, match=f"lacks 1 of its .* {path} is missing"):
+        stranger.backups.restore(store, key_file=key)
+
+
+def test_a_damaged_or_newer_manifest_is_named(stranger, store, key):
+    (path,) = manifests(store)
+    sound = path.read_bytes()
+    flip_a_bit(path)
+    with pytest.raises(BadInput, match=f"manifest of backup {path.name} is damaged"):
+        stranger.backups.restore(store, key_file=key)
+    assert "is damaged" in stranger.backups.stored(store)[0].trouble
+    path.write_bytes(sound.replace(b"farspan-backup 1 ", b"farspan-backup 2 "))
+    with pytest.raises(BadInput, match="has format 2"):
+        stranger.backups.restore(store, key_file=key)
+
+
+def test_a_backup_that_is_not_there_is_named(stranger, store, tmp_path):
+    with pytest.raises(NotFound, match="has no backup 7; the newest is 000001"):
+        stranger.backups.restore(store, backup="7")
+    with pytest.raises(NotFound, match="no finished backup of site eu"):
+        stranger.backups.restore(tmp_path / "nowhere")
+    (store / SITE).rename(store / "us")
+    with pytest.raises(NotFound, match="only of site us"):
+        stranger.backups.restore(store)
+    assert not (tmp_path / "nowhere").exists()
+
+
+def test_a_place_that_cannot_hold_backups_is_named(old, tmp_path):
+    site = old[0]
+    (tmp_path / "file").touch()
+    with pytest.raises(BadInput, match=f"cannot write to {tmp_path}/file"):
+        site.backups.back_up(tmp_path / "file")
+    with pytest.raises(BadInput, match="inside a node's data folder"):
+        site.backups.back_up(site.federation.data_dir(SITE, site.federation.leader(SITE)) / "b")
+    with pytest.raises(BadInput, match="a folder, or to s3://"):
+        site.backups.back_up("ftp://host/folder")
+
+
+def test_a_new_backup_replaces_damaged_files(old, store):
+    def damage(paths):
+        before = {path: path.read_bytes() for path in paths}
+        return lambda: [path for path in paths if path.read_bytes() == before[path]]
+
+    site, largest = old[0], sorted(stored_files(store), key=lambda path: -path.stat().st_size)
+    largest[0].write_bytes(b"short")
+    flip_a_bit(largest[1])
+    unchanged = damage(largest[:2])
+    site.backups.back_up(store)
+    assert unchanged() == [largest[1]]
+    site.backups.back_up(store, verify=True)
+    assert not unchanged()
+
+
+def test_the_store_shows_no_secret_and_no_name(old, store):
+    stored = b"".join(path.read_bytes() for path in stored_files(store) + manifests(store))
+    data_dir = old[0].federation.data_dir(SITE, "n0")
+    pieces = [p.read_bytes()[-32:] for p in data_dir.glob("versions/*.block")]
+    pieces += [p.read_bytes()[:32] for p in data_dir.glob("rows/*")]
+    assert pieces and not [each for each in [*pieces, b"load-0", b"ledgers"] if each in stored]
+
+
+def test_after_every_refusal_the_authority_s_key_restores_new_machines(stranger, store, key):
+    assert not stranger.backups.restore(store, key_file=key).notes
+    stranger.resume()
+    stranger.check_has([0, 1])
