@@ -26,7 +26,7 @@ LAYERS = [
     {"transport"},
     {"sitelog"},
     {"rows", "versions", "border"},
-    {"exposure"},
+    {"scores", "exposure"},
     {"runtime"},
     {"jobs"},
     {"backup"},

@@ -29,6 +29,10 @@ versions = typer.Typer(help="Read a model's versions at your site.", no_args_is_
 app.add_typer(versions, name="version")
 
 VersionOption = Annotated[int | None, typer.Option("--version", help="Default: the latest.")]
+AxesOption = Annotated[
+    Path | None,
+    typer.Option(help="Use an earlier version's axes: a file of `version axes`, or an export."),
+]
 MaxAgeOption = Annotated[
     str | None, typer.Option(help="Not ready if its rows are older than this, such as 26h.")
 ]
@@ -118,15 +122,37 @@ def export_version(
     format: Literal["npy", "parquet"] = "npy",
     version: VersionOption = None,
     max_age: MaxAgeOption = None,
+    aligned_to: AxesOption = None,
+    resolved_only: Annotated[
+        bool, typer.Option("--resolved-only", help="Leave out the items without loadings.")
+    ] = False,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Write a version as npy or Parquet files."""
-    from farspan.client.export import export
-
     max_age_s = parse_seconds(max_age) if max_age else None
     opened = _client(profile).model(model, version, max_age_s=max_age_s, cache_bytes=0)
-    export(opened, out, format)
+    vectors = opened.aligned_to(aligned_to) if aligned_to else opened
+    vectors.save(out, format, resolved_only=resolved_only)
+    _wrote(opened, out, as_json)
+
+
+@versions.command()
+def axes(
+    model: str,
+    out: Annotated[Path, typer.Option(help="The file to write.", dir_okay=False)],
+    version: VersionOption = None,
+    aligned_to: AxesOption = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Save a version's axes, for --aligned-to. Given that option itself, it renews those axes."""
+    from farspan.client.export import make_output_folder
+
+    opened = _client(profile).model(model, version, cache_bytes=0)
+    found = (opened.aligned_to(aligned_to) if aligned_to else opened).axes()
+    make_output_folder(out.parent)
+    found.save(out)
     _wrote(opened, out, as_json)
 
 

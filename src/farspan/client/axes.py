@@ -17,6 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from farspan.client.estimator import Doubles, FittedTransformer
+from farspan.client.export import Format, export
 from farspan.client.matrices import Rows
 from farspan.disk import write_durably
 from farspan.errors import BadInput, Conflict
@@ -142,8 +143,27 @@ class Aligned(FittedTransformer):
         origin = msgspec.structs.replace(axes.origin, version=self.axes_version)
         return axes._replace(origin=origin, variance=self._variance, offset=self.offset_)
 
+    def of_scores(self, scores: Floats | Doubles) -> Doubles:
+        """The model's own scores, on the earlier axes."""
+        return scores @ self.rotation_ + self.offset_
+
+    def of_loadings(self, loadings: Floats) -> Floats:
+        """Some items' loadings (n, the model's k), on the earlier axes."""
+        return loadings @ self.rotation_.astype(np.float32)
+
+    @property
+    def explained_variance_(self) -> Doubles:
+        """(k,): this version's variance along each axis."""
+        return self.model.explained_variance_ @ np.square(self.rotation_)
+
+    def save(
+        self, folder: str | Path, format: Format = "npy", *, resolved_only: bool = False
+    ) -> None:
+        """Write the items' vectors on these axes, in the files of `Model.save`."""
+        export(self.model, folder, format, aligned=self, resolved_only=resolved_only)
+
     def _transform(self, rows: Rows, pad: bool = False) -> Doubles:
-        return self.model._transform(rows, pad) @ self.rotation_ + self.offset_
+        return self.of_scores(self.model._transform(rows, pad))
 
     def _row_labels(self, rows: Rows) -> Any:
         return self.model._row_labels(rows)

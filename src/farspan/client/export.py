@@ -5,24 +5,35 @@ import tempfile
 import threading
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
+from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING, BinaryIO, Literal
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from farspan.client.own_files import file_digest, move_in
-from farspan.client.saved import ARRAYS_DIGESTS, FILES, MANIFEST, NAMES_DIGEST, names_digest
+from farspan.client.saved import (
+    ARRAYS_DIGESTS,
+    FILES,
+    MANIFEST,
+    NAMES_DIGEST,
+    VECTORS,
+    names_digest,
+)
 from farspan.disk import writing_to
 from farspan.errors import BadInput
 from farspan.parameters import Parameters
 from farspan.versions.block import digest_of, encode
 
 if TYPE_CHECKING:
+    from farspan.client.axes import Aligned
     from farspan.client.model import Model
 
 Format = Literal["npy", "parquet"]
-Blocks = Iterator[tuple[int, Parameters]]
+Blocks = Iterator[tuple[NDArray[np.intp], Parameters]]
+"""Runs of items, each after their columns."""
 
 
 def export(
@@ -30,20 +41,25 @@ def export(
     folder: str | Path,
     format: Format = "npy",
     extra: Mapping[str, object] | None = None,
+    aligned: "Aligned | None" = None,
+    resolved_only: bool = False,
 ) -> None:
     """Write `model` into `folder`. The manifest, which `extra` adds to, appears last of all.
 
-    It takes the place of an earlier export, and leaves all other files alone.
+    It takes the place of an earlier export, and leaves all other files alone. With `aligned` or
+    `resolved_only`, it has item vectors for other programs, and is no model that can be loaded.
     """
-    writers = {"npy": _write_npy, "parquet": _write_parquet}
-    if format not in writers:
+    if format not in ("npy", "parquet"):
         raise BadInput(f"the format is {format!r}, but must be npy or parquet")
     folder, digests = Path(folder), list[str]()
 
     def blocks() -> Blocks:
         for start, block in model.blocks():
             digests.append(digest_of(encode(len(digests), block)))
-            yield start, block
+            if aligned:
+                block = block._replace(components=aligned.of_loadings(block.components))
+            kept = np.flatnonzero(block.resolved | (not resolved_only))
+            yield start + kept, block.take(kept) if resolved_only else block
 
     with writing_to(folder):
         make_output_folder(folder)
@@ -53,12 +69,19 @@ def export(
         ):
             draft = Path(name)
             names = model.feature_names_in_
-            writers[format](model, blocks(), names, draft)
-            np.save(draft / "explained_variance.npy", model.explained_variance_)
-            if model.rotation_ is not None:
+            if format == "parquet":
+                _write_parquet(blocks(), names, draft)
+            else:
+                _write_npy(blocks(), _chosen_columns(model, resolved_only, names, draft), draft)
+            variance = aligned.explained_variance_ if aligned else model.explained_variance_
+            np.save(draft / "explained_variance.npy", variance)
+            if model.rotation_ is not None and not aligned:
                 np.save(draft / "rotation.npy", model.rotation_)
             files = {path.name: file_digest(path) for path in sorted(draft.iterdir())}
-            checks = {ARRAYS_DIGESTS: digests, NAMES_DIGEST: names_digest(names), FILES: files}
+            checks: dict[str, object] = {ARRAYS_DIGESTS: digests, FILES: files}
+            checks[NAMES_DIGEST] = names_digest(names)
+            if aligned or resolved_only:
+                checks[VECTORS] = _about_vectors(aligned, resolved_only)
             (draft / MANIFEST).write_bytes(_manifest(model, {**checks, **(extra or {})}))
             defer_signals()
             move_in(draft, files, folder)
@@ -106,8 +129,30 @@ def _manifest(model: "Model", extra: Mapping[str, object]) -> bytes:
     return msgspec.json.format(msgspec.json.encode({**solution, **fields, **extra})) + b"\n"
 
 
-def _write_npy(model: "Model", blocks: Blocks, names: list[str] | None, folder: Path) -> None:
-    k, columns = model.n_components_, model.n_features_in_
+def _about_vectors(aligned: "Aligned | None", resolved_only: bool) -> dict[str, object]:
+    axes = aligned and {
+        "version": aligned.axes_version,
+        "kept": aligned.kept_.tolist(),
+        "offset": aligned.offset_.tolist(),
+    }
+    return {"aligned_to": axes, "resolved_only": resolved_only}
+
+
+def _chosen_columns(
+    model: "Model", resolved_only: bool, names: list[str] | None, folder: Path
+) -> int:
+    """Write which items the arrays will have, and return their number."""
+    count = model.n_features_in_
+    if resolved_only:
+        runs = [np.empty(0, np.intp), *(columns for columns, _, _ in model.resolved_items())]
+        np.save(folder / "columns.npy", columns := np.concatenate(runs).astype(np.int32))
+        count, names = len(columns), names and [names[column] for column in columns]
+    if names is not None:
+        (folder / "items.json").write_bytes(msgspec.json.encode(names))
+    return count
+
+
+def _write_npy(blocks: Blocks, count: int, folder: Path) -> None:
     with ExitStack() as stack:
 
         def begin(name: str, *shape: int) -> BinaryIO:
@@ -116,34 +161,32 @@ def _write_npy(model: "Model", blocks: Blocks, names: list[str] | None, folder: 
             np.lib.format.write_array_header_1_0(file, header)
             return file
 
-        components, vectors = begin("components.npy", k, columns), dict[str, BinaryIO]()
-        header_bytes = components.tell()
-        for start, block in blocks:
+        first, start = next(blocks), 0
+        components = begin("components.npy", first[1].components.shape[1], count)
+        header_bytes, vectors = components.tell(), dict[str, BinaryIO]()
+        for _, block in chain([first], blocks):
             for component, values in enumerate(np.ascontiguousarray(block.components.T)):
-                components.seek(header_bytes + 4 * (component * columns + start))
+                components.seek(header_bytes + 4 * (component * count + start))
                 components.write(values.data)
             for name, part in block.vectors.items():
                 if part is not None:
-                    vectors[name] = vectors.get(name) or begin(f"{name}.npy", columns)
+                    vectors[name] = vectors.get(name) or begin(f"{name}.npy", count)
                     vectors[name].write(part.tobytes())
-    if names is not None:
-        (folder / "items.json").write_bytes(msgspec.json.encode(names))
+            start += len(block.mean)
 
 
-def _write_parquet(model: "Model", blocks: Blocks, names: list[str] | None, folder: Path) -> None:
+def _write_parquet(blocks: Blocks, names: list[str] | None, folder: Path) -> None:
     import pyarrow as pa
     import pyarrow.parquet as pq
 
     writer = None
     with ExitStack() as stack:
-        for start, block in blocks:
-            stop = start + len(block.mean)
-            loadings = pa.FixedSizeListArray.from_arrays(
-                block.components.ravel(), model.n_components_
-            )
+        for columns, block in blocks:
+            k = block.components.shape[1]
+            loadings = pa.FixedSizeListArray.from_arrays(block.components.ravel(), k)
             fields = {
-                "column": np.arange(start, stop, dtype=np.int32),
-                "item": names and pa.array(names[start:stop], pa.string()),
+                "column": columns.astype(np.int32),
+                "item": names and pa.array([names[x] for x in columns.tolist()], pa.string()),
                 **block.vectors,
                 "loadings": loadings,
             }

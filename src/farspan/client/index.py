@@ -22,7 +22,6 @@ from farspan.config import usable_cores
 from farspan.errors import BadInput
 from farspan.inputs.pool import Pool
 from farspan.parameters import Floats, Parameters
-from farspan.weighting import weigh
 
 if TYPE_CHECKING:
     from farspan.client.model import Model
@@ -52,9 +51,7 @@ class Index:
         matrix = matrix[np.random.default_rng(0).permutation(count)[:_MOST_SAMPLE_ROWS]]
         self.model, self.n = model, n
         self._whole = whole = version.whole
-        self._mean_scores = np.array(version.mean_products[:-1], np.float32)
-        variance = model.explained_variance_
-        self._spread = np.sqrt(variance.clip(min=1e-10 * (variance[0] or 1))).astype(np.float32)
+        self._spread = model._formulas.deviations
         lengths = np.einsum("ij,ij,j->i", whole.components, whole.components, self._spread**2)
         order = np.argsort(-(lengths + whole.mean**2), kind="stable")
         order = order[whole.resolved[order]]
@@ -113,10 +110,9 @@ class Index:
 
     def _scores(self, matrix: Any) -> Floats:
         whole, weighted = self._whole, matrix.astype(np.float32)
-        weighting = self.model.manifest.model.weighting
-        weighted.data[:] = weigh(matrix.indptr, matrix.indices, matrix.data, weighting, whole.idf)
-        scores: Floats = weighted @ whole.components - self._mean_scores
-        return scores
+        formulas = self.model._formulas
+        weighted.data[:] = formulas.weighted(matrix.indptr, matrix.indices, matrix.data, whole.idf)
+        return formulas.scores(weighted @ whole.components)
 
     def _search(
         self, barred: Mask | None, matrix: Any, scores: Floats, queries: Floats, values: Floats

@@ -22,17 +22,12 @@ from farspan.client.scoring import Best, Scored, renumber, threaded_product
 from farspan.client.versions import PinnedVersion
 from farspan.errors import BadInput, NotFound
 from farspan.parameters import Floats, Parameters
+from farspan.scores.formulas import ROUNDING, ZERO_VARIANCE, Formulas, fraud_score
 from farspan.specs import MIN_RELIABILITY
 from farspan.versions.api import Manifest
-from farspan.weighting import weigh
 
-_ZERO_VARIANCE = 1e-10  # as a share of the first component's
 _SCORES_AT_ONCE = 2**22
-_NO_LOADINGS = 1e-10  # below this length, an item's loadings are rounding errors
-_ROUNDING = 1e-5  # relative, of float32 sums
 _CANCELLED = 1e-7  # of the mean's square; a distance below it is lost in that sum's rounding
-_USUALLY_UNRESOLVED = 0.1  # of all entries, from which such an item is no sign of fraud
-_NO_PAIRS = 0.5  # the mean correlation that is assumed for a row of fewer than two items
 _PICKLE_FORMAT = 2  # 1 had no reliabilities
 
 
@@ -71,8 +66,7 @@ class Model(FittedTransformer):
             self.rotation_ = np.frombuffer(solution.rotation, "<f4").reshape(solution.k, -1)
         self.names = ItemNames(catalogue, solution.columns, manifest.cuts.values())
         self._source = source
-        self._mean_scores = np.array(source.mean_products[:-1])
-        self._mean_square = source.mean_products[-1]
+        self._formulas = Formulas(manifest, source.mean_products)
 
     @classmethod
     def load(cls, folder: str | Path, ignore_unknown: bool = False) -> Self:
@@ -80,9 +74,14 @@ class Model(FittedTransformer):
         version, names = read_folder(Path(folder))
         return cls(version, LocalCatalogue(names), ignore_unknown)
 
-    def save(self, folder: str | Path, format: Format = "npy") -> None:
-        """Write the version into a folder, a block at a time."""
-        export(self, folder, format)
+    def save(
+        self, folder: str | Path, format: Format = "npy", *, resolved_only: bool = False
+    ) -> None:
+        """Write the version into a folder, a block at a time.
+
+        `resolved_only` leaves out the items without loadings, so `load` cannot open the result.
+        """
+        export(self, folder, format, resolved_only=resolved_only)
 
     def download(self) -> Self:
         """The same model, whole in memory with its item names. It needs no site."""
@@ -235,7 +234,7 @@ class Model(FittedTransformer):
     def t_squared(self, rows: Rows, *, pad: bool = False) -> Doubles:
         """Hotelling's T-squared of each row, over the components that have any variance."""
         variance = self.explained_variance_
-        real = variance > _ZERO_VARIANCE * variance[0]
+        real = variance > ZERO_VARIANCE * variance[0]
         result: Doubles = np.square(self._transform(rows, pad)[:, real]) @ (1 / variance[real])
         return result
 
@@ -249,15 +248,11 @@ class Model(FittedTransformer):
         """
         matrix = as_matrix(rows, self.names, allow_unknown=True, pad=pad)
         x, block = self._narrowed(matrix[:, : self.n_features_in_].sign())
-        directions = self._directions(block.components, apart_from=self._mean_scores)
+        directions = self._formulas.directions(block.components, partial=True)
         own = abs(x) @ np.einsum("ij,ij->i", directions, directions, dtype=np.float64)
-        products = np.square(threaded_product(x, directions)).sum(axis=1) - own
         known, given = abs(x) @ block.resolved.astype(np.float64), np.diff(matrix.indptr)
-        correlation = np.where(known > 1, products / np.maximum(known * (known - 1), 1), _NO_PAIRS)
-        usual = 1 - (self.manifest.solution.quality.resolved_entries or 1)
-        weight = 1 + (correlation - 1) * min(usual / _USUALLY_UNRESOLVED, 1)
-        score: Doubles = 1 - correlation + weight * (given - known) / np.maximum(given, 1)
-        return score
+        sums = threaded_product(x, directions)
+        return fraud_score(self.manifest.solution.quality, sums, own, known, given)
 
     def recommend(
         self,
@@ -311,9 +306,9 @@ class Model(FittedTransformer):
                 f"item {item!r} is too rare for version {self.version} to place: its reliability "
                 f"is below {MIN_RELIABILITY}"
             )
-        target = self._directions(own.components)
+        target = self._formulas.directions(own.components)
         for columns, loadings, _ in self.resolved_items():
-            values = target @ self._directions(loadings).T
+            values = target @ self._formulas.directions(loadings).T
             values[0, columns == column] = -np.inf
             best.offer(slice(None), columns, values)
         return best.ranked(self.names)[0]
@@ -336,24 +331,6 @@ class Model(FittedTransformer):
             if len(positions := np.flatnonzero(block.resolved)):
                 yield start + positions, block.components, block.mean[positions]
 
-    def _directions(self, loadings: Floats, apart_from: Doubles | None = None) -> Floats:
-        """Unit vectors (n, k), whose products are the items' correlations within the subspace.
-
-        With the loadings `apart_from` of another variable, they are partial correlations.
-        """
-        variance = self.explained_variance_.clip(min=0)
-        spread = np.sqrt(variance / (variance[0] or 1))
-        scaled: Floats = loadings * spread.astype(np.float32)
-        floor = np.float32(_NO_LOADINGS)
-        if apart_from is not None and (length := np.linalg.norm(apart_from * spread)):
-            axis = (apart_from * spread / length).astype(np.float32)
-            along = scaled @ axis
-            scaled -= np.outer(along, axis)
-            floor = floor + _ROUNDING * np.abs(along)
-        lengths = np.sqrt(np.einsum("ij,ij->i", scaled, scaled))
-        scaled /= np.where(lengths > floor, lengths, np.inf)[:, None]
-        return scaled
-
     def _narrowed(self, matrix: Any) -> tuple[Any, Parameters]:
         """The rows with only the items that they have, and those items' parameters."""
         used, indices = renumber(matrix.indices, self.n_features_in_)
@@ -362,7 +339,7 @@ class Model(FittedTransformer):
 
     def _weighted(self, rows: Rows, pad: bool) -> tuple[Any, Parameters]:
         x, block = self._narrowed(self.matrix(rows, pad=pad))
-        values = weigh(x.indptr, x.indices, x.data, self.manifest.model.weighting, block.idf)
+        values = self._formulas.weighted(x.indptr, x.indices, x.data, block.idf)
         x.data = values.astype(np.float64, copy=False)
         return x, block
 
@@ -373,8 +350,8 @@ class Model(FittedTransformer):
             type(x)((np.square(each), x.indices, x.indptr), x.shape).sum(axis=1)
             for each in (x.data - mean, mean)
         )
-        distances: Doubles = own + (self._mean_square - covered)
-        for row in np.flatnonzero(distances < _CANCELLED * self._mean_square):
+        distances: Doubles = own + (self._formulas.mean_square - covered)
+        for row in np.flatnonzero(distances < _CANCELLED * self._formulas.mean_square):
             squares = np.square(mean[x.indptr[row] : x.indptr[row + 1]])
             distances[row] = own[row] + math.fsum([*self._exact_mean_square, *(-squares).tolist()])
         return distances
@@ -390,7 +367,7 @@ class Model(FittedTransformer):
             gram = sum((part.T @ part for part in parts), np.zeros((k, k)))
         else:  # a site does not know it for the versions of 0.2.0
             gram = np.eye(k)
-        return np.asarray(np.linalg.pinv(gram, _ROUNDING, hermitian=True), np.float64)
+        return np.asarray(np.linalg.pinv(gram, ROUNDING, hermitian=True), np.float64)
 
     @cached_property
     def _exact_mean_square(self) -> tuple[float, float]:
@@ -399,6 +376,4 @@ class Model(FittedTransformer):
         return (first := math.fsum(squares)), math.fsum(np.append(squares, -first))
 
     def _scores(self, x: Any, block: Parameters) -> Doubles:
-        scores = threaded_product(x, block.components)
-        scores -= self._mean_scores
-        return scores
+        return self._formulas.scores(threaded_product(x, block.components))

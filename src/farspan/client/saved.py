@@ -18,6 +18,7 @@ from farspan.versions.block import digest_of, encode, mean_products
 MANIFEST = "manifest.json"
 NAMES_DIGEST = "items_digest"  # in the manifest: null if the items have no names
 ARRAYS_DIGESTS = "arrays_digests"  # of the blocks without their spares, which a folder lacks
+VECTORS = "vectors"  # only if the files have other axes or fewer items than the model
 FILES = "files"  # the SHA-256 of each other file that was written, by its name
 
 
@@ -31,6 +32,11 @@ def read_folder(folder: Path) -> tuple[LocalVersion, list[str] | None]:
     """The version, and its items' names. Files that the manifest does not list are not read."""
     try:
         manifest, fields = read_manifest(folder)
+        if VECTORS in fields:
+            raise BadInput(
+                f"{folder} has item vectors, and no whole model; export the version again "
+                "without --aligned-to and --resolved-only"
+            )
         files = fields.get(FILES) or os.listdir(folder)
         if "rotation.npy" in files:
             rotation = np.load(folder / "rotation.npy").astype("<f4").tobytes()

@@ -1,0 +1,84 @@
+"""What a version makes of rows, the same for readers and for nodes.
+
+Each side brings its own sparse product: scipy's for readers, which have no compiler, and the
+kernels for nodes. All that comes before and after the product is here.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from farspan.arrays import Array
+from farspan.parameters import Floats
+from farspan.specs import Quality
+from farspan.versions.api import Manifest
+from farspan.weighting import weigh
+
+Doubles = NDArray[np.float64]
+
+ZERO_VARIANCE = 1e-10  # as a share of the first component's
+ROUNDING = 1e-5  # relative, of float32 sums
+_NO_LOADINGS = 1e-10  # below this length, an item's loadings are rounding errors
+_USUALLY_UNRESOLVED = 0.1  # of all entries, from which such an item is no sign of fraud
+_NO_PAIRS = 0.5  # the mean correlation that is assumed for a row of fewer than two items
+
+
+class Formulas:
+    """The small part of one version. `mean_products` are those of `versions.api.Opened`."""
+
+    def __init__(self, manifest: Manifest, mean_products: Sequence[float]) -> None:
+        self.variance: Doubles = np.array(manifest.solution.explained_variance, np.float64)
+        self.mean_scores: Doubles = np.array(mean_products[:-1])
+        self.mean_square = mean_products[-1]
+        self._weighting = manifest.model.weighting
+        self._spread = np.sqrt(self.variance.clip(min=0) / (self.variance[0] or 1))
+
+    @property
+    def deviations(self) -> Floats:
+        """Of the components' scores. None is zero."""
+        least = ZERO_VARIANCE * (self.variance[0] or 1)
+        return np.asarray(np.sqrt(self.variance.clip(min=least)), np.float32)
+
+    def weighted(self, indptr: Array, indices: Array, values: Array, idf: Floats | None) -> Array:
+        """The values that are multiplied by the loadings. `idf` is indexed by `indices`."""
+        return weigh(indptr, indices, values, self._weighting, idf)
+
+    def scores(self, products: Array) -> Array:
+        """Centres the products of weighted rows with the loadings, in place."""
+        products -= self.mean_scores
+        return products
+
+    def directions(self, loadings: Floats, partial: bool = False) -> Floats:
+        """Unit vectors (n, k), whose products are the items' correlations within the subspace.
+
+        `partial` ones hold a row's product with the mean fixed.
+        """
+        scaled, inverse_lengths = self.scaled(loadings, partial)
+        scaled *= inverse_lengths[:, None]
+        return scaled
+
+    def scaled(self, loadings: Floats, partial: bool) -> tuple[Floats, Floats]:
+        """The two factors of `directions`: a linear map of the loadings, and 1 / length, or 0."""
+        scaled: Floats = loadings * self._spread.astype(np.float32)
+        floor, mean = np.float32(_NO_LOADINGS), self.mean_scores * self._spread
+        if partial and (length := np.linalg.norm(mean)):
+            axis = (mean / length).astype(np.float32)
+            along = scaled @ axis
+            scaled -= np.outer(along, axis)
+            floor = floor + ROUNDING * np.abs(along)
+        lengths = np.sqrt(np.einsum("ij,ij->i", scaled, scaled))
+        return scaled, np.reciprocal(np.where(lengths > floor, lengths, np.float32(np.inf)))
+
+
+def fraud_score(quality: Quality, sums: Array, own: Array, known: Array, given: Array) -> Doubles:
+    """From each row's sum of its items' partial directions, and of their squared lengths.
+
+    A row has `given` items, of which the version has resolved `known`.
+    """
+    products = np.einsum("ij,ij->i", sums, sums, dtype=np.float64) - own
+    correlation = np.where(known > 1, products / np.maximum(known * (known - 1), 1), _NO_PAIRS)
+    usual = 1 - (quality.resolved_entries or 1)
+    weight = 1 + (correlation - 1) * min(usual / _USUALLY_UNRESOLVED, 1)
+    score: Doubles = 1 - correlation + weight * (given - known) / np.maximum(given, 1)
+    return score
