@@ -15,7 +15,7 @@ from farspan.node.node import Node
 from tests.support.keys import Layout
 from tests.support.site import eventually
 
-CLIENTS = "loader submitter reader admin"
+CLIENTS = "loader submitter reader scorer admin"
 
 # Who may call what. A new endpoint fails the test until someone has decided that here.
 ALLOWED = {
@@ -66,11 +66,15 @@ ALLOWED = {
         "GET /v1/jobs/{job}/rivals",
         "GET /v1/jobs/{job}/why",
     ],
-    "submitter reader admin": [
+    "submitter reader scorer admin": [
         "GET /v1/models/{model}/versions",
         "GET /v1/models/{model}/versions/{version}",
     ],
-    "reader admin": [
+    "scorer admin": [
+        f"POST /v1/models/{{model}}/versions/{{version}}/scores/{what}"
+        for what in ("plan", "part", "outliers", "lookup")
+    ],
+    "reader scorer admin": [
         "GET /v1/models/{model}/versions/{version}/blocks/{block}",
         "POST /v1/models/{model}/versions/{version}/items",
     ],

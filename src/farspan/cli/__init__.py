@@ -26,6 +26,7 @@ MODULES = [
     "exposure",
     "credentials",
     "versions",
+    "scores",
     "models",
     "jobs",
     "status",

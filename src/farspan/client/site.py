@@ -10,6 +10,7 @@ from farspan.client.items import SiteCatalogue
 from farspan.client.jobs import JobsClient
 from farspan.client.model import Model
 from farspan.client.rows import RowsClient
+from farspan.client.scores import ScoresClient
 from farspan.client.versions import CACHE_BYTES, PinnedVersion, VersionsClient
 
 if TYPE_CHECKING:
@@ -23,6 +24,7 @@ class Client:
         self.connection = profile if isinstance(profile, Connection) else Connection(profile)
         self.rows = RowsClient(self.connection)
         self.jobs = JobsClient(self.connection)
+        self.scores = ScoresClient(self.connection)
         self.versions = VersionsClient(self.connection)
         self.audit = AuditClient(self.connection)
         self.backups = BackupsClient(self.connection)

@@ -16,6 +16,7 @@ from farspan.node.speed import Speedometer
 from farspan.node.status import Status
 from farspan.rows.service import RowService
 from farspan.runtime.service import Engine
+from farspan.scores.service import ScoreService
 from farspan.sitelog.host import Host
 from farspan.transport.server import Server
 from farspan.versions.service import VersionService
@@ -40,6 +41,7 @@ class Node:
         self.process = Process(host, device)
         self.rows = RowService(host)
         self.versions = VersionService(host)
+        ScoreService(host, self.rows, self.versions.reads)
         self.border = Border(host)
         self.engine = Engine(host, self.rows, self.versions, device)
         self.jobs = JobService(host, self.rows, self.versions, self.border, self.engine)

@@ -25,8 +25,9 @@ _MOST_WORKERS = 32  # of 150 MB each
 
 def _all_tasks() -> list[Task]:
     from farspan.rows import warm as rows
+    from farspan.scores import picks
 
-    return [rows.compile_all, *codec.TASKS, *kernels.all_tasks()]
+    return [rows.compile_all, picks.compile_all, *codec.TASKS, *kernels.all_tasks()]
 
 
 @cache

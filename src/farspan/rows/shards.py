@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import asynccontextmanager
 from functools import partial
 from itertools import accumulate, chain, pairwise
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -30,8 +30,14 @@ PARTS_IN_MEMORY_BUDGET = 16
 READ_ATTEMPTS = 8  # each after compaction or repair has moved files under the reader
 
 Result = TypeVar("Result")
-Slots = Mapping[str, Sequence[int]]
-"""All that are wanted of some files. Other files are read in the whole range."""
+Slots = Mapping[str, Sequence[int]] | list[int]
+"""All that are wanted of every file, or of some. Other files are read in the whole range."""
+
+
+class OnThread(Protocol):
+    """Like `Host.compute`."""
+
+    async def __call__(self, fn: Callable[..., Result], /, *args: Any) -> Result: ...
 
 
 class Only(NamedTuple):
@@ -54,8 +60,10 @@ class Only(NamedTuple):
 
 
 class Shards:
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, run: OnThread | None = None) -> None:
+        """`run` gives the array work a thread, by default one of those that jobs use."""
         self._store = store
+        self.run: OnThread = run or store.host.compute
         config = store.host.config
         budget_bytes = max(2**21, config.memory_bytes // PARTS_IN_MEMORY_BUDGET)
         self.part_bytes = min(PART_BYTES, budget_bytes // 2)
@@ -65,6 +73,12 @@ class Shards:
 
     async def shard(self, cut: Cut, index: int, count: int, only: Only | None = None) -> RowShard:
         """Shard `index` of `count`, which is a power of two."""
+        return await self.unpacked(await self.slices(cut, index, count, only), cut.columns)
+
+    async def slices(
+        self, cut: Cut, index: int, count: int, only: Only | None = None
+    ) -> list[Slice]:
+        """The records of a shard's rows."""
         store, (start, stop) = self._store, slots_of(index, count)
         if cut not in store.state.pins.values():
             await store.host.log.sync()
@@ -80,13 +94,13 @@ class Shards:
             return segment.rows_at(runs, cut.cutoff_us, without, hashes)
 
         ranges = split(start, stop, size_bytes, self._part_bytes_for(files))
-        parts = list(chain(*await together(self._read(cut, *own, fold, slots) for own in ranges)))
-        shard = await store.host.compute(segment.shard_for, parts)
+        return list(chain(*await together(self.read(cut, *own, fold, slots) for own in ranges)))
+
+    async def unpacked(self, parts: list[Slice], columns: int) -> RowShard:
+        shard = await self.run(segment.shard_for, parts)
         first_rows = list(accumulate((len(part.starts) for part in parts), initial=0))
         await together(
-            store.host.compute(
-                segment.unpack, parts[at : at + SLICES_A_TASK], shard, first_rows[at], cut.columns
-            )
+            self.run(segment.unpack, parts[at : at + SLICES_A_TASK], shard, first_rows[at], columns)
             for at in range(0, len(parts), SLICES_A_TASK)
         )
         return shard
@@ -95,12 +109,12 @@ class Shards:
         """That of a shard, which takes `STUB_BYTES` a version."""
         without = self._store.state.ledger(cut.dataset).quarantined(cut.cutoff_us)
         work = partial(Listing.of, cut=cut, without=without)
-        return await self._read(cut, *slots_of(index, count), work, method=READ_STUBS)
+        return await self.read(cut, *slots_of(index, count), work, method=READ_STUBS)
 
     async def key_of(self, dataset: str, key_hash: int) -> str | None:
         """The key behind a hash, unless that row is erased."""
         slot, now = key_hash >> 32, Cut(dataset, 0, FOREVER_US, 0)
-        return await self._read(now, slot, slot + 1, lambda runs: segment.key_of(runs, key_hash))
+        return await self.read(now, slot, slot + 1, lambda runs: segment.key_of(runs, key_hash))
 
     async def process(
         self,
@@ -121,7 +135,7 @@ class Shards:
         store = self._store
         ranges = [Range(file, max(start, s.start), min(stop, s.stop)) for file, s in files.items()]
         if slots:
-            ranges = [own for each in ranges for own in _narrowed(each, slots.get(each.name))]
+            ranges = [own for each in ranges for own in _narrowed(each, slots)]
         size_bytes, names = self._part_bytes_for(files), [each.name for each in ranges]
         async with self._room, self._memory(size_bytes):
             buffers, spans = await store.read_pages(ranges, size_bytes, method, files)
@@ -129,7 +143,7 @@ class Shards:
                 Run(*span, each.start, each.stop, part.first_us, *by_day[part.day])
                 for each, span, part in zip(ranges, spans, [files[n] for n in names], strict=True)
             ]
-            return await store.host.compute(work, Runs(buffers, runs, names))
+            return await self.run(work, Runs(buffers, runs, names))
 
     def _part_bytes_for(self, files: Sized) -> int:
         return max(self.part_bytes, min(RANGE_BYTES * len(files), self._most_part_bytes))
@@ -144,7 +158,7 @@ class Shards:
             self._free_bytes += size_bytes
             self._freed.fire()
 
-    async def _read(
+    async def read(
         self,
         cut: Cut,
         start: int,
@@ -176,8 +190,8 @@ def slots_of(index: int, count: int) -> tuple[int, int]:
     return SLOTS * index // count, SLOTS * (index + 1) // count
 
 
-def _narrowed(whole: Range, slots: Sequence[int] | None) -> list[Range]:
-    if slots is None:
+def _narrowed(whole: Range, wanted: Slots) -> list[Range]:
+    if (slots := wanted if isinstance(wanted, list) else wanted.get(whole.name)) is None:
         return [whole]
     return [Range(whole.name, slot, slot + 1) for slot in slots if whole.start <= slot < whole.stop]
 

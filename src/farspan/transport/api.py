@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from farspan.errors import FarspanError, error_named
 
-ClientRole = Literal["loader", "submitter", "reader", "admin"]
+ClientRole = Literal["loader", "submitter", "reader", "scorer", "admin"]
 Role = ClientRole | Literal["peer", "node"]
 """``peer`` is a node of another site, and ``node`` is one of this site."""
 

@@ -85,7 +85,7 @@ class Api:
         The handler is cancelled if its client goes away.
         """
         route = Route(verb, path, frozenset([role] if isinstance(role, str) else role))
-        pool = self._read_pool if "reader" in route.roles else self._write_pool
+        pool = self._read_pool if route.roles & {"reader", "scorer"} else self._write_pool
 
         async def guarded(request: web.Request) -> web.StreamResponse:
             started_s = time.monotonic()

@@ -146,6 +146,7 @@ def _identify(certificate: x509.Certificate, home: str, authorities: Authorities
         roles = frozenset(ANY_CLIENT)
     else:
         roles = claim.roles & {*ANY_CLIENT, "node"}
+        roles |= {"reader"} if "scorer" in roles else set()  # who opens the version that it uses
     return Caller(claim.site, claim.name, roles, claim.serial, min(claim.expires_s, until_s))
 
 

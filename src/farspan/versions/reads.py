@@ -27,6 +27,7 @@ from farspan.transport.http import (
 )
 from farspan.versions.api import (
     BINARY,
+    MAX_LOOKUP_ITEMS,
     RENEWAL_HEADER,
     Lookup,
     Opened,
@@ -34,7 +35,7 @@ from farspan.versions.api import (
     VersionSummary,
     Wish,
 )
-from farspan.versions.block import split
+from farspan.versions.block import parse, split
 from farspan.versions.copies import Copies
 from farspan.versions.history import Held
 from farspan.versions.state import Command, RollBack, Versions
@@ -107,6 +108,25 @@ class Reads:
         """What an admin should know about a model's versions: each cause, with its advice."""
         history = self._table.state.models.get(model)
         return list(warnings(model, history, self.peers())) if history else []
+
+    async def open(self, model: str, number: int | None) -> Held:
+        """A published version, by default the latest, for this node's own reads. It is leased."""
+        await self._catch_up(model, number)
+        self._note_read(held := self._choose(model, number, None))
+        return held
+
+    async def block(self, held: Held, index: int) -> Parameters:
+        """One block's items, packed."""
+        return parse(await self._copies.block(held, index)).block
+
+    async def items(self, held: Held, items: list[int]) -> Parameters:
+        """Those of some columns, in that order."""
+        starts = range(0, len(items), MAX_LOOKUP_ITEMS)
+        parts = [
+            await self._copies.records(held, items[at : at + MAX_LOOKUP_ITEMS]) for at in starts
+        ]
+        records = np.frombuffer(b"".join(parts), "<u4").reshape(-1, held.layout.words)
+        return split(records, held.layout)
 
     async def _list(self, request: web.Request) -> web.Response:
         model = path_name(request, "model")

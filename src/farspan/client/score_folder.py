@@ -1,0 +1,213 @@
+"""A folder of scores, on a disk or in an object store, that is whole or absent.
+
+Parts gather in a hidden draft beside the folder, from which an interrupted run goes on. On a disk,
+the draft is then renamed. A store moves one object at a time, so meanwhile the folder has a file
+that no Parquet reader accepts.
+"""
+
+import hashlib
+import os
+import re
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import replace
+from pathlib import Path, PurePosixPath
+from typing import Any, Literal
+
+import msgspec
+import pyarrow as pa
+import pyarrow.parquet as pq
+from pyarrow.fs import FileType
+
+from farspan.client.export import make_output_folder
+from farspan.disk import sync_path
+from farspan.errors import EXIT_RETRY, BadInput, Conflict, FarspanError, Unavailable
+from farspan.failpoints import failpoint
+from farspan.inputs.files import File, locate
+from farspan.scores.api import Plan
+
+ABOUT, SUCCESS, INCOMPLETE = "_farspan.json", "_SUCCESS", "INCOMPLETE"
+_OWN = re.compile(
+    rf"(part-\d{{5,}}-[0-9a-f]{{16}}\.parquet|{ABOUT}|{SUCCESS}|{INCOMPLETE})(\.tmp)?"
+)
+
+
+class About(msgspec.Struct, frozen=True, kw_only=True):
+    """What a folder holds. Equal ones have equal parts."""
+
+    format: Literal[1] = 1
+    model: str
+    current: bool
+    top: int
+    alignment: str | None  # a digest of the map to other axes
+    plan: Plan
+
+    def file_of(self, part: int) -> str:
+        """Two runs that differ never share a name, so their parts cannot be mixed."""
+        digest = hashlib.sha256(msgspec.json.encode(self)).hexdigest()[:16]
+        return f"part-{part:05}-{digest}.parquet"
+
+
+class ScoreFolder:
+    """Making one writes nothing. It raises BadInput unless the place is free, or has scores."""
+
+    def __init__(self, place: str | os.PathLike[str]) -> None:
+        folder = locate(place)
+        self._folder = folder = replace(folder, path=PurePosixPath(folder.real_path()))
+        self._system = folder.system
+        if len(folder.path.parts) < 2:
+            raise BadInput(f"{folder} is a root or a bucket; name a folder inside it")
+        if folder.is_local and (os.path.ismount(folder.path) or Path(folder.path) == Path.cwd()):
+            raise BadInput(f"{folder} is in use, and cannot be replaced; name a folder inside it")
+        self._draft, self._old = (
+            folder.parent / f".{folder.path.name}.{word}" for word in ("unfinished", "old")
+        )
+        try:
+            bucket = replace(folder, path=PurePosixPath(folder.path.parts[0]))
+            if bucket.type() == FileType.NotFound:
+                raise BadInput(f"there is no bucket {bucket.path}, for {folder}")
+            for each in folder, self._draft, self._old:
+                self._own_files(each)
+        except OSError as error:
+            raise BadInput(f"cannot look into {folder}: {error}") from None
+
+    @contextmanager
+    def drafting(self, wanted: About) -> Iterator[About]:
+        """Start a draft, or go on with one of the same scores, whose plan then stands.
+
+        An error that no retry can mend removes it.
+        """
+        with self._as_unavailable(), self._locked():
+            about = self._earlier_run(wanted)
+            try:
+                if about is None:
+                    self._empty(self._draft)
+                    self._write(ABOUT, msgspec.json.format(msgspec.json.encode(wanted)))
+                yield about or wanted
+            except FarspanError as error:
+                if error.exit_code != EXIT_RETRY:
+                    self._remove(self._draft)
+                raise
+
+    def missing(self, about: About) -> list[int]:
+        done = set(self._own_files(self._draft))
+        return [part for part in range(about.plan.parts) if about.file_of(part) not in done]
+
+    def add(self, about: About, part: int, table: Any) -> None:
+        """Floats gain nothing from a dictionary or compression."""
+        plain = {"key": "zstd", "picks.list.element": "zstd"}
+        sink = pa.BufferOutputStream()
+        pq.write_table(table, sink, compression=plain, use_dictionary=False, write_statistics=False)
+        self._write(about.file_of(part), sink.getvalue())
+
+    def rows_in(self, about: About, part: int) -> int:
+        with (self._draft / about.file_of(part)).open() as file:
+            return int(pq.read_metadata(file).num_rows)
+
+    def commit(self, about: About) -> None:
+        """Put the draft in the place of any earlier scores."""
+        names = [*map(about.file_of, range(about.plan.parts)), ABOUT, SUCCESS]
+        self._write(SUCCESS, b"")
+        found = self._own_files(self._draft)
+        if not set(names) <= set(found):
+            raise Unavailable(f"another run has changed {self._draft}; run this one again")
+        self._delete(self._draft, set(found) - set(names))
+        earlier = self._own_files(self._folder)
+        failpoint("scores.before_commit")
+        if self._folder.is_local:
+            self._rename()
+        else:
+            self._copy_in(names, earlier)
+        failpoint("scores.after_commit")
+
+    def _rename(self) -> None:
+        folder, draft, old = (Path(each.path) for each in (self._folder, self._draft, self._old))
+        sync_path(draft)
+        self._remove(self._old)
+        with suppress(FileNotFoundError):
+            folder.rename(old)
+        failpoint("scores.in_commit")
+        draft.rename(folder)
+        sync_path(folder.parent)
+        self._remove(self._old)
+
+    def _copy_in(self, names: list[str], earlier: list[str]) -> None:
+        """The draft stays whole until the end, so that a rerun only repeats this."""
+        with self._system.open_output_stream(str(self._folder.path / INCOMPLETE)) as file:
+            file.write(b"farspan score has not finished; run it again\n")
+        self._delete(self._folder, {SUCCESS} & set(earlier))
+        self._delete(self._folder, set(earlier) - {SUCCESS, INCOMPLETE})
+        for name in names:
+            if name == SUCCESS:
+                self._delete(self._folder, {INCOMPLETE})
+            self._system.copy_file(str(self._draft.path / name), str(self._folder.path / name))
+            failpoint("scores.in_commit")
+        self._remove(self._draft)
+
+    def _earlier_run(self, wanted: About) -> About | None:
+        """The number of parts may differ, since it follows the files that hold the rows."""
+        if ABOUT not in self._own_files(self._draft):
+            return None
+        with suppress(msgspec.DecodeError), (self._draft / ABOUT).open() as file:
+            about = msgspec.json.decode(file.read(), type=About)
+            same_rows = about.plan.scope == wanted.plan.scope
+            if same_rows and msgspec.structs.replace(about, plan=wanted.plan) == wanted:
+                return about
+        return None
+
+    def _write(self, name: str, content: Any) -> None:
+        """A stream that fails may leave a short file, also in a store."""
+        temporary, path = (str(self._draft.path / each) for each in (f"{name}.tmp", name))
+        with self._system.open_output_stream(temporary, compression=None) as file:
+            file.write(content)
+        if self._draft.is_local:
+            sync_path(Path(temporary))
+        self._system.move(temporary, path)
+
+    def _own_files(self, folder: File) -> list[str]:
+        kind = folder.type()
+        if kind == FileType.NotFound:
+            return []
+        if kind != FileType.Directory:
+            raise BadInput(f"{folder} is a file, but scores need a folder")
+        names = list(folder.names())
+        if others := sorted(name for name in names if not _OWN.fullmatch(name)):
+            raise BadInput(
+                f"{folder} holds {others[0]}, which `farspan score` did not write, and scores "
+                "replace their whole folder; move that away, or choose another folder"
+            )
+        return names
+
+    def _empty(self, folder: File) -> None:
+        self._delete(folder, set(self._own_files(folder)))
+
+    def _delete(self, folder: File, names: set[str]) -> None:
+        for name in sorted(names):
+            self._system.delete_file(str(folder.path / name))
+
+    def _remove(self, folder: File) -> None:
+        self._empty(folder)
+        if folder.type() != FileType.NotFound:
+            self._system.delete_dir(str(folder.path))
+
+    @contextmanager
+    def _locked(self) -> Iterator[None]:
+        """A store has no locks. There, the later of two different runs makes the earlier fail."""
+        import fcntl
+
+        with ExitStack() as stack:
+            if self._draft.is_local:
+                make_output_folder(Path(self._draft.path))
+                stack.callback(os.close, descriptor := os.open(self._draft.path, os.O_RDONLY))
+                try:
+                    fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                except BlockingIOError:
+                    raise Conflict(f"another run is writing scores to {self._folder}") from None
+            yield
+
+    @contextmanager
+    def _as_unavailable(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            raise Unavailable(f"cannot write to {self._folder}: {error}") from error

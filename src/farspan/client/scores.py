@@ -1,0 +1,269 @@
+"""The scores, picks and anomalies of the rows that a site holds. Its nodes compute them."""
+
+import hashlib
+import heapq
+import os
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import FIRST_EXCEPTION, wait
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import msgspec
+import numpy as np
+
+from farspan.client.connection import LONGEST_PAUSE_S, Connection, url
+from farspan.client.items import SiteCatalogue
+from farspan.client.model import Model
+from farspan.client.rows import RowsClient
+from farspan.client.versions import PinnedVersion, VersionsClient
+from farspan.errors import BadInput, NotFound, NotReady, Unavailable
+from farspan.inputs.pool import Pool
+from farspan.rows.texts import Texts, TextsLike, offsets_of
+from farspan.scores.api import (
+    MAX_KEYS,
+    MAX_OUTLIERS,
+    MAX_PICKS,
+    NO_PICK,
+    OUTLIER_ANOMALY,
+    Choice,
+    Found,
+    KeysRequest,
+    Outlier,
+    OutliersRequest,
+    Part,
+    PartRequest,
+    Plan,
+    UserScores,
+)
+
+if TYPE_CHECKING:
+    from farspan.client.axes import Aligned, Axes
+
+PARTS_A_NODE, MOST_PARTS_AT_ONCE = 2, 32
+PART_TIMEOUT_S = 3600.0  # a node that has stopped is noticed within seconds all the same
+_HEDGED_KEYS = 16
+
+OnProgress = Callable[[int, int], None]
+"""Hears how many parts are done, and how many there are."""
+
+
+class Written(NamedTuple):
+    version: int
+    rows: int
+    parts: int
+    resumed_parts: int  # that an interrupted run had written
+
+
+class ScoresClient:
+    """Needs the scorer role."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+
+    def write(
+        self,
+        model: str,
+        out: str | os.PathLike[str],
+        *,
+        version: int | None = None,
+        top: int = 0,
+        aligned_to: "Axes | Model | str | Path | None" = None,
+        current: bool = False,
+        on_progress: OnProgress = lambda done, parts: None,
+    ) -> Written:
+        """Write each row's `key`, `scores`, `anomaly` and `top` `picks` to a folder of Parquet.
+
+        The rows are those of the version's own cut, or else the `current` ones, less erased keys.
+        The folder appears whole, in place of earlier scores. Call again to resume after a failure.
+        """
+        from farspan.client.score_folder import About, ScoreFolder
+
+        _check_range("top", top, 0, MAX_PICKS)
+        folder = ScoreFolder(out)
+        plan = self._plan(model, version, current)
+        with self._opened(model, plan) as opened:
+            aligned = None if aligned_to is None else opened.aligned_to(aligned_to)
+            wanted = About(
+                model=model,
+                current=current,
+                top=top,
+                alignment=_digest(aligned) if aligned else None,
+                plan=plan,
+            )
+            with folder.drafting(wanted) as about:
+                parts, missing = about.plan.parts, folder.missing(about)
+                rows = [folder.rows_in(about, part) for part in {*range(parts)} - {*missing}]
+
+                def write_part(part: int, worker: int) -> None:
+                    request = PartRequest(plan=about.plan, part=part, top=top)
+                    body = self._ask(model, opened.version, "part", request, worker)
+                    table = _table(Part.decode(body, opened.n_components_, top), opened, aligned)
+                    folder.add(about, part, table)
+                    rows.append(len(table))
+
+                self._for_each(missing, write_part, lambda left: on_progress(parts - left, parts))
+                folder.commit(about)
+        return Written(opened.version, sum(rows), parts, parts - len(missing))
+
+    def lookup(
+        self, model: str, keys: TextsLike, *, top: int = 0, version: int | None = None
+    ) -> Found:
+        """The scores and picks of these users' current rows, all by one version.
+
+        A key that has no row at this site, or a quarantined one, gets None.
+        """
+        _check_range("top", top, 0, MAX_PICKS)
+        (texts := Texts.of(keys)).check("row key")
+        given, rows = list[str | int](texts), list[UserScores | None]()
+        with self._naming_unknown(model):
+            for start in range(0, len(given) or 1, MAX_KEYS):
+                path = _path(model, version, "lookup")
+                request = KeysRequest(keys=given[start : start + MAX_KEYS], top=top)
+                hedge = len(given) <= _HEDGED_KEYS
+                found = self._connection.call("POST", path, Found, json=request, hedge=hedge)
+                version = found.version
+                rows += found.rows
+        return Found(found.version, rows)
+
+    def outliers(
+        self,
+        model: str,
+        *,
+        version: int | None = None,
+        above: float = OUTLIER_ANOMALY,
+        limit: int = 100,
+        quarantine: bool = False,
+        on_progress: OnProgress = lambda done, parts: None,
+    ) -> list[Outlier]:
+        """The current rows whose anomaly is `above` that or more, worst first, up to `limit`.
+
+        `quarantine` leaves them out of later jobs, and needs the admin role.
+        """
+        _check_range("limit", limit, 1, MAX_OUTLIERS)
+        _check_range("above", above, -1e6, 1e6)
+        worst, lock = list[Outlier](), threading.Lock()
+        plan = self._plan(model, version, current=True)
+        with self._opened(model, plan) as opened:
+            rows, dataset = RowsClient(self._connection), opened.manifest.model.dataset
+            if quarantine:
+                rows.quarantines(dataset)  # a wrong role fails before the work
+
+            def search(part: int, worker: int) -> None:
+                request = OutliersRequest(plan=plan, part=part, above=above, limit=limit)
+                body = self._ask(model, opened.version, "outliers", request, worker)
+                found = msgspec.json.decode(body, type=list[Outlier])
+                with lock:
+                    worst[:] = heapq.nsmallest(limit, worst + found, lambda o: (-o.anomaly, o.key))
+
+            parts = plan.parts
+            self._for_each(range(parts), search, lambda left: on_progress(parts - left, parts))
+        for outlier in worst if quarantine else ():
+            with suppress(NotFound):  # it has been erased since
+                rows.quarantine(dataset, outlier.key, f"outlier of {model}: {outlier.reason}")
+        return worst
+
+    @contextmanager
+    def _naming_unknown(self, model: str) -> Iterator[None]:
+        """Readers may wait for a model that is yet to be declared. Here its name is a mistake."""
+        try:
+            yield
+        except (NotReady, NotFound):
+            self._connection.request("GET", url("models", model))
+            raise
+
+    def _opened(self, model: str, plan: Plan) -> Model:
+        """The site keeps the version while this is open."""
+        opened = VersionsClient(self._connection).open(model, plan.scope.version)
+        catalogue = SiteCatalogue(self._connection, opened.manifest)
+        return Model(PinnedVersion(self._connection, opened, cache_bytes=0), catalogue)
+
+    def _plan(self, model: str, version: int | None, current: bool) -> Plan:
+        with self._naming_unknown(model):
+            body = self._ask(model, version, "plan", Choice(current=current))
+        return msgspec.json.decode(body, type=Plan)
+
+    def _ask(
+        self, model: str, version: int | None, what: str, request: object, worker: int = 0
+    ) -> bytes:
+        """The work may take long, so the time for retries counts from its first failure."""
+        path = _path(model, version, what)
+        deadline_s = None
+        while True:
+            try:
+                return self._connection.request(
+                    "POST", path, json=request, timeout_s=PART_TIMEOUT_S, retry_s=0, spread=worker
+                ).body
+            except Unavailable:
+                deadline_s = deadline_s or time.monotonic() + self._connection.retry_s
+                if time.monotonic() >= deadline_s:
+                    raise
+                time.sleep(LONGEST_PAUSE_S)
+
+    def _for_each(
+        self, parts: Sequence[int], work: Callable[[int, int], None], left: Callable[[int], None]
+    ) -> None:
+        """Each worker keeps to one node while that is up, so a faster node gets more parts."""
+        waiting, lock, undone = deque(parts), threading.Lock(), len(parts)
+
+        def work_on(worker: int) -> None:
+            nonlocal undone
+            while True:
+                with lock:
+                    if not waiting:
+                        return
+                    part = waiting.popleft()
+                work(part, worker)
+                with lock:
+                    undone -= 1
+                    left(undone)
+
+        left(undone)
+        count = min(PARTS_A_NODE * len(self._connection.addresses), MOST_PARTS_AT_ONCE)
+        with Pool(count) as pool:
+            try:
+                workers = [pool.submit(work_on, worker) for worker in range(count)]
+                for worker in wait(workers, return_when=FIRST_EXCEPTION).done:
+                    worker.result()
+            finally:
+                with lock:
+                    waiting.clear()
+
+
+def _table(part: Part, model: Model, aligned: "Aligned | None") -> Any:
+    import pyarrow as pa
+
+    keys, scores = part.keys, part.scores
+    if aligned:
+        scores = aligned.of_scores(scores).astype(np.float32)
+    buffers = pa.py_buffer(keys.offsets), pa.py_buffer(keys.data)
+    columns = {
+        "key": pa.LargeStringArray.from_buffers(len(keys), *buffers).cast(pa.string()),
+        "scores": pa.FixedSizeListArray.from_arrays(scores.ravel(), scores.shape[1]),
+        "anomaly": part.anomaly,
+    }
+    if part.picks.shape[1]:
+        real = part.picks != NO_PICK
+        used, places = np.unique(part.picks[real], return_inverse=True)
+        kind = pa.string() if model.names.has_catalogue else pa.int64()
+        items = pa.array(model.names.of(used.tolist()), kind).take(places)
+        columns["picks"] = pa.ListArray.from_arrays(offsets_of(real.sum(axis=1)), items)
+    return pa.table(columns)
+
+
+def _digest(aligned: "Aligned") -> str:
+    return hashlib.sha256(aligned.rotation_.tobytes() + aligned.offset_.tobytes()).hexdigest()
+
+
+def _path(model: str, version: int | None, what: str) -> str:
+    return url(
+        "models", model, "versions", "latest" if version is None else version, "scores", what
+    )
+
+
+def _check_range(name: str, value: float, least: float, most: float) -> None:
+    if not least <= value <= most:
+        raise BadInput(f"{name} is {value}, but must be from {least:,.0f} to {most:,.0f}")

@@ -1,0 +1,101 @@
+"""Rows with their keys, for the site's own users. No erased key is among them, in any cut."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from farspan.errors import Refused
+from farspan.rows import erasures, segment, waiting
+from farspan.rows.api import RowShard
+from farspan.rows.batch import COLUMN_LIMIT
+from farspan.rows.catalogue import Catalogues
+from farspan.rows.expiry import day_of
+from farspan.rows.records import FLAGS, HEAD, KEY_BYTES, longs
+from farspan.rows.segment import Runs, Slice
+from farspan.rows.shards import Shards
+from farspan.rows.state import Ledger
+from farspan.rows.store import Store
+from farspan.rows.texts import Texts, offsets_of
+from farspan.specs import Cut
+
+
+class KeyedRows(NamedTuple):
+    keys: Texts  # in the order of the shard's rows
+    shard: RowShard
+
+
+class Keyed:
+    """Call `catch_up` first: the other methods read this node's copy of the log."""
+
+    def __init__(self, store: Store, catalogues: Catalogues) -> None:
+        self._store, self._shards, self._catalogues = store, Shards(store), catalogues
+        self._prompt = Shards(store, store.host.io)  # which never queues behind a job
+
+    async def catch_up(self) -> None:
+        await self._store.host.log.sync_table(self._store.table.name)
+
+    def current(self, dataset: str) -> Cut:
+        """Of all rows so far. Later changes have later stamps, so it needs no pin to stay so."""
+        ledger = self._store.state.ledger(dataset)
+        first_day = ledger.first_day(day_of(self._store.host.clock.now_us()))
+        return Cut(dataset, 0, ledger.clock_us, ledger.dataset.columns, first_day)
+
+    def is_readable(self, cut: Cut) -> bool:
+        try:
+            self._store.state.check_readable(cut)
+        except Refused:
+            return False
+        return True
+
+    def last_erasure_us(self, dataset: str) -> int:
+        """Its stamp, or 0."""
+        return max((each.time_us for each in self._store.state.ledger(dataset).erased), default=0)
+
+    async def shard(self, cut: Cut, index: int, count: int) -> KeyedRows:
+        """One of `count` ranges of key hashes, less the keys that were erased after the cut."""
+        return await self._keyed(self._shards, cut, await self._shards.slices(cut, index, count))
+
+    async def of_keys(self, cut: Cut, keys: Texts) -> KeyedRows:
+        """The rows that a few keys have, at the cost of a page from each file for each."""
+        hashes, ledger = segment.hash_keys(keys), self._store.state.ledger(cut.dataset)
+        without = ledger.quarantined(cut.cutoff_us)
+        slots = np.unique(hashes >> np.uint64(32)).tolist()
+
+        def fold(runs: Runs) -> list[Slice]:
+            return segment.rows_at(runs, cut.cutoff_us, without, hashes)
+
+        parts = await self._prompt.read(cut, slots[0], slots[-1] + 1, fold, slots)
+        return await self._keyed(self._prompt, cut, parts)
+
+    async def _keyed(self, shards: Shards, cut: Cut, parts: list[Slice]) -> KeyedRows:
+        store, ledger = self._store, self._store.state.ledger(cut.dataset)
+        are_erased = erased_after(ledger, cut.cutoff_us)
+
+        def choose() -> tuple[Texts, list[Slice]]:
+            erased = are_erased(np.concatenate([longs(*part) for part in parts]))
+            own = np.split(erased, np.cumsum([len(part.starts) for part in parts])[:-1])
+            kept = [Slice(p.words, p.starts[~gone]) for p, gone in zip(parts, own, strict=True)]
+            return Texts.join([_keys(part) for part in kept]), kept
+
+        keys, kept = await shards.run(choose)
+        if not ledger.has_waiting:
+            return KeyedRows(keys, await shards.unpacked(kept, cut.columns))
+        stored = await shards.unpacked(kept, COLUMN_LIMIT)
+        return KeyedRows(
+            keys, await waiting.resolve(store.host, self._catalogues, ledger, cut, stored)
+        )
+
+
+def erased_after(ledger: Ledger, time_us: int) -> Callable[[NDArray[np.uint64]], NDArray[np.bool_]]:
+    """Tells, on any thread, which key hashes were erased after a stamp, even if they are back."""
+    later = [each for each in ledger.erased if each.time_us > time_us]
+    return lambda hashes: erasures.are_in(hashes, later)
+
+
+def _keys(part: Slice) -> Texts:
+    lengths = (part.field(FLAGS) & KEY_BYTES).astype(np.int64)
+    offsets = offsets_of(lengths)
+    places = np.repeat(4 * (part.starts + HEAD) - offsets[:-1], lengths) + np.arange(offsets[-1])
+    return Texts(offsets, part.words.view(np.uint8)[places])

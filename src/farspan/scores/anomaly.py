@@ -1,0 +1,82 @@
+"""How unusual a row is: its worst of four signals, in deviations above the site's usual rows.
+
+No single signal catches all bots, and bots that were among a version's rows bend its components
+to themselves. So three of the four need no components. See journal/anomaly-score.md.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.parameters import Floats
+from farspan.scores.api import Norm
+from farspan.scores.formulas import Doubles
+
+NORM_ROWS = 4096  # the first in key-hash order, which is a random sample
+_LENGTH_GROUPS, _LEAST_GROUP_ROWS = 4, 100
+_MOST_DEVIATIONS = 1e6
+_UPPER_DECILE = 1.2816  # in deviations of a normal distribution
+
+
+class Signal(NamedTuple):
+    least_spread: float  # since all usual rows may be alike
+    allowance: float  # in deviations, where honest rows have a long tail too
+    by_length: bool  # a mean over items is noisier in a short row
+    reason: str  # with the row's figure and the usual one
+
+
+SIGNALS = (
+    Signal(0.25, 1, False, "too many items: {own:,.0f}, where {usual:,.0f} is usual"),
+    Signal(0.5, 1, False, "large values: about {own:,.4g} an item, where {usual:,.3g} is usual"),
+    Signal(0.05, 0, True, "rare items: {ratio:,.1f} times as rare as usual"),
+    Signal(0.01, 0, True, "unrelated items: fraud score {raw:.2f}, where {median:.2f} is usual"),
+)
+ITEMS, VALUES, RARITY, FRAUD = range(len(SIGNALS))
+"""The columns of a matrix of signals. All but the last are logarithms. NaN is not measured."""
+
+
+def norms_of(signals: Doubles) -> tuple[Norm, ...]:
+    """Medians and upper deciles, which a few percent of bots hardly move."""
+    signals = signals[np.isfinite(signals).all(axis=1)]
+    if not len(signals):
+        signals = np.zeros((1, len(SIGNALS)))
+    by_length = signals[np.argsort(signals[:, ITEMS], kind="stable")]
+    count = max(1, min(_LENGTH_GROUPS, len(signals) // _LEAST_GROUP_ROWS))
+    norms = []
+    for column, signal in enumerate(SIGNALS):
+        groups = np.array_split(by_length, count if signal.by_length else 1)
+        medians, deciles = np.array([np.quantile(g[:, column], [0.5, 0.9]) for g in groups]).T
+        spreads = np.maximum((deciles - medians) / _UPPER_DECILE, signal.least_spread)
+        lengths = [float(np.median(group[:, ITEMS])) for group in groups]
+        norms.append(Norm(log_lengths=lengths, medians=medians.tolist(), spreads=spreads.tolist()))
+    return tuple(norms)
+
+
+def anomalies(signals: Doubles, norms: tuple[Norm, ...]) -> Floats:
+    worst: Floats = _deviations(signals, norms)[0].max(axis=1).astype(np.float32)
+    return worst
+
+
+def reasons(signals: Doubles, norms: tuple[Norm, ...]) -> list[str]:
+    """Each row's worst signal in words, without its key or items."""
+    deviations, medians = _deviations(signals, norms)
+    worst = np.arange(len(signals)), deviations.argmax(axis=1)
+    return [
+        SIGNALS[column].reason.format(
+            raw=raw,
+            median=median,
+            own=np.exp(raw),
+            usual=np.exp(median),
+            ratio=np.exp(raw - median),
+        )
+        for column, raw, median in zip(worst[1], signals[worst], medians[worst], strict=True)
+    ]
+
+
+def _deviations(signals: Doubles, norms: tuple[Norm, ...]) -> tuple[Doubles, Doubles]:
+    """How far each signal is above its median, and those medians."""
+    lengths = signals[:, ITEMS]
+    medians = np.column_stack([np.interp(lengths, n.log_lengths, n.medians) for n in norms])
+    spreads = np.column_stack([np.interp(lengths, n.log_lengths, n.spreads) for n in norms])
+    deviations = (signals - medians) / spreads - [signal.allowance for signal in SIGNALS]
+    return np.nan_to_num(deviations, nan=-_MOST_DEVIATIONS, posinf=_MOST_DEVIATIONS), medians

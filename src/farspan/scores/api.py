@@ -1,0 +1,121 @@
+"""What clients ask of the scoring service, and what they get back."""
+
+from datetime import date
+from typing import Annotated, NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec import Meta, Struct
+from numpy.typing import NDArray
+
+from farspan.parameters import Floats
+from farspan.rows.texts import Texts
+from farspan.specs import Spec
+
+MAX_PICKS = 1000
+MAX_KEYS = 1000  # in one lookup
+MAX_OUTLIERS = 10_000
+OUTLIER_ANOMALY = 3.0  # which at most 0.5% of honest rows reached: journal/anomaly-score.md
+NO_PICK = -1
+
+Top = Annotated[int, Meta(ge=0, le=MAX_PICKS)]
+
+
+class Norm(Spec, frozen=True, kw_only=True):
+    """What one signal usually is, among rows of a few lengths."""
+
+    log_lengths: Annotated[list[float], Meta(min_length=1)]  # ascending
+    medians: list[float]
+    spreads: list[Annotated[float, Meta(gt=0)]]
+
+    def __post_init__(self) -> None:
+        if not len(self.log_lengths) == len(self.medians) == len(self.spreads):
+            raise ValueError("each length needs a median and a spread")
+
+
+class Choice(Spec, frozen=True, kw_only=True):
+    """Which rows to score."""
+
+    current: bool = False  # the site's rows as they are now, and not those of the version's cut
+
+
+class Scope(Spec, frozen=True, kw_only=True):
+    """Which version scores which rows. Equal scopes give the same keys and scores."""
+
+    site: str
+    version: int
+    job: str  # that made it
+    cutoff_us: Annotated[int, Meta(ge=0, lt=2**62)]
+    first_day: date | None
+    erased_us: int  # the stamp of the latest erasure
+
+
+class Plan(Spec, frozen=True, kw_only=True):
+    """How some rows are scored. Any node computes any part from this alone."""
+
+    scope: Scope
+    parts: Annotated[int, Meta(ge=1)]  # ranges of key hashes
+    norms: Annotated[tuple[Norm, ...], Meta(min_length=4, max_length=4)]  # of `anomaly.SIGNALS`
+
+
+class PartRequest(Spec, frozen=True, kw_only=True):
+    plan: Plan
+    part: Annotated[int, Meta(ge=0)]
+    top: Top = 0
+
+
+class OutliersRequest(Spec, frozen=True, kw_only=True):
+    plan: Plan
+    part: Annotated[int, Meta(ge=0)]
+    above: float = OUTLIER_ANOMALY
+    limit: Annotated[int, Meta(ge=1, le=MAX_OUTLIERS)] = 100
+
+
+class Outlier(Struct, frozen=True):
+    key: str
+    anomaly: float
+    reason: str
+
+
+class KeysRequest(Spec, frozen=True, kw_only=True):
+    keys: Annotated[list[str | int], Meta(max_length=MAX_KEYS)]
+    top: Top = 0
+
+
+class UserScores(Struct, frozen=True):
+    key: str
+    scores: list[float]
+    picks: list[str | int]  # best first: items' names, or their columns if they have none
+
+
+class Found(Struct, frozen=True):
+    """The answer to a `KeysRequest`, in its order."""
+
+    version: int
+    rows: list[UserScores | None]  # None for a key that has no row here, or a quarantined one
+
+
+class Part(NamedTuple):
+    """Some scored rows."""
+
+    keys: Texts
+    scores: Floats  # (rows, k)
+    anomaly: Floats  # (rows,)
+    picks: NDArray[np.int32]  # (rows, top) columns, best first, filled up with NO_PICK
+
+    def encode(self) -> bytes:
+        """A msgpack list of little-endian arrays, in the order of the fields."""
+        arrays = self.keys.offsets, self.keys.data, self.scores, self.anomaly, self.picks
+        return msgspec.msgpack.encode([np.ravel(array).data for array in arrays])
+
+    @staticmethod
+    def decode(body: bytes, k: int, top: int) -> "Part":
+        buffers = msgspec.msgpack.decode(body, type=list[memoryview])
+        kinds = "<i8", "u1", "<f4", "<f4", "<i4"
+        offsets, data, scores, anomaly, picks = (
+            np.frombuffer(buffer, kind) for buffer, kind in zip(buffers, kinds, strict=True)
+        )
+        rows = len(anomaly)
+        return Part(
+            Texts(offsets, data), scores.reshape(rows, k), anomaly, picks.reshape(rows, top)
+        )

@@ -1,0 +1,111 @@
+"""The array work for one thread's run of rows, on the jobs' kernels."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from farspan.arrays import Array, row_of_each_entry
+from farspan.kernels import products
+from farspan.kernels.lengths import squared_lengths
+from farspan.kernels.narrow import Narrow
+from farspan.rows.texts import offsets_of
+from farspan.scores import anomaly
+from farspan.scores.formulas import Doubles, fraud_score
+from farspan.scores.items import Items
+
+_LEAST_SAMPLE, _SAMPLE_STEP = 32, 16  # of a row's entries: so many, and one in so many more
+
+
+class Csr(NamedTuple):
+    indptr: Array
+    indices: Array  # ascending in each row
+    values: Array
+
+    def rows(self, start: int, stop: int) -> "Csr":
+        entries = slice(self.indptr[start], self.indptr[stop])
+        indptr = self.indptr[start : stop + 1] - entries.start
+        return Csr(indptr, self.indices[entries], self.values[entries])
+
+    def where(self, kept: Array) -> "Csr":
+        return Csr(offsets_of(kept)[self.indptr], self.indices[kept], self.values[kept])
+
+    def sums(self, terms: Array) -> Doubles:
+        """Of one number for each entry, by row."""
+        return np.diff(np.concatenate([[0], np.cumsum(terms, dtype=np.float64)])[self.indptr])
+
+    def within(self, width: int) -> "Csr":
+        """Without the items that are newer than the version."""
+        return self if self.indices.max(initial=0) < width else self.where(self.indices < width)
+
+    def sample(self) -> "Csr":
+        """Some evenly spaced entries of each row, with only their values' signs."""
+        lengths = np.diff(self.indptr)
+        counts = np.minimum(lengths, _LEAST_SAMPLE + lengths // _SAMPLE_STEP)
+        indptr = offsets_of(counts)
+        row = row_of_each_entry(indptr)
+        steps = (np.arange(indptr[-1]) - indptr[row]) * (lengths / np.maximum(counts, 1))[row]
+        entries = self.indptr[row] + steps.astype(np.int64)
+        signs = np.sign(self.values[entries]).astype(np.float32)
+        return Csr(indptr, self.indices[entries], signs)
+
+
+class Product:
+    """Rows times loadings that arrive a panel at a time."""
+
+    def __init__(self, rows: Csr, places: int, k: int, dtype: DTypeLike) -> None:
+        self.result = np.zeros((len(rows.indptr) - 1, k), dtype)
+        self._tiles = None
+        if len(rows.indices):
+            values = rows.values if rows.values.dtype == np.float32 else rows.values.astype(dtype)
+            self._tiles = products.lay_out(*rows[:2], values, places, products.MAX_STRIP_WIDTH)
+
+    def add(self, first: int, panel: Narrow) -> None:
+        if self._tiles is not None:
+            products.add_scores([(self._tiles, self.result)], first, panel)
+
+
+def by_place(items: Items, rows: Csr) -> Csr:
+    """Only the resolved items' entries."""
+    return rows if items.places is None else Csr(*items.places.rows(*rows))
+
+
+class Scoring:
+    """The scores of stored rows. A `narrow` product takes only the loadings of `used` places."""
+
+    def __init__(self, items: Items, raw: Csr, narrow: bool = False) -> None:
+        self._formulas, rows = items.formulas, raw.within(items.width)
+        rows = by_place(items, rows._replace(values=items.formulas.weighted(*rows, items.idf)))
+        self.seen, self.used, places = (rows.indptr, rows.indices), None, len(items.columns)
+        if narrow:
+            self.used, indices = np.unique(rows.indices, return_inverse=True)
+            rows, places = rows._replace(indices=indices), len(self.used)
+        self.product = Product(rows, places, items.k, items.dtype)
+
+    def finish(self) -> Array:
+        return self._formulas.scores(self.product.result).astype(np.float32, copy=False)
+
+
+class Signalling:
+    """The signals behind stored rows' anomalies. Those that are means need only a sample."""
+
+    def __init__(self, items: Items, raw: Csr) -> None:
+        self._items, lengths = items, np.maximum(np.diff(raw.indptr), 1)
+        self._signals = signals = np.empty((len(lengths), len(anomaly.SIGNALS)))
+        squares = squared_lengths(raw.indptr, raw.values) / lengths
+        signals[:, anomaly.ITEMS] = np.log(lengths)
+        signals[:, anomaly.VALUES] = np.log(np.where(squares > 0, squares, 1)) / 2
+        sample = raw.within(items.width).sample()
+        self._given = np.diff(sample.indptr)
+        rarity = sample.sums(items.facts.rarity[sample.indices]) / np.maximum(self._given, 1)
+        signals[:, anomaly.RARITY] = np.where(self._given > 0, rarity, np.nan)
+        known = by_place(items, sample)
+        known.values[:] *= items.facts.inverse_length[known.indices]
+        self._known, self._own = np.diff(known.indptr), known.sums(known.values != 0)
+        self.product = Product(known, len(items.columns), items.k, items.dtype)
+
+    def finish(self) -> Doubles:
+        sums = self._items.formulas.scaled(self.product.result, partial=True)[0]
+        counts = self._own, self._known, self._given
+        self._signals[:, anomaly.FRAUD] = fraud_score(self._items.quality, sums, *counts)
+        return self._signals

@@ -1,0 +1,187 @@
+"""A version as a node scores with it, in bounded memory.
+
+A few numbers for each item stay in memory. Only resolved items have loadings, and those are
+numbered from 0, by *place*. The first places' loadings stay too, as far as the budget goes, and
+the others are read again, a panel at a time, for each part of the rows.
+"""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from farspan.concurrency import together_within
+from farspan.kernels.jit import aligned
+from farspan.kernels.narrow import SLAB, Narrow, narrow
+from farspan.kernels.rows import Renumbering
+from farspan.parameters import Floats, Parameters
+from farspan.scores.formulas import ZERO_VARIANCE, Formulas
+from farspan.scores.picks import Ranking
+from farspan.sitelog.host import Host
+from farspan.versions.history import Held
+from farspan.versions.reads import Reads
+
+Places = NDArray[np.integer]
+
+KEPT_SHARE, PANEL_SHARE = 4, 32  # of the node's memory budget
+IDLE_S = 900.0  # after which a version's memory is given back
+_BLOCKS_AT_ONCE = 2
+_ITEM_BYTES = 42  # that stay beside its loadings
+_MOST_CANCELLING = 64  # a row's length over a deviation; past it, float32 sums are too coarse
+_RAREST = 0.01  # of the items' typical mean; lower ones count as equally rare
+
+
+class Facts(NamedTuple):
+    """Of some items. The last three are only of the resolved ones."""
+
+    idf: Floats  # empty if the model has none
+    rarity: Floats  # minus the logarithm of the item's popularity
+    resolved: NDArray[np.bool_]
+    mean: Floats
+    inverse_length: Floats  # see `Formulas.scaled`
+    length: Floats  # of the loadings times the deviations
+
+
+class Items:
+    """One version. Call `load` before anything else."""
+
+    def __init__(self, host: Host, reads: Reads, held: Held) -> None:
+        self._host, self._reads, self._held = host, reads, held
+        solution = held.manifest.solution
+        self.k, self.width, self.quality = solution.k, solution.columns, solution.quality
+        self.formulas = formulas = Formulas(held.manifest, held.mean_products)
+        real = formulas.variance[formulas.variance > ZERO_VARIANCE * formulas.variance[0]]
+        squares = (formulas.mean_square + formulas.variance[0]) / real.min(initial=np.inf)
+        self.dtype = np.dtype(np.float64 if squares > _MOST_CANCELLING**2 else np.float32)
+        self._has_idf = held.manifest.model.weighting.idf
+
+    async def load(self) -> None:
+        """Two passes, since only the first tells how many items are resolved."""
+
+        async def facts_of(index: int) -> Facts:
+            return await self._host.io(self._facts, await self._reads.block(self._held, index))
+
+        slots, blocks = asyncio.Semaphore(_BLOCKS_AT_ONCE), range(len(self._held.holders))
+        await self._host.io(self._join, await together_within(slots, facts_of, blocks))
+        self._kept = await self._panel(0, self._places_within(KEPT_SHARE))
+
+    @property
+    def size_bytes(self) -> int:
+        """About what it keeps."""
+        return int(self._kept.values.nbytes + _ITEM_BYTES * self.width)
+
+    @property
+    def is_whole(self) -> bool:
+        return len(self._kept.values) == len(self.columns)
+
+    async def panels(self, only: Places | None = None) -> AsyncIterator[tuple[int, Narrow]]:
+        """The loadings of all places, or `only` some, in panels, each after its first position."""
+        if only is not None:
+            for first in range(0, len(only), SLAB):
+                yield first, narrow(await self.loadings(only[first : first + SLAB]), self.dtype)
+            return
+        yield 0, self._kept
+        step = self._places_within(PANEL_SHARE)
+        for first in range(len(self._kept.values), len(self.columns), step):
+            yield first, await self._panel(first, first + step)
+
+    async def loadings(self, places: Places) -> Floats:
+        """(n, k), of places in any order."""
+        away = np.flatnonzero(places >= len(self._kept.values))
+        loadings: Floats = await self._host.io(
+            lambda: self._kept.values.take(places, 0, mode="clip").astype(np.float32, copy=False)
+        )
+        if len(away):
+            items = await self._reads.items(self._held, self.columns[places[away]].tolist())
+            loadings[away] = items.components
+        return loadings
+
+    def _places_within(self, share: int) -> int:
+        """Whole slabs, which is what the kernels take."""
+        slab_bytes = SLAB * self.k * self.dtype.itemsize
+        return SLAB * max(1, self._host.config.memory_bytes // share // slab_bytes)
+
+    def _facts(self, block: Parameters) -> Facts:
+        formulas, loadings, resolved = self.formulas, block.components, block.resolved
+        idf = np.empty(0, np.float32) if block.idf is None else block.idf.copy()
+        rarest = np.float32(_RAREST * (formulas.mean_square / self.width) ** 0.5 or 1)
+        rarity = -np.log((np.abs(block.mean) + rarest) / (idf if len(idf) else 1))
+        squares = np.einsum("ij,ij,j->i", loadings, loadings, formulas.deviations**2)
+        inverse_length = formulas.scaled(loadings, partial=True)[1]
+        return Facts(idf, rarity, resolved, block.mean[resolved], inverse_length, np.sqrt(squares))
+
+    def _join(self, parts: list[Facts]) -> None:
+        self.facts = facts = Facts._make(map(np.concatenate, zip(*parts, strict=True)))
+        self.idf = facts.idf if self._has_idf else None
+        self.columns = np.flatnonzero(facts.resolved).astype(np.int32)
+        """Of each place."""
+        self.places = None if facts.resolved.all() else Renumbering(self.columns, self.width)
+        self.ranking = Ranking.of(facts.length, facts.mean, self.k)
+        self._block_starts = np.cumsum([0, *(len(part.mean) for part in parts)])
+
+    async def _panel(self, first: int, stop: int) -> Narrow:
+        stop, starts = min(stop, len(self.columns)), self._block_starts
+        values = aligned((stop - first) * self.k, self.dtype).reshape(-1, self.k)
+
+        async def fill(index: int) -> None:
+            loadings = (await self._reads.block(self._held, index)).components
+            low, high = max(first, starts[index]), min(stop, starts[index + 1])
+            own = loadings[low - starts[index] : high - starts[index]]
+            await self._host.io(np.copyto, values[low - first : high - first], own)
+
+        blocks = np.flatnonzero(np.maximum(starts[:-1], first) < np.minimum(starts[1:], stop))
+        await together_within(asyncio.Semaphore(_BLOCKS_AT_ONCE), fill, blocks.tolist())
+        return narrow(values, self.dtype)
+
+
+class Cache:
+    """The versions that were used lately, within one budget."""
+
+    def __init__(self, host: Host, reads: Reads) -> None:
+        self._host, self._reads = host, reads
+        self._loads: dict[tuple[str, ...], asyncio.Task[Items]] = {}
+        self._used_s: dict[tuple[str, ...], float] = {}
+        self._loading = asyncio.Lock()
+        host.keep_running("scores.forget", self._forget_idle)
+
+    async def get(self, held: Held) -> Items:
+        """A load goes on if its caller leaves, so that a repeated request gains from it."""
+        key = held.manifest.model_id, held.manifest.job, held.manifest.digests[0]
+        if key not in self._loads:
+            self._loads[key] = self._host.spawn(self._load(key, held))
+        self._used_s[key] = time.monotonic()
+        return await asyncio.shield(self._loads[key])
+
+    async def _load(self, key: tuple[str, ...], held: Held) -> Items:
+        items = Items(self._host, self._reads, held)
+        try:
+            async with self._loading:
+                self._make_room((items.dtype.itemsize * items.k + _ITEM_BYTES) * items.width)
+                await items.load()
+        except BaseException:
+            self._drop(key)
+            raise
+        return items
+
+    def _make_room(self, most_bytes: int) -> None:
+        room_bytes = self._host.config.memory_bytes // KEPT_SHARE - most_bytes
+        for key in sorted(self._loaded(), key=self._used_s.__getitem__, reverse=True):
+            room_bytes -= self._loads[key].result().size_bytes
+            if room_bytes < 0:
+                self._drop(key)
+
+    async def _forget_idle(self) -> None:
+        while True:
+            await asyncio.sleep(IDLE_S / 10)
+            for key in self._loaded():
+                if time.monotonic() > self._used_s[key] + IDLE_S:
+                    self._drop(key)
+
+    def _loaded(self) -> list[tuple[str, ...]]:
+        return [key for key, load in self._loads.items() if load.done()]
+
+    def _drop(self, key: tuple[str, ...]) -> None:
+        del self._loads[key], self._used_s[key]

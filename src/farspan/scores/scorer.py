@@ -1,0 +1,83 @@
+"""Takes some rows through a version's loadings, on several threads."""
+
+from collections.abc import Callable, Sequence
+from itertools import pairwise
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from farspan.concurrency import together
+from farspan.kernels.products import MAX_ROWS
+from farspan.parameters import Floats
+from farspan.rows.api import RowShard
+from farspan.rows.shards import OnThread
+from farspan.scores.api import NO_PICK
+from farspan.scores.chunk import Csr, Product, Scoring, Signalling
+from farspan.scores.formulas import Doubles
+from farspan.scores.items import Items, Places
+from farspan.scores.picks import Picks
+
+_LEAST_CHUNK_ROWS = 256
+
+
+class Scorer:
+    """One shard's rows, in a chunk for each thread. Use one of its methods, once."""
+
+    def __init__(self, items: Items, shard: RowShard, run: OnThread, threads: int = 1) -> None:
+        self._items, self._run = items, run
+        rows, count = Csr(shard.indptr, shard.indices, shard.values), len(shard.key_hashes)
+        chunks = max(1, min(threads, count // _LEAST_CHUNK_ROWS), -(-count // MAX_ROWS))
+        bounds = [count * chunk // chunks for chunk in range(chunks + 1)]
+        self._chunks = [rows.rows(*each) for each in pairwise(bounds)]
+
+    async def signals(self) -> Doubles:
+        work = await self._each(Signalling)
+        await self._multiply([each.product for each in work])
+        return await self._finish(work)
+
+    async def everything(self, top: int) -> tuple[Floats, Doubles, NDArray[np.int32]]:
+        """The scores, signals and picks."""
+        scoring, signalling = await self._each(Scoring), await self._each(Signalling)
+        await self._multiply([each.product for each in [*scoring, *signalling]])
+        scores = await self._finish(scoring)
+        return scores, await self._finish(signalling), await self._picks(scoring, scores, top)
+
+    async def few(self, top: int) -> tuple[Floats, NDArray[np.int32]]:
+        """The scores and picks of one chunk, for which a pass over a large version is too much."""
+        (chunk,) = self._chunks
+        scoring = await self._run(Scoring, self._items, chunk, not self._items.is_whole)
+        await self._multiply([scoring.product], scoring.used)
+        scores = scoring.finish()
+        return scores, await self._picks([scoring], scores, top)
+
+    async def _each(self, kind: Callable[[Items, Csr], Any]) -> list[Any]:
+        return await together(self._run(kind, self._items, chunk) for chunk in self._chunks)
+
+    async def _multiply(self, products: Sequence[Product], only: Places | None = None) -> None:
+        async for first, panel in self._items.panels(only):
+            await together(self._run(product.add, first, panel) for product in products)
+
+    async def _finish(self, work: Sequence[Scoring | Signalling]) -> NDArray[Any]:
+        parts = await together(self._run(each.finish) for each in work)
+        joined: NDArray[Any] = await self._run(np.concatenate, parts)
+        return joined
+
+    async def _picks(self, work: Sequence[Scoring], scores: Floats, top: int) -> NDArray[np.int32]:
+        """Their columns."""
+        items, ranking = self._items, self._items.ranking
+        if not top:
+            return np.empty((len(scores), 0), np.int32)
+        own = np.split(scores, np.cumsum([len(each.product.result) for each in work[:-1]], 0, int))
+        picks = [
+            Picks(rows, items.formulas.deviations, each.seen, top)
+            for rows, each in zip(own, work, strict=True)
+        ]
+        for run in ranking.runs():
+            if not (unfinished := [each for each in picks if each.may_improve(ranking, run.start)]):
+                break
+            loadings = await items.loadings(ranking.places[run])
+            await together(self._run(p.scan, ranking, run.start, loadings) for p in unfinished)
+        places = np.concatenate([each.places for each in picks])
+        places[places != NO_PICK] = items.columns[places[places != NO_PICK]]
+        return places

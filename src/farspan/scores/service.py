@@ -1,0 +1,228 @@
+"""The HTTP endpoints that score a site's rows. None of them sends a byte to another site.
+
+A node keeps nothing about a run. The client asks for a plan, and then asks any node for each part
+of it. So no cut is pinned, no erasure waits for a run, and a fault costs only the parts under way.
+"""
+
+import asyncio
+from collections.abc import Sequence
+
+import numpy as np
+from aiohttp import web
+from msgspec.structs import replace
+
+from farspan.concurrency import both
+from farspan.errors import BadInput, Conflict, NotReady, Refused
+from farspan.failpoints import failpoint
+from farspan.rows.api import Meant
+from farspan.rows.keyed import Keyed, KeyedRows
+from farspan.rows.service import RowService
+from farspan.rows.texts import Texts
+from farspan.scores import anomaly
+from farspan.scores.api import (
+    NO_PICK,
+    Choice,
+    Found,
+    KeysRequest,
+    Norm,
+    Outlier,
+    OutliersRequest,
+    Part,
+    PartRequest,
+    Plan,
+    Scope,
+    UserScores,
+)
+from farspan.scores.items import Cache, Items
+from farspan.scores.scorer import Scorer
+from farspan.sitelog.host import Host
+from farspan.specs import Cut
+from farspan.transport.http import json_response, path_name, path_value, read_json, reserve, send
+from farspan.versions.api import BINARY, Manifest
+from farspan.versions.history import Held
+from farspan.versions.reads import Reads
+
+PARTS_AT_ONCE = 2  # so that one is computed while another is read or sent
+LOOKUPS_AT_ONCE = 4  # which leaves half of the disk's threads free
+_PART_SHARE = 8  # of the memory budget
+_ENTRY_BYTES, _SCORE_BYTES, _ROW_BYTES = 32, 40, 2048  # that a part needs, for each
+_MOST_THREAD_ENTRIES, _MOST_ANSWER_BYTES = 2**24, 2**25
+_LEAST_PART_ENTRIES = 2**18  # worth a node of its own
+_MOST_SAMPLED_PARTS = 64
+_KEYS_AT_ONCE = 64
+_KEYS_BYTES = 2**21
+_JSON_NUMBER_BYTES = 64
+
+
+class ScoreService:
+    """Registers its own routes."""
+
+    def __init__(self, host: Host, rows: RowService, reads: Reads) -> None:
+        self._host, self._rows, self._reads = host, rows, reads
+        self._keyed = Keyed(rows.store, rows.catalogues)
+        self._cache = Cache(host, reads)
+        self._parts = asyncio.Semaphore(PARTS_AT_ONCE)
+        self._lookups = asyncio.Semaphore(LOOKUPS_AT_ONCE)
+        path = "/v1/models/{model}/versions/{version}/scores"
+        host.api.route("POST", path + "/plan", "scorer", self._plan)
+        host.api.route("POST", path + "/part", "scorer", self._part)
+        host.api.route("POST", path + "/outliers", "scorer", self._outliers)
+        host.api.route("POST", path + "/lookup", "scorer", self._lookup)
+
+    async def _plan(self, request: web.Request) -> web.Response:
+        choice, held = await read_json(request, Choice), await self._open(request)
+        manifest, site, keyed = held.manifest, self._host.config.site, self._keyed
+        dataset = manifest.model.dataset
+        own = keyed.current(dataset) if choice.current else manifest.cuts.get(site)
+        if own is None:
+            raise _gone(manifest, "the version does not record a cut of this site")
+        scope = Scope(
+            site=site,
+            version=manifest.version,
+            job=manifest.job,
+            cutoff_us=own.cutoff_us,
+            first_day=own.first_day,
+            erased_us=keyed.last_erasure_us(dataset),
+        )
+        rows, entries = self._rows.size_bound(self._cut(manifest, scope))
+        parts = self._parts_for(rows, entries, manifest.solution.k)
+        norms = await self._norms(held, scope, max(parts, _parts_of(rows, anomaly.NORM_ROWS)))
+        return json_response(Plan(scope=scope, parts=parts, norms=norms))
+
+    async def _part(self, request: web.Request) -> web.StreamResponse:
+        asked, held = await read_json(request, PartRequest), await self._open(request)
+        plan = asked.plan
+        async with self._parts:
+            failpoint("scores.before_part")
+            keys, scorer = await self._scorer(held, plan.scope, asked.part, plan.parts)
+            scores, signals, picks = await scorer.everything(asked.top)
+
+            def encode() -> bytes:
+                return Part(keys, scores, anomaly.anomalies(signals, plan.norms), picks).encode()
+
+            body = await self._host.compute(encode)
+            failpoint("scores.after_part")
+            return await send(request, body, {"Content-Type": BINARY})
+
+    async def _outliers(self, request: web.Request) -> web.Response:
+        asked, held = await read_json(request, OutliersRequest), await self._open(request)
+        plan = asked.plan
+        async with self._parts:
+            keys, scorer = await self._scorer(held, plan.scope, asked.part, plan.parts)
+            signals = await scorer.signals()
+
+        def worst() -> list[Outlier]:
+            values = anomaly.anomalies(signals, plan.norms)
+            rows = np.argsort(-values, kind="stable")[: asked.limit]
+            rows = rows[values[rows] >= asked.above]
+            reasons = anomaly.reasons(signals[rows], plan.norms)
+            return list(map(Outlier, keys.take(rows), values[rows].tolist(), reasons))
+
+        return json_response(await self._host.compute(worst))
+
+    async def _lookup(self, request: web.Request) -> web.Response:
+        """It runs on the disk's threads, where it does not queue behind a job's arithmetic."""
+        asked, held = await read_json(request, KeysRequest, _KEYS_BYTES), await self._open(request)
+        (keys := Texts.of([str(key) for key in asked.keys])).check("row key")
+        items, found = await self._cache.get(held), dict[str, UserScores]()
+        await reserve(request, _JSON_NUMBER_BYTES * len(keys) * (items.k + asked.top))
+        cut = self._keyed.current(held.manifest.model.dataset)
+        for start in range(0, len(keys), _KEYS_AT_ONCE):
+            async with self._lookups:
+                some = keys.slice(start, min(start + _KEYS_AT_ONCE, len(keys)))
+                rows = await self._keyed.of_keys(cut, some)
+                found |= {row.key: row for row in await self._users(held, items, rows, asked.top)}
+        answer = Found(held.manifest.version, [found.get(key) for key in keys])
+        return await self._host.io(json_response, answer)
+
+    async def _users(self, held: Held, items: Items, rows: KeyedRows, top: int) -> list[UserScores]:
+        scores, picks = await Scorer(items, rows.shard, self._host.io).few(top)
+        columns, dataset = np.unique(picks[picks != NO_PICK]).tolist(), held.manifest.model.dataset
+        names: Sequence[str | int] = columns
+        if columns and self._rows.dataset(dataset).catalogue_digest:
+            names = await self._rows.catalogues.names_of(dataset, columns)
+        name_of = dict(zip(columns, names, strict=True))
+        return [
+            UserScores(key, own, [name_of[column] for column in best if column != NO_PICK])
+            for key, own, best in zip(rows.keys, scores.tolist(), picks.tolist(), strict=True)
+        ]
+
+    async def _open(self, request: web.Request) -> Held:
+        """The version in the path, once this node knows of all acknowledged rows and erasures."""
+        model, latest = path_name(request, "model"), request.match_info["version"] == "latest"
+        number = None if latest else path_value(request, "version", int)
+        held, _ = await both(self._reads.open(model, number), self._keyed.catch_up())
+        if self._rows.open_loss():
+            raise NotReady(
+                f"site {self._host.config.site} was restored, and may have forgotten erasures; it "
+                "scores no rows until its admin has run `farspan site resume`"
+            )
+        manifest = held.manifest
+        meant = Meant(manifest.dataset_id, manifest.catalogue_digest)
+        await self._rows.confirm(manifest.model.dataset, meant)
+        return held
+
+    def _cut(self, manifest: Manifest, scope: Scope) -> Cut:
+        """A client's scope can only choose among the readable cuts of the version's dataset."""
+        if (scope.site, scope.job) != (self._host.config.site, manifest.job):
+            raise Conflict(
+                f"the plan is for job {scope.job} at site {scope.site}; ask for a new one"
+            )
+        now = self._keyed.current(manifest.model.dataset)
+        if scope.cutoff_us > now.cutoff_us:
+            raise _gone(manifest, "the cut is later than this site's rows, as after a restore")
+        cut = replace(now, cutoff_us=scope.cutoff_us, first_day=scope.first_day)
+        if not self._keyed.is_readable(cut):
+            raise _gone(manifest, "an erasure has fallen due, or a day or old history has expired")
+        return cut
+
+    async def _scorer(
+        self, held: Held, scope: Scope, part: int, parts: int
+    ) -> tuple[Texts, Scorer]:
+        cut, host = self._cut(held.manifest, scope), self._host
+        if parts < self._parts_for(*self._rows.size_bound(cut), held.manifest.solution.k) // 8:
+            raise BadInput(
+                f"{parts} parts are too large for this node's memory; ask for a new plan"
+            )
+        try:
+            items, rows = await both(self._cache.get(held), self._keyed.shard(cut, part, parts))
+        except Refused:
+            self._cut(held.manifest, scope)  # which has the remedy, if the cut has just gone
+            raise
+        return rows.keys, Scorer(items, rows.shard, host.compute, host.config.threads)
+
+    async def _norms(self, held: Held, scope: Scope, parts: int) -> tuple[Norm, ...]:
+        """A bound counts a row once for each of its days, so one part may have too few."""
+        signals = np.empty((0, len(anomaly.SIGNALS)))
+        for part in range(min(parts, _MOST_SAMPLED_PARTS)):
+            async with self._parts:
+                _, scorer = await self._scorer(held, scope, part, parts)
+                signals = np.concatenate([signals, await scorer.signals()])
+            if len(signals) >= anomaly.NORM_ROWS:
+                break
+        return await self._host.compute(anomaly.norms_of, signals[: anomaly.NORM_ROWS])
+
+    def _parts_for(self, rows: int, entries: int, k: int) -> int:
+        """Large ones, since each reads all loadings, but enough for every node."""
+        config, nodes = self._host.config, len(self._host.log.members())
+        room_bytes = config.memory_bytes // _PART_SHARE
+        most_entries = min(room_bytes // _ENTRY_BYTES, config.threads * _MOST_THREAD_ENTRIES)
+        most_rows = min(
+            room_bytes // (_SCORE_BYTES * k + _ROW_BYTES), _MOST_ANSWER_BYTES // (4 * k)
+        )
+        for_nodes = min(
+            _parts_of(PARTS_AT_ONCE * nodes, 1), _parts_of(entries, _LEAST_PART_ENTRIES)
+        )
+        return max(_parts_of(entries, most_entries), _parts_of(rows, most_rows), for_nodes)
+
+
+def _parts_of(total: int, most: int) -> int:
+    """The least power of two of parts that have at most `most` each."""
+    return 1 << (max(total - 1, 0) // most).bit_length()
+
+
+def _gone(manifest: Manifest, cause: str) -> Refused:
+    return Refused(
+        f"the rows that version {manifest.version} of {manifest.model.name} was to score are no "
+        f"longer kept: {cause}. Score the current rows with --current, or run a new job"
+    )

@@ -1,0 +1,72 @@
+"""Bots are found although they were among the rows that the version was computed from."""
+
+import numpy as np
+import pytest
+
+from farspan.inputs.generate import Recipe, matrix
+from farspan.scores import anomaly
+from farspan.specs import Weighting
+from tests.scenarios.commands import Terminal
+from tests.scores.bots import areas, bots_among, labelled
+from tests.scores.support import keys, read, sites_in, users
+
+HONEST = {
+    "tastes": users(6000, 2000),
+    "zipf": matrix(Recipe(6000, 2000, 40, sites=1, tastes=16), 0),
+}
+REASONS = {"farm": "large values", "crawler": ("too many items", "rare items", "unrelated items")}
+
+
+@pytest.fixture(scope="module")
+def sites(tmp_path_factory):
+    with sites_in(tmp_path_factory.mktemp("sim")) as sites:
+        for name, honest in HONEST.items():
+            sites.declare(name, 2000)
+            sites.put(name, *labelled(honest, bots_among(honest, 20)))
+            sites.put(name, keys(500), honest[:500], sites.there)
+        yield sites
+
+
+@pytest.mark.parametrize("dataset", HONEST)
+@pytest.mark.parametrize("values", ["raw", "log1p"])
+def test_every_kind_of_bot_stands_out(sites, tmp_path, dataset, values):
+    name = f"{dataset}-{values}"
+    sites.fit(name, dataset, k=16, weighting=Weighting(values=values))
+    sites.scores.write(name, tmp_path / "out")
+    lines = read(tmp_path / "out")
+    found = areas(lines, [line["anomaly"] for line in lines.values()])
+    assert min(found["random"], found["farm"], found["crawler"]) > 0.95, found
+    honest = [line["anomaly"] for key, line in lines.items() if key.startswith("honest")]
+    assert np.mean(np.array(honest) >= 3) < 0.01
+    worst = sites.scores.outliers(name, limit=30)
+    highest = sorted((line["anomaly"] for line in lines.values()), reverse=True)[:30]
+    assert [o.anomaly for o in worst] == [lines[o.key]["anomaly"] for o in worst] == highest
+
+
+def test_an_admin_quarantines_the_listed_rows_and_the_next_job_lacks_them(sites):
+    honest = HONEST["tastes"]
+    row_keys = sites.fill("wave", honest)
+    rows = sites.fit("wave").n_samples_
+    sites.put("wave", *labelled(honest[:0], bots_among(honest, 5)))  # after the version
+    scorer, admin = (Terminal(sites.federation, sites.site, role) for role in ("scorer", "admin"))
+    listed = scorer("rows", "outliers", "wave")
+    reasons = {outlier["key"]: outlier["reason"] for outlier in listed}
+    for kind, words in REASONS.items():
+        assert all(reasons[f"{kind}-{n}"].startswith(words) for n in range(5))
+    assert len(reasons.keys() & row_keys) < 30
+    assert "admin" in scorer("rows", "outliers", "wave", "--quarantine", code=77)["message"]
+    assert not sites.here.rows.quarantines("wave")
+
+    assert admin("rows", "outliers", "wave", "--quarantine") == listed
+    records = sites.here.rows.quarantines("wave")
+    assert [q.reason for q in records] == [f"outlier of wave: {why}" for why in reasons.values()]
+    assert not reasons.keys() & {outlier.key for outlier in sites.scores.outliers("wave")}
+    assert sites.fit("wave").n_samples_ == rows + 20 - len(listed)
+
+
+def test_rows_that_are_all_alike_or_empty_are_no_outliers():
+    signals = np.tile([np.log(5), 0, 3, 0.5], (500, 1))
+    signals[:50] = 0, 0, np.nan, 0.5
+    for sample in signals, signals[:1], signals[:0]:
+        assert np.isfinite(anomaly.anomalies(signals, anomaly.norms_of(sample))).all()
+    assert anomaly.anomalies(signals, anomaly.norms_of(signals)).max() == 0
