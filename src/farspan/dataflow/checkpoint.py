@@ -76,7 +76,7 @@ class Checkpoint:
             self._unmade.remove(unit)
             for block in () if self._unmade else self._inputs:
                 block.drop()
-        if self._copied and (others := [node for node in site.nodes if node != site.node]):
+        if self._copied and (others := site.apart):
             site.spawn(self._send_copy(others[self._parts.units.index(unit) % len(others)], unit))
         return arrays
 

@@ -61,6 +61,7 @@ class Site(ABC):
         self.node = node
         self.nodes = nodes
         self.members = nodes  # with those that take no part in this attempt
+        self.apart = [other for other in nodes if other != node]  # they should not fail with it
         self.leader = leader
         self.leads = node == leader
         self.tasks = tasks

@@ -49,6 +49,8 @@ class NodeSite(Site):
         place = config.site, assignment.order.sites, config.node, nodes, assignment.leader
         super().__init__(*place, memory.tasks, memory.work_bytes, device)
         self.members = sorted(assignment.threads)
+        zone_of = host.log.placement().zone_of
+        self.apart = [n for n in nodes if zone_of(n) != zone_of(config.node)] or self.apart
         self.assignment = assignment
         self.clock = Clock()
         self.trace = Trace()
