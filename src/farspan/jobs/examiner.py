@@ -16,9 +16,11 @@ WATCH_S = 0.25
 TICK_S = 0.005
 IDLE_SHARE = 0.05
 PROBE_BYTES = 2**16
-
+SPOT_CHECK_LINKS = 8
 
 CHECKUP: Method[None, Checkup] = Method("node.checkup", None, Checkup)
+SPOT_CHECK: Method[None, Checkup] = Method("node.spot_check", None, Checkup)
+"""A checkup that tries only a few links: those that failed last time, and the next in turn."""
 
 
 class Examiner:
@@ -29,11 +31,24 @@ class Examiner:
         self._reserves = reserves
         self._write: asyncio.Task[str | None] | None = None
         self._write_began_s = 0.0
-        host.rpc.serve(CHECKUP, self._check)
+        self._unreached: list[str] = []  # at the last spot check
+        self._tried = host.config.node  # the last in turn
+        host.rpc.serve(CHECKUP, lambda _: self._check(self._others()))
+        host.rpc.serve(SPOT_CHECK, self._spot_check)
 
-    async def _check(self, _request: None) -> Checkup:
+    def _others(self) -> list[str]:
+        return [node for node in self._host.log.live() if node != self._host.config.node]
+
+    async def _spot_check(self, _request: None) -> Checkup:
+        others = self._others()
+        due = sorted(others, key=lambda node: node <= self._tried)[:SPOT_CHECK_LINKS]
+        self._tried = due[-1] if due else self._tried
+        checkup = await self._check([n for n in others if n in due or n in self._unreached])
+        self._unreached = checkup.unreached
+        return checkup
+
+    async def _check(self, others: list[str]) -> Checkup:
         host, before_s = self._host, _threads_cpu_s()
-        others = [node for node in host.log.live() if node != host.config.node]
         pings = asyncio.gather(*(host.rpc.reaches(node, TRY_S) for node in others))
         tries = asyncio.gather(self._try_disk(), pings)
         share = await _running_share()
@@ -69,12 +84,12 @@ class Examiner:
         return None
 
 
-async def check_nodes(host: Host) -> dict[str, Checkup]:
+async def check_nodes(host: Host, method: Method[None, Checkup] = CHECKUP) -> dict[str, Checkup]:
     """Of the members that answer this node."""
 
     async def check(node: str) -> Checkup | None:
         try:
-            return await host.rpc.call(node, CHECKUP, None, NODE_TIMEOUT_S)
+            return await host.rpc.call(node, method, None, NODE_TIMEOUT_S)
         except FarspanError:
             return None
 

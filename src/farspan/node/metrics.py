@@ -1,4 +1,4 @@
-"""Prometheus metrics at ``/metrics``: the process's own, and the site as this node sees it."""
+"""Prometheus metrics at ``/metrics``: the process's own, and those of its site."""
 
 import asyncio
 import time
@@ -74,7 +74,7 @@ class Metrics:
 
     async def _scrape(self, request: web.Request) -> web.Response:
         health, site = await asyncio.gather(
-            self._process.health(), self._status.gather(LINKS_WITHIN_S)
+            self._process.health(), self._status.gather(LINKS_WITHIN_S, shared=True)
         )
         reading = _Reading(self._host, health, site, self._tiles)
         body = generate_latest(self._registry) + generate_latest(reading)

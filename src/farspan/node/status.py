@@ -8,39 +8,32 @@ from typing import Annotated
 
 from aiohttp import web
 from msgspec import Meta
-from msgspec.structs import replace
 
 from farspan.border.api import LinkState
 from farspan.border.service import Border
 from farspan.errors import FarspanError, NotFound
-from farspan.jobs.examiner import check_nodes
 from farspan.jobs.reach import LINKS, REACH_TIMEOUT_S
 from farspan.jobs.service import JobService
 from farspan.jobs.status import setbacks
-from farspan.node.api import Health
 from farspan.node.process import Process
 from farspan.node.status_api import (
     DatasetStatus,
-    NodeState,
     NodeStatus,
     Problem,
     SiteStatus,
     Survival,
 )
 from farspan.node.status_problems import find_problems
+from farspan.node.survey import Survey
 from farspan.node.survival import assess
 from farspan.rows.service import RowService
-from farspan.sitelog.api import Member
 from farspan.sitelog.host import Host
 from farspan.specs import Spec
-from farspan.transport.api import Method
 from farspan.transport.http import json_response, query
 from farspan.versions.service import VersionService
 
-ASK_TIMEOUT_S = 1.5
+FRESH_S = 2.0
 ENDED_JOBS_SHOWN = 20
-
-HEALTH: Method[None, Health] = Method("status.health", None, Health)
 
 FILES = {
     "status.html": "text/html",
@@ -56,7 +49,7 @@ PAGE_HEADERS = {
 
 
 class _Freshness(Spec, frozen=True, kw_only=True):
-    links_within_s: Annotated[float, Meta(ge=2, le=86_400)] = 2.0
+    links_within_s: Annotated[float, Meta(ge=FRESH_S, le=86_400)] = FRESH_S
 
 
 class Status:
@@ -76,19 +69,19 @@ class Status:
         self._versions = versions
         self._border = border
         self._jobs = jobs
-        host.rpc.serve(HEALTH, lambda _: process.health())
+        self._survey = Survey(host, process)
         host.api.route("GET", "/v1/status", "submitter", self._get)
         host.api.route("GET", "/", "submitter", self._file)
         host.api.route("GET", "/static/{name}", "submitter", self._file)
 
-    async def gather(self, links_within_s: float) -> SiteStatus:
-        """The links are tried again unless they were within that time."""
+    async def gather(self, links_within_s: float, shared: bool = False) -> SiteStatus:
+        """The links are tried again unless they were within that time.
+
+        Only the freshest look tries every link inside the site. A `shared` one is the leader's.
+        """
         host, site = self._host, self._jobs.site
-        nodes, checkups, links = await asyncio.gather(
-            asyncio.gather(*(self._node(*member) for member in host.log.members().items())),
-            check_nodes(host),
-            self._links(links_within_s),
-        )
+        survey = self._survey.shared() if shared else self._survey.take(links_within_s <= FRESH_S)
+        nodes, links = await asyncio.gather(survey, self._links(links_within_s))
         jobs = await self._jobs.statuses(limit=len(site.state.open) + ENDED_JOBS_SHOWN)
         sites = self._jobs.sites.overview()
         status = SiteStatus(
@@ -96,7 +89,7 @@ class Status:
             node=host.config.node,
             now_us=host.now_us(),
             leader=host.log.leader,
-            nodes=[replace(node, checkup=checkups.get(node.node)) for node in nodes],
+            nodes=nodes,
             links={peer: link for peer, link in links.items() if peer in sites.members},
             datasets=[self._dataset(dataset.name) for dataset in self._rows.datasets()],
             models={
@@ -116,27 +109,6 @@ class Status:
             for warning in self._versions.reads.warnings(model)
         )
         return status
-
-    async def _node(self, node: str, member: Member) -> NodeStatus:
-        log, health, threads = self._host.log, None, None
-        with contextlib.suppress(FarspanError):
-            health = await self._host.rpc.call(node, HEALTH, None, ASK_TIMEOUT_S)
-        with contextlib.suppress(NotFound):
-            threads = log.node_info(node).threads
-        state: NodeState = "not ready"
-        if health and health.ready:
-            state = "draining" if member.draining else "up"
-        elif not health and not (log.leader and node in log.live()):
-            state = "down"
-        return NodeStatus(
-            node=node,
-            address=member.address,
-            state=state,
-            role="leader" if node == log.leader else "keeper" if member.keeper else "follower",
-            threads=threads,
-            health=health,
-            zone=log.placement().zones.get(node),
-        )
 
     def _survival(self, nodes: list[NodeStatus]) -> Survival:
         """A node that is not ready may have lost copies that the log still lists."""

@@ -8,6 +8,7 @@ from farspan.sitelog.keepers import next_roster
 from farspan.sitelog.messages import Ack, Append, Install, Record, Roster
 
 HEARTBEAT_S = 0.25
+LARGE_SITE = 16  # with more nodes, those that are no keepers get every other heartbeat
 BATCH_RECORDS = 512
 BATCH_BYTES = 4 * 2**20
 INSTALL_RETRY_S = 4.0
@@ -44,6 +45,7 @@ class Leadership:
         self.beat = self._live_beat = 1
         self.live = live | {node: incarnation}
         self.nodes = {n: Progress(self.first, now_s, i) for n, i in self.live.items()}
+        self._weighed: object = None  # what the keepers were last found right for
 
     @property
     def established(self) -> bool:
@@ -115,8 +117,11 @@ class Leadership:
             floor = max(self.first, journal.commit - KEEPER_LAG_RECORDS)
             failing = {node for node in live if self.nodes[node].failing}
             current = {node for node in live if self.nodes[node].saved >= floor} - failing
-            if roster := next_roster(journal.roster, self._node, live, current, failing):
-                self.append(now_us, roster=roster)
+            if self._weighed != (facts := (journal.roster, live, current, failing)):
+                if roster := next_roster(journal.roster, self._node, live, current, failing):
+                    self.append(now_us, roster=roster)
+                else:
+                    self._weighed = facts
 
     def successors(self) -> list[str]:
         """The other keepers that could win an election now."""
@@ -127,6 +132,7 @@ class Leadership:
     def messages(self, now_s: float) -> Iterator[tuple[str, Append | Install]]:
         journal = self._journal
         keepers = {node for roster in journal.open_rosters() for node in roster.keepers}
+        others_s = HEARTBEAT_S * (2 if len(self.nodes) > LARGE_SITE else 1)
         for node, progress in self.nodes.items():
             # Only keepers must see reads and uncommitted entries. The many others are spared.
             last, beat = (
@@ -137,7 +143,8 @@ class Leadership:
                 or progress.told_commit < journal.commit
                 or progress.told_beat < beat
             )
-            due = now_s - progress.sent_s >= HEARTBEAT_S or (behind and not progress.waiting)
+            period_s = HEARTBEAT_S if node in keepers else others_s
+            due = now_s - progress.sent_s >= period_s or (behind and not progress.waiting)
             if due and node != self._node:
                 yield node, self._message(progress, now_s)
                 progress.waiting, progress.sent_s = True, now_s

@@ -18,13 +18,18 @@ EXCHANGE: Method[list[AnyMessage], list[AnyMessage]] = Method(
     f"sitelog.{FORMAT}.exchange", list[AnyMessage], list[AnyMessage]
 )
 
+Deliver = Callable[[list[AnyMessage]], None]
+
 logger = logging.getLogger(__name__)
 
 
 class Network:
-    def __init__(self, rpc: Rpc, deliver: Callable[[list[AnyMessage]], None]) -> None:
+    """`deliver` must send its replies before it returns, and `deliver_answers` need not."""
+
+    def __init__(self, rpc: Rpc, deliver: Deliver, deliver_answers: Deliver) -> None:
         self._rpc = rpc
         self._deliver = deliver
+        self._deliver_answers = deliver_answers
         self._queues: dict[str, deque[AnyMessage]] = defaultdict(lambda: deque(maxlen=MAX_QUEUED))
         self._calls: dict[str, set[asyncio.Task[None]]] = defaultdict(set)
         self._answering: str | None = None
@@ -63,7 +68,7 @@ class Network:
         except FarspanError as error:
             logger.warning("node %s refused the site log's messages: %s", node, error)
             return
-        self._deliver(answers)
+        self._deliver_answers(answers)
 
     async def _answer(self, messages: list[AnyMessage]) -> list[AnyMessage]:
         self._answering = sender = messages[0].sender

@@ -59,7 +59,8 @@ class Replica:
         self._now_us = now_us
         self._store = LogFile(log_path(config.data_dir), config.site)
         self._disk = ThreadPoolExecutor(1, "sitelog")
-        self._network = Network(rpc, self._receive)
+        self._network = Network(rpc, self._step, self._receive_soon)
+        self._answers: list[AnyMessage] = []  # that the next step takes
         self._dirty = asyncio.Event()
         self._tasks: list[asyncio.Task[None]] = []
         self._stepped_s = 0.0
@@ -96,18 +97,21 @@ class Replica:
             self._step_due = True
             asyncio.get_running_loop().call_soon(self._step)
 
-    def _receive(self, messages: list[AnyMessage]) -> None:
-        if messages:
-            self._step(messages)
+    def _receive_soon(self, answers: list[AnyMessage]) -> None:
+        """A leader's step looks at every node, so the answers to one heartbeat share a step."""
+        if answers:
+            self._answers += answers
+            self.step_soon()
 
     def _step(self, messages: list[AnyMessage] | None = None) -> None:
+        messages, self._answers = [*self._answers, *(messages or ())], []
         self._step_due = False
         if not self._tasks or self.unreadable:
             return
         core, now_s = self.core, time.monotonic()
         core.elapse(now_s - self._stepped_s)
         self._stepped_s = now_s
-        for message in messages or ():
+        for message in messages:
             core.receive(message)
         outgoing = core.flush()
         self._note_changes()
