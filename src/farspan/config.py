@@ -16,7 +16,7 @@ from farspan.specs import MAX_SITES, Name, Policy, Spec, old_policy_words, plain
 
 FORMAT_VERSION = 1
 MIN_NODES = 3
-MAX_NODES = 64
+MAX_NODES = 128
 MIB = 2**20
 EXPOSURE_LIMIT = 10.0  # see journal/exposure-budget.md
 
@@ -25,6 +25,7 @@ _ADDRESS_PATTERN = r"\A(\[[0-9A-Fa-f:.]+\]|[A-Za-z0-9_.-]+):[0-9]{1,5}\Z"
 Address = Annotated[str, Meta(pattern=_ADDRESS_PATTERN)]
 """``host:port``, with an IPv6 host in brackets."""
 Positive = Annotated[int, Meta(ge=1)]
+Port = Annotated[int, Meta(ge=1, le=65535)]
 DeviceKind = Literal["cpu", "gpu"]
 T = TypeVar("T")
 
@@ -45,6 +46,7 @@ class NodeEntry(Spec, frozen=True, kw_only=True):
 
     address: Address
     listen: Address | None = None  # where to bind, if not at ``address``
+    health_port: Port | None = None
     zone: Name | None = None  # the nodes that may fail with it; default: none
     data_dir: str | None = None
     threads: Positive | None = None
@@ -69,6 +71,7 @@ class SiteEntry(Spec, frozen=True, kw_only=True):
     threads: Positive | None = None  # default: every core that the process may use
     memory_bytes: Positive | None = None  # default: half of the memory that it may use
     device: DeviceKind = "cpu"
+    health_port: Port | None = None  # for probes, without TLS; default: none
     keep_versions: Positive = 3  # of each model
     version_lease_s: Annotated[float, Meta(ge=0)] = 3600.0  # an older one is kept after a read
     # Another site's nodes at the addresses that reach them from here: site -> node -> address.
@@ -90,6 +93,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     copies: int
     peers: dict[str, dict[str, str]]  # other site -> node -> address as seen from this site
     listen: str
+    health_listen: str | None
     data_dir: Path
     key_file: Path  # this node's key and certificate
     ca_files: dict[str, Path]  # site -> its authority's certificates
@@ -149,6 +153,9 @@ class FederationConfig(Spec, frozen=True, kw_only=True):
             name: {n: e.address for n, e in other.nodes.items()} | home.routes.get(name, {})
             for name, other in self.sites.items()
         }
+        listen, health_port = entry.listen or entry.address, entry.health_port or home.health_port
+        if health_port == split_address(listen)[1]:
+            raise BadInput(f"the health_port of node {node} is {health_port}, like its main port")
         return NodeConfig(
             site=site,
             node=node,
@@ -157,7 +164,8 @@ class FederationConfig(Spec, frozen=True, kw_only=True):
             zones={name: each.zone for name, each in home.nodes.items() if each.zone},
             copies=home.copies,
             peers=addresses,
-            listen=entry.listen or entry.address,
+            listen=listen,
+            health_listen=f"{listen.rpartition(':')[0]}:{health_port}" if health_port else None,
             data_dir=folder / (entry.data_dir or Path(self.data_dir, site, node)),
             key_file=self.site_keys_dir(folder, site) / f"{node}.pem",
             ca_files={name: self.ca_file(folder, name) for name in self.sites},

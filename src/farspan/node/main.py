@@ -21,6 +21,7 @@ from farspan.errors import FarspanError, Unavailable
 from farspan.node import folder, logs, warm
 from farspan.node.launch import become_node
 from farspan.node.node import Node
+from farspan.node.probes import Probes
 from farspan.node.tuning import tune_process
 
 STOP_TIMEOUT_S = 10.0
@@ -61,6 +62,8 @@ async def _run(config: NodeConfig, faults_file: Path) -> bool:
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, node.process.stopping.set)
     await node.start()
+    if config.health_listen:
+        await Probes(node.process.health).start(config.health_listen)
     node.host.keep_running("node.labels", lambda: folder.keep_labelled(config))
     logger.info("serving", extra={"address": config.listen, "threads": config.threads})
     await node.process.stopping.wait()
