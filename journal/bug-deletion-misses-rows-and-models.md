@@ -1,5 +1,7 @@
 # A deletion took rows and models that its owner had not seen
 
+The fixes below are gone, since [a deletion now needs every site](deleting-a-dataset.md).
+
 **Found by** an independent, model-run test of changing sites, and the project's own records.
 
 **How it showed.** A site was cut off while the owner deleted a dataset and declared it again. It acknowledged a load, dropped it when the link was back, and the next job

@@ -22,7 +22,7 @@ from pathlib import Path
 from farspan import Client
 from farspan.client.connection import Connection
 from farspan.client.operator import OperatorClient
-from farspan.errors import FarspanError, NotFound, Refused
+from farspan.errors import FarspanError, NotFound, NotReady, Refused
 from farspan.jobs.api import JobRequest, Resume, SiteChange
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
@@ -97,12 +97,15 @@ class Sites:
         insist("an idle model", lambda: all(job.final for job in home.jobs.jobs()))
         self.fed.cut(away)
         insist("the model's deletion", lambda: home.jobs.delete_model("m") is not None)
+        with suppress(NotReady):
+            home.rows.delete_dataset("d")
+            self.findings.append(f"dataset d was deleted while site {away} was cut off")
+        self._await_row(away)
         began_s = time.time()
+        self.fed.heal()
         insist("the dataset's deletion", lambda: home.rows.delete_dataset("d"))
         self._deletion_s = began_s, time.time()
         _declare(home)
-        self._await_row(away)
-        self.fed.heal()
         home.jobs.wait_declared("m", 120)
 
     def restore(self, site: str | None = None, meanwhile: str | None = None) -> None:

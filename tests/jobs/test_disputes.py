@@ -6,12 +6,11 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from farspan.errors import Conflict, Forbidden, NotReady, Refused
+from farspan.errors import Conflict, Forbidden, Refused
 from farspan.jobs.api import JobRequest, Resume
 from farspan.jobs.commands import CatchUp
 from farspan.jobs.protocol import Inventory
 from farspan.specs import ModelSpec
-from tests.jobs import test_pasts
 from tests.jobs.builders import MODEL, Log
 from tests.jobs.stage import SITES, on_stage
 from tests.jobs.test_identity import client, declare, fork, run
@@ -27,17 +26,6 @@ async def resume(stage, site):
     await eventually(lambda: stage.table(site).history.open_loss())
     await eventually(lambda: not stage.table(site).unasked)
     await stage.operator[site].resume(Resume(rows="reloaded"))
-
-
-@on_stage()
-async def test_a_site_that_has_yet_to_obey_a_deletion_takes_no_rows(stage):
-    await stage.stop("c")
-    await stage.start("b")
-    await test_pasts.clean_up(stage, "a")
-    await eventually(lambda: stage.table("b").membership.heard["a"].deleted_datasets)
-    with pytest.raises(NotReady, match="has deleted dataset d"):
-        await stage.put("b", "doomed")
-    assert disputes(stage, "b")
 
 
 @on_stage()

@@ -7,9 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from farspan.client.site import Client
-from farspan.errors import Conflict, Refused
+from farspan.errors import Conflict, NotReady, Refused
 from farspan.jobs.api import JobRequest, Resume
-from farspan.jobs.membership_sync import MembershipSync
+from farspan.jobs.tombstones import Tombstones
 from farspan.rows.service import RowService
 from farspan.specs import ModelSpec
 from tests.jobs.stage import COLUMNS, SITES, on_stage
@@ -112,16 +112,16 @@ async def test_a_load_does_not_go_on_in_a_later_dataset(stage, monkeypatch, step
 
 @on_stage()
 async def test_a_job_waits_for_a_site_that_still_has_the_deleted_dataset(stage, monkeypatch):
-    hear, told = MembershipSync._hear, asyncio.Event()
+    obey, told = Tombstones._obey, asyncio.Event()
 
-    async def late(sync, peer, view):
-        if sync._site.name == "c":
+    async def late(tombstones, *deletion):
+        if tombstones._site.name == "c":
             await told.wait()
-        await hear(sync, peer, view)
+        await obey(tombstones, *deletion)
 
     await stage.jobs["a"].delete_model("m")
     await eventually(lambda: "m" not in stage.table("c").models)
-    monkeypatch.setattr(MembershipSync, "_hear", late)
+    monkeypatch.setattr(Tombstones, "_obey", late)
     await stage.rows["a"].delete_dataset("d")
     await stage.rows["a"].create_dataset("d", columns=COLUMNS)
     await stage.jobs["a"].create_model(ModelSpec(name="m", dataset="d", k=2))
@@ -140,7 +140,7 @@ async def test_no_model_is_declared_on_a_dataset_that_is_being_deleted(stage, mo
 
     async def raced(rows, *args, **options):
         if rows.host.config.site == "a":
-            with pytest.raises(Conflict, match="being deleted"):
+            with pytest.raises(NotReady, match="is deleting dataset d"):
                 await stage.jobs["a"].create_model(replace(NAMED, dataset="d"))
         await delete(rows, *args, **options)
 

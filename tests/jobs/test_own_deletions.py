@@ -13,7 +13,7 @@ from farspan.transport.api import ATTEMPT_HEADER
 from tests.jobs.stage import COLUMNS, on_stage
 from tests.jobs.test_disputes import disputes
 from tests.jobs.test_identity import fork
-from tests.jobs.test_pasts import add_c, apart, clean_up, declare
+from tests.jobs.test_pasts import add_c, apart
 from tests.support.site import eventually
 
 
@@ -54,21 +54,6 @@ async def test_a_repeated_deletion_of_a_rejected_model_leaves_the_federation_s(s
     await eventually(lambda: "n" in stage.table("a").models and not stage.table("a").unasked)
     with pytest.raises(Conflict, match="dropped its own copy"):
         await stage.jobs["a"].delete_model("n")
-
-
-@on_stage()
-async def test_an_erasure_is_refused_or_kept_while_a_deletion_waits(stage):
-    await stage.stop("c")
-    await stage.start("b")
-    await clean_up(stage, "a")
-    await declare(stage, "a", wait=False)
-    await eventually(lambda: stage.table("b").membership.heard["a"].deleted_datasets)
-    (erased,) = await asyncio.gather(stage.rows["b"].erase("d", ["u"]), return_exceptions=True)
-    await stage.start("c")
-    await stage.jobs["a"].wait_declared("m")
-    assert (
-        isinstance(erased, FarspanError) or stage.services("b").rows.store.state.ledger("d").erased
-    )
 
 
 @on_stage()

@@ -171,7 +171,9 @@ async def test_a_restored_site_does_not_obey_a_retired_one(stage):
     await retire(stage, "a", heir="b")
     await asyncio.gather(stage.stop("b"), stage.stop("c"))
     await stage.start("a")
-    await clean_up(stage, "a")
+    await stage.jobs["a"].delete_model("m")
+    rows = stage.services("a").rows
+    await rows.delete("d", 1, id=rows.dataset("d").id)  # as an earlier release could, alone
     await stage.lose("b")
     await eventually(lambda: stage.table("b").membership.heard["a"] != known)
     await stage.start("c")

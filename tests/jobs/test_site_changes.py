@@ -133,11 +133,12 @@ async def test_a_deleted_dataset_goes_everywhere_and_its_rows_never_come_back(st
     with pytest.raises(Forbidden, match="site a"):
         await delete("b")
     await stage.stop("c")
-    await delete("a")
-    await eventually(lambda: not stage.services("b").rows.datasets())
+    with pytest.raises(NotReady, match="site c has yet to"):
+        await delete("a")
+    await stage.start("c")
+    await eventually(lambda: not any(stage.services(site).rows.datasets() for site in SITES), 60)
     await stage.rows["a"].create_dataset("d", columns=COLUMNS)
     await stage.jobs["a"].create_model(ModelSpec(name="m", dataset="d", k=2))
-    await stage.start("c")
     await stage.jobs["a"].wait_declared("m")
     await stage.put("b", "new")
     assert (await stage.commit("j")).solution.rows == 1

@@ -26,13 +26,11 @@ def upgrade():
 
 
 @on_stage()
-async def test_they_can_be_deleted_and_declared_again_while_a_site_is_away(stage, upgrade):
+async def test_they_can_be_deleted_and_declared_again(stage, upgrade):
     await commit_and_close(stage, "j1")
     upgrade()
-    await stage.stop("c")
     await clean_up(stage, "a")
     await stage.rows["a"].create_dataset("d", columns=4)
-    await stage.start("c")
     await declare(stage, "a")
     await stage.put("b", "new")
     manifest = await stage.commit("j2")

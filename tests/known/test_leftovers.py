@@ -7,22 +7,15 @@ import pytest
 
 from farspan.algorithm.privacy.noise import Outlet
 from farspan.client.loading import ingest
-from farspan.errors import Conflict, FarspanError, Unavailable
-from farspan.jobs import deletion
-from farspan.jobs.commands import DropDataset
-from farspan.jobs.models import create_model
+from farspan.errors import Conflict, FarspanError
 from farspan.rows.batch import Batch
 from tests.inputs import test_reruns
 from tests.inputs.test_added_before import add_as_0_2_0
 from tests.inputs.test_grown import OLD, table, write_csv
 from tests.inputs.test_late_erasures import FIRST, destroy, erase, row_files, to_repeat
 from tests.inputs.test_old_files import ANN, BO, aged
-from tests.jobs.stage import on_stage
-from tests.jobs.test_pasts import clean_up, commit_and_close
-from tests.jobs.test_unseen import NEW, alone, losses, together
 from tests.leak.observe import Watcher
 from tests.privacy.test_price import ANY_COST, MIDDLING
-from tests.support.site import eventually
 
 at_a_site = test_reruns.at_a_site
 
@@ -71,37 +64,6 @@ def test_a_loader_cannot_ask_whether_a_user_has_an_item(at_a_site):
 
         add_as_0_2_0(site, table([ANN, *OLD]))
         assert answer(0) == answer(1)
-
-
-@known("the model is logged before its claim, and stays if the owner cannot be asked")
-@on_stage()
-async def test_an_unconfirmed_model_makes_no_loss_of_a_deletion(stage, monkeypatch):
-    """The owner cannot know of the model, and the deletion means all of the site's rows."""
-    for wait in "claims.CALL_TIMEOUT", "unseen.ASK_TIMEOUT", "unseen.GRACE", "unseen.WITHDRAWAL":
-        monkeypatch.setattr(f"farspan.jobs.{wait}_S", 0.2)  # each would run out anyway
-    await stage.jobs["a"].delete_model("m")
-    await alone(stage, "b")
-    with pytest.raises(Unavailable, match="needs the word of site a"):
-        await create_model(stage.services("b").jobs.site, NEW)
-    await alone(stage, "a")
-    await stage.rows["a"].delete_dataset("d")
-    await together(stage)
-    await eventually(lambda: not stage.services("b").rows.has_dataset("d"), 60)
-    assert not losses(stage, "b")
-
-
-@known("releases before 0.4.0 kept no record of when a deletion began")
-@on_stage()
-async def test_a_site_that_missed_a_deletion_of_0_3_0_and_took_no_rows_has_no_loss(
-    stage, monkeypatch
-):
-    monkeypatch.setattr(deletion, "DropDataset", lambda name, key, *_: DropDataset(name, key))
-    await commit_and_close(stage, "j")
-    await stage.stop("c")
-    await clean_up(stage, "a")
-    await stage.start("c")
-    await eventually(lambda: not stage.services("c").rows.has_dataset("d"), 60)
-    assert not losses(stage, "c")
 
 
 @known("the noise on a component's squares follows usual rows, and longer ones count in full")

@@ -108,6 +108,7 @@ ALLOWED = {
         "PATCH /v1/models/{model}",
         "DELETE /v1/models/{model}",
         "DELETE /v1/datasets/{dataset}",
+        "POST /v1/datasets/{dataset}/reopen",
         "POST /v1/restart",
         "POST /v1/faults",
     ],

@@ -16,7 +16,7 @@ from farspan.border.messages import CROSSING_KINDS, MAX_MESSAGE_BYTES, Number
 from farspan.errors import BadInput
 from farspan.specs import Name
 
-PROTOCOL = "farspan-border/5"
+PROTOCOL = "farspan-border/6"
 
 HEADER = struct.Struct("<BHHH")  # flags, number, bytes of the head, bytes of the whole body
 NUMBERS = 2**16  # frames are counted in each direction, modulo this

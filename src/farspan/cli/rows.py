@@ -81,10 +81,20 @@ def extend(
 def delete(
     name: str,
     yes: Annotated[bool, typer.Option("--yes", help="Accept that every site's rows go.")] = False,
+    withdraw: Annotated[
+        bool, typer.Option("--withdraw", help="Reopen a dataset whose deletion waits for a site.")
+    ] = False,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """At its owner: delete a dataset that no model uses, and its rows at every site."""
+    """At its owner: delete a dataset that no model uses, and its rows at every site.
+
+    That needs every site. While one is away, this exits with 75, and the dataset takes no rows.
+    It goes once that site is back, unless the deletion is withdrawn.
+    """
+    if withdraw:
+        show(_client(profile).withdraw_deletion(name), as_json, f"dataset {name} is open")
+        return
     if not yes:
         raise BadInput(f"every site would lose its rows of {name} for good; if so, pass --yes")
     show(_client(profile).delete_dataset(name), as_json, f"deleted dataset {name}")

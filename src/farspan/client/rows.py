@@ -112,8 +112,16 @@ class RowsClient:
                     raise
 
     def delete_dataset(self, name: str) -> Dataset:
-        """Delete a dataset that no model uses, with every site's rows. For its owner's admin."""
+        """Delete a dataset that no model uses, with every site's rows. For its owner's admin.
+
+        While a site is away, this raises `NotReady`. The dataset then stays closed to rows and
+        models, and goes once that site is back.
+        """
         return self._call("DELETE", url("datasets", name), Dataset)
+
+    def withdraw_deletion(self, name: str) -> Dataset:
+        """Reopen a dataset whose deletion still waits for a site. For its owner's admin."""
+        return self._call("POST", url("datasets", name, "reopen"), Dataset)
 
     def dataset(self, name: str) -> Dataset:
         return self._call("GET", url("datasets", name), Dataset, hedge=True)

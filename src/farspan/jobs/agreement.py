@@ -84,13 +84,25 @@ def check_wanted(site: SiteServices, dataset: Dataset) -> None:
 
 
 def _pending_deletion(site: SiteServices, dataset: Dataset) -> Iterator[Finding]:
-    name, heard = dataset.name, site.state.membership.heard
-    for peer in site.peers if name not in site.rows.apart() else ():
-        if peer in heard and heard[peer].deletion(name).covers(dataset):
-            cause = f"site {peer} has deleted dataset {name}, so this site takes no rows for it"
-            advice = "It drops them once it has heard from most sites and from the owner."
-            yield Finding("site", f"dataset {name}", cause, advice)
-            return
+    name, heard, closing = dataset.name, site.state.membership.heard, site.state.closing(dataset)
+    if name in site.rows.apart():
+        return
+    if any(p in heard and heard[p].deletion(name).covers(dataset) for p in site.peers):
+        cause = (
+            f"site {dataset.owner} has deleted dataset {name}, so this site takes no rows for it"
+        )
+        advice = "It drops them once it has heard from most sites."
+    elif closing:
+        owner, waiting = closing.dataset.owner, site.awaited_by(closing) if closing.own else []
+        cause = f"site {owner} is deleting dataset {name}, so this site takes no rows for it"
+        who = f"site {', '.join(waiting)} has" if waiting else "every site has"
+        advice = (
+            f"They go once {who} agreed. Until then, `farspan dataset delete {name} --withdraw` at "
+            f"site {owner} reopens it."
+        )
+    else:
+        return
+    yield Finding("site", f"dataset {name}", cause, advice)
 
 
 def excess_bytes(site: SiteServices, dataset: str, peer: str) -> int:

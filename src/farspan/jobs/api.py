@@ -199,8 +199,8 @@ def loss_finding(loss: Loss) -> Finding:
         return Finding(
             "site",
             loss.site,
-            f"dataset {name} was deleted while site {loss.site} was away, and that site has "
-            "dropped rows that it may have acknowledged afterwards, or that a model used",
+            f"dataset {name} was deleted while site {loss.site} was away, by an earlier release or "
+            "before a restore, and that site has dropped rows that it may have acknowledged since",
             f"At site {loss.site}, send those loads and erasures to the next dataset {name}, and "
             "run `farspan site resume --reloaded`. To go on without them, run "
             "`farspan site resume --accept-loss` there.",

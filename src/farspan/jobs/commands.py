@@ -5,6 +5,7 @@ from msgspec import Struct
 from farspan.jobs.api import Account, Consent, Model, Plan, SiteChange
 from farspan.jobs.history import Remembered, Told
 from farspan.jobs.membership import View
+from farspan.jobs.old_deletions import Claim, DropDataset, KeepDrop, NoteRepeat
 from farspan.jobs.protocol import (
     Capacity,
     Directive,
@@ -13,8 +14,8 @@ from farspan.jobs.protocol import (
     Submission,
     VersionName,
 )
-from farspan.jobs.state import Delivery, Drop
-from farspan.rows.api import Meant
+from farspan.jobs.state import Delivery
+from farspan.rows.api import Dataset, Meant
 from farspan.specs import ModelSpec
 from farspan.steady import Instant
 from farspan.versions.api import Choice, Loss, Settlement
@@ -30,37 +31,41 @@ class Create(Struct, tag=True):
     """`Declare` for this site's own admin, unless the dataset is being deleted."""
 
     model: Model
-    dataset: str  # as in `Jobs.dropped`
+    dataset: str  # its `dataset_key`
+    drop_key: str = ""
 
 
-class Claim(Struct, tag=True):
-    """At a dataset's owner: another site has created a model on it."""
+class CloseDataset(Struct, tag=True):
+    """Take no more rows or models for a dataset that is to be deleted, unless a model uses it."""
 
-    model: Model
-    dataset: str  # as in `Jobs.dropped`
-
-
-class DropDataset(Struct, tag=True):
-    """At the owner: let no model use a dataset from now on, unless one does."""
-
-    name: str
-    dataset: str  # as in `Jobs.dropped`
-    began: tuple[str, Instant] | None = None  # with its key in `Jobs.drops`
-    void: tuple[str, ...] = ()  # the ids of claims whose models their homes have given up
+    site: str  # this one
+    dataset: Dataset
+    id: int | None = None  # of the owner's closing; None at the owner
+    spares_models: bool = False  # they use another dataset, which has its name here
 
 
-class KeepDrop(Struct, tag=True):
-    """Keep the owner's record of a deletion, which a site that is away may need after it."""
+class NoteClosed(Struct, tag=True):
+    """At the owner: another site has closed the dataset."""
 
-    key: str  # in `Jobs.drops`
-    drop: Drop
+    dataset: Dataset
+    id: int
+    site: str
 
 
-class NoteRepeat(Struct, tag=True):
-    """This site confirms rows of a dataset again that it already has."""
+class ReopenDataset(Struct, tag=True):
+    """At the owner: give a deletion up, unless it is decided."""
 
-    dataset: str
-    proposed: Instant
+    dataset: Dataset
+    reason: str
+    id: int | None = None  # None: whichever is under way
+
+
+class DecideDeletion(Struct, tag=True):
+    """At the owner: delete a dataset for good, unless that was given up or a model has come."""
+
+    dataset: Dataset
+    id: int
+    peers: list[str]
 
 
 class Obey(Struct, tag=True):
@@ -336,6 +341,10 @@ class Close(_OnJob):
 Command = (
     Declare
     | Create
+    | CloseDataset
+    | NoteClosed
+    | ReopenDataset
+    | DecideDeletion
     | Claim
     | DropDataset
     | KeepDrop

@@ -1,19 +1,16 @@
-"""Deletes a model or dataset here, and obeys the deletions that other sites' views show."""
+"""An admin's deletion of a model or dataset: of every site's, or of this site's own copy."""
 
 import contextlib
 
 from farspan.concurrency import wait_at_most
 from farspan.errors import Conflict, Forbidden, NotReady, Unavailable
-from farspan.jobs import model_rules
-from farspan.jobs.agreement import check_wanted, forked_sites
-from farspan.jobs.claims import Claims, void_claims
-from farspan.jobs.commands import Ask, Delete, Disown, DropDataset, Forfeit, Obey
-from farspan.jobs.membership import View
-from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, SiteServices
-from farspan.jobs.state import dataset_key, drop_key, topic
-from farspan.jobs.unseen import Unseen, await_obedience, check_unused
+from farspan.jobs import closings, model_rules
+from farspan.jobs.agreement import forked_sites
+from farspan.jobs.commands import Ask, Delete, Disown, Forfeit
+from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
+from farspan.jobs.state import topic
+from farspan.jobs.tombstones import drop_versions
 from farspan.rows.api import Dataset
-from farspan.rows.commands import datasets
 from farspan.specs import Name
 from farspan.transport import attempts
 from farspan.transport.api import Method
@@ -35,7 +32,7 @@ async def delete_model(site: SiteServices, name: str) -> None:
         await wait_at_most(site.host.log.until(lambda: not _is_closing(site, name)), CLOSING_WAIT_S)
         if not apart and await _is_shared(site, "model", name, model.id):
             _check_is_no_repeat(site, "model", name)
-            disputed = _rejecting(site, "model", name)
+            disputed = site.rejecting("model", name)
             await site.propose(Delete(model))
             if disputed:  # they have another, which this site should now take
                 await site.propose(Ask(site.peers))
@@ -43,13 +40,15 @@ async def delete_model(site: SiteServices, name: str) -> None:
             model_rules.check_idle(site.state, name)
             await site.versions.drop_model(name, model.id)  # before another can have the name
             await site.propose(Disown("model", name, _to_ask(site), wholly=True))
-    await _drop_versions(site)
+    await drop_versions(site)
 
 
 async def delete_dataset(site: SiteServices, name: str) -> Dataset:
     await site.rows.store.reserves.release_where_full()  # its first entries need room too
     await site.host.log.sync()
     await site.settle()
+    if not site.rows.has_dataset(name) and (deleted := site.state.last_deleted(name)):
+        return deleted  # by an earlier run, which may have ended before the last site had agreed
     dataset = site.rows.dataset(name)
     for model in site.state.apart:  # its versions would be read under the next one's names
         if site.state.model(model).spec.dataset == name:
@@ -68,15 +67,7 @@ async def delete_dataset(site: SiteServices, name: str) -> Dataset:
         sources, everywhere = forked_sites(site, name) or _to_ask(site), shared and not forked
     if everywhere:
         _check_is_no_repeat(site, "dataset", name)
-        disputed = _rejecting(site, "dataset", name)
-        await check_unused(site, dataset)
-        void = await void_claims(site, name)
-        began = drop_key(dataset), site.host.steady()
-        await site.propose(DropDataset(name, dataset_key(dataset), began, void))
-        await site.rows.delete(name, dataset.generation + 1, id=dataset.id)
-        if disputed:
-            await site.propose(Ask(site.peers))
-        await await_obedience(site, dataset)
+        await closings.delete_everywhere(site, dataset)
     else:
         if forked and site.rows.last_change_us(name) and site.name in site.sites:
             await site.propose(Forfeit(site.name))
@@ -109,11 +100,6 @@ async def _owner_sees_a_fork(site: SiteServices, dataset: Dataset) -> bool:
     return False
 
 
-def _rejecting(site: SiteServices, kind: str, name: str) -> list[str]:
-    answers = site.deliveries(kind, name)
-    return [peer for peer in site.peers if peer in answers and answers[peer].conflict]
-
-
 def _to_ask(site: SiteServices) -> list[str]:
     return site.peers if site.name in site.sites else []
 
@@ -137,7 +123,7 @@ async def _is_shared(site: SiteServices, kind: str, name: str, own_id: str) -> b
     await wait_at_most(site.host.log.until(lambda: not silent()), ANSWER_WAIT_S)
     if silent():
         raise NotReady(f"site {', '.join(silent())} has yet to answer the declaration of {name}")
-    rejecting, forked = _rejecting(site, kind, name), kind == "dataset" and forked_sites(site, name)
+    rejecting, forked = site.rejecting(kind, name), kind == "dataset" and forked_sites(site, name)
     if rejecting and rejecting != site.peers and not (own_id or forked):  # it would go by name
         raise Conflict(
             f"site {', '.join(rejecting)} has another {kind} named {name}; delete it there, and "
@@ -146,35 +132,11 @@ async def _is_shared(site: SiteServices, kind: str, name: str, own_id: str) -> b
     return not rejecting or rejecting != site.peers
 
 
-def _stale_versions(site: SiteServices) -> list[tuple[str, str, int | None]]:
-    """The name and id of each deleted model that has versions here, and if some stay, the first."""
-    state, stale = site.state, list[tuple[str, str, int | None]]()
-    for name, model_id in site.versions.model_ids().items():
-        model, first_version = state.models.get(name), state.first_versions.get(name, 1)
-        if model.id != model_id if model else model_id in state.deleted_ids.get(name, ()):
-            stale.append((name, model_id, None))
-        elif not model_id and site.versions.has_any_before(name, first_version):
-            stale.append((name, model_id, first_version))
-    return stale
-
-
-async def _drop_versions(site: SiteServices) -> None:
-    for name, model_id, first_version in _stale_versions(site):
-        if first_version is None:
-            await site.versions.drop_model(name, model_id)
-        else:
-            await site.versions.drop_before(name, first_version)
-
-
-class Deletions:
-    """Runs on the leader."""
+class Forks:
+    """The leader asks and answers."""
 
     def __init__(self, site: SiteServices) -> None:
         self._site = site
-        self._unseen = Unseen(site)
-        Claims(site)
-        site.host.log.while_leader("jobs.drop_deleted", self._run)
-        site.rows.check_wanted = lambda dataset: check_wanted(site, dataset)
         site.host.rpc.serve(FORK, self._ask_owner)
         site.serve(FORK, self._has_forked)
 
@@ -185,61 +147,3 @@ class Deletions:
     async def _has_forked(self, peer: str, name: str) -> bool:
         """Only an owner forks a catalogue, so its own counts once it has taken another site's."""
         return name in self._site.state.retaken and peer in forked_sites(self._site, name)
-
-    async def drop_versions(self) -> None:
-        await _drop_versions(self._site)
-
-    async def _run(self) -> None:
-        site = self._site
-        while True:
-            await site.host.log.until(lambda: self._news() or _stale_versions(site))
-            for view in filter(self._deletes_models, self._trusted()):
-                await site.propose(Obey(view.deleted_models, view.first_versions))
-            await self.drop_versions()
-            due = {each for view in self._trusted() for each in self._new_datasets(view)}
-            if not all([await self._obey(*each) for each in sorted(due)]):
-                await self._unseen.backoff.wait(RETRY_S)
-
-    async def _obey(self, name: str, dataset_id: str, first_generation: int) -> bool:
-        """False if it has to wait."""
-        rows = self._site.rows
-        ledger = rows.store.state.ledgers.get(name)
-        seen_us = ledger.clock_us if ledger else None
-        delete = datasets.Delete(name, first_generation, True, dataset_id, seen_us)
-        try:
-            await rows.store.reserves.release_where_full()
-            if ledger and not ledger.apart and delete.covers(ledger.dataset):
-                await self._unseen.report(ledger.dataset)
-                await self._unseen.copy_record(ledger.dataset)
-            await rows.store.table.propose(delete)
-        except Unavailable:
-            return False
-        return True
-
-    def _trusted(self) -> list[View]:
-        """The views that may delete."""
-        return [self._site.state.membership.heard[peer] for peer in self._site.vouched()]
-
-    def _news(self) -> bool:
-        """Whether a view has a deletion that this site has yet to obey."""
-        return any(self._deletes_models(v) or self._new_datasets(v) for v in self._trusted())
-
-    def _deletes_models(self, view: View) -> bool:
-        state, ids = self._site.state, view.deleted_models.items()
-        firsts = [each for each in view.first_versions.items() if each[0] not in state.apart]
-        by_id = any(set(each).difference(state.deleted_ids.get(name, ())) for name, each in ids)
-        return by_id or any(first > state.first_versions.get(name, 1) for name, first in firsts)
-
-    def _new_datasets(self, view: View) -> list[tuple[str, str, int]]:
-        """Names, each with an id, or if that is empty, with the first generation that stays."""
-        known = self._site.rows.store.state.deletion
-        return [
-            (name, dataset_id, 0)
-            for name, ids in view.deleted_datasets.items()
-            for dataset_id in ids
-            if dataset_id not in known(name).ids
-        ] + [
-            (name, "", first)
-            for name, first in view.first_generations.items()
-            if first > known(name).first_generation
-        ]

@@ -97,8 +97,7 @@ class HistorySync:
         state, confirmed = site.state, (seals, [each() for each in site.host.log.confirmed])
         paid_job = site.engine.budget.enforced and next(reversed(state.closed), None)
         models, losses = dict(state.models), state.history.losses
-        repeats = dict(state.repeats)
-        return datasets, repeats, confirmed, models, paid_job, losses, self._view_for(peer)
+        return datasets, confirmed, models, paid_job, losses, self._view_for(peer)
 
     def _has_untold_rows(self, peer: str) -> bool:
         rows, told_us = self._site.rows, self._site.state.history.told_to(peer).confirmed.time_us

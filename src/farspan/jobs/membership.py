@@ -26,7 +26,8 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
     founded: bool = False  # if not, `sites` is only what its configuration lists
     changes: tuple[AgreedChange, ...] = ()
     consents: tuple[Consent, ...] = ()  # its own
-    revision: Mark = Mark()  # of the consents
+    closings: dict[str, int] = field(default_factory=dict)  # its own: the ids, by `drop_key`
+    revision: Mark = Mark()  # of the consents and closings
     first_versions: dict[Name, int] = field(default_factory=dict)  # as in the jobs table
     first_generations: dict[Name, int] = field(default_factory=dict)  # as in the rows table
     deleted_models: dict[Name, tuple[str, ...]] = field(default_factory=dict)  # their ids

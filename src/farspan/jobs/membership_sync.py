@@ -10,10 +10,11 @@ from farspan.errors import FarspanError
 from farspan.failpoints import failpoint
 from farspan.jobs.api import SiteChange
 from farspan.jobs.commands import HearView
-from farspan.jobs.deletion import Deletions
 from farspan.jobs.history import Mark
 from farspan.jobs.membership import View, added_with
 from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
+from farspan.jobs.state import drop_key
+from farspan.jobs.tombstones import Tombstones, drop_versions
 from farspan.transport.api import Method
 
 VIEW: Method[View, View] = Method("jobs.view", View, View)
@@ -28,7 +29,7 @@ class MembershipSync:
         self._site = site
         site.border.serve(VIEW, self._answer)  # also to sites that are not members, so they know
         site.host.rpc.serve(SHOW, self._show)
-        self._deletions = Deletions(site)
+        Tombstones(site)
         self._hearing = asyncio.Lock()
 
     def view(self) -> View:
@@ -38,6 +39,7 @@ class MembershipSync:
             founded=state.membership.sites is not None,
             changes=state.membership.changes,
             consents=state.membership.consents,
+            closings={drop_key(each.dataset): each.id for each in self._site.own_closings()},
             revision=Mark(state.history.epoch, state.membership.revised_us),
             first_versions=dict(state.first_versions),
             first_generations=self._site.rows.first_generations(),
@@ -114,7 +116,7 @@ class MembershipSync:
 
     async def _leave_the_past(self, joining: tuple[str, ...]) -> None:
         site = self._site
-        await self._deletions.drop_versions()
+        await drop_versions(site)
         for name, model_id in site.versions.model_ids().items():
             if name not in site.state.models:
                 await site.versions.drop_model(name, model_id)

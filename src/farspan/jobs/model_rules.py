@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from farspan.errors import Conflict, NotReady, TooLarge, Unavailable
 from farspan.jobs.api import Model
+from farspan.jobs.commands import Create
 from farspan.jobs.protocol import Inventory
 from farspan.jobs.state import Jobs, topic
 from farspan.specs import ModelSpec
@@ -58,49 +59,17 @@ def _check_deletion_heard(state: Jobs, model: Model) -> None:
         raise Unavailable(f"this site has yet to hear that model {name} was deleted")
 
 
-def _check_not_dropped(state: Jobs, spec: ModelSpec, dataset: str) -> None:
-    if state.dropped.get(spec.dataset) == dataset:
+def create(state: Jobs, command: Create) -> None:
+    model, spec = command.model, command.model.spec
+    closing = state.closings.get(command.drop_key)
+    if (closing and not closing.refusal) or state.dropped.get(spec.dataset) == command.dataset:
         raise Conflict(
-            f"dataset {spec.dataset} is being deleted; if that was cut short, run "
-            "`farspan dataset delete` again"
+            f"dataset {spec.dataset} is being deleted; see `farspan status` at its owner"
         )
-
-
-def claim(state: Jobs, model: Model, dataset: str) -> None:
-    _check_not_dropped(state, model.spec, dataset)
-    if not state.shares(model.spec.name, model.id):
-        state.claims[model.id] = model
-    if len(state.claims) > MAX_MODELS:  # only those of rejected models add up
-        del state.claims[next(iter(state.claims))]
-
-
-def open_claims(state: Jobs, dataset: str) -> list[Model]:
-    """The models that other sites may have on a dataset, and have not delivered."""
-    claims = (model for model in state.claims.values() if model.spec.dataset == dataset)
-    retired = state.membership.retired()
-    return [model for model in claims if model.home not in retired and not state.is_deleted(model)]
-
-
-def create(state: Jobs, model: Model, dataset: str) -> None:
-    spec = model.spec
-    _check_not_dropped(state, spec, dataset)
     if spec.name in state.apart:
         raise Conflict(f"this site cannot declare model {spec.name}: {apart_words(spec.name)}")
     known = state.models.get(spec.name)
     declare(state, known if known and known.spec == spec and known.is_like(model) else model)
-
-
-def drop_dataset(state: Jobs, name: str, dataset: str, void: tuple[str, ...]) -> None:
-    users = {m for m, model in state.models.items() if model.spec.dataset == name}
-    if users := users.difference(state.apart):
-        raise Conflict(f"model {', '.join(sorted(users))} uses dataset {name}; delete that first")
-    for model in open_claims(state, name):
-        if model.id not in void:
-            raise Conflict(
-                f"site {model.home} is creating model {model.spec.name} on dataset {name}"
-            )
-    state.claims = {i: model for i, model in state.claims.items() if model.spec.dataset != name}
-    state.dropped[name] = dataset
 
 
 def revise(state: Jobs, model: Model, spec: ModelSpec) -> None:
@@ -174,7 +143,7 @@ def disown(state: Jobs, name: str) -> None:
 def unlearn(state: Jobs) -> None:
     """What a site deleted on its own is nobody else's."""
     state.closed = {name: job for name, job in state.closed.items() if not state.deleted(job)}
-    state.first_versions, state.deleted_ids, state.dropped = {}, {}, {}
+    state.first_versions, state.deleted_ids, state.dropped, state.closings = {}, {}, {}, {}
 
 
 def set_apart(state: Jobs, homes: tuple[str, ...]) -> None:

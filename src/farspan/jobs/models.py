@@ -6,10 +6,9 @@ import msgspec
 
 from farspan.errors import BadInput, Conflict, Forbidden
 from farspan.jobs.api import LIMITS, Model
-from farspan.jobs.claims import claim
-from farspan.jobs.commands import Create, Delete, Revise
+from farspan.jobs.commands import Create, Revise
 from farspan.jobs.site import SiteServices
-from farspan.jobs.state import dataset_key
+from farspan.jobs.state import dataset_key, drop_key
 from farspan.rows.commands.datasets import apart_words
 from farspan.specs import ModelSpec, new_id
 
@@ -39,17 +38,7 @@ async def create_model(site: SiteServices, spec: ModelSpec) -> None:
                 f"model {spec.name} exists with {limits}; `farspan model set` at its home, site "
                 f"{known.home}, changes its limits"
             )
-    owner = state.membership.successor(dataset.owner)
-    delivery = site.deliveries("model", spec.name).get(owner)
-    await site.propose(Create(model, dataset_key(dataset)))
-    created = site.state.model(spec.name)
-    if created.home == site.name and (not delivery or delivery.conflict):
-        try:
-            await claim(site, created, dataset)
-        except Conflict:
-            if not known:
-                await site.propose(Delete(created))
-            raise
+    await site.propose(Create(model, dataset_key(dataset), drop_key(dataset)))
 
 
 async def set_limits(site: SiteServices, name: str, limits: dict[str, Any]) -> None:

@@ -11,13 +11,13 @@ from msgspec import Meta
 from farspan.border.service import Border
 from farspan.concurrency import wait_at_most
 from farspan.errors import Conflict, Unavailable
-from farspan.jobs import repair
+from farspan.jobs import closings, repair
 from farspan.jobs.admission import Admission
 from farspan.jobs.api import MAX_WAIT_S, Finding, JobRequest, JobStatus, Prediction, Why
 from farspan.jobs.catch_up import CatchingUp
 from farspan.jobs.choices import Choices
 from farspan.jobs.declarations import Declarations
-from farspan.jobs.deletion import delete_dataset, delete_model
+from farspan.jobs.deletion import Forks, delete_dataset, delete_model
 from farspan.jobs.erasure_days import ErasureDays
 from farspan.jobs.extension import Extensions
 from farspan.jobs.inspector import Inspector
@@ -73,6 +73,8 @@ class JobService:
         Renewal(site)
         Rivals(site)
         Choices(site)
+        closings.Closings(site)
+        Forks(site)
         repair.serve(site)
         versions.track_jobs(self._parents)
         host.keep_running("jobs.sweep", self._keep_swept)
@@ -90,6 +92,7 @@ class JobService:
         route("PATCH", "/v1/models/{model}", "admin", self._set_limits)
         route("DELETE", "/v1/models/{model}", "admin", self._delete_model)
         route("DELETE", "/v1/datasets/{dataset}", "admin", self._delete_dataset)
+        route("POST", "/v1/datasets/{dataset}/reopen", "admin", self._reopen_dataset)
         route("GET", "/v1/datasets/{dataset}/spread", ANY_CLIENT, self._get_spread)
         route("POST", "/v1/plans", "submitter", self._dry_run)
         route("GET", "/v1/jobs", "submitter", self._list_jobs)
@@ -151,6 +154,9 @@ class JobService:
 
     async def _delete_dataset(self, request: web.Request) -> web.Response:
         return json_response(await delete_dataset(self._site, path_name(request, "dataset")))
+
+    async def _reopen_dataset(self, request: web.Request) -> web.Response:
+        return json_response(await closings.withdraw(self._site, path_name(request, "dataset")))
 
     async def _list_models(self, _request: web.Request) -> web.Response:
         await self._host.log.sync()

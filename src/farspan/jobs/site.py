@@ -19,9 +19,8 @@ from farspan.jobs.api import JobRequest
 from farspan.jobs.clocks import Clocks
 from farspan.jobs.commands import Command
 from farspan.jobs.protocol import Capacity, Link
-from farspan.jobs.state import Delivery, Jobs, topic
+from farspan.jobs.state import Closing, Delivery, Jobs, topic
 from farspan.jobs.transitions import apply
-from farspan.rows.api import Dataset
 from farspan.rows.service import RowService
 from farspan.runtime.order import Order, Progress
 from farspan.sitelog.api import Hardware
@@ -74,7 +73,6 @@ class SiteServices:
         self._table = host.log.table("jobs", Jobs, Command, Jobs(), apply)
         rows.catalogues.before_declaring = self.settle
         rows.open_loss = self._open_loss
-        rows.catalogues.before_loading = self._await_owner
         self._started: tuple[int, float] | None = None
         host.keep_running("jobs.note_start", self._note_start)
         border.members = lambda: self.sites
@@ -105,25 +103,14 @@ class SiteServices:
 
     async def await_check(self) -> None:
         """Just after a start, give the other sites a moment to show that this one is behind."""
-        log, (since_us, since_s) = self.host.log, self.started()
+        wait_s = max(0.0, self.started()[1] + SETTLING_S - monotonic())
+        await wait_at_most(self.host.log.until(lambda: not self.unchecked_by()), wait_s)
 
-        def checked() -> bool:
-            marks = (self.state.history.told_to(peer).confirmed for peer in self.peers)
-            return self.name not in self.sites or all(mark.time_us > since_us for mark in marks)
-
-        await wait_at_most(log.until(checked), max(0.0, since_s + SETTLING_S - monotonic()))
-
-    async def _await_owner(self, dataset: Dataset) -> None:
-        """A site that has just come back gives the owner a moment to show a deletion."""
-        log, (_, since_s) = self.host.log, self.started()
-
-        def heard() -> bool:
-            """A mark follows a trade of views. A view that came unasked may be an old one."""
-            mark = self.state.history.told_to(dataset.owner).confirmed
-            return dataset.owner not in self.peers or mark.time_us > log.stored_time_us
-
-        if log.site_was_down and not heard():
-            await wait_at_most(log.until(heard), max(0.0, since_s + SETTLING_S - monotonic()))
+    def unchecked_by(self) -> list[str]:
+        """The sites that have not compared this one's past with their memory since its start."""
+        since_us, history = self.started()[0], self.state.history
+        peers = self.peers if self.name in self.sites else []
+        return [peer for peer in peers if history.told_to(peer).confirmed.time_us <= since_us]
 
     async def settle(self) -> None:
         """Before a declaration or deletion: catch up, and raise NotReady if a loss needs that."""
@@ -201,6 +188,21 @@ class SiteServices:
         answers = self.state.deliveries.get(topic(kind, name), {}).items()
         own = self.identity(kind, name)
         return {peer: answer for peer, answer in answers if (answer.generation, answer.id) == own}
+
+    def own_closings(self) -> list[Closing]:
+        """This site's deletions of datasets, until they are refused or its rows have gone."""
+        owned = (d for d in self.rows.datasets() if self.identity("dataset", d.name))
+        return [each for each in map(self.state.closing, owned) if each and each.own]
+
+    def awaited_by(self, closing: Closing) -> list[str]:
+        """The sites that have yet to agree, or to show that the closing is not from a backup."""
+        unchecked = self.unchecked_by()
+        return [peer for peer in self.peers if peer not in closing.closed or peer in unchecked]
+
+    def rejecting(self, kind: str, name: str) -> list[str]:
+        """The sites that have something else under the name of this site's declaration."""
+        answers = self.deliveries(kind, name)
+        return [peer for peer in self.peers if peer in answers and answers[peer].conflict]
 
     def serve(
         self,

@@ -71,11 +71,15 @@ class Delivery(Struct, frozen=True):
     id: str = ""  # likewise
 
 
-class Drop(Struct, frozen=True):
-    """When an owner deleted a dataset."""
+class Closing(Struct):
+    """A dataset that takes no rows and no model here, because its owner is deleting it."""
 
-    began: Instant
-    heard_us: dict[str, int]  # by site: how far its log was known to have got
+    dataset: Dataset
+    id: int  # the time of the owner's entry, which tells it from a deletion that was withdrawn
+    own: bool  # this site is that owner. Only it has the rest.
+    closed: list[str] = []  # the other sites that have agreed
+    decided: bool = False  # for good
+    refusal: str = ""  # why it has ended instead
 
 
 class Jobs(Struct):
@@ -91,10 +95,9 @@ class Jobs(Struct):
     membership: Membership = field(default_factory=Membership)
     first_versions: dict[str, int] = field(default_factory=dict)  # of deleted models without ids
     deleted_ids: dict[str, tuple[str, ...]] = field(default_factory=dict)  # by name, oldest first
-    dropped: dict[str, str] = field(default_factory=dict)  # by name: the last deleted `dataset_key`
-    claims: dict[str, Model] = field(default_factory=dict)  # by id: announced, and not yet here
-    drops: dict[str, Drop] = field(default_factory=dict)  # by `drop_key`, oldest first
-    repeats: dict[str, tuple[int, Instant]] = field(default_factory=dict)  # by dataset: the last
+    closings: dict[str, Closing] = field(default_factory=dict)  # by `drop_key`, oldest first
+    dropped: dict[str, str] = field(default_factory=dict)  # only for `old_deletions`
+    claims: dict[str, Model] = field(default_factory=dict)  # likewise
     apart: list[str] = field(default_factory=list)  # the models from before this site joined
     # Given up since its last loss: datasets by name, and models by `topic`.
     retaken: list[str] = field(default_factory=list)
@@ -139,6 +142,16 @@ class Jobs(Struct):
     def shares(self, name: str, model_id: str) -> bool:
         """Whether the name stands for that model here, and the federation has a part in it."""
         return name in self.models and self.models[name].id == model_id and name not in self.apart
+
+    def closing(self, dataset: Dataset) -> Closing | None:
+        """None while the dataset is open."""
+        closing = self.closings.get(drop_key(dataset))
+        return closing if closing and not closing.refusal else None
+
+    def last_deleted(self, name: str) -> Dataset | None:
+        """The last dataset of the name that this site has deleted everywhere."""
+        decided = [each.dataset for each in self.closings.values() if each.decided]
+        return next((dataset for dataset in reversed(decided) if dataset.name == name), None)
 
     def ask(self, peers: list[str]) -> None:
         self.unasked, self.askings = peers, self.askings + 1

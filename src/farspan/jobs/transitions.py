@@ -3,24 +3,24 @@
 from msgspec.structs import replace
 
 from farspan.errors import Conflict, NotReady, Refused
-from farspan.jobs import model_rules
+from farspan.jobs import closing_rules, model_rules, old_deletions
 from farspan.jobs.api import Account, AgreedChange
 from farspan.jobs.commands import (
     Accept,
     Ask,
     CatchUp,
     CheckMark,
-    Claim,
     Close,
+    CloseDataset,
     Command,
     Create,
     Date,
     Decide,
+    DecideDeletion,
     Declare,
     Delete,
     Delivered,
     Disown,
-    DropDataset,
     Fetched,
     FixPlan,
     Follow,
@@ -31,9 +31,8 @@ from farspan.jobs.commands import (
     HearView,
     HoldChoices,
     KeepBlocks,
-    KeepDrop,
     Measured,
-    NoteRepeat,
+    NoteClosed,
     Obey,
     OfferMark,
     Promise,
@@ -43,25 +42,26 @@ from farspan.jobs.commands import (
     Redeliver,
     Reinstate,
     Reopen,
+    ReopenDataset,
     Restored,
     Revise,
     Settle,
     Withdraw,
     WithdrawConsent,
 )
+from farspan.jobs.old_deletions import Claim, DropDataset, KeepDrop, NoteRepeat
 from farspan.jobs.protocol import (
     Definition,
     Directive,
     Outcome,
 )
-from farspan.jobs.state import Drop, Job, Jobs, topic
+from farspan.jobs.state import Job, Jobs, topic
 from farspan.rows.api import Meant
 from farspan.sitelog.table import Entry
 from farspan.versions.api import Loss
 
 MAX_OPEN = 256  # with ended jobs, which stay open until every site has heard
 KEPT_JOBS = 1000  # closed jobs that a site remembers
-KEPT_DROPS = 1000
 
 
 def apply(state: Jobs, command: Command, entry: Entry) -> None:
@@ -69,7 +69,7 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
     match command:
         case Declare(model) | Create(model):
             if isinstance(command, Create):
-                model_rules.create(state, model, command.dataset)
+                model_rules.create(state, command)
             else:
                 model_rules.declare(state, model)
             state.deliveries.pop(topic("model", model.spec.name), None)
@@ -82,17 +82,16 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             for key, answers in state.deliveries.items():
                 if site in answers and (answers[site].conflict or key.startswith("dataset/")):
                     del answers[site]
-        case Claim(model, dataset):
-            model_rules.claim(state, model, dataset)
-        case DropDataset(name, dataset, began, void):
-            model_rules.drop_dataset(state, name, dataset, void)
-            if began:
-                heard_us = {peer: each.mark.time_us for peer, each in state.history.heard.items()}
-                _keep_drop(state, began[0], Drop(began[1], heard_us))
-        case KeepDrop(key, drop):
-            _keep_drop(state, key, drop)
-        case NoteRepeat(dataset, proposed):
-            state.repeats[dataset] = entry.time_us, proposed
+        case CloseDataset():
+            closing_rules.close(state, command, entry.time_us)
+        case NoteClosed():
+            closing_rules.note_closed(state, command)
+        case ReopenDataset():
+            closing_rules.reopen(state, command, entry.time_us)
+        case DecideDeletion():
+            closing_rules.decide(state, command, entry.time_us)
+        case Claim() | DropDataset() | KeepDrop() | NoteRepeat():
+            old_deletions.apply(state, command)
         case Obey(deleted_ids, first_versions):
             for name, ids in deleted_ids.items():
                 model_rules.forget(state, name, ids)
@@ -156,6 +155,7 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
                 state.offered[model][peer] = [other for other in kept if other != version]
         case GiveConsent() | HearView():
             _change_sites(state, command, entry)
+            closing_rules.follow_owners(state)
         case WithdrawConsent(change):
             state.membership.withdraw(change, entry.time_us)
         case Disown(kind, name, peers, wholly):
@@ -178,12 +178,6 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             _advance(job, command)
 
 
-def _keep_drop(state: Jobs, key: str, drop: Drop) -> None:
-    state.drops[key] = drop
-    if len(state.drops) > KEPT_DROPS:
-        del state.drops[next(iter(state.drops))]
-
-
 def _follow_loss(
     state: Jobs, peers: list[str], backup_us: int, forgets: bool, entry: Entry
 ) -> None:
@@ -191,6 +185,7 @@ def _follow_loss(
     state.deliveries.clear()
     state.retaken.clear()
     state.offered.clear()
+    closing_rules.follow_loss(state, entry.time_us)
     for peer, view in state.membership.heard.items() if forgets else ():
         state.membership.heard[peer] = replace(view, consents=())
     for consent in state.membership.consents:
