@@ -6,5 +6,5 @@
 
 **Cause.** A restore is dated by the site's time at the backup's last mark. Nothing in the backup shows that this time was wrong.
 
-**Open.** Other sites could date the marks that they remember by their own clocks. That has not been tried. `tests/known/test_restore_dates.py` shows the fault.
+**A limit.** Other sites could date the marks by their own clocks, but a lone site has none, and all may leap together. So nothing rests on the date any more: a [restore](backup.md) lists the loads that the site has.
 The test that failed now waits for a mark with the true time, as it meant to.

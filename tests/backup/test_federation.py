@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from farspan import failpoints
+from farspan import disk, failpoints
 from farspan.client.audit import AuditClient
 from farspan.errors import Conflict, Refused
 from farspan.jobs import restores
@@ -124,10 +124,14 @@ async def test_no_clock_decides_what_a_restore_has(stage, store):
 
     set_clocks(600)
     await stage.put("b", "leapt")
-    await backups(stage, "b").back_up(store)
+    leapt = (await backups(stage, "b").back_up(store)).backup
     set_clocks(0)
     await stage.put("b", "kept")
     newest = (await backups(stage, "b").back_up(store)).backup
+    await wipe(stage, "b")
+    await backups(stage, "b").restore(store, backup=leapt.name)
+    assert await stage.rows["b"].receipt("d", "leapt")
+    assert not await stage.rows["b"].receipt("d", "kept")
     await wipe(stage, "b")
     assert (await backups(stage, "b").restore(store)).backup == newest
     await resume(stage, "b")
@@ -169,3 +173,23 @@ async def test_folders_that_are_moved_at_once_and_adopted_are_no_restore(stage):
     await stage.start("b")
     manifest = await stage.commit("j")
     assert (manifest.losses, manifest.solution.rows) == ([], len(SITES))
+
+
+@on_stage()
+async def test_moving_full_disks_one_node_at_a_time_is_no_restore(stage, monkeypatch):
+    site = stage.cluster["b"]
+    await asyncio.gather(stage.stop("a"), stage.stop("c"))
+    monkeypatch.setattr(disk.Reserve, "release_if_full", lambda _self: None)  # it is used up
+    monkeypatch.setattr(disk, "_released", roomy := set())
+    failpoints.arm(failpoints.Faults(levels={"disk.full": 1}))
+    for node in site.nodes:
+        await site.stop(node)
+        folder = site.data_dir(node)
+        shutil.copytree(folder.rename(folder.with_suffix(".full")), folder)
+        roomy.add(folder)
+        restores.adopt(folder)
+        await site.start(node)
+    for node in site.nodes:
+        await eventually(lambda: site.hosts[node].log.caught_up, 60)  # noqa: B023
+        await eventually(lambda: not site.services[node].jobs.site.may_be_restored(), 60)  # noqa: B023
+    assert not stage.table("b").history.losses

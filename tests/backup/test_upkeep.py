@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from farspan import failpoints
-from farspan.backup.manifest import expired
+from farspan.backup.manifest import Item, expired
 from farspan.backup.transfer import Transfer
 from farspan.errors import BadInput, NotReady
 from farspan.rows.compaction import SMALL_SEGMENTS
@@ -104,9 +104,9 @@ async def test_only_new_files_are_uploaded_also_after_a_restore(stage, store, mo
 async def test_pruning_takes_erased_rows_out_of_the_store(stage, store):
     first = await backups(stage, "b").back_up(store)
     (store / "b" / "files" / "notes.txt").write_text("not ours")
-    site = stage.services("b").jobs.backups.site
-    async with site.pins.pinned() as snapshot:
-        with_the_row = {f.item.file_name(site.table.state.secret) for f in snapshot.files}
+    services = stage.services("b")
+    secret, files = services.jobs.backups.site.table.state.secret, services.rows.store.state.files
+    with_the_row = {Item("rows", file.digest).file_name(secret) for file in files.values()}
     await stage.put("b", "kept")
     await stage.rows["b"].erase("d", ["first"], within_s=1)
     await eventually(lambda: stage.services("b").rows.holdings("d").erasures[0].done)

@@ -1,11 +1,9 @@
 """Open bugs of sites and jobs."""
 
 import asyncio
-import shutil
 
 import pytest
 
-from farspan import disk, failpoints
 from farspan.border.api import Purpose
 from tests.border.test_leases import ALLOWANCE, Accounts, gateway
 from tests.jobs.conftest import by_snapshot  # noqa: F401
@@ -40,26 +38,6 @@ def test_bytes_that_a_crashed_gateway_never_sent_do_not_count_against_the_cap():
         return gateway(table).affords(ALLOWANCE * 3 // 4, Purpose.MESSAGES)
 
     assert asyncio.run(crash_before_sending())
-
-
-@known("a copy is judged through the log, which cannot commit until most folders have moved")
-@on_stage()
-async def test_moving_full_disks_one_node_at_a_time_is_no_restore(stage, monkeypatch):
-    site = stage.cluster["b"]
-    await asyncio.gather(stage.stop("a"), stage.stop("c"))
-    monkeypatch.setattr(disk.Reserve, "release_if_full", lambda _self: None)  # it is used up
-    monkeypatch.setattr(disk, "_released", roomy := set())
-    failpoints.arm(failpoints.Faults(levels={"disk.full": 1}))
-    for node in site.nodes:
-        await site.stop(node)
-        folder = site.data_dir(node)
-        shutil.copytree(folder.rename(folder.with_suffix(".full")), folder)
-        roomy.add(folder)
-        await site.start(node)
-    for node in site.nodes:
-        await eventually(lambda: site.hosts[node].log.caught_up, 60)  # noqa: B023
-        await eventually(lambda: not site.services[node].jobs.site.may_be_restored(), 60)  # noqa: B023
-    assert not stage.table("b").history.losses
 
 
 @known("only the site's own log knows of it")

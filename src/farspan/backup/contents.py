@@ -17,12 +17,16 @@ class Stored(NamedTuple):
 
 def stored_files(rows: State, versions: Versions) -> Iterator[Stored]:
     for name, file in rows.files.items():
-        yield Stored(Item("rows", file.digest), name, dict(file.copies))
+        yield Stored(Item("rows", file.digest), name, file.copies)
     for held in versions.every():
         for digest, name, nodes in zip(
             held.manifest.digests, held.files(), held.holders, strict=True
         ):
             yield Stored(Item("version", digest), name, dict.fromkeys(nodes, name))
+
+
+def row_copies(rows: State) -> frozenset[str]:
+    return frozenset(copy for file in rows.files.values() for copy in file.copies.values())
 
 
 def version_jobs(versions: Versions) -> set[str]:

@@ -1,15 +1,14 @@
 """One attempt at a backup, on the leader: pin, upload, write the manifest, and prune."""
 
-import asyncio
 import hashlib
 import secrets
-from collections import Counter, defaultdict
+from collections import defaultdict
+from collections.abc import Mapping
 from contextlib import suppress
-from functools import partial
 
 from farspan.backup import keys
 from farspan.backup.api import BackupRequest, Progress, Report
-from farspan.backup.contents import Stored
+from farspan.backup.contents import stored_files
 from farspan.backup.manifest import KINDS, Body, Head, Item, Manifest, expired, next_name
 from farspan.backup.pins import Snapshot
 from farspan.backup.repository import FILES, MANIFESTS, Repository
@@ -17,10 +16,13 @@ from farspan.backup.site import Draw, Site
 from farspan.backup.transfer import GREET, THREADS, UPLOAD, Done, Task, is_intact, put
 from farspan.border.accounts import DAY_US
 from farspan.border.audit import FLUSH
-from farspan.concurrency import first_of, together_within
+from farspan.concurrency import first_of, together
 from farspan.errors import BadInput, FarspanError, NotFound, NotReady, Unavailable
 from farspan.failpoints import failpoint
 from farspan.sitelog.restoring import FROZEN
+
+Untried = dict[Item, dict[str, str]]
+"""The files to upload, each with the nodes that have not failed to, and their copies' names."""
 
 
 class Making:
@@ -106,7 +108,7 @@ class Making:
 
     async def _upload(self, snapshot: Snapshot) -> Body:
         self._progress.phase = "uploading"
-        await self._upload_files(snapshot.files)
+        await self._upload_files(snapshot)
         tables = {}
         for name, dump in snapshot.tables.items():
             digest = await self._run(hashlib.sha256, dump)
@@ -117,15 +119,9 @@ class Making:
         ledger = await self._upload_ledger()
         return Body(secret=self._secret, index=index, time_us=time_us, tables=tables, ledger=ledger)
 
-    async def _upload_files(self, files: list[Stored]) -> None:
+    async def _upload_files(self, snapshot: Snapshot) -> None:
         """Each goes from one of its holders, or from the next if that fails."""
-        untried: defaultdict[Item, dict[str, str]] = defaultdict(dict)
-        for each in files:
-            name = each.item.file_name(self._secret)
-            if name in self._stored and not self._request.verify:
-                self._needed[name] = self._stored[name]
-            else:
-                untried[each.item] |= each.copies
+        untried = await self._run(self._lacking, snapshot)
         self._progress.done_files, self._progress.total_files = 0, len(untried)
         causes: defaultdict[Item, list[str]] = defaultdict(list)
 
@@ -139,20 +135,36 @@ class Making:
                 self._progress.done_files += 1
 
         while untried:  # each round uses up one holder of every file
-            plan: defaultdict[str, list[Task]] = defaultdict(list)
-            live, load = set(self._host.log.live()), Counter[str]()
-            for item, copies in untried.items():
-                if not (holders := live.intersection(copies)):
-                    down = [f"node {node} is down" for node in copies]
-                    raise Unavailable(
-                        f"no node can upload a file that holds {KINDS[item.kind]}: "
-                        + ("; ".join(causes[item] + down) or "its copies are lost")
-                    )
-                load[node := min(holders, key=load.__getitem__)] += 1
-                stored = item.file_name(self._secret) in self._stored
-                plan[node].append(Task(item, copies.pop(node), stored))
+            plan = await self._run(self._plan, untried, set(self._host.log.live()), causes)
             location = self._repository.location
             await self._site.transfer.distribute(UPLOAD, location, self._secret, plan, note)
+
+    def _lacking(self, snapshot: Snapshot) -> Untried:
+        """Like `_plan`, it would hold up the event loop of a site with many files."""
+        parse, lacking = self._host.log.parse, Untried()
+        rows, versions = (parse(name, snapshot.tables[name]) for name in ("rows", "versions"))
+        for each in stored_files(rows, versions):
+            if each.item.file_name(self._secret) in self._stored and not self._request.verify:
+                self._note(each.item, 0)
+            else:
+                lacking.setdefault(each.item, {}).update(each.copies)
+        return lacking
+
+    def _plan(
+        self, untried: Untried, live: set[str], causes: Mapping[Item, list[str]]
+    ) -> dict[str, list[Task]]:
+        plan: dict[str, list[Task]] = {node: [] for node in live}
+        for item, copies in untried.items():
+            if not (holders := live.intersection(copies)):
+                why = causes.get(item, []) + [f"node {node} is down" for node in copies]
+                raise Unavailable(
+                    f"no node can upload a file that holds {KINDS[item.kind]}: "
+                    + ("; ".join(why) or "its copies are lost")
+                )
+            node = min(holders, key=lambda node: len(plan[node]))
+            stored = item.file_name(self._secret) in self._stored
+            plan[node].append(Task(item, copies.pop(node), stored))
+        return plan
 
     async def _upload_ledger(self) -> dict[str, Item]:
         """After the tables, so that it has the line of every message that they account for."""
@@ -218,6 +230,9 @@ class Making:
                 return old, [*notes, f"no file was pruned, because {error}"]
         await self._host.log.sync()  # a leader that was replaced learns so, and stops
         failpoint("backup.before_prune")
-        delete = partial(self._run, partial(repository.delete, FILES))
-        await together_within(asyncio.Semaphore(THREADS), delete, unused)
+        await together(self._delete(unused) for _ in range(THREADS))
         return old, notes
+
+    async def _delete(self, names: set[str]) -> None:
+        while names:
+            await self._run(self._repository.delete, FILES, names.pop())

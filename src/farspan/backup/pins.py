@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from farspan.backup.contents import Stored, stored_files, version_jobs
+from farspan.backup.contents import row_copies, version_jobs
 from farspan.errors import Unavailable
 from farspan.rows.service import RowService
 from farspan.rows.sweeper import Kept
@@ -24,7 +24,6 @@ class Snapshot(NamedTuple):
 
     entry: Entry
     tables: dict[str, bytes]
-    files: list[Stored]
 
 
 class Pin(Struct):
@@ -78,13 +77,11 @@ class Pins:
             if command.id == pin.id:
                 pin.id, pin.index, pin.copies, pin.jobs = "", 0, frozenset(), frozenset()
         elif command.id != pin.id:
-            files = list(stored_files(self._rows.store.state, self._versions.state))
-            of_rows = (each for each in files if each.item.kind == "rows")
             pin.id, pin.index = command.id, entry.index
-            pin.copies = frozenset(copy for each in of_rows for copy in each.copies.values())
+            pin.copies = row_copies(self._rows.store.state)
             pin.jobs = command.jobs | version_jobs(self._versions.state)
             if command.id == self._own:
-                self._snapshot = Snapshot(entry, self._log.dump(), files)
+                self._snapshot = Snapshot(entry, self._log.dump())
 
     async def _end_abandoned(self) -> None:
         """This node's once it is done with it, or that of an earlier leader."""

@@ -22,6 +22,7 @@ from farspan.errors import BadInput, Conflict, NotFound, Unavailable
 from farspan.exposure.books import Books
 from farspan.failpoints import failpoint
 from farspan.jobs.restores import begin_new_history
+from farspan.placement import Placement
 from farspan.sitelog import restoring
 from farspan.sitelog.table import Entry, Unreadable
 from farspan.transport.authority import AUTHORITY_FILE
@@ -30,6 +31,10 @@ ROUNDS = 8  # of spreading; each but the last has lost a node
 
 States = dict[str, Any]
 """The decoded tables, by name."""
+Processes = dict[str, int]
+"""Nodes, with their incarnations."""
+Written = set[tuple[str, int, str]]
+"""Copies, each after the node and incarnation that wrote it."""
 
 
 def _keep_exposure(books: dict[str, Books], later: dict[str, Books]) -> None:
@@ -162,9 +167,9 @@ class Restoring:
     async def _install(self, manifest: Manifest, body: Body, states: States) -> None:
         services, log, attempt = self._site.services, self._host.log, self._attempt
         epoch = services.rows.store.state.epoch  # it stands still, so nothing written is swept
-        files = list(contents.stored_files(states["rows"], states["versions"]))
+        files = await self._run(list, contents.stored_files(states["rows"], states["versions"]))
         holders, processes = await self._spread(files, body.secret, epoch)
-        contents.relocate(states["rows"], states["versions"], holders, epoch)
+        await self._run(contents.relocate, states["rows"], states["versions"], holders, epoch)
         self._progress.phase = "installing the tables"
         for segment, item in body.ledger.items():
             lines = await self._run(get, self._repository, body.secret, item)
@@ -181,18 +186,18 @@ class Restoring:
         await log.restoring.propose(restoring.Replace(attempt))
         failpoint("backup.after_replace")
 
-    def _processes(self) -> dict[str, int]:
+    def _processes(self) -> Processes:
         """The nodes that take copies. One that has restarted may have another disk."""
         log, store = self._host.log, self._site.services.rows.store
         return {node: log.node_info(node).incarnation for node in store.open_nodes()}
 
     async def _spread(
         self, files: list[Stored], secret: bytes, epoch: int
-    ) -> tuple[dict[str, list[str]], dict[str, int]]:
+    ) -> tuple[dict[str, list[str]], Processes]:
         """Every node fetches its own copies. Returns each file's holders, and their processes."""
         progress, placement = self._progress, self._host.log.placement()
         progress.phase = "copying files to the nodes"
-        written: set[tuple[str, int, str]] = set()  # node, its process, and the copy
+        written = Written()
         failed: dict[str, str] = {}
 
         def note(done: Done) -> None:
@@ -207,13 +212,7 @@ class Restoring:
             nodes = {node: run for node, run in self._processes().items() if node not in failed}
             if not placement.is_enough(placement.targets((), nodes)):
                 break
-            holders = {f.name: placement.targets((), _by_preference(f, nodes)) for f in files}
-            plan: defaultdict[str, list[Task]] = defaultdict(list)
-            for file in files:
-                for node in holders[file.name]:
-                    copy = contents.copy_name(file, node, epoch)
-                    if (node, nodes[node], copy) not in written:
-                        plan[node].append(Task(file.item, copy))
+            holders, plan = await self._run(_plan, files, placement, nodes, epoch, written)
             if not plan:
                 return holders, nodes
             progress.done_files, progress.total_files = 0, sum(map(len, plan.values()))
@@ -244,7 +243,21 @@ def _take_in(states: States, later: States) -> None:
         NEVER_UNDONE[name](states[name], later[name])
 
 
-def _by_preference(file: Stored, nodes: dict[str, int]) -> list[str]:
+def _plan(
+    files: list[Stored], placement: Placement, nodes: Processes, epoch: int, written: Written
+) -> tuple[dict[str, list[str]], dict[str, list[Task]]]:
+    """Each file's holders, and what each node has yet to fetch."""
+    holders = {file.name: placement.targets((), _by_preference(file, nodes)) for file in files}
+    plan: defaultdict[str, list[Task]] = defaultdict(list)
+    for file in files:
+        for node in holders[file.name]:
+            copy = contents.copy_name(file, node, epoch)
+            if (node, nodes[node], copy) not in written:
+                plan[node].append(Task(file.item, copy))
+    return holders, plan
+
+
+def _by_preference(file: Stored, nodes: Processes) -> list[str]:
     """By rendezvous hashing, so that the loss of a node moves only its own copies."""
     return sorted(nodes, key=lambda node: hashlib.sha256(f"{node} {file.name}".encode()).digest())
 

@@ -28,6 +28,7 @@ class Health(Struct, frozen=True, kw_only=True):
     arithmetic: str | None = None  # its fingerprint; None from a release that does not tell it
     device: str = "cpu"  # or the name of the GPU that it multiplies on
     device_trouble: str | None = None  # why it does not use the GPU that it should
+    restoring: bool = False  # a restore of its site has begun, and not ended
 
 
 class MemberStatus(Struct, frozen=True, kw_only=True):

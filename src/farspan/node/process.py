@@ -60,6 +60,7 @@ class Process:
             arithmetic=log.info.arithmetic,
             device=self._device.name,
             device_trouble=self._device.trouble,
+            restoring=log.frozen,
         )
 
     async def _health(self, request: web.Request) -> web.Response:

@@ -33,6 +33,10 @@ def _of_site(status: SiteStatus) -> Iterator[Problem]:
         advice = max((health.trouble or "" for health in healths), key=len, default="")
         cause = f"site {status.site} has no leader, so it saves no rows and runs no jobs"
         yield Problem("critical", status.site, cause, f"{advice[:1].upper()}{advice[1:]}.")
+    if any(health.restoring for health in healths):
+        cause = f"site {status.site} is being restored, so it saves no rows and runs no jobs"
+        advice = "If that was interrupted, run `farspan site restore` again."
+        yield Problem("critical", status.site, cause, advice)
     if len(releases := sorted({health.release for health in healths})) > 1:
         cause = f"its nodes run releases {', '.join(releases)}"
         yield Problem("warning", status.site, cause, "Finish the rolling restart.")

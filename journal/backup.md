@@ -1,0 +1,99 @@
+# Backup and restore are commands
+
+## The problem
+
+A backup was a copy of every node's data folder, taken at one instant by the operator's own tools. It held each row twice, was neither incremental nor encrypted,
+and went back only to nodes of the same names. The site then had to guess that it had been restored, from inodes, extended attributes and a cache folder,
+and dated the loss by wall clocks. Four of the README's known issues came from that: unnoticed restores, a late date, loaders that outlived a restore, and moves that counted as restores.
+
+Unless a figure is given, the options below were weighed on paper and not built.
+
+## Who reads and writes the store
+
+| option | result |
+| --- | --- |
+| The client streams everything, as `pg_basebackup` does | It needs no shared folder. But a site of the target has about 1.6 TB in one copy, which would pass through one Python process, and an admin's profile would gain a way to read rows. |
+| **Each holder uploads its own files** | Chosen. It grows with the site. A folder must be shared, which every backup proves with a probe file. |
+
+The leader does the planning in memory, and the client repeats its request until it has ended. A new leader simply begins again, since files are stored under their digests.
+So there is no progress to replicate, and no credential enters the log. A first draft planned on the event loop. At 250,000 files that is seconds of hashing, more than an election's
+timeout of 1.5 s, so it moved to a thread.
+
+## One moment, without stopping anything
+
+One log entry pins the copies that the tables name, and the leader dumps all tables while it applies that entry. A cut's pin would not do, since compaction still replaces a pinned cut's files.
+
+| way to pin | result |
+| --- | --- |
+| Sweep nothing during a backup | Every rewrite of a long backup stays on the disks. |
+| Keep the copies of old epochs | It also keeps files that an erasure had retired just before the backup, and a node cannot tell those from the backup's. |
+| **List the copies in a table** | Chosen. It adds about 55 bytes a file to checkpoints while a backup runs. |
+
+An erasure does not depend on the leader to end a pin: each sweeper ignores a pin that is older than the last rewrite of erased rows. The leader sees the same entry, and cancels the backup.
+Retrying by itself was rejected, since a rewrite replaces all files of the dataset, and the operator should know that the night's backup began again.
+
+## The key
+
+The tables hold the secret behind the site's noise, and the files hold its rows. The plain command must be safe, and its key must outlast every machine.
+
+| option | result |
+| --- | --- |
+| A passphrase or key file as an option | Safe only for those who pass it, and one more thing to lose. |
+| A key file that the first backup writes on the operator's machine | It is lost with that machine, unless the operator notices it. |
+| A key in the admin's profile | Existing profiles lack it, and any admin could read rows. |
+| **Seal each backup for the public keys of the authority and the nodes** | Chosen. Operators were always told to keep `keys/`, a backup needs no secret, and a profile opens nothing. |
+
+A file's key derives from its digest and a secret in the site log. So unchanged files are shared between backups, while each manifest has a fresh key, and a node that has left
+cannot read files that it never knew. Without the secret, the store would confirm a guess at a small file, such as the erasure of one key.
+The cipher's tag is each file's checksum. The uploader has checked the digest, and the key depends on it, so a restore hashes nothing.
+
+**Limits.** The certificates' keys now serve for both TLS signatures and HPKE. Anybody who has the public certificate and can write to the store can make a backup that the site would open.
+A signature would need a trusted authority at the restore, which is what a site under a new authority lacks.
+
+## Replacing the tables
+
+Empty nodes do not stay empty: within a second they hear from the other sites that they were wiped, and copy datasets, models and versions. So "empty" means no loads or erasures of their own.
+
+| option | result |
+| --- | --- |
+| Write data folders offline, as etcd does | A command on every machine, and nodes that must agree on a placement without talking. |
+| Have the leader install a checkpoint | It makes a state committed that no quorum has. |
+| Replace the tables and restart all nodes | A restart of a whole site waits for every keeper, so one dead node would stop the restore. |
+| **Freeze the tables, stage the new ones through the log, and replace them in one entry** | Chosen. The leader's duties stop while the tables are frozen, and they are already written to begin afresh. |
+
+Tables hold indices and times of the old log, such as how far each node has swept. Rewriting those would need to know every table, now and in later releases.
+So the log skips past the backup's last index and time instead. The tables are stored as a checkpoint stores them, and so migrate as one does.
+
+The first version recorded two losses, the wipe "from its beginning" and the restore, because the other sites handed the first one back. A restore now narrows the wipe's own record.
+
+**Exposure** is paid again from what the other sites witnessed, as after any loss. Going back to an older backup at every site would still have refunded what the later backups knew,
+so a restore takes in their books and revocations too. **Limit:** if every site loses its disks, no record is left of the jobs after the last backups.
+
+## Pruning
+
+Backups are ordered by a serial number. One that is dated after a later one expires with that one, so a leap of the clocks cannot keep erased rows.
+A nightly command also runs on a site that has just been wiped, and would in time prune every good backup. So a site with an unsettled loss prunes none.
+
+## Copies of data folders
+
+`node adopt` declares a move, and `site restore --in-place` a restore. The plan was that an undeclared copy refuses to start. That was dropped: one node that comes back from an old
+copy must catch up without an operator, and restores by the earlier manual must keep working. So an undeclared copy still falls to [the safety net](bug-unnoticed-restores.md),
+none of which could be deleted, and to which nothing was added. What did go is the inference that followed a restore: which loads are repeats, and when erasures were made.
+
+**Limits.** An undeclared snapshot of whole machines looks like a power cut, if all sites share it. The time in a loss is by the site's clocks at the backup, and nothing in
+a backup shows that they were wrong. So operators go by the loads that the site lists, and the time is only for the record.
+
+## Speed
+
+`python -m benchmarks.backup`, with three nodes on one disk of a busy 32-core machine. `cp` and `sync` write the same bytes, from files that are not in the page cache.
+
+| step | written | three runs, s | `cp`, s | speed | nodes' CPU, s |
+| --- | --- | --- | --- | --- | --- |
+| first backup | 711 MB | 0.74, 0.75, 0.83 | 0.82, 0.95, 0.99 | 1.1 to 1.3 times | 1.5 to 1.6 |
+| restore, two copies | 1,446 MB | 1.29, 1.02, 1.06 | 1.83, 1.54, 1.55 | 1.4 to 1.5 times | 2.7 to 4.6 |
+| backup after one more batch of 11.9 MB | 11.9 MB | 0.11 | | | |
+
+The goal was half of `cp`'s speed, and the first version met it, so nothing was tuned. Four threads a node overlap reads with syncs, and AES-GCM runs at 8.7 GB/s on one core.
+Each holder fetches its own copy, so a restore reads the store twice. Passing copies between nodes would halve that, but an interrupted restore could then not tell what it had done.
+
+**Tests.** `tests/backup/`. `tests/backup/stored/` has backups of earlier code, which every release must restore.
