@@ -133,3 +133,19 @@ def test_an_interrupted_restore_stops_the_site_until_it_is_run_again(tmp_path, b
         assert site.backups.restore(store).notes == ["the site already has this backup"]
         site.resume()
         site.check_has(range(12))
+
+
+def test_a_restore_follows_the_new_site_s_zones_and_copies(tmp_path, backed_up):
+    folder, store, _ = backed_up
+    with site_in(tmp_path, 6, keys_from=folder, zones=3, copies=3) as site:
+        site.backups.restore(store)
+        zones = [f"data/{SITE}/n[{zone}{zone + 3}]" for zone in range(3)]
+        held = [
+            {
+                path.read_bytes()
+                for kind in ("rows", "versions")
+                for path in tmp_path.glob(f"{zone}/{kind}/*")
+            }
+            for zone in zones
+        ]
+        assert len(held[0]) > 12 and held[0] == held[1] == held[2]
