@@ -2,6 +2,7 @@
 
     python benchmarks/privacy.py gowalla.npz -k 64 --seeds 3 --recall
     python benchmarks/privacy.py zipf:400000:80000:100 equal:100000:10000:100:binary -k 8 64
+    python benchmarks/privacy.py zipf:400000:80000:100 -k 64 --recall --epsilon 4 13 50 200 0
 
 Data is a scipy matrix, split in order among six uneven sites, or POPULARITY:ROWS:COLUMNS:LENGTH
 with an optional kind of values. Jobs run in this process, with the cluster's bits.
@@ -10,7 +11,7 @@ with an optional kind of values. Jobs run in this process, with the cluster's bi
 import farspan.node.pinning  # noqa: F401, I001
 
 import argparse
-from itertools import pairwise
+from itertools import pairwise, product
 
 import numpy as np
 import scipy.sparse as sp
@@ -71,10 +72,10 @@ def by_popularity(rows, result, exact):
     )
 
 
-def nights(matrices, k, seed, options):
+def nights(matrices, k, seed, epsilon, options):
     """The last night's rows and result. With a window, each night replaces one day's rows."""
     settings, result, days = SolverSettings(seed=seed, max_privacy_cost=1), None, options.window
-    chain = Chain(days or 0, options.limit, options.epsilon)
+    chain = Chain(days or 0, options.limit, epsilon)
     for night in range(options.nights):
         own = matrices
         if days:
@@ -90,12 +91,14 @@ def nights(matrices, k, seed, options):
     return own, result
 
 
-def measure(matrices, held, k, seed, options):
-    matrices, result = nights(matrices, k, seed, options)
+def measure(matrices, held, k, seed, epsilon, options):
+    matrices, result = nights(matrices, k, seed, epsilon, options)
     matrices = bounded(matrices, result.solution.row_bound)
     solution, truth = result.solution, exact_pca(matrices, k)
     accuracy = check(matrices, result.components, solution.explained_variance, result.mean, truth)
     words = f"true cost {accuracy.missed:.3%}, reported {solution.quality.privacy_cost:.3%}"
+    if solution.privacy:
+        words += f"; the job has epsilon {solution.privacy.epsilon:.4g}"
     if held is not None:
         popularity = sum((rows != 0).sum(axis=0) for rows in matrices)
         rare = popularity < np.quantile(popularity, 0.9)
@@ -119,14 +122,15 @@ def main():
     parser.add_argument("--recall", action="store_true", help="on a tenth of the rows, held out")
     parser.add_argument("--window", type=int, help="in days; the rows also cover the later nights")
     parser.add_argument("--limit", type=float, default=EXPOSURE_LIMIT, help="of the exposure")
-    parser.add_argument("--epsilon", type=float, help="the sites' other limit")
+    parser.add_argument(
+        "--epsilon", type=float, nargs="+", default=[0], help="the other limit; 0: none"
+    )
     options = parser.parse_args()
     for name in options.data:
         matrices, held = hold_out(load(name)) if options.recall else (load(name), None)
-        for k in options.k:
-            for seed in range(options.seeds):
-                words = measure(matrices, held, k, seed, options)
-                print(f"{name}, k = {k}: {words}", flush=True)
+        for k, epsilon, seed in product(options.k, options.epsilon, range(options.seeds)):
+            words = measure(matrices, held, k, seed, epsilon, options)
+            print(f"{name}, k = {k}, epsilon limit {epsilon or None}: {words}", flush=True)
 
 
 if __name__ == "__main__":

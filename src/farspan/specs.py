@@ -145,6 +145,11 @@ class Quality(Struct, frozen=True, kw_only=True):
     shield_entries: int = 0  # these two are only set in versions of release 0.1.0
     shield_cost: float = 0.0
 
+    def most_missed(self, loss: float) -> float:
+        """The bound that a job with that `loss` keeps."""
+        cost = self.privacy_cost + self.shield_cost
+        return loss + (1.25 * cost + 0.001 if cost else 0)
+
     @property
     def missed_in_all(self) -> float | None:
         """The estimate with privacy's cost on top. That cost's check sees all that is missed."""
@@ -161,6 +166,13 @@ class Privacy(Struct, frozen=True, kw_only=True):
     delta: float
     mu_squared: float  # which adds up over jobs; see `accountant`
 
+    def __str__(self) -> str:
+        return (
+            f"About {self.bounded_share:.2%} of the rows were longer than {self.row_bound:.3g}, "
+            "and were scaled down to that. The result and its cost are of the rows so bounded. "
+            f"For one whole row, this job has epsilon {self.epsilon:,.1f} at delta {self.delta:g}."
+        )
+
 
 class Forecast(Struct, frozen=True):
     """What privacy would cost a job, as a share of exact PCA's variance, and that job's epsilon."""
@@ -168,6 +180,13 @@ class Forecast(Struct, frozen=True):
     least_cost: float
     most_cost: float
     epsilon: float
+
+    def __str__(self) -> str:
+        costs = dict.fromkeys(f"{cost:.2%}" for cost in (self.least_cost, self.most_cost))
+        return (
+            f"privacy would cost about {' to '.join(costs)} of the variance, "
+            f"at an epsilon of about {self.epsilon:,.1f} for a whole row"
+        )
 
 
 class Outside(Struct, frozen=True):

@@ -23,6 +23,7 @@ from farspan.client.jobs import JobsClient
 from farspan.client.operator import OperatorClient
 from farspan.client.rows import RowsClient
 from farspan.client.versions import VersionsClient
+from farspan.errors import Refused
 from farspan.exposure.service import Budget
 from farspan.jobs.api import JobRequest
 from farspan.jobs.declarations import Declarations
@@ -31,7 +32,7 @@ from farspan.parameters import Parameters
 from farspan.rows.batch import Batch
 from farspan.rows.service import RowService
 from farspan.runtime.order import Progress
-from farspan.specs import ModelSpec, Quality, Solution
+from farspan.specs import Forecast, ModelSpec, Quality, Solution
 from farspan.versions.service import VersionService
 from tests.support.site import Cluster, eventually
 
@@ -50,6 +51,8 @@ class Script:
         self.strip_width = 64
         self.padding_bytes = 0
         self.pays = False  # all of its usual allowance, over the rounds
+        self.privacy = None  # a job then also pays its mu squared, and makes the forecast
+        self.forecast = Forecast(0.02, 0.05, 12.0)
         self.bias = defaultdict(float)
         self.quality = Quality(missed_estimate=0.0, residuals=[], history=[], exposure=0.0)
 
@@ -90,11 +93,15 @@ class Adder:
                 terms = order.model, order.settings, order.start, order.cut, order.allowance
                 digest = hashlib.sha256(own + repr((number, order.start)).encode()).digest()
                 pay = self.budget.payer(order.job, *terms, order.repeat, order.restart)
-                await pay(digest, order.allowance.usual / script.rounds)
+                whole = script.privacy and script.privacy.mu_squared / script.rounds
+                await pay(digest, order.allowance.usual / script.rounds, whole)
             mine = names[order.sites.index(site)]
             await exchange.put(mine, own + bytes(script.padding_bytes))
             exchange.offer(mine, order.sites)
             await asyncio.gather(*map(exchange.fetch, names))
+            if order.forecast and script.privacy:
+                on_progress(Progress(forecast=script.forecast))
+                raise Refused("the job was only to make a forecast")
         total = sum([np.frombuffer((await exchange.read(n))[: len(own)]) for n in names])
         mean = (total[:-1] + script.bias[site]).astype(np.float32)
         block = Parameters(np.eye(order.columns, order.model.k, dtype=np.float32), mean)
@@ -122,6 +129,7 @@ def _solution(order, rows, script):
         total_variance=9.0,
         quality=script.quality,
         arithmetic="test",
+        privacy=script.privacy,
     )
 
 

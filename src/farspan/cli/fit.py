@@ -14,6 +14,7 @@ from typer import Argument, Option
 
 from farspan.cli.common import JsonOption, note, show
 from farspan.cli.options import (
+    ROW_BOUND_HELP,
     ReadingOptions,
     SolverOptions,
     WeightingOptions,
@@ -32,7 +33,7 @@ from farspan.inputs.options import ReadOptions
 from farspan.jobs.api import JobRequest
 from farspan.sim.processes import Nodes
 from farspan.sim.wan import SITE_NAMES
-from farspan.specs import MAX_COLUMNS, ModelSpec
+from farspan.specs import MAX_COLUMNS, ModelSpec, Privacy
 
 if TYPE_CHECKING:
     from farspan.sim.fitting import Fitted, Inputs
@@ -63,6 +64,7 @@ def fit_files(
     out: Annotated[Path, Option(metavar="DIR", help="Where to write the result.")],
     settings: SolverOptions,
     weighting: WeightingOptions,
+    row_bound: Annotated[float | None, Option(metavar="LENGTH", help=ROW_BOUND_HELP)] = None,
     coordinator: Annotated[
         str | None, Option(help="A site's name, or a file's position from 1.")
     ] = None,
@@ -89,8 +91,15 @@ def fit_files(
         raise BadInput(
             f"there are {len(files)} files, but a federation has {len(SITE_NAMES)} sites at most"
         )
-    sites, shape = SITE_NAMES[: len(files)], {"policy": "open"} | shape
-    model = checked(ModelSpec, name=NAME, dataset=NAME, k=k, weighting=weighting)
+    sites, shape = (
+        SITE_NAMES[: len(files)],
+        {"policy": "private" if "epsilon" in shape else "open"} | shape,
+    )
+    if row_bound is not None and shape["policy"] == "open":
+        raise BadInput("--row-bound needs --policy private; to clip open rows, use --row-norm clip")
+    model = checked(
+        ModelSpec, name=NAME, dataset=NAME, k=k, weighting=weighting, row_bound=row_bound
+    )
     request = checked(
         JobRequest,
         model=NAME,
@@ -99,7 +108,7 @@ def fit_files(
         cap_bytes=parse_bytes(cap) if cap else None,
     )
     _check_writable(out)
-    on_nodes = folder is not None or not shape.keys() <= {"policy", "threads"}
+    on_nodes = folder is not None or not shape.keys() <= {"policy", "epsilon", "threads"}
     if on_nodes and workers > 1:
         raise BadInput("--workers is for a fit without nodes; use --nodes for more processes")
     with Steps(quiet=as_json) as steps, ExitStack() as stack:
@@ -171,7 +180,17 @@ def _fit_here(
     with ended_by_signals() as defer_signals, ExitStack() as stack:
         try:
             scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="farspan-")))
-            fitted = fit(inputs, model, request, policy, threads, workers, scratch, steps.show)
+            fitted = fit(
+                inputs,
+                model,
+                request,
+                policy,
+                threads,
+                workers,
+                scratch,
+                steps.show,
+                shape.get("epsilon"),
+            )
             return _export(fitted, policy, out)
         finally:
             defer_signals()
@@ -206,6 +225,8 @@ def summary(manifest: dict[str, Any]) -> str:
         lines.append("The policy was open: --policy private rehearses a deployment's privacy.")
     else:
         lines.append(f"Privacy cost about {quality['privacy_cost']:.3%} more of the variance.")
+    if manifest["privacy"]:
+        lines.append(str(msgspec.convert(manifest["privacy"], Privacy)))
     return "\n".join(lines)
 
 

@@ -10,6 +10,7 @@ from typer import Option
 from farspan.cli.common import JsonOption, ProfileOption, connect, show, table
 from farspan.cli.options import (
     PRIVACY_COST_HELP,
+    ROW_BOUND_HELP,
     Group,
     WeightingOptions,
     checked,
@@ -46,6 +47,7 @@ def _limits(
             "share since its parent.",
         ),
     ] = None,
+    row_bound: Annotated[str | None, Option(metavar="LENGTH|none", help=ROW_BOUND_HELP)] = None,
 ) -> dict[str, float | None]:
     """Those that are given."""
     return {name: _share(name, text) for name, text in locals().items() if text is not None}

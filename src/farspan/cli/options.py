@@ -15,6 +15,9 @@ from farspan.specs import SolverSettings, Weighting, plain_words
 
 T = TypeVar("T")
 PRIVACY_COST_HELP = "Refuse if privacy costs more of the variance. 1 accepts any cost."
+ROW_BOUND_HELP = (
+    "Private jobs scale rows down to this length, after weighting. Default: the first picks one."
+)
 BYTE_UNITS = {"": 1, "k": 10**3, "m": 10**6, "g": 10**9, "ki": 2**10, "mi": 2**20, "gi": 2**30}
 
 

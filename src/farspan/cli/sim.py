@@ -70,6 +70,9 @@ def _shape(
             help="At every site. Default: private, but open for fit, whose caller has every row.",
         ),
     ] = None,
+    epsilon: Annotated[
+        float | None, Option(min=0.01, max=1e6, help="Every site's limit for differential privacy.")
+    ] = None,
 ) -> dict[str, Any]:
     """Those arguments of `Federation` that the user has chosen."""
     shape: dict[str, Any] = {
@@ -79,7 +82,10 @@ def _shape(
         "threads": threads,
         "memory_bytes": parse_bytes(memory) if memory else None,
         "policy": None if policy is None else _policy(policy),
+        "epsilon": epsilon,
     }
+    if epsilon and policy == "open":
+        raise BadInput("--epsilon needs noise, which --policy open does not add")
     shape = {name: value for name, value in shape.items() if value is not None}
     if wan or mbit or uplink:
         shape["wan"] = None if wan == "none" else Wan(mbit_s=mbit or Wan().mbit_s, uplink=uplink)

@@ -69,7 +69,14 @@ def _describe(status: SiteStatus) -> str:
         (["model", "version", "rows", "snapshot age"], _models(status)),
         (["job", "model", "state", "sent", "cap"], _jobs(status)),
     ]
-    return "\n\n".join(parts + [table(header, rows) for header, rows in sections if rows])
+    parts += [table(header, rows) for header, rows in sections if rows]
+    return "\n\n".join(filter(None, [*parts, "\n".join(_privacy(status))]))
+
+
+def _privacy(status: SiteStatus) -> list[str]:
+    totals = ((d.name, d.exposure.total) for d in status.datasets if d.exposure)
+    lines = [f"dataset {name}: for one whole row, all jobs have {each}" for name, each in totals]
+    return lines + [f"model {name}: {each}" for name, each in status.bounded.items()]
 
 
 def _nodes(status: SiteStatus) -> Rows:

@@ -5,10 +5,12 @@ import time
 from collections.abc import Callable
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from farspan.client.connection import Connection, url
 from farspan.errors import Conflict, FarspanError, NotReady, Refused
 from farspan.jobs.api import JobRequest, JobStatus, ModelStatus, Prediction, Spread, Why
-from farspan.specs import ModelSpec
+from farspan.specs import Forecast, ModelSpec
 
 POLL_S = 5.0
 LIVE_POLL_S = 0.2
@@ -142,6 +144,21 @@ class JobsClient:
     def plan(self, request: JobRequest) -> Prediction:
         """A dry run: measure the links, and predict the job's time, bytes and memory."""
         return self._connection.call("POST", url("plans"), Prediction, json=request)
+
+    def forecast(self, request: JobRequest, timeout_s: float | None = None) -> Forecast:
+        """What privacy would cost a cold job. This runs and pays for the job's first messages.
+
+        The job itself then has them for free, unless rows have been loaded since.
+        """
+        job = self.submit(replace(request, warm=False, forecast=True)).job
+        deadline_s = time.monotonic() + (float("inf") if timeout_s is None else timeout_s)
+        status = self.status(job)
+        while not status.ended and (left_s := deadline_s - time.monotonic()) > 0:
+            status = self.status(job, _clamp(left_s, POLL_S))
+        if status.forecast is None:
+            _committed(status)
+        assert status.forecast is not None
+        return status.forecast
 
 
 def _clamp(seconds: float, most_s: float) -> float:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from farspan.exposure.api import Standing
 from farspan.runtime.order import Progress
-from farspan.specs import MAX_SITES, Allowance, ModelSpec, Name, SolverSettings, Spec
+from farspan.specs import MAX_SITES, Allowance, Forecast, ModelSpec, Name, SolverSettings, Spec
 from farspan.versions.api import Loss
 
 DAY_S = 86_400.0
@@ -74,6 +74,7 @@ class JobRequest(Spec, frozen=True, kw_only=True):
     cap_bytes: Annotated[int, Meta(ge=1, lt=2**62)] | None = None  # default: from the estimate
     allowance: Allowance | None = None  # of the exposure budget, if less than the sites offer
     deadline_s: Annotated[float, Meta(gt=0, le=30 * DAY_S)] = DAY_S
+    forecast: bool = False  # end before the passes, as cancelled, with privacy's likely cost
 
 
 class Plan(Struct, frozen=True, kw_only=True):
@@ -110,6 +111,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     state: JobState
     reason: str | None  # why it was refused, was cancelled or failed
     held_back: list[str] = []  # why a committed version did not become the latest here
+    forecast: Forecast | None = None  # if the request asked for one
     submitted_us: int
     deadline_us: int
     cap_bytes: int
@@ -248,3 +250,4 @@ class Prediction(Struct, frozen=True, kw_only=True):
     node_memory_bytes: dict[str, int]  # by site; beyond the budget a node spills to disk
     node_spill_bytes: dict[str, int]
     exposure: dict[str, Standing] = {}  # by site, unless its policy is open
+    forecast: Forecast | None = None  # of a private night, from the version that it starts from

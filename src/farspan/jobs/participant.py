@@ -212,6 +212,9 @@ class Participant:
                 logger.warning("job %s tries again after: %s", self._name, error)
             self.trouble = str(error)
             return None
+        forecast = self.progress and self.progress.forecast
+        if forecast and self._job.definition.request.forecast:
+            return Outcome("cancelled", f"only a forecast: {forecast}", forecast=forecast)
         if isinstance(error, FarspanError) and type(error) is not FarspanError:
             named = f"site {site}" in str(error)
             return Outcome("refused", str(error) if named else f"site {site}: {error}")
@@ -322,9 +325,13 @@ class Participant:
         if definition.parent is not None:
             await self._obtain_parent(definition.parent)
         order = self._order(plan, cut)  # which depends on the parent's manifest
+        if order.forecast and (order.warm or not plan.allowance.usual):
+            raise Refused("only a cold job with a private site has a cost to forecast")
         self.doing = "computing"
         failpoint("jobs.before_run")
         solution, blocks = await site.engine.run(order, exchange, self._note)
+        if order.forecast:
+            raise Refused("the job ended without a forecast")
         manifest = Manifest(
             model=order.model,
             version=definition.version,
@@ -390,6 +397,7 @@ class Participant:
             allowance=plan.allowance,
             repeat=plan.repeat,
             restart=allowance.restarts(self._site, definition.request, definition.parent),
+            forecast=definition.request.forecast,
             all_decide=plan.all_decide,
         )
 

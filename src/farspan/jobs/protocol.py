@@ -14,7 +14,7 @@ from farspan.exposure.api import Standing
 from farspan.jobs.api import Account, Ending, Finding, JobRequest, Model, Plan
 from farspan.rows.api import Dataset, Meant
 from farspan.sitelog.api import Hardware
-from farspan.specs import Allowance, Cut, Guarantee, Name
+from farspan.specs import Allowance, Cut, Forecast, Guarantee, Name
 from farspan.steady import Instant
 from farspan.transport.api import Method
 from farspan.versions.api import Loss
@@ -69,6 +69,7 @@ class Outcome(Struct, frozen=True):
     cuts: dict[Name, Cut] = field(default_factory=dict)  # of a commit: each site's
     losses: tuple[Loss, ...] = ()  # of a commit: every site's
     total_privacy: Guarantee | None = None  # of a commit: the weakest of the sites'
+    forecast: Forecast | None = None  # of a job that asked for nothing more
 
     @property
     def committed(self) -> bool:

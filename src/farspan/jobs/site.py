@@ -264,7 +264,7 @@ class SiteServices:
         if parent is None or not request.warm or request.settings.method == "textbook":
             return False
         old = self.versions.manifest(request.model, parent)
-        if old is None or old.solution.shortfall is not None:
+        if old is None or old.solution.privacy or old.solution.shortfall is not None:
             return True
         quality = old.solution.quality
         return not (quality.privacy_cost or quality.shield_entries or quality.exposure)

@@ -4,6 +4,7 @@ import asyncio
 
 from msgspec.structs import replace
 
+from farspan.accountant import epsilon_of
 from farspan.concurrency import race
 from farspan.errors import Unavailable
 from farspan.jobs import byte_cap
@@ -14,6 +15,7 @@ from farspan.jobs.protocol import SURVEY, Capacity, Survey
 from farspan.jobs.site import SiteServices
 from farspan.runtime import popularity
 from farspan.runtime.estimate import Data, Estimate, estimate, most_masked_bytes
+from farspan.specs import Forecast
 from farspan.versions.api import Manifest
 
 SURVEY_TIMEOUT_S = 8.0
@@ -50,7 +52,22 @@ class Sizing:
         expected = await self._expect(request, warm, capacities)
         columns, cap_bytes = self._shape(request)[0], self._cap_bytes(request, expected)
         precedent = self._precedent(request, warm)
-        return predict(request, spec.k, columns, capacities, cap_bytes, precedent, expected)
+        prediction = predict(request, spec.k, columns, capacities, cap_bytes, precedent, expected)
+        nightly = min((each.nightly for each in prediction.exposure.values()), default=0.0)
+        return replace(prediction, forecast=self._night(request, nightly) if warm else None)
+
+    def _night(self, request: JobRequest, nightly: float) -> Forecast | None:
+        """A night costs about what its parent did. `nightly` is its usual exposure."""
+        versions = self._site.versions
+        number = (
+            request.parent if isinstance(request.parent, int) else versions.latest(request.model)
+        )
+        old = versions.manifest(request.model, number or 0)
+        if not (old and nightly and (privacy := old.solution.privacy)):
+            return None
+        cost, exposure = old.solution.quality.privacy_cost, old.solution.quality.exposure
+        share = 1 if old.warm else nightly / (exposure or nightly)
+        return Forecast(cost, cost, epsilon_of(privacy.mu_squared * share))
 
     def _shape(self, request: JobRequest) -> tuple[int, int, int]:
         """The job's columns, components and sites."""

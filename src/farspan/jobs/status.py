@@ -34,6 +34,7 @@ def status_of(
         state=state,
         reason=DELETED if state == "deleted" else job.outcome.reason if job.outcome else None,
         held_back=site.versions.unserved(*version) if state == "committed" else [],
+        forecast=job.outcome.forecast if job.outcome else None,
         submitted_us=job.submitted_us,
         deadline_us=job.deadline_us,
         cap_bytes=definition.cap_bytes,
@@ -96,7 +97,7 @@ def setbacks(site: SiteServices) -> dict[str, JobStatus | None]:
     for job in sorted((state.closed | state.open).values(), key=lambda j: j.definition.version):
         if (model := job.definition.model_name) in state.models and not state.deleted(job):
             remembered.add(model)
-            if job.outcome and job.outcome.ending != "cancelled":
+            if job.outcome and job.outcome.ending != "cancelled" and job.definition.version:
                 last[model] = job
     found: dict[str, JobStatus | None] = {
         name: None

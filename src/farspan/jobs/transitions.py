@@ -310,7 +310,9 @@ def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
             f"site {model.home} has {MAX_OPEN} jobs whose ending some site has yet to hear, which "
             "is the limit; `farspan status` names the site that is away"
         )
-    number = state.numbers[model.spec.name] = state.numbers.get(model.spec.name, 0) + 1
+    number = 0  # a forecast makes no version
+    if not submission.request.forecast:
+        number = state.numbers[model.spec.name] = state.numbers.get(model.spec.name, 0) + 1
     definition = Definition(
         job=submission.job,
         model=model,

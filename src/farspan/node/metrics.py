@@ -42,6 +42,8 @@ DATASET_FIELDS = [
 EXPOSURE_FIELDS = [
     ("exposure_spent", "spent", "Of the dataset's privacy budget at this site"),
     ("exposure_limit", "limit", "The site's setting"),
+    ("epsilon_spent", "epsilon_spent", "For a whole row, of the jobs that still count"),
+    ("epsilon_limit", "epsilon_limit", "The site's setting, if it has one"),
     ("exposure_nights_left", "nights_left", "Absent while the window renews the budget"),
 ]
 MODEL_FIELDS = [

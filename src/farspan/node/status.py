@@ -98,6 +98,11 @@ class Status:
             },
             jobs=jobs,
             setbacks=setbacks(site),
+            bounded={
+                name: bounded
+                for name, model in site.state.models.items()
+                if (bounded := site.engine.budget.bounded(model.spec))
+            },
             losses=self._jobs.sites.losses(),
             sites=sites,
             survival=self._survival(nodes),

@@ -5,7 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 from farspan.border.api import LinkState
-from farspan.exposure.api import Standing
+from farspan.exposure.api import Bounded, Standing
 from farspan.jobs.api import JobStatus, Sites
 from farspan.jobs.checkup import Checkup
 from farspan.node.api import Health
@@ -80,6 +80,7 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     models: dict[str, VersionSummary | None]  # the latest version here; None: not ready
     jobs: list[JobStatus]  # unfinished ones first
     setbacks: dict[str, JobStatus | None] = {}  # by model: its last job, which published nothing
+    bounded: dict[str, Bounded] = {}  # by model: what the row bound did in its last job here
     losses: list[Loss] = []  # of every site
     sites: Sites | None = None
     survival: Survival | None = None

@@ -30,22 +30,22 @@ def cumulative(solution: Solution) -> str:
     return _svg(axes)
 
 
-def convergence(history: Sequence[float], missed_estimate: float, loss: float) -> str:
+def convergence(history: Sequence[float], missed_estimate: float, bound: float) -> str:
     """The estimated share of the best captured variance that each step still missed."""
     best = (history[-1] or 1) / (1 - min(missed_estimate, 0.99))
     missed = [max(1 - captured / best, 1e-7) for captured in history]
     axes = _line(missed, 0, "round", "variance missed (estimated)")
-    missed_axis(axes, missed, loss)
+    missed_axis(axes, missed, bound)
     return _svg(axes)
 
 
-def missed_axis(axes: Axes, missed: Sequence[float], loss: float) -> None:
-    """A logarithmic axis of shares of variance missed, with the contract's line."""
-    axes.axhline(loss, color=GREY, linestyle="--", linewidth=1, label="contract")
+def missed_axis(axes: Axes, missed: Sequence[float], bound: float) -> None:
+    """A logarithmic axis of shares of variance missed, with a line at the most that may be."""
+    axes.axhline(bound, color=GREY, linestyle="--", linewidth=1, label=f"bound: {bound:.2%}")
     axes.set_yscale("log")
     axes.yaxis.set_major_formatter(lambda share, _: f"{100 * share:g}%")
     axes.tick_params(axis="y", which="minor", labelleft=False)
-    axes.set_ylim(bottom=min(loss, *missed) / 4, top=max(loss, *missed) * 4)
+    axes.set_ylim(bottom=min(bound, *missed) / 4, top=max(bound, *missed) * 4)
     axes.legend(frameon=False)
 
 

@@ -92,11 +92,22 @@ def _facts(model: Model) -> str:
         "Submit to readable": unknown if manifest.seconds is None else f"{manifest.seconds:,.1f} s",
         "Between sites": unknown if manifest.wan_bytes is None else decimal(manifest.wan_bytes),
     }
+    words = _SHARES
+    if quality.exposure is not None:
+        own = manifest.settings.max_privacy_cost
+        facts["Accepted cost"] = _share(manifest.model.max_privacy_cost if own is None else own)
+        facts["Exposure"] = f"{quality.exposure:.3g}"
+    if solution.privacy:
+        facts["Row bound"] = f"{solution.privacy.row_bound:.3g}"
+        facts["Epsilon"] = f"{solution.privacy.epsilon:,.1f}"
+        words += f" {solution.privacy}"
+    if manifest.total_privacy:
+        words += f" With all jobs before it, that is {manifest.total_privacy}."
     if quality.resolved_items is not None:
         facts["Items above the noise"] = f"{quality.resolved_items:.1%}"
         facts["Their share of entries"] = f"{quality.resolved_entries:.1%}"
     cells = (f"<div><dt>{name}</dt><dd>{value}</dd></div>" for name, value in facts.items())
-    return f"<dl>{''.join(cells)}</dl><p>{_SHARES}</p>"
+    return f"<dl>{''.join(cells)}</dl><p>{words}</p>"
 
 
 def _share(share: float | None) -> str:
@@ -107,7 +118,9 @@ def _convergence(manifest: Manifest) -> str:
     quality = manifest.solution.quality
     figures, missed = {}, quality.missed_in_all
     if len(quality.history) > 1 and missed is not None:
-        chart = charts.convergence(quality.history, missed, manifest.settings.loss)
+        chart = charts.convergence(
+            quality.history, missed, quality.most_missed(manifest.settings.loss)
+        )
         figures["Progress by round"] = chart
     if quality.residuals:
         figures["Residuals"] = charts.residuals(manifest.solution)

@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import numpy as np
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
@@ -11,6 +12,7 @@ from matplotlib.ticker import MaxNLocator
 
 from farspan.report.charts import BLUE, GREY, missed_axis
 from farspan.report.exact import Array, Truth
+from farspan.specs import Quality
 
 
 def draw(
@@ -55,4 +57,5 @@ def _rounds(axes: Axes, manifest: Mapping[str, Any], truth: Truth) -> None:
     axes.set(xlabel="round", ylabel="variance missed")
     axes.set_title(f"{manifest['rounds']} rounds, {manifest['wan_bytes'] / 1e6:.1f} MB in all")
     axes.xaxis.set_major_locator(MaxNLocator(integer=True))
-    missed_axis(axes, missed, manifest["settings"]["loss"])
+    quality = msgspec.convert(manifest["quality"], Quality)
+    missed_axis(axes, missed, quality.most_missed(manifest["settings"]["loss"]))

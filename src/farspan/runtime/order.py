@@ -29,6 +29,7 @@ class Order(Struct, frozen=True, kw_only=True):
     allowance: Allowance = COLD_ALLOWANCE
     repeat: bool = False  # as in `Plan`
     restart: bool = False  # it is cold only since no night can start from the parent
+    forecast: bool = False  # as in `JobRequest`
     all_decide: bool = False  # as in `Job`
 
     @property

@@ -5,6 +5,7 @@ from collections.abc import Callable
 import msgspec
 
 from farspan.algorithm.job import Shard
+from farspan.errors import Refused
 from farspan.exposure.api import Bounded
 from farspan.exposure.service import Budget, Payer
 from farspan.parameters import Parameters
@@ -70,6 +71,8 @@ class NodeSource:
     def note_forecast(self, forecast: Forecast) -> None:
         if self._timeline is not None:
             self._timeline.progress.forecast = forecast
+            if self._order.forecast:
+                raise Refused("the job was only to make a forecast")
 
     async def blame(self, key_hash: int, cause: str) -> None:
         await self._rows.note_blocking_row(self._order.job, self._order.cut, key_hash, cause)

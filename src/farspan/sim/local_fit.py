@@ -52,7 +52,7 @@ from farspan.sim.local_rows import LocalRows
 from farspan.sim.local_site import Common, PlainSite, Traffic
 from farspan.sim.processes import fair_threads
 from farspan.sim.wan import SITE_NAMES
-from farspan.specs import Allowance, Cut, ModelSpec, Policy, RoundTimes, Solution
+from farspan.specs import Allowance, Cut, Guarantee, ModelSpec, Policy, RoundTimes, Solution
 from farspan.transport.api import Failure
 from farspan.versions import block
 from farspan.versions.api import Manifest
@@ -193,6 +193,7 @@ def fit(
     workers: int,
     folder: Path,
     show: Show,
+    epsilon: float | None = None,
 ) -> Fitted:
     """Like `fit.fit`. State that does not fit into half of the memory goes to `folder`."""
     names, columns = list(SITE_NAMES[: len(inputs.sites)]), inputs.columns.count
@@ -202,9 +203,8 @@ def fit(
 
         expected = estimate(columns, model.k, len(names), settings)
         byte_cap.admit(request.cap_bytes, expected.bytes, len(names))
-    first = pacing.offer(
-        Ledger({}, model.dataset), pacing.limits_of(EXPOSURE_LIMIT), Purpose(model.name, False, b"")
-    )
+    limits = pacing.limits_of(EXPOSURE_LIMIT, epsilon)
+    first = pacing.offer(Ledger({}, model.dataset), limits, Purpose(model.name, False, b""))
     allowance = Allowance(0.0, 0.0) if policy == "open" else first
     traffic = Traffic(memoryview(mmap.mmap(-1, 8 * len(names) ** 2)), names, request.cap_bytes)
     jobs = {
@@ -231,6 +231,7 @@ def fit(
     show("solving", 1.0, "done")
 
     bases = tuple({site.index_base for site in inputs.sites if site.index_base is not None})
+    privacy = solution.privacy
     manifest = Manifest(
         model=model,
         version=1,
@@ -238,6 +239,7 @@ def fit(
         settings=settings,
         solution=solution,
         digests=[digest for _, digest in sorted(source.digests.items())],
+        total_privacy=Guarantee(privacy.epsilon, privacy.delta, True) if privacy else None,
         cutoff_us=cutoff_us,
         coordinator=coordinator,
         cuts={

@@ -109,10 +109,10 @@ export function timeline(allPhases) {
 export function convergence(history) {
   const points = history
     .map((captured, round) => ({ round, gain: (captured - history[round - 1]) / captured }))
-    .filter((point) => point.gain > 0);
+    .filter((point) => Math.abs(point.gain) > 0);
   if (!points.length) return [note("No gain between rounds has been measured.")];
   const [left, top, bottom] = [80, 12, 180];
-  const powers = points.map((point) => Math.log10(point.gain));
+  const powers = points.map((point) => Math.log10(Math.abs(point.gain)));
   const low = Math.floor(Math.min(...powers));
   const high = Math.floor(Math.max(...powers)) + 1;
   const y = (power) => bottom - ((power - low) / (high - low)) * (bottom - top);
@@ -130,9 +130,10 @@ export function convergence(history) {
   }
   const places = points.map((point, i) => [x(point.round), y(powers[i])]);
   const dots = places.map(([cx, cy], i) =>
-    el("circle", { cx, cy, r: 4 }, el("title", {}, percent(points[i].gain))),
+    el("circle", { cx, cy, r: 4, class: points[i].gain > 0 ? "busy" : "warning" }, el("title", {}, percent(points[i].gain))),
   );
   const line = el("g", { class: "busy" }, el("polyline", { points: places.join(" ") }), dots);
   const caption = el("span", { class: "key busy" }, "gain in captured variance, by round");
-  return [el("div", {}, caption), chart(bottom + 28, "Gain of each round", marks, line)];
+  const losses = points.some((point) => point.gain < 0) ? el("span", { class: "key warning" }, "loss") : "";
+  return [el("div", {}, caption, losses), chart(bottom + 28, "Gain of each round", marks, line)];
 }

@@ -131,11 +131,28 @@ function drawJobs(selected) {
 const setback = (job) =>
   job ? toned(job.state, jobLink(job.job, `last job ${job.state}`)) : toned("failed", "last job lost");
 
-function budget(exposure) {
-  if (!exposure) return ["none: policy open", null];
-  const { spent, limit, nights_left: nights } = exposure;
-  const figure = `${spent.toLocaleString("en", { maximumSignificantDigits: 3 })} of ${limit}`;
-  return [[el("meter", { value: spent, max: limit }), figure], nights ?? "renews"];
+const figure = (value) => value.toLocaleString("en", { maximumSignificantDigits: 3 });
+const guarantee = (total) =>
+  total && `${figure(total.epsilon)} at delta ${total.delta}${total.complete ? "" : ", without earlier releases' jobs"}`;
+
+function budget(standing) {
+  if (!standing) return ["none: policy open", null, null];
+  const [spent, limit, unit] = standing.epsilon_limit
+    ? [standing.epsilon_spent, standing.epsilon_limit, "epsilon"]
+    : [standing.spent, standing.limit, "exposure"];
+  const sharing = standing.shared_with.length ? `, with ${standing.shared_with.join(", ")}` : "";
+  const noise = standing.noise > 1 ? `, at ${standing.noise.toFixed(1)} times the noise` : "";
+  return [
+    [el("meter", { value: spent, max: limit }), `${unit} ${figure(spent)} of ${limit}${sharing}`],
+    `${standing.nights_left ?? "renews"}${noise}`,
+    guarantee(standing.total),
+  ];
+}
+
+function boundedRows(bounded) {
+  if (!bounded) return null;
+  const { long_rows: rows, row_bound: bound, removed_share: share } = bounded;
+  return `${rows.toLocaleString("en")} rows scaled down to ${figure(bound)}, which removed ${percent(share)} of the variance`;
 }
 
 function drawStores() {
@@ -145,10 +162,11 @@ function drawStores() {
     latest && ago(latest.cutoff_us),
     latest?.rows.toLocaleString("en"),
     latest && (percent(latest.missed_estimate) ?? NOT_MEASURED),
+    boundedRows(status.bounded[name]),
     latest?.copies,
     name in status.setbacks ? setback(status.setbacks[name]) : "",
   ]);
-  const modelHeader = ["model", "version", "snapshot", "rows", "misses about", "copies", ""];
+  const modelHeader = ["model", "version", "snapshot", "rows", "misses about", "row bound, at this site", "copies", ""];
   fill("models", table(modelHeader, models, "No model yet."));
   const datasets = status.datasets.map((dataset) => [
     dataset.name,
@@ -157,7 +175,7 @@ function drawStores() {
     bytes(dataset.stored_bytes),
     ...budget(dataset.exposure),
   ]);
-  const datasetHeader = ["dataset", "owner", "columns", "stored", "exposure spent", "nights left"];
+  const datasetHeader = ["dataset", "owner", "columns", "stored", "budget spent", "nights left", "epsilon in all"];
   fill("datasets", table(datasetHeader, datasets, "No dataset yet."));
 }
 
@@ -181,12 +199,18 @@ async function chosenJob() {
 }
 
 // A figure of a version that is null was not measured, which is not the same as zero.
-function accuracyFacts(quality) {
-  const isPrivate = quality.exposure != null || quality.privacy_cost > 0;
+function accuracyFacts({ solution: { quality, privacy }, settings, model, total_privacy: total }) {
+  const cost = quality.privacy_cost + quality.shield_cost;
+  const isPrivate = quality.exposure != null || cost > 0;
+  const missed = quality.missed_estimate == null ? cost || null : quality.missed_estimate + cost;
+  const accepted = settings.max_privacy_cost ?? model.max_privacy_cost;
   const resolved = quality.resolved_items;
   return {
-    "variance missed, estimated": percent(quality.missed_estimate) ?? NOT_MEASURED,
-    "lost to privacy, of exact PCA's variance": isPrivate ? percent(quality.privacy_cost) : null,
+    "variance missed in all, estimated": percent(missed) ?? NOT_MEASURED,
+    "lost to privacy, of exact PCA's variance": isPrivate ? `${percent(cost)}, with ${percent(accepted)} accepted` : null,
+    "row bound": privacy && `${figure(privacy.row_bound)}; about ${percent(privacy.bounded_share)} of rows were scaled down`,
+    "epsilon of this job": privacy && guarantee({ ...privacy, complete: true }),
+    "epsilon in all": guarantee(total),
     "items above the noise":
       resolved == null ? null : `${percent(resolved)}, with ${percent(quality.resolved_entries)} of the entries`,
     exposure: quality.exposure?.toPrecision(3),
@@ -213,7 +237,7 @@ async function drawDetail(job) {
     home: job.home,
     coordinator: job.plan?.coordinator,
     rounds: manifest?.solution.rounds,
-    ...(manifest ? accuracyFacts(quality) : { "variance missed so far": percent(quality?.missed_estimate) }),
+    ...(manifest ? accuracyFacts(manifest) : { "variance missed so far": percent(quality?.missed_estimate) }),
     "waiting on": Object.entries(waits).map(([who, s]) => `${who} (${duration(s)})`).join(", "),
     "deadline in": ended(job) ? null : duration((job.deadline_us - status.now_us) / 1e6),
     reason: job.reason,
