@@ -1,5 +1,6 @@
-"""How a node divides its memory budget within a job. No choice here can change the job's bits."""
+"""How a node divides its memory budget among jobs. No choice here can change a job's bits."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 _LIBRARY_BYTES, _COLUMN_BYTES = 200 * 2**20, 32
@@ -13,13 +14,33 @@ class Memory(NamedTuple):
 
     tasks: int  # on strips, at a time
     work_bytes: int  # for running tasks of one kind
-    kept_bytes: int  # for state
+    kept_bytes: int  # for the state of all jobs
+
+
+class Shape(NamedTuple):
+    """What a job's use of memory depends on."""
+
+    columns: int
+    strip_bytes: int  # of one strip of the components
 
 
 def divide(budget_bytes: int, threads: int, columns: int, strip_bytes: int) -> Memory:
-    """`strip_bytes` is the size of one strip of the components."""
-    usable = max(budget_bytes * 3 // 4, budget_bytes - _LIBRARY_BYTES - _COLUMN_BYTES * columns)
-    task_bytes, tasks = _STRIP_TASK_ARRAYS * strip_bytes, _TASKS_PER_THREAD * threads + 1
-    share = min(usable // 5, max(tasks * task_bytes, usable // 20))
-    tasks = max(1, min(tasks, share // task_bytes))
-    return Memory(tasks, 2 * share, usable - _WORK_SHARES * share)
+    """For a job that runs alone."""
+    return divide_among(budget_bytes, threads, [Shape(columns, strip_bytes)])[0]
+
+
+def divide_among(budget_bytes: int, threads: int, jobs: Sequence[Shape]) -> list[Memory]:
+    """Jobs share the room for work that one would have, and one limit covers the state of all.
+
+    Each may always run one task of a kind, since another site may be waiting for just that job.
+    """
+    *others, widest = sorted(_COLUMN_BYTES * job.columns for job in jobs)
+    usable = max(budget_bytes * 3 // 4, budget_bytes - _LIBRARY_BYTES - widest)
+    most_tasks, work = _TASKS_PER_THREAD * threads + 1, []
+    for job in jobs:
+        task_bytes = _STRIP_TASK_ARRAYS * job.strip_bytes
+        alone = min(usable // 5, max(most_tasks * task_bytes, usable // 20))
+        share = max(alone // len(jobs), min(alone, task_bytes))
+        work.append((max(1, min(most_tasks, share // task_bytes)), share))
+    kept_bytes = max(0, usable - sum(others) - _WORK_SHARES * sum(share for _, share in work))
+    return [Memory(tasks, 2 * share, kept_bytes) for tasks, share in work]

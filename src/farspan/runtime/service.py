@@ -20,7 +20,7 @@ from farspan.runtime.attempts import Attempts, Result
 from farspan.runtime.calls import CALL, OPEN, VERIFY, Assignment, Call, Reply
 from farspan.runtime.damage import Damage
 from farspan.runtime.lasting import NO_JOB, JobTiles, TileCache
-from farspan.runtime.memory import divide
+from farspan.runtime.memory import Shape, divide, divide_among
 from farspan.runtime.order import Order, Progress
 from farspan.runtime.scratch import Key, Scratch
 from farspan.runtime.secret import Secret
@@ -55,6 +55,7 @@ class Engine:
         self._stragglers = Stragglers(host)
         self.budget = Budget(host, rows)
         self._sites: dict[str, NodeSite] = {}
+        self._working: dict[NodeSite, tuple[int, Shape]] = {}  # with the budget that each may use
         host.rpc.serve(OPEN, self._open)
         host.rpc.serve(CALL, self._serve)
         host.rpc.serve(VERIFY, self._verify)
@@ -154,9 +155,8 @@ class Engine:
         )
         layout, relayed_bytes = job.layout, config.memory_bytes // 16 * (exchange is not None)
         strip_bytes = layout.strip_width * layout.width * (8 if layout.textbook else 4)
-        memory = divide(
-            config.memory_bytes - relayed_bytes, config.threads, job.columns, strip_bytes
-        )
+        budget_bytes, shape = config.memory_bytes - relayed_bytes, Shape(job.columns, strip_bytes)
+        memory = divide(budget_bytes, config.threads, *shape)
         site = NodeSite(
             self._host, self._scratch, self._damage, assignment, memory, exchange, self._device
         )
@@ -194,9 +194,22 @@ class Engine:
         async def program() -> tuple[Solution, list[bytes]]:
             current.set(site.trace)
             upkeep = first_of(self._trim_heap(), site.trace.watch_loop())
-            return await site.run(first_of(solving(), upkeep))
+            self._working[site] = budget_bytes, shape
+            self._share_memory()
+            try:
+                return await site.run(first_of(solving(), upkeep))
+            finally:
+                del self._working[site]
+                self._share_memory()
 
         return site, program
+
+    def _share_memory(self) -> None:
+        if self._working:
+            budgets, shapes = zip(*self._working.values(), strict=True)
+            parts = divide_among(min(budgets), self._host.config.threads, shapes)
+            for site, memory in zip(self._working, parts, strict=True):
+                site.resize(memory)
 
     async def _trim_heap(self) -> NoReturn:
         """Large arrays leave gaps that later ones may not fit, and those count as memory too."""

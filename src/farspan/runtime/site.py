@@ -67,6 +67,10 @@ class NodeSite(Site):
         self._wanted: set[Address] = set()
         self._asked_at: defaultdict[str, dict[object, float]] = defaultdict(dict)
 
+    def resize(self, memory: Memory) -> None:
+        """Work that has begun keeps its size."""
+        self.tasks, self.work_bytes, self._kept_bytes = memory
+
     def place(self, units: Sequence[int]) -> list[str]:
         return place(units, self.assignment.threads, self.assignment.pace)
 
