@@ -31,8 +31,7 @@ class Outages:
     """Site a is hit. Model `fixed` keeps its rows, and the loads go to the dataset of `growing`."""
 
     def __init__(self, federation):
-        self.federation = federation
-        self.a, self.b = (Client(federation.connect(site)) for site in "ab")
+        self.connect(federation)
         self.receipts, self.reads = [], 0
         for name in ("fixed", "growing"):
             self.b.rows.create_dataset(name, columns=COLUMNS)
@@ -44,6 +43,10 @@ class Outages:
             self.b.rows.put(name, "b", batch(0))
         self.usual = self.manifest(self.submit("fixed"))
         self.scores = self.read()
+
+    def connect(self, federation):
+        self.federation = federation
+        self.a, self.b = (Client(federation.connect(site)) for site in "ab")
 
     def submit(self, model):
         return self.b.jobs.submit(JobRequest(model=model, parent="none", warm=False))

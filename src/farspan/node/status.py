@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections import Counter
 from importlib import resources
+from itertools import chain
 from typing import Annotated
 
 from aiohttp import web
@@ -116,12 +117,16 @@ class Status:
         return status
 
     def _survival(self, nodes: list[NodeStatus]) -> Survival:
-        """A node that is not ready may have lost copies that the log still lists."""
-        log = self._host.log
+        """A node that is not ready may have lost copies that the log still lists.
+
+        A file that is lost for good is its dataset's problem, and no measure of the others' margin.
+        """
+        log, members = self._host.log, self._host.log.members()
         ready = {node.node for node in nodes if node.state in ("up", "draining")}
-        files = Counter(tuple(f.intact_on(ready)) for f in self._rows.store.state.files.values())
-        files.update(tuple(ready.intersection(each)) for each in self._versions.holders())
-        keepers = {node for node, member in log.members().items() if member.keeper}
+        rows = (file.intact_on(members) for file in self._rows.store.state.files.values())
+        listed = filter(None, chain(rows, self._versions.holders()))
+        files = Counter(tuple(ready.intersection(holders)) for holders in listed)
+        keepers = {node for node, member in members.items() if member.keeper}
         return assess(log.placement(), keepers, ready, files)
 
     async def _links(self, within_s: float) -> dict[str, LinkState]:

@@ -167,7 +167,7 @@ def _of_survival(status: SiteStatus) -> Iterator[Problem]:
     if not survival or not (survival.zones or survival.copies > MIN_COPIES):
         return
     causes = []
-    if survival.now != survival.healthy:
+    if survival.now.disks < survival.healthy.disks or survival.now.zone < survival.healthy.zone:
         causes.append(f"can now lose {survival.now}, and not {survival.healthy}")
     if count := survival.short_of_copies:
         causes.append(f"has {count} files with too few copies, or in too few zones")
