@@ -15,7 +15,6 @@ from pathlib import Path, PurePosixPath
 from typing import Any, Literal
 
 import msgspec
-import pyarrow as pa
 import pyarrow.parquet as pq
 from pyarrow.fs import FileType
 
@@ -82,7 +81,8 @@ class ScoreFolder:
             try:
                 if about is None:
                     self._empty(self._draft)
-                    self._write(ABOUT, msgspec.json.format(msgspec.json.encode(wanted)))
+                    with self._new_file(ABOUT) as file:
+                        file.write(msgspec.json.format(msgspec.json.encode(wanted)))
                 yield about or wanted
             except FarspanError as error:
                 if error.exit_code != EXIT_RETRY:
@@ -95,10 +95,10 @@ class ScoreFolder:
 
     def add(self, about: About, part: int, table: Any) -> None:
         """Floats gain nothing from a dictionary or compression."""
-        plain = {"key": "zstd", "picks.list.element": "zstd"}
-        sink = pa.BufferOutputStream()
-        pq.write_table(table, sink, compression=plain, use_dictionary=False, write_statistics=False)
-        self._write(about.file_of(part), sink.getvalue())
+        compression = {"key": "zstd", "picks.list.element": "zstd"}
+        options = {"use_dictionary": False, "write_statistics": False, "write_batch_size": 2**14}
+        with self._new_file(about.file_of(part)) as file:
+            pq.write_table(table, file, compression=compression, **options)
 
     def rows_in(self, about: About, part: int) -> int:
         with (self._draft / about.file_of(part)).open() as file:
@@ -107,7 +107,8 @@ class ScoreFolder:
     def commit(self, about: About) -> None:
         """Put the draft in the place of any earlier scores."""
         names = [*map(about.file_of, range(about.plan.parts)), ABOUT, SUCCESS]
-        self._write(SUCCESS, b"")
+        with self._new_file(SUCCESS):
+            pass
         found = self._own_files(self._draft)
         if not set(names) <= set(found):
             raise Unavailable(f"another run has changed {self._draft}; run this one again")
@@ -155,11 +156,12 @@ class ScoreFolder:
                 return about
         return None
 
-    def _write(self, name: str, content: Any) -> None:
+    @contextmanager
+    def _new_file(self, name: str) -> Iterator[Any]:
         """A stream that fails may leave a short file, also in a store."""
         temporary, path = (str(self._draft.path / each) for each in (f"{name}.tmp", name))
         with self._system.open_output_stream(temporary, compression=None) as file:
-            file.write(content)
+            yield file
         if self._draft.is_local:
             sync_path(Path(temporary))
         self._system.move(temporary, path)

@@ -28,7 +28,7 @@ class Signal(NamedTuple):
 SIGNALS = (
     Signal(0.25, 1, False, "too many items: {own:,.0f}, where {usual:,.0f} is usual"),
     Signal(0.5, 1, False, "large values: about {own:,.4g} an item, where {usual:,.3g} is usual"),
-    Signal(0.05, 0, True, "rare items: {ratio:,.1f} times as rare as usual"),
+    Signal(0.05, 0.5, True, "rare items: {ratio:,.1f} times as rare as usual"),
     Signal(0.01, 0, True, "unrelated items: fraud score {raw:.2f}, where {median:.2f} is usual"),
 )
 ITEMS, VALUES, RARITY, FRAUD = range(len(SIGNALS))
