@@ -32,3 +32,5 @@ def test_scores_and_picks_are_those_of_the_model(sites, tmp_path, name, weightin
     check_picks([lines[key]["picks"] for key in row_keys[:100]], model, X[:100], 5)
     found = sites.scores.lookup(model.name, row_keys[:9], top=5).rows
     check({row.key: {"scores": row.scores} for row in found}, model, row_keys[:9], X[:9])
+    none, all_five = sites.scores.evaluate(model.name, [0, 5]).trials
+    assert all_five.recall > none.recall > 0 and all_five.variance > none.variance == 0

@@ -1,4 +1,4 @@
-"""`farspan score`, `rows lookup` and `rows outliers`: what a model makes of your site's rows."""
+"""`farspan score`, `rows lookup`, `rows outliers` and `version evaluate`: your site's own rows."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -10,7 +10,7 @@ import typer
 from farspan.cli.common import JsonOption, ProfileOption, connect, one_line, show, table
 from farspan.cli.progress import Steps
 from farspan.cli.rows import rows
-from farspan.cli.versions import AxesOption, VersionOption
+from farspan.cli.versions import AxesOption, VersionOption, versions
 from farspan.scores.api import OUTLIER_ANOMALY
 
 if TYPE_CHECKING:
@@ -18,6 +18,9 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
+CurrentOption = Annotated[
+    bool, typer.Option("--current", help="Take the rows of now, not those of the version.")
+]
 TopOption = Annotated[int, typer.Option(help="Also pick this many unseen items for each user.")]
 
 
@@ -28,9 +31,7 @@ def score(
     version: VersionOption = None,
     top: TopOption = 0,
     aligned_to: AxesOption = None,
-    current: Annotated[
-        bool, typer.Option("--current", help="Score the rows of now, not those of the version.")
-    ] = False,
+    current: CurrentOption = False,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -100,6 +101,33 @@ def outliers(
     if quarantine:
         text += "\nThese rows are quarantined; `farspan rows quarantine --lift` lets one back in."
     show(found, as_json, text if found else f"no row has an anomaly of {above:g} or more")
+
+
+@versions.command()
+def evaluate(
+    model: str,
+    ks: Annotated[
+        list[int] | None,
+        typer.Option("-k", help="May be repeated. Default: the model's k, its halves, and 0."),
+    ] = None,
+    top: Annotated[int, typer.Option(help="The picks among which hidden items are sought.")] = 10,
+    sample: Annotated[int, typer.Option("--rows", help="How many rows to try.")] = 10_000,
+    version: VersionOption = None,
+    current: CurrentOption = False,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Print the held-out recall and variance of your site's rows for several k, with no job."""
+    found = _client(profile).evaluate(
+        model, ks or (), version=version, top=top, rows=sample, current=current
+    )
+    lines: list[list[object]] = [
+        [k, *("unknown" if share is None else f"{share:.2%}" for share in shares)]
+        for k, *shares in found.trials
+    ]
+    text = table(["k", f"recall@{top}", "variance"], lines)
+    text += f"\nversion {found.version} of {model}, on {found.rows:,} of this site's rows"
+    show({**found._asdict(), "trials": [each._asdict() for each in found.trials]}, as_json, text)
 
 
 @contextmanager

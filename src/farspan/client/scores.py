@@ -6,7 +6,7 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_EXCEPTION, wait
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -27,6 +27,7 @@ from farspan.scores.api import (
     MAX_KEYS,
     MAX_OUTLIERS,
     MAX_PICKS,
+    MAX_TRIAL_KS,
     NO_PICK,
     OUTLIER_ANOMALY,
     Choice,
@@ -37,6 +38,8 @@ from farspan.scores.api import (
     Part,
     PartRequest,
     Plan,
+    Tally,
+    TrialRequest,
     UserScores,
 )
 
@@ -56,6 +59,20 @@ class Written(NamedTuple):
     rows: int
     parts: int
     resumed_parts: int  # that an interrupted run had written
+
+
+class Trial(NamedTuple):
+    """How the first `k` components do. A figure is None if the rows have nothing to measure."""
+
+    k: int
+    recall: float | None  # the share of the hidden items that are picked, of up to `top` a row
+    variance: float | None  # the share of the rows' variance that is captured
+
+
+class Evaluation(NamedTuple):
+    version: int
+    rows: int
+    trials: list[Trial]
 
 
 class ScoresClient:
@@ -165,6 +182,42 @@ class ScoresClient:
             with suppress(NotFound):  # it has been erased since
                 rows.quarantine(dataset, outlier.key, f"outlier of {model}: {outlier.reason}")
         return worst
+
+    def evaluate(
+        self,
+        model: str,
+        ks: Iterable[int] = (),
+        *,
+        version: int | None = None,
+        top: int = 10,
+        rows: int = 10_000,
+        current: bool = False,
+    ) -> Evaluation:
+        """The held-out recall and variance of a version that is cut short at each k.
+
+        By default, the ks are its own, its halves down to a 32nd, and 0, which picks by popularity.
+        It takes a fixed sample of this site's `rows`, and spends none of the privacy budget.
+        """
+        _check_range("top", top, 1, MAX_PICKS)
+        _check_range("rows", rows, 1, 1e9)
+        plan = self._plan(model, version, current)
+        with self._opened(model, plan) as opened:
+            most = opened.n_components_
+            ks = sorted({*map(int, ks)} or {0, *(most >> halvings for halvings in range(6))})
+            _check_range("the number of ks", len(ks), 1, MAX_TRIAL_KS)
+            for k in ks:
+                _check_range("k", k, 0, most)
+            total = Tally.empty(len(ks))
+            for part in range(plan.parts):
+                if total.rows < rows:
+                    asked = TrialRequest(
+                        plan=plan, part=part, rows=rows - total.rows, ks=ks, top=top
+                    )
+                    body = self._ask(model, opened.version, "trial", asked)
+                    total += msgspec.json.decode(body, type=Tally)
+        recalls = [hits / total.sought if total.sought else None for hits in total.hits]
+        shares = [own / total.squares if total.squares > 0 else None for own in total.captured]
+        return Evaluation(opened.version, total.rows, list(map(Trial, ks, recalls, shares)))
 
     @contextmanager
     def _naming_unknown(self, model: str) -> Iterator[None]:

@@ -15,6 +15,7 @@ from farspan.specs import Spec
 MAX_PICKS = 1000
 MAX_KEYS = 1000  # in one lookup
 MAX_OUTLIERS = 10_000
+MAX_TRIAL_KS = 16
 OUTLIER_ANOMALY = 3.0  # which at most 0.5% of honest rows reached: journal/anomaly-score.md
 NO_PICK = -1
 
@@ -75,6 +76,35 @@ class Outlier(Struct, frozen=True):
     key: str
     anomaly: float
     reason: str
+
+
+class TrialRequest(Spec, frozen=True, kw_only=True):
+    plan: Plan
+    part: Annotated[int, Meta(ge=0)]
+    rows: Annotated[int, Meta(ge=1)]  # at most, from the part's start
+    ks: Annotated[list[Annotated[int, Meta(ge=0)]], Meta(min_length=1, max_length=MAX_TRIAL_KS)]
+    top: Annotated[int, Meta(ge=1, le=MAX_PICKS)]
+
+
+class Tally(Struct, frozen=True, kw_only=True):
+    """The answer to a `TrialRequest`. Those of several parts add up."""
+
+    rows: int
+    sought: int  # hidden items, up to `top` for each row
+    squares: float  # of the rows' distances from the mean
+    hits: list[int]  # for each k
+    captured: list[float]  # of the squares, for each k
+
+    @staticmethod
+    def empty(ks: int) -> "Tally":
+        return Tally(rows=0, sought=0, squares=0, hits=[0] * ks, captured=[0] * ks)
+
+    def __add__(self, other: "Tally") -> "Tally":
+        sums = {
+            name: np.add(getattr(self, name), getattr(other, name))
+            for name in self.__struct_fields__
+        }
+        return Tally(**{name: total.tolist() for name, total in sums.items()})
 
 
 class KeysRequest(Spec, frozen=True, kw_only=True):

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import DTypeLike
 
-from farspan.arrays import Array, row_of_each_entry
+from farspan.arrays import Array
 from farspan.kernels import products
 from farspan.kernels.lengths import squared_lengths
 from farspan.kernels.narrow import Narrow
@@ -14,7 +14,7 @@ from farspan.scores import anomaly
 from farspan.scores.formulas import Doubles, fraud_score
 from farspan.scores.items import Items
 
-_LEAST_SAMPLE, _SAMPLE_STEP = 32, 16  # of a row's entries: so many, and one in so many more
+_LEAST_SAMPLE, _SAMPLE_STEP = 32, 64  # of a row's entries: so many, and one in so many more
 
 
 class Csr(NamedTuple):
@@ -32,7 +32,9 @@ class Csr(NamedTuple):
 
     def sums(self, terms: Array) -> Doubles:
         """Of one number for each entry, by row."""
-        return np.diff(np.concatenate([[0], np.cumsum(terms, dtype=np.float64)])[self.indptr])
+        sums, some = np.zeros(len(self.indptr) - 1), np.flatnonzero(np.diff(self.indptr))
+        sums[some] = np.add.reduceat(terms.astype(np.float32, copy=False), self.indptr[some])
+        return sums
 
     def within(self, width: int) -> "Csr":
         """Without the items that are newer than the version."""
@@ -43,9 +45,9 @@ class Csr(NamedTuple):
         lengths = np.diff(self.indptr)
         counts = np.minimum(lengths, _LEAST_SAMPLE + lengths // _SAMPLE_STEP)
         indptr = offsets_of(counts)
-        row = row_of_each_entry(indptr)
-        steps = (np.arange(indptr[-1]) - indptr[row]) * (lengths / np.maximum(counts, 1))[row]
-        entries = self.indptr[row] + steps.astype(np.int64)
+        steps = np.arange(indptr[-1], dtype=np.float64) - np.repeat(indptr[:-1], counts)
+        steps *= np.repeat(lengths / np.maximum(counts, 1), counts)
+        entries = np.repeat(self.indptr[:-1], counts) + steps.astype(np.int64)
         signs = np.sign(self.values[entries]).astype(np.float32)
         return Csr(indptr, self.indices[entries], signs)
 
@@ -70,12 +72,16 @@ def by_place(items: Items, rows: Csr) -> Csr:
     return rows if items.places is None else Csr(*items.places.rows(*rows))
 
 
+def weighted(items: Items, raw: Csr) -> Csr:
+    return raw._replace(values=items.formulas.weighted(*raw, items.idf))
+
+
 class Scoring:
     """The scores of stored rows. A `narrow` product takes only the loadings of `used` places."""
 
     def __init__(self, items: Items, raw: Csr, narrow: bool = False) -> None:
-        self._formulas, rows = items.formulas, raw.within(items.width)
-        rows = by_place(items, rows._replace(values=items.formulas.weighted(*rows, items.idf)))
+        self._formulas = items.formulas
+        rows = by_place(items, weighted(items, raw.within(items.width)))
         self.seen, self.used, places = (rows.indptr, rows.indices), None, len(items.columns)
         if narrow:
             self.used, indices = np.unique(rows.indices, return_inverse=True)
@@ -107,5 +113,5 @@ class Signalling:
     def finish(self) -> Doubles:
         sums = self._items.formulas.scaled(self.product.result, partial=True)[0]
         counts = self._own, self._known, self._given
-        self._signals[:, anomaly.FRAUD] = fraud_score(self._items.quality, sums, *counts)
+        self._signals[:, anomaly.FRAUD] = fraud_score(self._items.solution.quality, sums, *counts)
         return self._signals

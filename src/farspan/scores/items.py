@@ -35,7 +35,7 @@ _RAREST = 0.01  # of the items' typical mean; lower ones count as equally rare
 
 
 class Facts(NamedTuple):
-    """Of some items. The last three are only of the resolved ones."""
+    """Of some items. The last two are only of the resolved ones."""
 
     idf: Floats  # empty if the model has none
     rarity: Floats  # minus the logarithm of the item's popularity
@@ -50,8 +50,8 @@ class Items:
 
     def __init__(self, host: Host, reads: Reads, held: Held) -> None:
         self._host, self._reads, self._held = host, reads, held
-        solution = held.manifest.solution
-        self.k, self.width, self.quality = solution.k, solution.columns, solution.quality
+        self.solution = solution = held.manifest.solution
+        self.k, self.width = solution.k, solution.columns
         self.formulas = formulas = Formulas(held.manifest, held.mean_products)
         real = formulas.variance[formulas.variance > ZERO_VARIANCE * formulas.variance[0]]
         squares = (formulas.mean_square + formulas.variance[0]) / real.min(initial=np.inf)
@@ -109,9 +109,10 @@ class Items:
         idf = np.empty(0, np.float32) if block.idf is None else block.idf.copy()
         rarest = np.float32(_RAREST * (formulas.mean_square / self.width) ** 0.5 or 1)
         rarity = -np.log((np.abs(block.mean) + rarest) / (idf if len(idf) else 1))
+        mean = block.mean.copy()  # a view would keep the whole block
         squares = np.einsum("ij,ij,j->i", loadings, loadings, formulas.deviations**2)
         inverse_length = formulas.scaled(loadings, partial=True)[1]
-        return Facts(idf, rarity, resolved, block.mean[resolved], inverse_length, np.sqrt(squares))
+        return Facts(idf, rarity, resolved, mean, inverse_length, np.sqrt(squares))
 
     def _join(self, parts: list[Facts]) -> None:
         self.facts = facts = Facts._make(map(np.concatenate, zip(*parts, strict=True)))
@@ -119,8 +120,8 @@ class Items:
         self.columns = np.flatnonzero(facts.resolved).astype(np.int32)
         """Of each place."""
         self.places = None if facts.resolved.all() else Renumbering(self.columns, self.width)
-        self.ranking = Ranking.of(facts.length, facts.mean, self.k)
-        self._block_starts = np.cumsum([0, *(len(part.mean) for part in parts)])
+        self.ranking = Ranking.of(facts.length, facts.mean[facts.resolved], self.k)
+        self._block_starts = np.cumsum([0, *(len(part.length) for part in parts)])
 
     async def _panel(self, first: int, stop: int) -> Narrow:
         stop, starts = min(stop, len(self.columns)), self._block_starts

@@ -49,7 +49,7 @@ class Picks:
         self, scores: Floats, deviations: Floats, seen: tuple[Array, Array], top: int
     ) -> None:
         self.places = np.full((len(scores), top), NO_PICK, np.int32)
-        self._values = np.full((len(scores), top), -np.inf, np.float32)
+        self.values = np.full((len(scores), top), -np.inf, np.float32)
         self._seen = frozen(seen[0], np.int64), frozen(seen[1], np.int32)
         self._lengths = _SLACK * np.linalg.norm(scores / deviations, axis=1)
         self._open, self._scores = np.arange(len(scores)), scores  # of the rows that may improve
@@ -57,7 +57,7 @@ class Picks:
     def may_improve(self, ranking: Ranking, start: int) -> bool:
         """By the items from `start` on. It closes the rows that cannot, once that pays."""
         bound = self._lengths[self._open] * ranking.longest[start] + ranking.highest[start]
-        stays = bound > self._values[self._open, -1]
+        stays = bound > self.values[self._open, -1]
         if stays.sum() < 0.9 * len(stays):
             self._open, self._scores = self._open[stays], self._scores[stays]
         return bool(len(self._open))
@@ -73,7 +73,7 @@ class Picks:
                 rows = self._open[first : first + step]
                 values = room[: len(rows) * len(tile)].reshape(len(rows), -1)
                 np.matmul(self._scores[first : first + step], tile.T, out=values)
-                _offer(values, *facts, rows, *self._seen, self._values, self.places)
+                _offer(values, *facts, rows, *self._seen, self.values, self.places)
             done += len(tile)
 
 

@@ -33,13 +33,13 @@ class Scorer:
 
     async def signals(self) -> Doubles:
         work = await self._each(Signalling)
-        await self._multiply([each.product for each in work])
+        await multiply(self._items, [each.product for each in work], self._run)
         return await self._finish(work)
 
     async def everything(self, top: int) -> tuple[Floats, Doubles, NDArray[np.int32]]:
         """The scores, signals and picks."""
         scoring, signalling = await self._each(Scoring), await self._each(Signalling)
-        await self._multiply([each.product for each in [*scoring, *signalling]])
+        await multiply(self._items, [each.product for each in [*scoring, *signalling]], self._run)
         scores = await self._finish(scoring)
         return scores, await self._finish(signalling), await self._picks(scoring, scores, top)
 
@@ -47,16 +47,12 @@ class Scorer:
         """The scores and picks of one chunk, for which a pass over a large version is too much."""
         (chunk,) = self._chunks
         scoring = await self._run(Scoring, self._items, chunk, not self._items.is_whole)
-        await self._multiply([scoring.product], scoring.used)
+        await multiply(self._items, [scoring.product], self._run, scoring.used)
         scores = scoring.finish()
         return scores, await self._picks([scoring], scores, top)
 
     async def _each(self, kind: Callable[[Items, Csr], Any]) -> list[Any]:
         return await together(self._run(kind, self._items, chunk) for chunk in self._chunks)
-
-    async def _multiply(self, products: Sequence[Product], only: Places | None = None) -> None:
-        async for first, panel in self._items.panels(only):
-            await together(self._run(product.add, first, panel) for product in products)
 
     async def _finish(self, work: Sequence[Scoring | Signalling]) -> NDArray[Any]:
         parts = await together(self._run(each.finish) for each in work)
@@ -65,7 +61,7 @@ class Scorer:
 
     async def _picks(self, work: Sequence[Scoring], scores: Floats, top: int) -> NDArray[np.int32]:
         """Their columns."""
-        items, ranking = self._items, self._items.ranking
+        items = self._items
         if not top:
             return np.empty((len(scores), 0), np.int32)
         own = np.split(scores, np.cumsum([len(each.product.result) for each in work[:-1]], 0, int))
@@ -73,11 +69,25 @@ class Scorer:
             Picks(rows, items.formulas.deviations, each.seen, top)
             for rows, each in zip(own, work, strict=True)
         ]
-        for run in ranking.runs():
-            if not (unfinished := [each for each in picks if each.may_improve(ranking, run.start)]):
-                break
-            loadings = await items.loadings(ranking.places[run])
-            await together(self._run(p.scan, ranking, run.start, loadings) for p in unfinished)
+        await scan(items, picks, self._run)
         places = np.concatenate([each.places for each in picks])
         places[places != NO_PICK] = items.columns[places[places != NO_PICK]]
         return places
+
+
+async def multiply(
+    items: Items, products: Sequence[Product], run: OnThread, only: Places | None = None
+) -> None:
+    """One pass over the loadings serves all the products."""
+    async for first, panel in items.panels(only):
+        await together(run(product.add, first, panel) for product in products)
+
+
+async def scan(items: Items, picks: Sequence[Picks], run: OnThread) -> None:
+    """Offer items to all the picks, for as long as any may improve."""
+    ranking = items.ranking
+    for some in ranking.runs():
+        if not (unfinished := [each for each in picks if each.may_improve(ranking, some.start)]):
+            return
+        loadings = await items.loadings(ranking.places[some])
+        await together(run(each.scan, ranking, some.start, loadings) for each in unfinished)

@@ -31,8 +31,10 @@ from farspan.scores.api import (
     PartRequest,
     Plan,
     Scope,
+    TrialRequest,
     UserScores,
 )
+from farspan.scores.evaluation import evaluate
 from farspan.scores.items import Cache, Items
 from farspan.scores.scorer import Scorer
 from farspan.sitelog.host import Host
@@ -67,6 +69,7 @@ class ScoreService:
         host.api.route("POST", path + "/plan", "scorer", self._plan)
         host.api.route("POST", path + "/part", "scorer", self._part)
         host.api.route("POST", path + "/outliers", "scorer", self._outliers)
+        host.api.route("POST", path + "/trial", "scorer", self._trial)
         host.api.route("POST", path + "/lookup", "scorer", self._lookup)
 
     async def _plan(self, request: web.Request) -> web.Response:
@@ -119,6 +122,15 @@ class ScoreService:
             return list(map(Outlier, keys.take(rows), values[rows].tolist(), reasons))
 
         return json_response(await self._host.compute(worst))
+
+    async def _trial(self, request: web.Request) -> web.Response:
+        asked, held = await read_json(request, TrialRequest), await self._open(request)
+        if (k := max(asked.ks)) > (most := held.manifest.solution.k):
+            raise BadInput(f"k is {k}, but the version has only {most} components")
+        async with self._parts:
+            items, rows = await self._read(held, asked.plan.scope, asked.part, asked.plan.parts)
+            work = items, rows.shard, asked.rows, asked.ks, asked.top, self._host.compute
+            return json_response(await evaluate(*work))
 
     async def _lookup(self, request: web.Request) -> web.Response:
         """It runs on the disk's threads, where it does not queue behind a job's arithmetic."""
@@ -179,17 +191,22 @@ class ScoreService:
     async def _scorer(
         self, held: Held, scope: Scope, part: int, parts: int
     ) -> tuple[Texts, Scorer]:
-        cut, host = self._cut(held.manifest, scope), self._host
+        (items, rows), host = await self._read(held, scope, part, parts), self._host
+        return rows.keys, Scorer(items, rows.shard, host.compute, host.config.threads)
+
+    async def _read(
+        self, held: Held, scope: Scope, part: int, parts: int
+    ) -> tuple[Items, KeyedRows]:
+        cut = self._cut(held.manifest, scope)
         if parts < self._parts_for(*self._rows.size_bound(cut), held.manifest.solution.k) // 8:
             raise BadInput(
                 f"{parts} parts are too large for this node's memory; ask for a new plan"
             )
         try:
-            items, rows = await both(self._cache.get(held), self._keyed.shard(cut, part, parts))
+            return await both(self._cache.get(held), self._keyed.shard(cut, part, parts))
         except Refused:
             self._cut(held.manifest, scope)  # which has the remedy, if the cut has just gone
             raise
-        return rows.keys, Scorer(items, rows.shard, host.compute, host.config.threads)
 
     async def _norms(self, held: Held, scope: Scope, parts: int) -> tuple[Norm, ...]:
         """A bound counts a row once for each of its days, so one part may have too few."""

@@ -1,0 +1,71 @@
+"""`version evaluate` against users whom the job really never saw."""
+
+import numpy as np
+import pytest
+
+from farspan.errors import BadInput
+from farspan.scores.chunk import Csr
+from farspan.scores.evaluation import _hides
+from farspan.specs import Weighting
+from tests.scenarios.commands import Terminal
+from tests.scores.support import keys, sites_in, users
+
+ROWS, WIDTH, KS = 3000, 1500, [0, 2, 5, 64]
+X, UNSEEN = users(ROWS, WIDTH), users(ROWS, WIDTH, seed=1)
+
+
+@pytest.fixture(scope="module")
+def sites(tmp_path_factory):
+    with sites_in(tmp_path_factory.mktemp("sim")) as sites:
+        sites.fill("d", X)
+        yield sites
+
+
+def plainly(model, rows, k):
+    """Recall@10 and the share of variance, with no correction."""
+    hashes = np.random.default_rng(0).integers(2**63, size=ROWS, dtype="u8")
+    hidden = rows.copy()
+    hidden.data *= _hides(Csr(rows.indptr, rows.indices, rows.data), hashes)
+    shown, hidden = rows - hidden, hidden.toarray() > 0
+    values = model.transform(shown)[:, :k] @ model.components_[:k] + model.mean_
+    values[shown.toarray() > 0] = -np.inf
+    hits = np.take_along_axis(hidden, np.argsort(-values)[:, :10], 1).sum()
+    scores = np.square(model.transform(rows))
+    squares = scores.sum() + model.reconstruction_error(rows).sum()
+    return hits / hidden.sum(axis=1).clip(max=10).sum(), scores[:, :k].sum() / squares
+
+
+@pytest.mark.parametrize(
+    ("name", "weighting"),
+    [("raw", Weighting()), ("unit", Weighting(values="log1p", idf=True, row_norm="unit"))],
+)
+def test_the_figures_are_those_of_unseen_users(sites, name, weighting):
+    model = sites.fit(name, "d", k=64, weighting=weighting)
+    found = sites.scores.evaluate(name, KS)
+    assert found.rows == ROWS and [trial.k for trial in found.trials] == KS
+    *sound, (_, *of_noise) = found.trials
+    for k, *figures in sound:
+        np.testing.assert_allclose(figures, plainly(model, UNSEEN, k), atol=0.012)
+    truth, flattered = np.array([plainly(model, rows, 64) for rows in (UNSEEN, X)])
+    assert (np.abs(of_noise - truth) < (flattered - truth) / 2).all()
+    assert max(found.trials, key=lambda trial: trial.recall).k == 5  # six tastes, less their mean
+
+
+def test_the_command_tries_halves_on_a_fixed_sample_and_runs_no_job(sites):
+    sites.fit("d")
+    jobs, farspan = len(sites.here.jobs.jobs()), Terminal(sites.federation, sites.site, "scorer")
+    said = farspan("version", "evaluate", "d", "--rows", 700)
+    assert said["rows"] == 700 and [trial["k"] for trial in said["trials"]] == [0, 1, 2, 5]
+    assert farspan("version", "evaluate", "d", "--rows", 700, "-k", 2)["trials"] == [
+        said["trials"][2]
+    ]
+    assert len(sites.here.jobs.jobs()) == jobs
+    with pytest.raises(BadInput, match="k is 6, but must be from 0 to 5"):
+        sites.scores.evaluate("d", [6])
+
+
+def test_a_site_without_rows_measures_nothing(sites):
+    sites.declare("elsewhere", WIDTH)
+    sites.put("elsewhere", keys(ROWS), X, sites.there)
+    sites.fit("elsewhere")
+    assert sites.scores.evaluate("elsewhere", [2]).trials == [(2, None, None)]
