@@ -7,9 +7,12 @@ import pytest
 
 from farspan import Client, failpoints
 from farspan.client.connection import Connection
-from farspan.errors import Conflict, Unavailable
+from farspan.client.operator import OperatorClient
+from farspan.errors import Conflict, NotReady, Refused, Unavailable
 from farspan.failpoints import Faults, Trap
+from farspan.jobs.api import Resume
 from tests.scores.support import check, keys, read, sites_in, users
+from tests.support.waiting import until
 
 ROWS = 120_000  # which take 16 parts
 X, KEYS = users(ROWS, length=4), keys(ROWS)
@@ -131,3 +134,42 @@ def test_parts_of_other_options_or_from_before_an_erasure_are_not_resumed(sites,
     sites.erase("m", ["late"])
     assert sites.scores.write("m", out).resumed_parts == 0
     check(read(out), model, KEYS, X)
+
+
+def test_an_erasure_that_falls_due_stops_a_run_and_leaves_no_parts(sites, tmp_path):
+    def erase(done, _):
+        if done == 1:
+            sites.erase("due", [doomed.pop()], within_s=0)
+            until(lambda: all(each.done for each in sites.here.rows.holdings("due").erasures))
+
+    doomed = sites.fill("due", X)
+    sites.fit("due")
+    with pytest.raises(Refused, match="--current"):
+        sites.scores.write("due", tmp_path / "out", on_progress=erase)
+    assert not list(tmp_path.iterdir())
+    with pytest.raises(NotReady, match="run this again"):
+        sites.scores.write("due", tmp_path / "out", current=True, on_progress=erase)
+    assert sites.scores.write("due", tmp_path / "out", current=True).rows == ROWS - 2
+
+
+def test_a_site_that_has_lost_a_version_s_rows_does_not_score_what_is_left(tmp_path):
+    with sites_in(tmp_path / "sim") as sites:
+        sites.fill("m", X[:2000])
+        sites.here.backups.back_up(tmp_path / "backup")
+        sites.put("m", KEYS[2000:3000], X[2000:3000])
+        model = sites.fit("m").download()
+        sites.there.model("m", wait_s=60)
+        sites.federation.wipe(sites.site)
+        sites.federation.wait_ready()
+        sites.here.backups.restore(tmp_path / "backup")
+        sites.here.model("m", wait_s=90)
+        with pytest.raises(NotReady, match="site resume"):
+            sites.scores.lookup("m", ["u0"])
+        OperatorClient(sites.here.connection).resume(Resume(rows="lost"))
+        sites.put("m", KEYS[2000:3000], X[2000:3000])
+        with pytest.raises(Refused, match=r"wiped or restored.*--current"):
+            sites.scores.write("m", tmp_path / "out")
+        sites.scores.write("m", tmp_path / "out", current=True)
+        check(read(tmp_path / "out"), model, KEYS[:3000], X[:3000])
+        sites.fit("m")
+        assert sites.scores.write("m", tmp_path / "out").rows == 3000

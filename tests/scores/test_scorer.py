@@ -119,6 +119,7 @@ def test_versions_share_one_budget_and_a_failed_load_is_tried_again():
             await cache.get(nodes[0].held)
         nodes[0].block = working
         loaded = [await cache.get(node.held) for node in nodes]
+        assert 2**22 < cache.size_bytes() < 2**23
         assert await cache.get(nodes[-2].held) is loaded[-2]
         assert await cache.get(nodes[0].held) is not loaded[0]
 

@@ -147,7 +147,7 @@ def up(
         rows = [[s, len(federation.nodes(s)), federation.profile(s)] for s in federation.sites]
         profile = shlex.quote(str(rows[0][2]))
         print(table(["site", "nodes", "profile"], rows))
-        print("\nBeside each are SITE-loader.toml, SITE-submitter.toml and SITE-reader.toml.")
+        print("\nBeside each is SITE-ROLE.toml for a loader, a submitter, a reader and a scorer.")
         print(f"In another terminal:\n  export FARSPAN_PROFILE={profile}\n  farspan status")
         print("\nReady. Ctrl-C stops every node.", flush=True)
         signal.pause()

@@ -36,7 +36,6 @@ class About(msgspec.Struct, frozen=True, kw_only=True):
 
     format: Literal[1] = 1
     model: str
-    current: bool
     top: int
     alignment: str | None  # a digest of the map to other axes
     plan: Plan

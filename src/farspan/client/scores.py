@@ -106,7 +106,6 @@ class ScoresClient:
             aligned = None if aligned_to is None else opened.aligned_to(aligned_to)
             wanted = About(
                 model=model,
-                current=current,
                 top=top,
                 alignment=_digest(aligned) if aligned else None,
                 plan=plan,

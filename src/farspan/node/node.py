@@ -41,10 +41,13 @@ class Node:
         self.process = Process(host, device)
         self.rows = RowService(host)
         self.versions = VersionService(host)
-        ScoreService(host, self.rows, self.versions.reads)
         self.border = Border(host)
         self.engine = Engine(host, self.rows, self.versions, device)
         self.jobs = JobService(host, self.rows, self.versions, self.border, self.engine)
+        scores = ScoreService(
+            host, self.rows, self.versions.reads, lambda: self.jobs.site.state.history.losses
+        )
+        self.engine.taken_bytes = scores.cache.size_bytes
         self.backups = BackupService(self.jobs.site, RELEASE, folder.FORMAT_VERSION)
         status = Status(host, self.process, self.rows, self.versions, self.border, self.jobs)
         Metrics(host, self.process, status, self.engine)

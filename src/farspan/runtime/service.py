@@ -54,6 +54,8 @@ class Engine:
         self._secret = Secret(host)
         self._stragglers = Stragglers(host)
         self.budget = Budget(host, rows)
+        self.taken_bytes: Callable[[], int] = lambda: 0
+        """Of the node's memory budget, by what stays beside a job."""
         self._sites: dict[str, NodeSite] = {}
         self._working: dict[NodeSite, tuple[int, Shape]] = {}  # with the budget that each may use
         host.rpc.serve(OPEN, self._open)
@@ -155,7 +157,8 @@ class Engine:
         )
         layout, relayed_bytes = job.layout, config.memory_bytes // 16 * (exchange is not None)
         strip_bytes = layout.strip_width * layout.width * (8 if layout.textbook else 4)
-        budget_bytes, shape = config.memory_bytes - relayed_bytes, Shape(job.columns, strip_bytes)
+        budget_bytes = config.memory_bytes - relayed_bytes - self.taken_bytes()
+        shape = Shape(job.columns, strip_bytes)
         memory = divide(budget_bytes, config.threads, *shape)
         site = NodeSite(
             self._host, self._scratch, self._damage, assignment, memory, exchange, self._device

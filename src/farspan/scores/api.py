@@ -46,6 +46,7 @@ class Scope(Spec, frozen=True, kw_only=True):
     site: str
     version: int
     job: str  # that made it
+    current: bool
     cutoff_us: Annotated[int, Meta(ge=0, lt=2**62)]
     first_day: date | None
     erased_us: int  # the stamp of the latest erasure

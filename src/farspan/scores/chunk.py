@@ -59,8 +59,7 @@ class Product:
         self.result = np.zeros((len(rows.indptr) - 1, k), dtype)
         self._tiles = None
         if len(rows.indices):
-            values = rows.values if rows.values.dtype == np.float32 else rows.values.astype(dtype)
-            self._tiles = products.lay_out(*rows[:2], values, places, products.MAX_STRIP_WIDTH)
+            self._tiles = products.lay_out(*rows, places, products.MAX_STRIP_WIDTH)
 
     def add(self, first: int, panel: Narrow) -> None:
         if self._tiles is not None:
@@ -73,7 +72,8 @@ def by_place(items: Items, rows: Csr) -> Csr:
 
 
 def weighted(items: Items, raw: Csr) -> Csr:
-    return raw._replace(values=items.formulas.weighted(*raw, items.idf))
+    values = items.formulas.weighted(*raw, items.idf)
+    return raw._replace(values=values if values.dtype == np.float32 else values.astype(items.dtype))
 
 
 class Scoring:

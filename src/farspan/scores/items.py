@@ -14,9 +14,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from farspan.concurrency import together_within
+from farspan.heap import release_freed_memory
 from farspan.kernels.jit import aligned
 from farspan.kernels.narrow import SLAB, Narrow, narrow
 from farspan.kernels.rows import Renumbering
+from farspan.kernels.warm import compile_scores
 from farspan.parameters import Floats, Parameters
 from farspan.scores.formulas import ZERO_VARIANCE, Formulas
 from farspan.scores.picks import Ranking
@@ -66,6 +68,7 @@ class Items:
 
         slots, blocks = asyncio.Semaphore(_BLOCKS_AT_ONCE), range(len(self._held.holders))
         await self._host.io(self._join, await together_within(slots, facts_of, blocks))
+        await self._host.io(compile_scores, self.dtype.name, self.k)
         self._kept = await self._panel(0, self._places_within(KEPT_SHARE))
 
     @property
@@ -156,6 +159,11 @@ class Cache:
         self._used_s[key] = time.monotonic()
         return await asyncio.shield(self._loads[key])
 
+    def size_bytes(self) -> int:
+        """What a job that starts now must leave to it."""
+        kept_bytes = sum(self._loads[key].result().size_bytes for key in self._loaded())
+        return min(kept_bytes, self._host.config.memory_bytes // KEPT_SHARE)
+
     async def _load(self, key: tuple[str, ...], held: Held) -> Items:
         items = Items(self._host, self._reads, held)
         try:
@@ -178,8 +186,9 @@ class Cache:
         while True:
             await asyncio.sleep(IDLE_S / 10)
             for key in self._loaded():
-                if time.monotonic() > self._used_s[key] + IDLE_S:
+                if time.monotonic() > self._used_s.get(key, np.inf) + IDLE_S:
                     self._drop(key)
+                    await self._host.io(release_freed_memory)
 
     def _loaded(self) -> list[tuple[str, ...]]:
         return [key for key, load in self._loads.items() if load.done()]

@@ -5,7 +5,7 @@ of it. So no cut is pinned, no erasure waits for a run, and a fault costs only t
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from aiohttp import web
@@ -17,6 +17,7 @@ from farspan.failpoints import failpoint
 from farspan.rows.api import Meant
 from farspan.rows.keyed import Keyed, KeyedRows
 from farspan.rows.service import RowService
+from farspan.rows.state import FOREVER_US
 from farspan.rows.texts import Texts
 from farspan.scores import anomaly
 from farspan.scores.api import (
@@ -40,7 +41,7 @@ from farspan.scores.scorer import Scorer
 from farspan.sitelog.host import Host
 from farspan.specs import Cut
 from farspan.transport.http import json_response, path_name, path_value, read_json, reserve, send
-from farspan.versions.api import BINARY, Manifest
+from farspan.versions.api import BINARY, Loss, Manifest
 from farspan.versions.history import Held
 from farspan.versions.reads import Reads
 
@@ -59,10 +60,13 @@ _JSON_NUMBER_BYTES = 64
 class ScoreService:
     """Registers its own routes."""
 
-    def __init__(self, host: Host, rows: RowService, reads: Reads) -> None:
-        self._host, self._rows, self._reads = host, rows, reads
+    def __init__(
+        self, host: Host, rows: RowService, reads: Reads, losses: Callable[[], Sequence[Loss]]
+    ) -> None:
+        """`losses` gives each time that this site was wiped or restored."""
+        self._host, self._rows, self._reads, self._losses = host, rows, reads, losses
         self._keyed = Keyed(rows.store, rows.catalogues)
-        self._cache = Cache(host, reads)
+        self.cache = Cache(host, reads)
         self._parts = asyncio.Semaphore(PARTS_AT_ONCE)
         self._lookups = asyncio.Semaphore(LOOKUPS_AT_ONCE)
         path = "/v1/models/{model}/versions/{version}/scores"
@@ -76,13 +80,12 @@ class ScoreService:
         choice, held = await read_json(request, Choice), await self._open(request)
         manifest, site, keyed = held.manifest, self._host.config.site, self._keyed
         dataset = manifest.model.dataset
-        own = keyed.current(dataset) if choice.current else manifest.cuts.get(site)
-        if own is None:
-            raise _gone(manifest, "the version does not record a cut of this site")
+        own = keyed.current(dataset) if choice.current else self._own_cut(manifest)
         scope = Scope(
             site=site,
             version=manifest.version,
             job=manifest.job,
+            current=choice.current,
             cutoff_us=own.cutoff_us,
             first_day=own.first_day,
             erased_us=keyed.last_erasure_us(dataset),
@@ -136,9 +139,9 @@ class ScoreService:
         """It runs on the disk's threads, where it does not queue behind a job's arithmetic."""
         asked, held = await read_json(request, KeysRequest, _KEYS_BYTES), await self._open(request)
         (keys := Texts.of([str(key) for key in asked.keys])).check("row key")
-        items, found = await self._cache.get(held), dict[str, UserScores]()
+        items, found = await self.cache.get(held), dict[str, UserScores]()
         await reserve(request, _JSON_NUMBER_BYTES * len(keys) * (items.k + asked.top))
-        cut = self._keyed.current(held.manifest.model.dataset)
+        cut = replace(self._keyed.current(held.manifest.model.dataset), cutoff_us=FOREVER_US)
         for start in range(0, len(keys), _KEYS_AT_ONCE):
             async with self._lookups:
                 some = keys.slice(start, min(start + _KEYS_AT_ONCE, len(keys)))
@@ -164,15 +167,29 @@ class ScoreService:
         model, latest = path_name(request, "model"), request.match_info["version"] == "latest"
         number = None if latest else path_value(request, "version", int)
         held, _ = await both(self._reads.open(model, number), self._keyed.catch_up())
-        if self._rows.open_loss():
+        manifest = held.manifest
+        if not all(loss.settlement for loss in self._losses_of(manifest.model.dataset)):
             raise NotReady(
-                f"site {self._host.config.site} was restored, and may have forgotten erasures; it "
+                f"site {self._host.config.site} has lost its past, and may lack erasures; it "
                 "scores no rows until its admin has run `farspan site resume`"
             )
-        manifest = held.manifest
         meant = Meant(manifest.dataset_id, manifest.catalogue_digest)
         await self._rows.confirm(manifest.model.dataset, meant)
         return held
+
+    def _losses_of(self, dataset: str) -> list[Loss]:
+        return [loss for loss in self._losses() if loss.dataset in ("", dataset)]
+
+    def _own_cut(self, manifest: Manifest) -> Cut:
+        """Rows that were loaded again after a loss have later stamps, and so are not in it."""
+        site = self._host.config.site
+        if (cut := manifest.cuts.get(site)) is None:
+            raise _gone(manifest, "the version does not record a cut of this site")
+        before = {loss.found_us for loss in manifest.losses if loss.site == site}
+        for loss in self._losses_of(cut.dataset):
+            if loss.found_us not in before and loss.since_us < cut.cutoff_us:
+                raise _gone(manifest, "this site has been wiped or restored since")
+        return cut
 
     def _cut(self, manifest: Manifest, scope: Scope) -> Cut:
         """A client's scope can only choose among the readable cuts of the version's dataset."""
@@ -181,12 +198,13 @@ class ScoreService:
                 f"the plan is for job {scope.job} at site {scope.site}; ask for a new one"
             )
         now = self._keyed.current(manifest.model.dataset)
-        if scope.cutoff_us > now.cutoff_us:
-            raise _gone(manifest, "the cut is later than this site's rows, as after a restore")
         cut = replace(now, cutoff_us=scope.cutoff_us, first_day=scope.first_day)
-        if not self._keyed.is_readable(cut):
-            raise _gone(manifest, "an erasure has fallen due, or a day or old history has expired")
-        return cut
+        if cut.cutoff_us <= now.cutoff_us and self._keyed.is_readable(cut):
+            return cut
+        cause = "an erasure has fallen due, or a day or old history has expired"
+        if scope.current:
+            raise NotReady(f"while the current rows were read, {cause}; run this again")
+        raise _gone(manifest, cause)
 
     async def _scorer(
         self, held: Held, scope: Scope, part: int, parts: int
@@ -203,7 +221,7 @@ class ScoreService:
                 f"{parts} parts are too large for this node's memory; ask for a new plan"
             )
         try:
-            return await both(self._cache.get(held), self._keyed.shard(cut, part, parts))
+            return await both(self.cache.get(held), self._keyed.shard(cut, part, parts))
         except Refused:
             self._cut(held.manifest, scope)  # which has the remedy, if the cut has just gone
             raise
