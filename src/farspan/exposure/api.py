@@ -24,7 +24,7 @@ class Bounded(Struct, frozen=True):
     def __str__(self) -> str:
         return (
             f"the row bound of {self.row_bound:.3g} scaled down {self.long_rows:,} of this site's "
-            f"{self.rows:,} rows, and removed {self.removed_share:.2%} of their variance"
+            f"{self.rows:,} rows, and removed {self.removed_share:.2%} of their sum of squares"
         )
 
 
