@@ -1,5 +1,6 @@
 """The exposure books in the site log."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from datetime import date, timedelta
 from functools import partial
@@ -166,6 +167,7 @@ class Budget:
     async def _forget_samples(self) -> None:
         for dataset in [name for name, books in self._table.state.items() if books.samples]:
             await self._table.propose(Forget(dataset))
+        await asyncio.Event().wait()  # a leader's duties last as long as its term
 
     def _ledger(self, dataset: str, cut: Cut | None = None) -> Ledger:
         """A job's window is that of its cut, so no clock ends exposure while its rows are read."""
