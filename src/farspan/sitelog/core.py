@@ -307,8 +307,7 @@ class Core:
             nodes = election.voters() - election.votes.keys()
             message = AskVote(*self._header, self.journal.position)
         else:
-            everyone = {self.node, *self.journal.roster.addresses, *election.needed()}
-            nodes = everyone - election.supporters().keys()
+            nodes = election.audience(self.node, self._forced) - election.supporters().keys()
             message = Poll(*self._header, election.nonce, self.journal.position, self._forced)
         for node in sorted(nodes):
             self._send(node, message)

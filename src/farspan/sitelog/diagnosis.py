@@ -19,7 +19,8 @@ def diagnose(core: Core, disk_error: str | None) -> str | None:
             f"the site has a leader, but it does not reach node {core.node}; check the network "
             "between them, and that the node is a member (`farspan node add`)"
         )
-    if missing := ", ".join(sorted(election.needed() - election.replies.keys())):
+    asked = election.needed() & election.audience(core.node, forced=False)
+    if missing := ", ".join(sorted(asked - election.replies.keys())):
         if core.journal.last == 0:
             return f"node {core.node} has an empty log and waits for {missing} to start"
         return (

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from farspan.placement import Placement
 from farspan.sitelog.journal import Journal
 from farspan.sitelog.keepers import MIN_KEEPERS, spread_keepers
+from farspan.sitelog.leadership import LARGE_SITE
 from farspan.sitelog.messages import PollReply, Roster
 
 KEPT_ERAS = 256
@@ -48,6 +49,17 @@ class Election:
         if self._journal.last == 0:
             return set(self._journal.roster.addresses)
         return {node for roster in self._journal.open_rosters() for node in roster.keepers}
+
+    def audience(self, node: str, forced: bool) -> set[str]:
+        """Whom a node polls. A large site's first start is left to its keepers.
+
+        If all of its nodes polled each other, their handshakes could keep any from answering.
+        """
+        roster = self._journal.roster
+        bystander = self._journal.last == 0 and node not in roster.keepers and not forced
+        if bystander and len(roster.addresses) > LARGE_SITE:
+            return {node, *roster.keepers}
+        return {node, *roster.addresses, *self.needed()}
 
     def unopposed(self) -> bool:
         return len(self.supporters()) == len(self.replies)
