@@ -147,6 +147,7 @@ def test_the_page_follows_a_site_in_a_browser(federation, tmp_path):
             await page.shows("#models", "1,200")
             assert await page.count("img") == 0
             assert await page.count("#nodes .good") == 3
+            await page.shows("#nodes", "With 2 copies, the site can now lose any one disk.")
             assert await page.count("#convergence circle") >= 2
             await page.screenshot(shots / "healthy.png")
             await page.screenshot(shots / "narrow.png", width=400, height=1500)
