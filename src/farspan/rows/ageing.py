@@ -70,7 +70,7 @@ class Ageing:
         return Due(self._history_to_forget(ledger, own_us, times), expired)
 
     def _history_to_forget(self, ledger: Ledger, own_us: int, times: OtherSites) -> Forget | None:
-        """Fold when an erasure is due, a full load is old, or old loads have grown by half."""
+        """Fold when an erasure is due, a full load or correction is old, or history has grown."""
         state, now_us = self._store.state, times.now_us
         erased_us = ledger.erased_us
         pending = [purge for purge in ledger.purges.values() if purge.time_us > erased_us]
@@ -85,6 +85,7 @@ class Ageing:
         new_bytes, old_bytes = (stored_bytes(state, files, 0, SLOTS) for files in (new, old))
         grown = new_bytes >= max(LEAST_NEW_BYTES, old_bytes // 3)
         ends_us = [load.time_us for load in retention.unfinished(ledger)]
+        ends_us += [each.from_us for each in ledger.retired]
         ends_us = [end_us for end_us in ends_us if ledger.horizon_us < end_us <= until_us]
         if erased_us == ledger.erased_us and not grown and not ends_us:
             bars = barred_us > ledger.barred_us

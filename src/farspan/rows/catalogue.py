@@ -15,8 +15,15 @@ from farspan.codec import exact
 from farspan.errors import BadInput, Conflict, Forbidden, NotFound, TooLarge
 from farspan.rows import losses
 from farspan.rows.api import MAX_ITEM_BYTES, MAX_ITEMS, Dataset, Items
-from farspan.rows.commands.datasets import FORKED, Declare, Merge, Recut, SetApart, check_window
-from farspan.rows.commands.loads import Await
+from farspan.rows.commands.datasets import (
+    FORKED,
+    Await,
+    Declare,
+    Merge,
+    Recut,
+    SetApart,
+    check_window,
+)
 from farspan.rows.pages import Bytes
 from farspan.rows.resending import restore
 from farspan.rows.segment import digest_of, hash_keys

@@ -13,12 +13,12 @@ from msgspec.structs import replace
 from farspan.concurrency import together
 from farspan.errors import NotFound, Refused, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import archives, losses, progress, retention, segment, takeover
+from farspan.rows import archives, losses, retention, segment
 from farspan.rows.ageing import Ageing
-from farspan.rows.commands.upkeep import Drop, Forget, Swap
+from farspan.rows.commands.upkeep import Drop, Swap
 from farspan.rows.records import SLOTS
 from farspan.rows.shards import Shards, overlapping, split, stored_bytes
-from farspan.rows.state import FOREVER_US, File, Ledger, Segment
+from farspan.rows.state import FOREVER_US, File, Ledger, Retirement, Segment
 from farspan.rows.store import Store
 from farspan.rows.timing import Timing
 from farspan.transport.api import Method
@@ -45,6 +45,7 @@ class Merge(Struct):
     periods: list[retention.Period] = field(default_factory=lambda: [(0, FOREVER_US)])  # to keep
     erased_us: int = -1
     undo_us: int = -1
+    retired: list[Retirement] = []  # to leave out
 
 
 Output = tuple[File, Segment]
@@ -68,6 +69,7 @@ class Compactor:
         self._host.rpc.serve(MERGE, self._merge_here)
 
     async def run(self) -> None:
+        await self._host.log.until(lambda: self._store.state.upgraded)
         ticks = 1
         while True:
             await asyncio.sleep(ticks * self._timing.tick_s)
@@ -86,9 +88,6 @@ class Compactor:
 
     async def _tend(self, dataset: str) -> None:
         store = self._store
-        ledger = store.state.ledger(dataset)
-        if not ledger.tracked and takeover.may_hide_erased_rows(ledger):
-            await store.table.propose(Forget(dataset, 0, 0, takes_over=True))
         forget, expired = await self._ageing.due(dataset)
         if forget:
             await store.reserves.release_where_full()
@@ -111,19 +110,14 @@ class Compactor:
         state, dataset = self._store.state, ledger.dataset
         steps, goal = ledger.steps, (ledger.horizon_us, ledger.erased_us)
         inputs = {file: copy(s) for file, s in ledger.segments.items() if s.first_us <= goal[0]}
-        plans, for_undo = [], _undo_fences(ledger)
+        plans, unread = [], retention.unread(state, ledger)
+        apart = [each for each in [*ledger.retired, ledger.newest] if each and each not in unread]
+        undo_us = min((each.first_us - 1 for each in apart if each.from_us > goal[1]), default=-1)
         for day in [*sorted({s.day for s in inputs.values() if s.day}), None]:
             files = {file: s for file, s in inputs.items() if s.day in (day, None)}
-            starts = [load.full_since_us or 0 for load in ledger.full_loads if load.day == day]
-            fences = [
-                *state.fences(dataset.name),
-                *(start_us - 1 for start_us in starts),
-                *for_undo,
-            ]
+            fences = [*state.fences(dataset.name), *_load_fences(ledger, day, apart)]
             periods = retention.periods_in_use(state, ledger, day)
-            whole = Merge(
-                files, 0, SLOTS, day, fences, goal[0], periods, goal[1], min(for_undo, default=-1)
-            )
+            whole = Merge(files, 0, SLOTS, day, fences, goal[0], periods, goal[1], undo_us, unread)
             size_bytes = stored_bytes(state, files, 0, SLOTS)
             plans.append((whole, split(0, SLOTS, size_bytes, self._shards.part_bytes)))
         for whole, ranges in plans:
@@ -139,17 +133,8 @@ class Compactor:
                 made = list(filter(None, await together(map(self._merge_on, nodes, merges))))
                 used = {file for m in merges for file, s in m.files.items() if s.day == whole.day}
                 done = None if ranges or whole.day else goal
-                await self._swap(
-                    Swap(
-                        dataset.name,
-                        steps,
-                        sorted(used),
-                        step[-1][1],
-                        made,
-                        done,
-                        dataset.generation,
-                    )
-                )
+                swap = Swap(dataset.name, steps, sorted(used), step[-1][1], made, done)
+                await self._swap(replace(swap, generation=dataset.generation, retired=(*unread,)))
                 steps += 1
         logger.info("compacted %d files of dataset %s", len(inputs), dataset.name)
 
@@ -208,6 +193,7 @@ class Compactor:
                 merge.erased_us,
                 merge.undo_us,
             ),
+            retired=merge.retired,
         )
         if not built.rows:
             return None
@@ -217,15 +203,18 @@ class Compactor:
         return await self._store.save(built.content, digest), part
 
 
-def _undo_fences(ledger: Ledger) -> list[int]:
-    """Where a load that can still be corrected began. An erasure since then must not be folded into
-    a later version before it is due, or nothing would take the version before that fence away.
+def _load_fences(ledger: Ledger, day: date | None, apart: list[Retirement]) -> list[int]:
+    """No fold may cross the beginning of a full load, or the ends of one that may be retired.
+
+    An erasure among a load's stamps must outlive the load too.
     """
-    if not (ledger.tracked and ledger.correctable):
-        return []
-    (_, undo_us), (*_, last) = ledger.correctable, progress.written(ledger, None).writes
-    first_us = max(undo_us, ledger.erased_us)
-    return [
-        undo_us,
-        *(p.time_us for p in ledger.purges.values() if first_us < p.time_us < last.time_us),
+    starts_us = [load.full_since_us or 0 for load in ledger.full_loads if load.day == day]
+    starts_us += [
+        e.since_us for e in ledger.open_loads.values() if e.load.full and e.load.day == day
     ]
+    fences = [start_us - 1 for start_us in starts_us]
+    for each in apart:
+        erased_us = (purge.time_us for purge in ledger.purges.values())
+        fences += [each.first_us - 1, each.last_us]
+        fences += [us for us in erased_us if each.first_us < us < each.last_us]
+    return fences

@@ -1,226 +1,54 @@
-"""Keeps erased rows out of loads that are older than their erasure."""
+"""Which keys are erased. The site log keeps a short hash of each, which is called its *mark*."""
 
-from collections.abc import Callable
+import hashlib
+from collections.abc import Iterable, Sequence
 from datetime import date
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from farspan.errors import Conflict
-from farspan.rows import forgotten
-from farspan.rows.api import UNDO, Receipt, origin_id
-from farspan.rows.batch import Batch
-from farspan.rows.expiry import day_of, start_us
-from farspan.rows.segment import hash_keys
-from farspan.rows.state import FOREVER_US, Erased, Ledger
-from farspan.rows.texts import Texts
+from farspan.rows.state import Bar
 
 MARK_BYTES = 7  # so that the marks of the largest batch fit into one entry of the site log
-MANY_KEYS = 1000  # from here on, an erasure is worth a search for its keys in earlier ones
+
+Marks = NDArray[np.uint64]
 
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
-def marks_of(hashes: NDArray[np.uint64]) -> bytes:
-    """What the site log keeps of erased keys."""
-    return _packed(np.unique(_marks(hashes)))
-
-
-def remember(ledger: Ledger, new: Erased) -> None:
-    """It takes its keys from the erasures that it covers, so a nightly list is kept once."""
-    sources: list[int] = []
-    if len(new.marks) >= MANY_KEYS * MARK_BYTES and new.day:
-        places = [
-            at
-            for at, old in enumerate(ledger.erased)
-            if old.marks and old.day and old.day <= new.day and old.asked_us <= new.asked_us
-            if old.backdated or not new.backdated
-        ]
-        olds = [ledger.erased[at] for at in places]
-        marks, own = _unpacked(olds), _unpacked([new])
-        again = own[np.minimum(own.searchsorted(marks), len(own) - 1)] == marks
-        bounds = np.cumsum([0, *(len(old.marks) // MARK_BYTES for old in olds)])
-        for each in np.unique(bounds.searchsorted(np.flatnonzero(again), "right") - 1):
-            part = slice(*bounds[each : each + 2])
-            rest = _packed(marks[part][~again[part]])
-            ledger.erased[places[each]] = replace(olds[each], marks=rest)
-            sources.append(olds[each].time_us)
-    ledger.erased.append(replace(new, took_from=tuple(sources)))
-
-
-def mend(ledger: Ledger, receipt: Receipt, marks: bytes, day: date, asked_us: int) -> None:
-    """Move an erasure and its sequels. It gets back any marks that a later one has taken."""
-    first, *others = records_of(ledger, receipt)
-    sequels = (each for each in ledger.erased if each.batch_id.startswith(sequel_id(receipt)))
-    own = [first, *others, *sequels]
-    check_may_move(ledger, own, day)
-    ledger.mends += 1
-    barred = _barred_batches(ledger, receipt)
-    for each in own:
-        at = ledger.erased.index(each)
-        if day != first.day:
-            each = replace(
-                each, day=day, batch_id=each.batch_id or receipt.batch_id, backdated=True
-            )
-        ledger.erased[at] = replace(each, asked_us=asked_us)
-    at = ledger.erased.index(records_of(ledger, receipt)[0])
-    ledger.erased[at] = replace(ledger.erased[at], marks=marks, mended_us=ledger.clock_us)
-    for batch_id in sorted(barred - _barred_batches(ledger, receipt)):
-        ledger.lifted.setdefault(batch_id, []).append(first.time_us)
-
-
-def _barred_batches(ledger: Ledger, erasure: Receipt) -> set[str]:
-    """The later ones that have left rows out, and that it covers."""
-    own = records_of(ledger, erasure)
-    later = (r for r in ledger.receipts.values() if r.erased_rows and r.time_us > own[0].time_us)
-    return {r.batch_id for r in later if any(map(is_older(ledger, r.batch_id, r.day), own))}
-
-
-def sequel_id(receipt: Receipt, number: int | str = "") -> str:
-    """Of an erasure of those users whose old lines came in before a day was mended."""
-    return f"{receipt.batch_id.replace(':', '.')}~again{number}"  # no client's id has a tilde
-
-
-def check_may_move(ledger: Ledger, own: list[Erased], day: date) -> None:
-    """An erasure cannot go back before one whose keys it has taken over."""
-    stamps = {time_us for each in own for time_us in each.took_from}
-    stamps -= {each.time_us for each in own}
-    for other in ledger.erased:
-        if other.time_us in stamps and other.day and other.day > day:
-            raise Conflict(
-                f"erasure {other.batch_id or 'of an earlier release'} covers some of the same keys "
-                f"up to {other.day}; if its day is wrong too, mend that one first"
-            )
-
-
-def records_of(ledger: Ledger, receipt: Receipt) -> list[Erased]:
-    """Those of one erasure, by day."""
-    return [each for each in ledger.erased if (each.first_us or each.time_us) == receipt.time_us]
-
-
-def days_by_stamp(ledger: Ledger) -> dict[int, date | None]:
-    """Each erasure's own day."""
-    return {each.first_us or each.time_us: each.day for each in reversed(ledger.erased)}
-
-
-def day_at(ledger: Ledger, time_us: int) -> date:
-    """Of an earlier release's erasure with this stamp."""
-    asked = (purge.asked_us for purge in ledger.purges.values() if purge.time_us == time_us)
-    return day_of(next(asked, time_us))
-
-
-def oldest_load_us(ledger: Ledger) -> int:
-    """No load that the site would recognise is older."""
-    recorded = (load.first_us for load in ledger.loads.values())
-    return min([_oldest_unrecorded_us(ledger), *recorded])
-
-
-def since_unrecorded_loads(ledger: Ledger, batch_id: str) -> list[Erased]:
-    """The erasures that a load's batch is older than if an earlier release has had it too."""
-    load_id, _, number = batch_id.rpartition(":")
-    if not ledger.erased or ledger.dataset.window_days or not (load_id and number.isdecimal()):
-        return []
-    first_us = _oldest_unrecorded_us(ledger) if load_id in ledger.loads else 0  # its own loader
-    return [each for each in ledger.erased if each.time_us > first_us]
-
-
-def later_than(
-    ledger: Ledger, batch_id: str, day: date | None, first_us: int = FOREVER_US
-) -> list[Erased]:
-    """The erasures that a batch's rows are older than. They stay the same once it is saved.
-
-    `first_us` is when the site first had the same batch, if that is known.
-    """
-    if not ledger.erased:
-        return []
-    saved = ledger.receipts.get(batch_id) or forgotten.find(ledger, batch_id)
-    until_us = saved.time_us if saved else FOREVER_US
-    covers = is_older(ledger, batch_id, day, first_us)
-    return [each for each in ledger.erased if each.time_us < until_us and covers(each)]
-
-
-def is_older(
-    ledger: Ledger, batch_id: str, day: date | None = None, first_us: int = FOREVER_US
-) -> Callable[[Erased], bool]:
-    """Tells whether a batch's rows are older than an erasure."""
-    if (name := origin_id(batch_id)) != batch_id and (origin := ledger.receipts.get(name)):
-        as_origin = is_older(ledger, name, day)
-        return lambda each: each.time_us > origin.time_us or as_origin(each)
-    load = ledger.loads.get(_load_id(batch_id))
-    first_us = min(first_us, load.first_us) if load else first_us
-    first_us = min(first_us, ledger.resumed.get(_load_id(batch_id), FOREVER_US))
-    if sent := forgotten.find_in(ledger.first_sent, batch_id):
-        first_us = min(first_us, sent.time_us)
-    dated = day or (load and load.exported)
-    as_of = load.as_of if load else None  # 0.2.0 kept the start of that day as the load's age
-    export_of_0_2 = as_of if as_of and first_us == start_us(as_of) else None
-
-    def covers(each: Erased) -> bool:
-        if load and load.alone_from_us and batch_id.startswith(f"{load.id}:{UNDO}"):
-            return load.alone_from_us < (each.first_us or each.time_us)  # its rows are that old
-        if dated and each.day and (day or each.backdated or dated <= each.day):
-            return dated <= each.day
-        if each.backdated and each.day and export_of_0_2 and export_of_0_2 > each.day:
-            return False
-        if load and load.written_us is not None and load.written_us < each.asked_us:
-            return True
-        return first_us < (each.first_us or each.time_us)
-
-    return covers
-
-
-def without(batch: Batch, erasures: list[Erased]) -> tuple[Batch, int]:
-    """The batch less the erased rows, and how many those are."""
-    marks = _marks(hash_keys(batch.keys))
-    gone = np.isin(marks, _unpacked(erasures))
-    return (batch.take(np.flatnonzero(~gone)) if gone.any() else batch), len(set(marks[gone]))
-
-
-def among(marks: list[bytes], erasures: list[Erased]) -> list[bytes]:
-    """Those of some keys' marks that these erasures have."""
-    own = _unpacked([Erased(0, None, b"".join(marks))])
-    return [marks[at] for at in np.flatnonzero(np.isin(own, _unpacked(erasures)))]
-
-
-def are_in(hashes: NDArray[np.uint64], erasures: list[Erased]) -> NDArray[np.bool_]:
-    return np.isin(_marks(hashes), _unpacked(erasures))
-
-
-def last_asked_us(keys: Texts, erasures: list[Erased]) -> NDArray[np.int64]:
-    """Of the latest among these erasures that each key is in, or 0."""
-    counts = [len(each.marks) // MARK_BYTES for each in erasures]
-    asked_us = np.repeat([0, *(each.asked_us for each in erasures)], [1, *counts])
-    marks, own = np.append(np.uint64(0), _unpacked(erasures)), _marks(hash_keys(keys))
-    order = np.lexsort((asked_us, marks))
-    last = order[marks[order].searchsorted(own, "right") - 1]
-    return np.where(marks[last] == own, asked_us[last], 0)
-
-
-def _packed(marks: NDArray[np.uint64]) -> bytes:
-    return marks.view(np.uint8).reshape(-1, 8)[:, :MARK_BYTES].tobytes()
-
-
-def _unpacked(erasures: list[Erased]) -> NDArray[np.uint64]:
-    packed = np.frombuffer(b"".join(each.marks for each in erasures), np.uint8)
-    padded = np.pad(packed.reshape(-1, MARK_BYTES), [(0, 0), (0, 8 - MARK_BYTES)])
-    return padded.view(np.uint64).ravel()
-
-
-def _load_id(batch_id: str) -> str:
-    return batch_id.rpartition(":")[0]
-
-
-def _oldest_unrecorded_us(ledger: Ledger) -> int:
-    """Earlier releases kept only the receipts of a load, so theirs come first."""
-    first = next((each for each in ledger.receipts.values() if each.load_id), None)
-    load = ledger.loads.get(first.load_id) if first else None  # a rerun may have recorded it since
-    return first.time_us if first and (not load or first.index < load.index) else FOREVER_US
-
-
-def _marks(hashes: NDArray[np.uint64]) -> NDArray[np.uint64]:
+def marks_of(hashes: NDArray[np.uint64]) -> Marks:
     """Adding a hash to its own mixture keeps a short key from being worked out backwards."""
     marks = hashes.copy()
     marks += (hashes ^ hashes >> np.uint64(32)) * _MULTIPLIER
     marks >>= np.uint64(8)
     return marks
+
+
+def barred(marks: Marks, bars: Sequence[Bar], day: date | None) -> NDArray[np.bool_]:
+    """Which of these keys a load of that day leaves out. One without a day leaves out the most."""
+    if not bars or not len(marks):
+        return np.zeros(len(marks), bool)
+    listed, (own, places) = (
+        unpacked(bar.marks for bar in bars),
+        np.unique(marks, return_inverse=True),
+    )
+    at = np.minimum(own.searchsorted(listed), len(own) - 1)
+    hits, last = np.flatnonzero(own[at] == listed), np.zeros(len(own), np.intp)
+    starts = np.cumsum([0, *(len(bar.marks) // MARK_BYTES for bar in bars)])
+    np.maximum.at(last, at[hits], starts.searchsorted(hits, "right"))  # bars count from 1 here
+    keeps_out = [not (day and bar.from_day and bar.from_day <= day) for bar in bars]
+    return np.asarray(np.array([False, *keeps_out])[last][places])
+
+
+def digest_of(marks: Marks, from_day: date | None) -> str:
+    """Of an erasure or a readmission, given its distinct marks in ascending order."""
+    return hashlib.sha256(f"{from_day}:".encode() + packed(marks)).hexdigest()[:32]
+
+
+def packed(marks: Marks) -> bytes:
+    return marks.view(np.uint8).reshape(-1, 8)[:, :MARK_BYTES].tobytes()
+
+
+def unpacked(pieces: Iterable[bytes]) -> Marks:
+    narrow = np.frombuffer(b"".join(pieces), np.uint8).reshape(-1, MARK_BYTES)
+    return np.pad(narrow, [(0, 0), (0, 8 - MARK_BYTES)]).view(np.uint64).ravel()

@@ -46,5 +46,5 @@ def expired_early(ledger: Ledger, now_us: int) -> date | None:
 def not_reloaded(ledger: Ledger, first_day: date) -> list[date]:
     """The days from `first_day` on that had rows, and have none now."""
     loaded = {receipt.day for receipt in ledger.receipts.values()}
-    loaded |= {date.fromordinal(day) for day in ledger.written if day}
+    loaded |= {date.fromordinal(day) for day in ledger.writers if day}
     return sorted(day for day in loaded - ledger.days() if day and day >= first_day)

@@ -12,7 +12,6 @@ from farspan.rows.api import Receipt
 from farspan.rows.state import Ledger
 
 BUCKETS = 1024
-KEPT_A_BUCKET = 1200  # by earlier releases, which had no archives
 
 _TRACE = struct.Struct("<8s4sIQQ")
 TRACE_BYTES = _TRACE.size
@@ -32,25 +31,6 @@ class Trace(NamedTuple):
 
     def is_of(self, digest: str, day: date | None) -> bool:
         return self.digest == _hash(digest)[:4] and self.is_of_day(day)
-
-
-def keep(ledger: Ledger, receipt: Receipt, for_good: bool) -> None:
-    traces = _add(ledger.forgotten, receipt)
-    if not for_good:
-        del traces[: -KEPT_A_BUCKET * TRACE_BYTES]
-
-
-def of_all(ledger: Ledger) -> Traces:
-    """For a copy that this site drops: when it first had each batch that is no load's."""
-    buckets = ledger.first_sent.keys() | ledger.forgotten.keys()
-    traces = {
-        n: ledger.first_sent.get(n, bytearray()) + ledger.forgotten.get(n, b"")
-        for n in sorted(buckets)
-    }
-    for receipt in ledger.receipts.values():
-        if receipt.load_id not in ledger.loads:
-            _add(traces, receipt)
-    return traces
 
 
 def find(ledger: Ledger, batch_id: str) -> Trace | None:
@@ -77,7 +57,7 @@ def bucket_of(batch_id: str) -> int:
     return _place(batch_id)[0]
 
 
-def _add(traces: Traces, receipt: Receipt) -> bytearray:
+def add(traces: Traces, receipt: Receipt) -> bytearray:
     """Returns its bucket."""
     number, id_hash = _place(receipt.batch_id)
     bucket = traces.setdefault(number, bytearray())

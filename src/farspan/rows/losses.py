@@ -5,7 +5,7 @@ from datetime import date
 from typing import NamedTuple
 
 from farspan.rows import retention
-from farspan.rows.api import Receipt, origin_id
+from farspan.rows.api import Receipt
 from farspan.rows.state import KEPT_RECEIPTS, Ledger, State
 
 
@@ -31,11 +31,12 @@ def lost_for_full_load(
 
 def groups(state: State, ledger: Ledger, lost: Collection[str]) -> list[Group]:
     """The groups that hold these files. No batch has rows both in a group and outside it."""
-    digests = {receipt.time_us: receipt.digest for receipt in ledger.receipts.values()}
+    batches = {(receipt.time_us, receipt.digest) for receipt in ledger.receipts.values()}
     whole = {
-        part.first_us: name
+        batch: name
         for name, part in ledger.segments.items()
-        if part.start == 0 and digests.get(part.first_us) == state.files[name].digest
+        if part.stop - part.start == part.slots
+        and (batch := (part.first_us, state.files[name].digest)) in batches
     }
     merged = ledger.segments.keys() - whole.values()
     return [
@@ -45,18 +46,27 @@ def groups(state: State, ledger: Ledger, lost: Collection[str]) -> list[Group]:
     ]
 
 
-def batches_to_send(state: State, ledger: Ledger, lost: Collection[str]) -> list[str] | None:
-    """The ids of the batches that would repair these segments, or None if none would."""
+def to_send(state: State, ledger: Ledger, lost: Collection[str]) -> tuple[list[Receipt], bool]:
+    """The batches that would repair these segments, oldest first, and whether they repair all."""
+    if not lost:
+        return [], True
     digests = {(ledger.segments[name].first_us, state.files[name].digest): name for name in lost}
     wanted = [r for r in ledger.receipts.values() if (r.time_us, r.digest) in digests]
-    merged = set(lost) - {digests[r.time_us, r.digest] for r in wanted}
-    for group in groups(state, ledger, merged):
-        if group.receipts is None:
-            return None
-        wanted += [r for r in group.receipts if r.batch_id not in ledger.resent]
-    if any(origin_id(each.batch_id) != each.batch_id for each in wanted):  # the site made it
-        return None
-    return [receipt.batch_id for receipt in sorted(set(wanted), key=lambda r: r.index)]
+    merged = groups(state, ledger, set(lost) - {digests[r.time_us, r.digest] for r in wanted})
+    wanted += [
+        r for group in merged for r in group.receipts or () if r.batch_id not in ledger.resent
+    ]
+    possible = {each for each in wanted if _can_be_sent(ledger, each)}
+    enough = len(possible) == len(set(wanted)) and all(e.receipts is not None for e in merged)
+    return sorted(possible, key=lambda each: (each.index, each.buckets)), enough
+
+
+def _can_be_sent(ledger: Ledger, batch: Receipt) -> bool:
+    """A load's cannot once the load is corrected or forgotten."""
+    if batch.load is None:
+        return True
+    load = ledger.committed.get(batch.load)
+    return bool(load and load.bounds and load.time_us == batch.time_us)
 
 
 def _periods(ledger: Ledger, files: Collection[str]) -> list[tuple[int, int, list[str]]]:
@@ -83,13 +93,15 @@ def _periods(ledger: Ledger, files: Collection[str]) -> list[tuple[int, int, lis
 
 
 def _receipts(
-    ledger: Ledger, first_us: int, last_us: int, whole: Collection[int]
+    ledger: Ledger, first_us: int, last_us: int, whole: Collection[tuple[int, str]]
 ) -> list[Receipt] | None:
     """None if some are forgotten, or if they would put erased rows back on the disks."""
     receipts = list(ledger.receipts.values())
-    if len(receipts) >= KEPT_RECEIPTS and first_us < receipts[0].time_us:
+    partly_forgotten = receipts and receipts[0].load is not None  # all of a load has one stamp
+    if len(receipts) >= KEPT_RECEIPTS and first_us < receipts[0].time_us + bool(partly_forgotten):
         return None
     if any(purge.rewritten_index and purge.time_us >= first_us for purge in ledger.purges.values()):
         return None
-    merged = (r for r in receipts if first_us <= r.time_us <= last_us and r.time_us not in whole)
-    return retention.not_dropped(ledger, merged)
+    merged = (r for r in receipts if first_us <= r.time_us <= last_us and (r.rows or not r.load))
+    kept = retention.not_dropped(ledger, (r for r in merged if (r.time_us, r.digest) not in whole))
+    return kept if all(_can_be_sent(ledger, each) for each in kept) else None

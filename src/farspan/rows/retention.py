@@ -1,10 +1,10 @@
-"""Which stored versions a cut reads, after full loads and in a window, and which none does."""
+"""Which stored versions a cut reads, after full loads, corrections and in a window, and which none does."""
 
 from collections.abc import Iterable
 from datetime import date
 
 from farspan.rows.api import Receipt
-from farspan.rows.state import FOREVER_US, Ledger, Segment, State
+from farspan.rows.state import FOREVER_US, Ledger, Retirement, Segment, State
 from farspan.specs import Cut
 
 Period = tuple[int, int]  # the stamps from the first to the last
@@ -16,15 +16,36 @@ def since_us(full_loads: Iterable[Receipt], day: date | None, cutoff_us: int) ->
     return max((load.full_since_us or 0 for load in ended), default=0)
 
 
+def retired_by(ledger: Ledger, cutoff_us: int) -> list[Retirement]:
+    return [each for each in ledger.retired if each.from_us <= cutoff_us]
+
+
+def unread(state: State, ledger: Ledger) -> list[Retirement]:
+    """The retired loads that no readable cut takes in."""
+    fences = state.fences(ledger.dataset.name)
+    return [
+        each
+        for each in retired_by(ledger, ledger.horizon_us)
+        if not any(each.first_us <= fence < each.from_us for fence in fences)
+    ]
+
+
 def segments_of(ledger: Ledger, cut: Cut) -> dict[str, Segment]:
     """The segments that may have versions in a cut, by file."""
     days = {day for day in ledger.days() if not (day and cut.first_day and day < cut.first_day)}
     starts_us = {day: since_us(ledger.full_loads, day, cut.cutoff_us) for day in days}
-    return {
+    segments = {
         file: part
         for file, part in ledger.segments.items()
         if part.day in days and part.has_stamps(starts_us[part.day], cut.cutoff_us)
     }
+    return _without(segments, retired_by(ledger, cut.cutoff_us))
+
+
+def _without(segments: dict[str, Segment], retired: list[Retirement]) -> dict[str, Segment]:
+    for each in retired:
+        segments = {file: part for file, part in segments.items() if not each.has_all_of(part)}
+    return segments
 
 
 def periods_in_use(state: State, ledger: Ledger, day: date | None) -> list[Period]:
@@ -36,12 +57,12 @@ def periods_in_use(state: State, ledger: Ledger, day: date | None) -> list[Perio
 
 def unused(state: State, ledger: Ledger) -> list[str]:
     """The segments that no readable cut needs."""
-    if not ledger.full_loads and not ledger.dataset.window_days:
+    if not (ledger.full_loads or ledger.retired or ledger.dataset.window_days):
         return []
     periods = {day: periods_in_use(state, ledger, day) for day in ledger.days()}
     used = {
         file: part
-        for file, part in ledger.segments.items()
+        for file, part in _without(ledger.segments, unread(state, ledger)).items()
         if any(part.has_stamps(*period) for period in periods[part.day])
     }
     if ledger.dataset.window_days:  # those without a day are erasures, of older rows only

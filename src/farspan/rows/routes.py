@@ -1,7 +1,7 @@
 """The HTTP endpoints under /v1/datasets."""
 
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, suppress
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from datetime import date
 from typing import TYPE_CHECKING, Annotated
 
@@ -9,19 +9,16 @@ from aiohttp import web
 from msgspec import Meta
 
 from farspan.errors import BadInput, NotFound
-from farspan.rows import file_times, json_batch, progress
-from farspan.rows.additions import additions_of
+from farspan.rows import json_batch
 from farspan.rows.api import (
     BUCKETS,
     ERASE_WITHIN_S,
     MAX_ERASE_WITHIN_S,
     MAX_ITEM_BYTES,
-    MAX_PARTS,
     MEANT_HEADER,
-    Age,
     BatchId,
+    Expiry,
     Found,
-    Intent,
     Items,
     LoadName,
     LoadRequest,
@@ -29,14 +26,12 @@ from farspan.rows.api import (
     Meant,
     Names,
     QuarantineRequest,
-    Span,
     Width,
     WindowDays,
 )
 from farspan.rows.batch import MAX_BATCH_BYTES, Batch
-from farspan.rows.records import SLOTS
 from farspan.rows.texts import MAX_TEXT_BYTES
-from farspan.specs import MAX_COLUMNS, Spec
+from farspan.specs import Spec
 from farspan.transport.api import ANY_CLIENT, Role
 from farspan.transport.http import (
     caller,
@@ -65,18 +60,24 @@ class _PutQuery(Spec, frozen=True, kw_only=True):
     full_from: BatchId | None = None
     waiting: bool = False
     as_of: date | None = None
+    replay: bool = False
 
 
-class _DayQuery(Spec, frozen=True, kw_only=True):
-    day: date | None = None
+class _ReadmitQuery(Spec, frozen=True, kw_only=True):
+    from_day: date
 
 
-class _NameQuery(Spec, frozen=True, kw_only=True):
-    name: LoadName | None = None
+class _ListQuery(Spec, frozen=True, kw_only=True):
+    id: LoadName | None = None
 
 
-class _AgeQuery(Age, frozen=True, kw_only=True):
-    before: bool = False  # count only the erasures that the load is newer than
+class _BeginQuery(Spec, frozen=True, kw_only=True):
+    trial: bool = False
+
+
+class _LoadQuery(Spec, frozen=True, kw_only=True):
+    ticket: Annotated[str, Meta(pattern=r"\A[0-9a-f]{1,32}\Z")]
+    waiting: bool = False
 
 
 class _LookupQuery(Spec, frozen=True, kw_only=True):
@@ -84,11 +85,7 @@ class _LookupQuery(Spec, frozen=True, kw_only=True):
 
 
 class _SealQuery(Spec, frozen=True, kw_only=True):
-    load: BatchId | None = None
-
-
-class _UndoQuery(Spec, frozen=True, kw_only=True):
-    start: Annotated[int, Meta(ge=0, lt=SLOTS)] = 0
+    if_whole: bool = False
 
 
 class _DeclareQuery(Spec, frozen=True, kw_only=True):
@@ -114,14 +111,6 @@ def add_routes(rows: "RowService") -> None:
         if rows.has_dataset(dataset):
             rows.check_wanted(rows.dataset(dataset))
         return await generation(request, dataset)
-
-    @asynccontextmanager
-    async def loading(request: web.Request, dataset: str) -> AsyncIterator[int | None]:
-        """`loadable`, around a request that confirms rows."""
-        began, meant = host.steady(), await loadable(request, dataset)
-        held = rows.dataset(dataset) if rows.has_dataset(dataset) else None
-        yield meant
-        await catalogues.after_loading(held or rows.dataset(dataset), began)
 
     async def read_batch(request: web.Request) -> Batch:
         if request.content_type == "application/json":
@@ -206,72 +195,59 @@ def add_routes(rows: "RowService") -> None:
         await reserve(request, NAMES_FOOTPRINT * MAX_ITEM_BYTES)
         return await catalogues.awaited_page(dataset, query(request, _PageQuery).first)
 
-    @route("GET", "/additions", "loader")
-    async def additions(request: web.Request, dataset: str) -> object:
-        return additions_of(rows.store.state.ledger(dataset), query(request, _DayQuery).day)
-
-    @route("POST", "/additions/held", "loader")
-    async def held(request: web.Request, dataset: str) -> object:
-        return await rows.held(dataset, query(request, _DayQuery).day, await read_batch(request))
-
-    @route("POST", "/additions/files", "loader")
-    async def stored_file(request: web.Request, dataset: str) -> object:
-        day = query(request, _DayQuery).day
-        return await rows.stored_file(dataset, day, await read_batch(request))
-
-    @route("POST", "/erased", "loader")
-    async def erased(request: web.Request, dataset: str) -> object:
-        span, batch = query(request, Span), await read_batch(request)
-        await host.log.sync()
-        ahead_us = file_times.ahead_us((await host.clock.exact()).most_us, span.now_us)
-        records = list(rows.store.state.ledger(dataset).erased)
-        return await host.io(file_times.erased_in, span, ahead_us, records, batch.keys)
-
-    @route("POST", "/returning", "loader")
-    async def returning(request: web.Request, dataset: str) -> object:
-        age, batch = query(request, _AgeQuery), await read_batch(request)
-        await host.log.sync()
-        ledger = rows.store.state.ledger(dataset)
-        erased, barred = list(ledger.erased), file_times.barring(ledger, age)
-        if age.before:
-            later = set(map(id, barred))
-            erased, barred = [each for each in erased if id(each) not in later], []
-        return await host.io(file_times.returning, batch, erased, barred)
-
     @route("GET", "/loads", "loader")
     async def list_loads(request: web.Request, dataset: str) -> object:
-        return progress.seen(rows.store.state.ledger(dataset), query(request, _NameQuery).name)
+        return await rows.loads(dataset, query(request, _ListQuery).id)
 
     @route("POST", "/loads", "loader")
     async def begin_load(request: web.Request, dataset: str) -> object:
-        load = await read_json(request, LoadRequest, 20 * (BUCKETS + MAX_PARTS))
-        if load.columns > MAX_COLUMNS:  # not in its type, which old log entries must still fit
-            raise BadInput(f"the load has {load.columns} columns; the limit is {MAX_COLUMNS}")
-        intent = query(request, Intent)
-        async with loading(request, dataset) as meant:
-            return await rows.begin(dataset, load, meant, intent)
+        load, trial = (
+            await read_json(request, LoadRequest, 20 * BUCKETS),
+            query(request, _BeginQuery).trial,
+        )
+        return await rows.begin(dataset, load, await loadable(request, dataset), trial)
 
-    @route("POST", "/loads/{load}/undo", "loader")
-    async def undo(request: web.Request, dataset: str) -> object:
-        load_id = str(path_value(request, "load", BatchId))
-        return await rows.undo(dataset, load_id, query(request, _UndoQuery).start)
+    @route("PUT", "/loads/{load}/batches/{number}", "loader")
+    async def stage_batch(request: web.Request, dataset: str) -> None:
+        load_id, options = _load_id(request), query(request, _LoadQuery)
+        number = int(path_value(request, "number", Annotated[int, Meta(ge=0, lt=BUCKETS)]))
+        batch = await read_batch(request)
+        await rows.stage(dataset, load_id, options.ticket, number, batch, options.waiting)
+
+    @route("POST", "/loads/{load}/commit", "loader")
+    async def commit_load(request: web.Request, dataset: str) -> object:
+        load_id, ticket = _load_id(request), query(request, _LoadQuery).ticket
+        await loadable(request, dataset)
+        return await rows.commit(dataset, load_id, ticket)
+
+    @route("PUT", "/readmissions/{batch}", "loader")
+    async def readmit(request: web.Request, dataset: str) -> object:
+        own_id, from_day = _batch_id(request), query(request, _ReadmitQuery).from_day
+        if (keys := await read_batch(request)).entries:
+            raise BadInput(f"a readmission has keys only, but this has {keys.entries} entries")
+        return await rows.readmit(dataset, own_id, keys, from_day, await loadable(request, dataset))
+
+    @route("POST", "/expire", "admin")
+    async def expire(request: web.Request, dataset: str) -> object:
+        await rows.expire(dataset, (await read_json(request, Expiry)).through)
+        return rows.holdings(dataset)
 
     @route("PUT", "/batches/{batch}", "loader")
     async def put_batch(request: web.Request, dataset: str) -> object:
         batch_id, options = _batch_id(request), query(request, _PutQuery)
         batch = await read_batch(request)
-        async with loading(request, dataset) as meant:
-            return await rows.put(
-                dataset,
-                batch_id,
-                batch,
-                options.erase_within_s,
-                options.day,
-                options.full_from,
-                options.waiting,
-                generation=meant,
-                as_of=options.as_of,
-            )
+        return await rows.put(
+            dataset,
+            batch_id,
+            batch,
+            options.erase_within_s,
+            options.day,
+            options.full_from,
+            options.waiting,
+            generation=await loadable(request, dataset),
+            as_of=options.as_of,
+            replay=options.replay,
+        )
 
     @route("GET", "/batches/{batch}", "loader")
     async def get_receipt(request: web.Request, dataset: str) -> object:
@@ -279,8 +255,8 @@ def add_routes(rows: "RowService") -> None:
 
     @route("PUT", "/seals/{label}", "loader")
     async def seal(request: web.Request, dataset: str) -> object:
-        label, load_id = path_name(request, "label"), query(request, _SealQuery).load
-        return await rows.seal(dataset, label, await loadable(request, dataset), load_id)
+        label, if_whole = path_name(request, "label"), query(request, _SealQuery).if_whole
+        return await rows.seal(dataset, label, await loadable(request, dataset), if_whole)
 
     @route("GET", "/holdings", ("loader", "submitter"))
     async def holdings(request: web.Request, dataset: str) -> object:
@@ -297,8 +273,8 @@ def add_routes(rows: "RowService") -> None:
     @route("POST", "/quarantines", "admin")
     async def quarantine(request: web.Request, dataset: str) -> object:
         wanted = await read_json(request, QuarantineRequest)
-        async with loading(request, dataset):
-            return await rows.quarantine(dataset, wanted, caller(request).name)
+        await loadable(request, dataset)
+        return await rows.quarantine(dataset, wanted, caller(request).name)
 
 
 def _meant(request: web.Request) -> Meant | None:
@@ -308,3 +284,7 @@ def _meant(request: web.Request) -> Meant | None:
 
 def _batch_id(request: web.Request) -> str:
     return str(path_value(request, "batch", BatchId))
+
+
+def _load_id(request: web.Request) -> str:
+    return str(path_value(request, "load", LoadName))

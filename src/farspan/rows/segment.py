@@ -11,12 +11,12 @@ from numpy.typing import NDArray
 from farspan.errors import Unavailable
 from farspan.kernels.jit import frozen
 from farspan.rows import packing, pages, records
-from farspan.rows.api import RowShard
+from farspan.rows.api import BUCKETS, RowShard
 from farspan.rows.batch import Batch
 from farspan.rows.fold import Rules, check_room, fold, keep_days_apart, slices
 from farspan.rows.pages import Bytes
-from farspan.rows.records import ENTRIES, FLAGS, HEAD, SLOT, SLOTS, Offsets, Words, longs
-from farspan.rows.state import FOREVER_US
+from farspan.rows.records import ENTRIES, FLAGS, HEAD, SLOT, Offsets, Words, longs
+from farspan.rows.state import BUCKET_SLOTS, FOREVER_US, Retirement
 from farspan.rows.texts import Texts, offsets_of
 
 _OP_FLAGS = {"replace": 0, "add": records.ADD, "erase": records.ERASE}
@@ -51,6 +51,7 @@ class Runs(NamedTuple):
     buffers: Sequence[Words]
     runs: Sequence[Run]
     files: Sequence[str] = ()  # of each run
+    retired: Sequence[Retirement] = ()  # the loads whose rows do not count
 
 
 class Slice(NamedTuple):
@@ -79,8 +80,17 @@ def hash_keys(keys: Texts) -> NDArray[np.uint64]:
     return hashes
 
 
-def from_batch(batch: Batch, version: int = pages.VERSION, spare_bytes: float = math.inf) -> Built:
-    """Sort a batch's rows and entries, and sum its duplicates.
+def buckets_of(hashes: NDArray[np.uint64]) -> NDArray[np.uint32]:
+    return (hashes // np.uint64(2**64 // BUCKETS)).astype(np.uint32)
+
+
+def from_batch(
+    batch: Batch,
+    version: int = pages.VERSION,
+    spare_bytes: float = math.inf,
+    buckets: tuple[int, int] = (0, BUCKETS),
+) -> Built:
+    """Sort a batch's rows and entries, and sum its duplicates. Its keys must lie in `buckets`.
 
     Format 1 gives the content that 0.1.0's receipts have the digest of.
     """
@@ -101,7 +111,7 @@ def from_batch(batch: Batch, version: int = pages.VERSION, spare_bytes: float = 
             words, written, hashes, keys, csr, frozen(ones), _OP_FLAGS[batch.op]
         )
         parts += _gather(fold(words[:end], written, Rules(-1), spare_bytes), packs=version > 1)
-    return _build(parts, 0, SLOTS, version)
+    return _build(parts, buckets[0] * BUCKET_SLOTS, buckets[1] * BUCKET_SLOTS, version)
 
 
 def merge(
@@ -127,14 +137,6 @@ def stamped_in(
     stamps = longs(words, found + records.STAMP)
     inside = [(first <= stamps) & (stamps <= last) for first, last in periods]
     return np.asarray(np.any(inside, axis=0))
-
-
-def unerased(words: Words, found: Offsets) -> NDArray[np.bool_]:
-    """Which records are later than every erasure of their key among them."""
-    stamps, erasing = longs(words, found + records.STAMP), words[found + FLAGS] & records.ERASE > 0
-    keys, places = np.unique(longs(words, found), return_inverse=True)
-    np.maximum.at(erased := np.zeros(len(keys), np.uint64), places[erasing], stamps[erasing])
-    return np.asarray(stamps > erased[places])
 
 
 def rows_at(
@@ -197,7 +199,11 @@ def scan(runs: Runs, cutoff_us: int) -> tuple[Words, Offsets]:
     count = records.scan(words, table, cutoff_us, found)
     if count < 0:
         raise Unavailable("a stored row runs past the end of its page")
-    return words, found[np.argsort(longs(words, found[:count]), kind="stable")]
+    found = found[:count]
+    if periods := [(each.first_us, each.last_us) for each in runs.retired]:
+        erasing = words[found + FLAGS] & records.ERASE > 0
+        found = found[erasing | ~stamped_in(words, found, periods)]
+    return words, found[np.argsort(longs(words, found), kind="stable")]
 
 
 def _gather(folded: Iterable[tuple[Words, Offsets]], packs: bool = True) -> list[Slice]:

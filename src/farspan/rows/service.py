@@ -4,51 +4,43 @@ from collections.abc import Callable
 from contextlib import suppress
 from datetime import date
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from farspan.config import COPIES
-from farspan.errors import Conflict, NotFound, Unavailable
+from farspan.errors import BadInput, Conflict, NotFound, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import (
-    erasures,
-    file_times,
-    holding,
-    losses,
-    readmission,
-    repeats,
-    retention,
-    segment,
-    undoing,
-    waiting,
-)
+from farspan.rows import losses, retention, segment, waiting
 from farspan.rows.api import (
     ERASE_WITHIN_S,
     BlockingRow,
     Dataset,
     Erasure,
-    Held,
     Holdings,
-    Intent,
     Load,
     LoadRequest,
     Meant,
     Quarantine,
     QuarantineRequest,
+    Readmission,
     Receipt,
     RowShard,
     Seal,
 )
 from farspan.rows.batch import COLUMN_LIMIT, Batch
+from farspan.rows.batches import Batches
 from farspan.rows.catalogue import Catalogues
-from farspan.rows.commands.batches import SetSeal
+from farspan.rows.commands.batches import SealLabel
 from farspan.rows.commands.cuts import Keep, NoteBlocking, Pin, Release, SetQuarantine, Widen
 from farspan.rows.commands.datasets import Delete, SetApart, Transfer, Unlearn
-from farspan.rows.commands.loads import Begin, Repeats
-from farspan.rows.commands.upkeep import EndEpoch
+from farspan.rows.commands.loads import SetReplaying
+from farspan.rows.commands.upkeep import Drop, EndEpoch
 from farspan.rows.compaction import Compactor
 from farspan.rows.dating import Cutoff
+from farspan.rows.erasing import Erasing
 from farspan.rows.expiry import day_of
 from farspan.rows.intake import Intake
+from farspan.rows.legacy.upgrader import Upgrader
+from farspan.rows.loads import Loads
 from farspan.rows.repair import Repairer
 from farspan.rows.routes import add_routes
 from farspan.rows.shards import Only, Shards
@@ -73,11 +65,12 @@ class RowService:
         self.catalogues = Catalogues(store)
         self.check_wanted: Callable[[Dataset], None] = lambda dataset: None
         """Raises while rows that are loaded into the dataset would be dropped."""
-        self.open_loss: Callable[[], tuple[int, int] | None] = lambda: None
-        """While a restore is not settled: since when rows may be missing, and when that showed."""
         self._shards = Shards(store)
-        self._intake = Intake(store, self._shards)
-        self.barring = self._intake.barring
+        self._upgrader = Upgrader(store, self._shards, timing)
+        self._intake = Intake(store)
+        self._batches = Batches(store, self._intake)
+        self._loads = Loads(store, self._intake, timing)
+        self._erasing = Erasing(store, self._shards, self._intake, self._batches)
         Stubs(store, timing)
         host.log.while_leader("rows.compact", Compactor(store, self._shards, timing).run)
         host.log.while_leader("rows.repair", Repairer(store, timing).run)
@@ -154,80 +147,93 @@ class RowService:
         waiting: bool = False,
         generation: int | None = None,
         as_of: date | None = None,
+        replay: bool = False,
     ) -> Receipt:
-        """Fsync a batch on two nodes, then enter it in the site log."""
-        return await self._intake.put(
-            dataset,
-            batch_id,
-            batch,
-            erase_within_s,
-            day,
-            full_from,
-            waiting,
-            generation=generation,
-            as_of=as_of,
-        )
+        """Store a batch that is no part of a load, and commit it. `as_of` dates its rows."""
+        if batch.op == "erase":
+            await self.store.reserves.release_where_full()
+            await self._upgrader.upgraded()
+        else:
+            await self._upgrader.ready_for_rows(dataset)
+        declared = await self._intake.check(dataset, batch, day, waiting)
+        self.store.state.ledger(dataset).check_generation(generation)
+        if batch.op != "erase":
+            return await self._batches.put(declared, batch_id, batch, day, as_of, full_from, replay)
+        if full_from:
+            raise BadInput("an erasure cannot end a full load")
+        return await self._erasing.erase(declared, batch_id, batch, erase_within_s)
+
+    async def readmit(
+        self, dataset: str, id: str, keys: Batch, from_day: date, generation: int | None = None
+    ) -> Readmission:
+        """Let loads that are dated `from_day` or later have these keys, if they are erased."""
+        await self._upgrader.ready_for_rows(dataset)
+        await self.host.log.sync()
+        (ledger := self.store.state.ledger(dataset)).check_generation(generation)
+        return await self._erasing.readmit(ledger.dataset, id, keys, from_day)
 
     async def begin(
+        self, dataset: str, request: LoadRequest, generation: int | None = None, trial: bool = False
+    ) -> Load:
+        """Open a load, or find the one that this repeats. Its `missing` says what to stage."""
+        await self._upgrader.ready_for_rows(dataset)
+        return await self._loads.begin(dataset, request, generation, trial)
+
+    async def stage(
         self,
         dataset: str,
-        request: LoadRequest,
-        generation: int | None = None,
-        intent: Intent | None = None,
-    ) -> Load:
-        """The load that this content is, which may be new."""
-        if request.op == "erase":
-            await self.store.reserves.release_where_full()
-        now_us, intent = (await self.host.clock.exact()).most_us, intent or Intent()
-        if intent.written_us and intent.now_us:
-            ahead_us = file_times.ahead_us(now_us, intent.now_us)
-            intent = replace(intent, written_us=intent.written_us + ahead_us)
-        repeated = Repeats()
-        if not request.name:
-            await self.host.log.sync()
-            ledger = self.store.state.ledger(dataset)
-            repeated = repeats.find(self.store, ledger, request, self.open_loss(), now_us)
-        begin = Begin(
-            dataset,
-            request,
-            generation,
-            intent,
-            day_of(now_us),
-            redoes=True,
-            resumes=True,
-            dates=True,
-            spares=True,
-            all_days=True,
-            repeats=repeated,
-        )
-        return await self.store.table.propose(begin, Load)
+        load_id: str,
+        ticket: str,
+        number: int,
+        batch: Batch,
+        waiting: bool = False,
+    ) -> None:
+        """Store one batch of a load. No cut has it until the load commits."""
+        await self._loads.stage(dataset, load_id, ticket, number, batch, waiting)
 
-    async def held(self, dataset: str, day: date | None, batch: Batch) -> Held:
-        """How many of an addition's entries are stored."""
-        return await holding.held(self.store, self._shards, dataset, day, batch)
+    async def commit(self, dataset: str, load_id: str, ticket: str) -> Load:
+        """Let all of a load count at once. It stays open if batches are `missing`."""
+        await self._upgrader.upgraded()
+        return await self._loads.commit(dataset, load_id, ticket)
 
-    async def stored_file(self, dataset: str, day: date | None, probes: Batch) -> int | None:
-        """The first of some files that may have been added before."""
-        return await holding.stored_file(self.store, self._shards, dataset, day, probes)
+    async def loads(self, dataset: str, load_id: str | None = None) -> list[Load]:
+        await self._upgrader.upgraded()
+        return self._loads.listed(dataset, load_id)
 
-    async def undo(self, dataset: str, load_id: str, start: int) -> int | None:
-        """One step of taking back the rows that a correction lacks. It returns the next one."""
-        return await undoing.undo(self.store, self._shards, self._intake, dataset, load_id, start)
+    async def set_replaying(self, replaying: bool) -> None:
+        """From a restore until it is settled, the site takes only loads that repeat lost ones."""
+        await self.store.table.propose(SetReplaying(replaying))
+
+    async def expire(self, dataset: str, through: date) -> None:
+        """Drop days that have left the window, without waiting for other sites or for jobs."""
+        await self.host.log.sync()
+        today, _ = await self._intake.today()
+        if not (first_day := self.store.state.ledger(dataset).first_day(today)):
+            raise BadInput(f"dataset {dataset} has no window, so its rows have no days")
+        if through >= first_day:
+            raise BadInput(
+                f"{through} has not left the window of dataset {dataset}, which starts on "
+                f"{first_day}, as today is {today} (UTC) by the site's clocks"
+            )
+        await self.store.reserves.release_where_full()
+        await self.store.table.propose(Drop(dataset, through))
 
     def receipt(self, dataset: str, batch_id: str) -> Receipt | None:
         return self._ledger(dataset).receipts.get(batch_id)
 
     async def seal(
-        self, dataset: str, label: str, generation: int | None = None, load_id: str | None = None
+        self, dataset: str, label: str, generation: int | None = None, if_whole: bool = False
     ) -> Seal:
-        """Say that a load is complete. A label's seal moves only if its load has changed."""
-        command = SetSeal(dataset, label, generation, load_id, overrules=load_id is None)
-        time_us = await self.store.table.propose(command, int)
+        """Say that all loads for a label are in. With `if_whole`, none of them may be open."""
+        await self._upgrader.upgraded()
+        time_us = await self.store.table.propose(
+            SealLabel(dataset, generation, label, if_whole), int
+        )
         return Seal(dataset, label, time_us)
 
     def sealed(self, dataset: str, label: str) -> Seal | None:
         ledger = self.store.state.ledgers.get(dataset)
-        if ledger is None or label not in ledger.seals or label in ledger.unsealed:
+        if ledger is None or not ledger.is_sealed(label):
             return None
         return Seal(dataset, label, ledger.seals[label])
 
@@ -344,7 +350,7 @@ class RowService:
         await self.host.log.sync()
         if not request.lift and await self._shards.key_of(dataset, key_hash) is None:
             raise NotFound(f"dataset {dataset} has no row with that key at this site")
-        when = self.host.steady(), await self._intake.site_us()
+        when = astuple(await self._intake.when())
         change = SetQuarantine(dataset, f"{key_hash:016x}", by, request.reason, request.lift, *when)
         return await self.store.table.propose(change, Quarantine)
 
@@ -368,18 +374,7 @@ class RowService:
         files += [file for file in traces if file.intact_on(live)]
         copies = [len(file.intact_on(live)) for file in files]
         lost = losses.unreadable(state, ledger.segments, live)
-        members, days = self.host.log.members(), erasures.days_by_stamp(ledger)
-        purges = [
-            Erasure(
-                batch_id,
-                purge.rows,
-                purge.deadline_us,
-                rewritten=purge.rewritten_index > 0,
-                waiting_for=[n for n in members if state.swept.get(n, 0) < purge.rewritten_index],
-                day=days.get(purge.time_us),
-            )
-            for batch_id, purge in ledger.purges.items()
-        ]
+        wanted, enough = losses.to_send(state, ledger, lost)
         return Holdings(
             ledger.dataset,
             batches=len(ledger.receipts),
@@ -390,17 +385,20 @@ class RowService:
             unreadable=copies.count(0),
             history_from_us=ledger.horizon_us,
             seals=[
-                Seal(dataset, *seal)
-                for seal in ledger.seals.items()
-                if seal[0] not in ledger.unsealed
+                Seal(dataset, *seal) for seal in ledger.seals.items() if ledger.is_sealed(seal[0])
             ],
-            erasures=purges,
-            batches_to_send=losses.batches_to_send(state, ledger, lost) if lost else [],
+            erasures=list(self._erasing.progress(ledger)),
+            batches_to_send=[each.batch_id for each in wanted if not each.load] if enough else None,
             days=sorted(filter(None, ledger.days())),
             lost_awaited=len(losses.unreadable(state, ledger.awaited_files(), live)),
             unreadable_days=sorted(filter(None, {ledger.segments[file].day for file in lost})),
-            batches_to_repeat=readmission.batches_to_repeat(ledger),
+            loads_to_send=list(dict.fromkeys(e.load for e in wanted if e.load and enough)),
         )
+
+    def overdue_erasures(self) -> list[tuple[str, Erasure]]:
+        """With its dataset, each erasure whose rows may still be on a disk after its deadline."""
+        ledgers = sorted(self.store.state.ledgers.items())
+        return [(n, e) for n, own in ledgers for e in self._erasing.progress(own) if e.overdue]
 
     async def _pin(self, pin: Pin) -> Cut:
         failpoint("rows.before_cut")

@@ -17,7 +17,7 @@ from farspan.rows.api import Receipt, RowShard
 from farspan.rows.pages import PAGE_BYTES
 from farspan.rows.records import SLOTS
 from farspan.rows.segment import Run, Runs, Slice
-from farspan.rows.state import FOREVER_US, Segment, State
+from farspan.rows.state import FOREVER_US, Retirement, Segment, State
 from farspan.rows.store import READ_PAGES, Pages, Range, Store
 from farspan.rows.stubs import READ_STUBS, Listing
 from farspan.specs import Cut
@@ -111,8 +111,9 @@ class Shards:
         full_loads: Sequence[Receipt] = (),
         slots: Slots | None = None,
         method: Method[list[Range], Pages] = READ_PAGES,
+        retired: Sequence[Retirement] = (),
     ) -> Result:
-        """Run `work` on these segments' records in a range of slots, less what full loads ended."""
+        """Run `work` on these segments' records in a range of slots, less those that have ended."""
         days = {part.day for part in files.values()}
         by_day = {
             day: (retention.since_us(full_loads, day, FOREVER_US), day.toordinal() if day else 0)
@@ -129,7 +130,7 @@ class Shards:
                 Run(*span, each.start, each.stop, part.first_us, *by_day[part.day])
                 for each, span, part in zip(ranges, spans, [files[n] for n in names], strict=True)
             ]
-            return await store.host.compute(work, Runs(buffers, runs, names))
+            return await store.host.compute(work, Runs(buffers, runs, names, retired))
 
     def _part_bytes_for(self, files: Sized) -> int:
         return max(self.part_bytes, min(RANGE_BYTES * len(files), self._most_part_bytes))
@@ -159,9 +160,12 @@ class Shards:
             ledger = store.state.ledger(cut.dataset)
             files = overlapping(retention.segments_of(ledger, cut), start, stop)
             full_loads = [load for load in ledger.full_loads if load.time_us <= cut.cutoff_us]
+            retired = retention.retired_by(ledger, cut.cutoff_us)
             before = _copies(store.state, files)
             try:
-                return await self.process(files, start, stop, work, full_loads, slots, method)
+                return await self.process(
+                    files, start, stop, work, full_loads, slots, method, retired
+                )
             except Unavailable:
                 attempts -= 1
                 await store.host.log.sync()

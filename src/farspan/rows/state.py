@@ -1,4 +1,7 @@
-"""The row service's table in the site log. It holds no row key and no entry."""
+"""The row service's table in the site log. It holds no row key and no entry.
+
+`invariants` says what holds of it after every entry.
+"""
 
 from collections.abc import Collection
 from datetime import date, timedelta
@@ -6,13 +9,16 @@ from datetime import date, timedelta
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from farspan.errors import Conflict, NotFound, Refused
-from farspan.rows.api import BlockingRow, Dataset, Load, Meant, Quarantine, Receipt
+from farspan.errors import BadInput, Conflict, NotFound, NotReady, Refused
+from farspan.rows.api import BUCKETS, BlockingRow, Dataset, Load, Meant, Quarantine, Receipt
+from farspan.rows.legacy.state import FormerLedger, FormerRemains
 from farspan.specs import Cut
 from farspan.steady import Instant, Moment
 
 FOREVER_US = 2**62
-KEPT_RECEIPTS = 100_000  # a dataset; `progress` and `forgotten` stand in for older ones
+KEPT_RECEIPTS = 100_000  # a dataset; loads and `forgotten` stand in for older ones
+KEPT_SEALS = 1000
+BUCKET_SLOTS = 2**32 // BUCKETS
 CLOSE_US = 60_000_000  # longer than a change takes from its date to its entry
 KEPT_STAMPS = 2**16  # a dataset; beyond that, the older ones are thinned out
 
@@ -42,6 +48,13 @@ class Segment(Struct):
     entries: int
     day: date | None = None  # of all its rows, in a dataset with a window; erasures have none
 
+    @classmethod
+    def of(cls, batch: Receipt) -> "Segment":
+        """A batch's own file, whose records take their stamp from here."""
+        start, stop = (bucket * BUCKET_SLOTS for bucket in batch.buckets)
+        stamps = batch.time_us, batch.time_us
+        return cls(start, stop, stop - start, *stamps, batch.rows, batch.entries, batch.day)
+
     def overlaps(self, start: int, stop: int) -> bool:
         return self.start < stop and start < self.stop
 
@@ -68,6 +81,7 @@ class Purge(Struct):
     within_us: int
     rewritten_index: int = 0  # the log entry that retired the last file with these rows
     rewritten_epoch: int = 0
+    found: int | None = None  # of its keys, those that had rows
 
     @property
     def deadline_us(self) -> int:
@@ -78,33 +92,76 @@ class Purge(Struct):
         return max(0, now_us - self.asked_us) >= share * self.within_us
 
 
-class Erased(Struct, frozen=True, array_like=True):
-    """An erasure's keys, or those of them that had rows of a later day. It is kept for good."""
+class Bar(Struct, frozen=True, array_like=True):
+    """An erasure, which bars some keys, or a readmission. The last one that has a key decides."""
 
     time_us: int
-    day: date | None  # the last one that it covers
-    marks: bytes  # of its keys
-    batch_id: str = ""
-    backdated: bool = False  # so exports after `day` are new, even if the site has seen them
-    first_us: int = 0  # its receipt's stamp, if the marks came later
-    asked_us: int = 0  # by the site's clocks; the start of `day` if only that is known
-    took_from: tuple[int, ...] = ()  # the stamps of earlier ones whose marks it now holds
-    mended_us: int = 0  # lines that it bars may have come in up to this stamp
+    id: str
+    digest: str  # of all its keys and its day; empty if it is from an earlier release
+    marks: bytes  # of those of its keys that it changes anything for
+    from_day: date | None = None  # of a readmission: loads of this day or later may have the keys
+    keys: int = 0
 
 
-class Write(Struct, frozen=True, array_like=True):
-    batch_id: str
-    time_us: int
+class Staged(Struct, frozen=True, array_like=True):
+    """A batch of an open load, less the rows of erased keys."""
+
+    file: str
+    rows: int
+    entries: int
+    erased_rows: int = 0
+    waiting_width: int = 0
+    index: int = 0  # of the entry that staged it
 
 
-class Written(Struct):
+class OpenLoad(Struct):
+    """A load between its beginning and its commit. No cut reads its files."""
+
+    load: Load
+    since_us: int  # changes with an earlier stamp are older than its beginning
+    touched_us: int  # the log's time at its last entry
+    named: bool  # its caller gave it an id
+    any_day: bool = False
+    dated: bool = False  # its `as_of` is not past tomorrow, so later loads must not be older
+    index_base: int | None = None
+    staged: dict[int, Staged] = {}  # by the batch's number
+
+    def missing(self) -> list[int]:
+        return [number for number in range(self.load.batches) if number not in self.staged]
+
+    def buckets_of(self, number: int) -> tuple[int, int]:
+        return self.load.bounds[number], self.load.bounds[number + 1]
+
+
+class Retirement(Struct, frozen=True, array_like=True):
+    """The stamps of a load whose rows no cut reads from its correction on, at `from_us`."""
+
+    load: str
+    first_us: int
+    last_us: int  # later than the first only if an earlier release loaded it
+    from_us: int = FOREVER_US
+
+    def has_all_of(self, part: Segment) -> bool:
+        return self.first_us == self.last_us == part.first_us == part.last_us
+
+
+class Writers(Struct):
     """Who has put rows into one day, or into a dataset without days."""
 
-    writes: list[Write] = []  # the last of each of the latest loads, oldest first
-    earlier: Write | None = None  # the last of all others
-    added_us: int = 0  # the last `add`
-    full_since_us: int = 0  # the start of the latest full load that has ended
-    full_from_us: int = 0  # and of the latest one at all
+    last: str = ""  # the id of a load; empty for a program's batch
+    last_us: int = 0
+    others_us: int = 0  # the latest change that was not by that load
+    added_us: int = 0  # the latest `add`
+    full_since_us: int = 0  # the beginning of the latest full load
+
+    def note(self, load: str, time_us: int) -> None:
+        if load != self.last:
+            self.others_us = self.last_us
+        self.last, self.last_us = load, time_us
+
+    def is_only(self, load: str) -> bool:
+        """Whether all rows that count are that load's."""
+        return self.last == load and self.others_us < max(1, self.full_since_us)
 
 
 class Stamp(Struct, frozen=True, array_like=True):
@@ -121,7 +178,7 @@ class Stamp(Struct, frozen=True, array_like=True):
         return self.site_us or self.time_us
 
 
-class Ledger(Struct):
+class Ledger(FormerLedger):
     """All that a site knows of one dataset."""
 
     dataset: Dataset
@@ -141,29 +198,24 @@ class Ledger(Struct):
     resent: dict[str, str] = {}  # batch id -> a file that waits to stand in for a lost one
     full_loads: list[Receipt] = []  # of their last batches, while older versions are stored
     expired: date | None = None  # the latest day whose rows were dropped
-    loads: dict[str, Load] = {}  # by id, oldest first
-    erased: list[Erased] = []  # oldest first
     awaited: list[Piece] = []  # the names of items that entries have waited for
     waiting_width: int = 0  # one more than the highest number that an entry has waited for
     first_columns: int = 0  # its width when this site first had it; 0 if that is not known
     index_bases: list[int] = []  # from which the tables that were loaded number their items
-    first_seen: dict[str, int] = {}  # by content, of the loads of a copy that this site dropped
-    first_sent: dict[int, bytearray] = {}  # of its other batches, in the form of `forgotten`
-    resumed: dict[str, int] = {}  # by id, when loads began that an earlier release did not record
     former_ids: list[str] = []  # of equal declarations that gave way to this one
     apart: bool = False  # it is from before this site joined, and no part of the federation
-    tracked: bool = False  # the loads' progress and the next two fields are kept up
-    written: dict[int, Written] = {}  # by the day's ordinal, or 0
     newest_export: date | None = None  # the latest plausible `as_of` that has saved a row
     forgotten: dict[int, bytearray] = {}
-    correctable: tuple[str, int] | None = None  # the last writer, and the stamp before it began
-    unsealed: list[str] = []  # labels whose load is half done
     barred_us: int = 0  # no job may use a cut before this erasure, whose rows are still stored
     asked_cutoff_us: int = 0  # the latest time of day that a job was cut at
-    mends: int = 0  # how often the day of an erasure was mended
     archives: list[str] = []  # files of the older part of `forgotten`
     recut_us: int = 0  # when its catalogue last took all the pieces of another site's
-    lifted: dict[str, list[int]] = {}  # by batch: the stamps of erasures that no longer bar it
+    open_loads: dict[str, OpenLoad] = {}  # by id
+    committed: dict[str, Load] = {}  # by id, oldest first
+    writers: dict[int, Writers] = {}  # by the day's ordinal, or 0
+    newest: Retirement | None = None  # without days, the load that a correction could retire
+    retired: list[Retirement] = []  # oldest first, while their rows may be stored
+    bars: list[Bar] = []  # oldest first, and kept for good
 
     def digest_at(self, columns: int) -> str | None:
         """Of the catalogue, if it ever had this many items."""
@@ -192,6 +244,25 @@ class Ledger(Struct):
         """A piece that was lost, and that no row needs any more, has none."""
         return [piece.file for piece in self.awaited if piece.file]
 
+    def files(self) -> list[str]:
+        """All that it names."""
+        staged = (part.file for each in self.open_loads.values() for part in each.staged.values())
+        pieces = [*(piece.file for piece in self.pieces), *self.awaited_files()]
+        return [*self.segments, *self.resent.values(), *staged, *pieces, *self.archives]
+
+    def writers_of(self, day: date | None) -> Writers:
+        return self.writers.get(day.toordinal() if day else 0) or Writers()
+
+    def holder_of(self, label: str) -> Load | None:
+        """An open load for the label that began after it was last sealed."""
+        sealed_us, loads = self.seals.get(label, 0), self.open_loads.values()
+        return next(
+            (e.load for e in loads if e.load.seal == label and e.since_us > sealed_us), None
+        )
+
+    def is_sealed(self, label: str) -> bool:
+        return label in self.seals and label not in self.unsealed and not self.holder_of(label)
+
     @property
     def awaited_count(self) -> int:
         return self.awaited[-1].stop if self.awaited else 0
@@ -203,6 +274,14 @@ class Ledger(Struct):
         """Of the window, if there is one."""
         days = self.dataset.window_days
         return today - timedelta(days) if days else None
+
+    def check_in_window(self, day: date | None, today: date) -> None:
+        """Raise BadInput for rows that no job would see."""
+        if day and (first_day := self.first_day(today)) and day < first_day:
+            raise BadInput(
+                f"the load's day is {day}, but the window of dataset {self.dataset.name} starts on "
+                f"{first_day}, as today is {today} (UTC) by the site's clocks; no job would see it"
+            )
 
     def has_expired(self, day: date | None) -> bool:
         return bool(day and self.expired and day <= self.expired)
@@ -270,13 +349,11 @@ class Deletion(Struct, frozen=True):
         return replace(self, first_generation=first_generation, ids=ids)
 
 
-class Remains(Struct, frozen=True):
-    """What a site must remember when it drops its own copy of a dataset, to take another's."""
+class Remains(FormerRemains):
+    """The fields that a site keeps when it drops its own copy of a dataset, to take another's."""
 
-    erased: list[Erased]
-    quarantines: list[Quarantine]
-    first_seen: dict[str, int]
-    first_sent: dict[int, bytearray] = {}
+    quarantines: list[Quarantine] = []
+    bars: list[Bar] = []
 
 
 class State(Struct):
@@ -295,6 +372,8 @@ class State(Struct):
     superseded: dict[str, Deletion] = {}  # as declarations say; no dataset gives way to those
     remains: dict[str, Remains] = {}
     kept: list[str] = []  # the jobs among the pins whose cuts have been made the previous one
+    upgraded: bool = False  # what earlier releases kept of loads and erasures has been converted
+    replaying: bool = False  # since a restore, it takes only rows that repeat lost ones
 
     def deletion(self, dataset: str) -> Deletion:
         return self.deletions.get(dataset, Deletion())
@@ -304,6 +383,24 @@ class State(Struct):
         for name in segments:
             del ledger.segments[name], self.files[name]
         ledger.steps += bool(segments)
+
+    def unstage(self, load: OpenLoad, numbers: Collection[int]) -> None:
+        """Its loader must send these batches again."""
+        for number in numbers:
+            del self.files[load.staged.pop(number).file]
+
+    def abort(self, ledger: Ledger, load_id: str) -> None:
+        """Drop a load, if it is open."""
+        if load := ledger.open_loads.pop(load_id, None):
+            self.unstage(load, list(load.staged))
+
+    def check_takes(self, replay: bool) -> None:
+        """Raise NotReady for new rows while lost ones, which are older, are being repeated."""
+        if self.replaying and not replay:
+            raise NotReady(
+                "this site was restored, and until `farspan site resume` it takes only the loads "
+                "that it lost; repeat those in their old order, with --replay"
+            )
 
     def ledger(self, dataset: str) -> Ledger:
         if dataset not in self.ledgers:

@@ -11,3 +11,4 @@ class Timing(Struct, frozen=True, kw_only=True):
     scrub_s: float = 60.0  # at most, between two copies that a node reads again
     scrub_round_s: float = 12 * 3600  # in which it reads them all
     history_s: float = 12 * 3600  # how late a site may hear of a job and still make its cut
+    idle_load_s: float = 24 * 3600  # after which an open load is dropped

@@ -2,7 +2,8 @@
 
 from typing import Any
 
-from farspan.rows.commands.batches import EndMend, Record, Remember, Resent, SetSeal
+from farspan.errors import Unavailable
+from farspan.rows.commands.batches import PutBatch, Resent, SealLabel
 from farspan.rows.commands.cuts import (
     Keep,
     NoteBlocking,
@@ -13,6 +14,7 @@ from farspan.rows.commands.cuts import (
     Widen,
 )
 from farspan.rows.commands.datasets import (
+    Await,
     Declare,
     Delete,
     Merge,
@@ -22,7 +24,14 @@ from farspan.rows.commands.datasets import (
     Unlearn,
     Yield,
 )
-from farspan.rows.commands.loads import Await, Begin, EndUndo
+from farspan.rows.commands.erasing import Erase, Readmit
+from farspan.rows.commands.loads import (
+    BeginLoad,
+    CommitLoad,
+    DropIdleLoads,
+    SetReplaying,
+    StageBatch,
+)
 from farspan.rows.commands.upkeep import (
     Archive,
     Drop,
@@ -35,11 +44,23 @@ from farspan.rows.commands.upkeep import (
     Swap,
     Swept,
 )
+from farspan.rows.legacy.batches import EndMend, Record, Remember, SetSeal
+from farspan.rows.legacy.loads import Begin, EndUndo
+from farspan.rows.legacy.upgrade import Returned, Upgrade
 from farspan.rows.state import State
 from farspan.sitelog.table import Entry
 
+BeforeUpgrade = Begin | EndUndo | Record | Remember | EndMend | SetSeal
+AfterUpgrade = (
+    Returned | BeginLoad | StageBatch | CommitLoad | PutBatch | Erase | Readmit | SealLabel
+)
 Command = (
-    Declare
+    BeforeUpgrade
+    | Upgrade
+    | AfterUpgrade
+    | DropIdleLoads
+    | SetReplaying
+    | Declare
     | Yield
     | Merge
     | Recut
@@ -47,14 +68,8 @@ Command = (
     | Unlearn
     | SetApart
     | Transfer
-    | Begin
-    | EndUndo
     | Await
-    | Record
-    | Remember
-    | EndMend
     | Resent
-    | SetSeal
     | Pin
     | Widen
     | Keep
@@ -76,4 +91,6 @@ Command = (
 
 
 def apply(state: State, command: Command, entry: Entry) -> Any:
+    if isinstance(command, BeforeUpgrade if state.upgraded else AfterUpgrade):
+        raise Unavailable("the site is being upgraded; try again once `farspan site restart` ends")
     return command.apply(state, entry)

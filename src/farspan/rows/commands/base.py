@@ -1,12 +1,15 @@
 """What all commands share."""
 
-from typing import Any
+from itertools import islice
+from typing import Any, TypeVar
 
 from msgspec import Struct
 
 from farspan.errors import Unavailable
 from farspan.rows.state import File, State
 from farspan.sitelog.table import Entry
+
+Value = TypeVar("Value")
 
 
 class Change(Struct, tag=True):
@@ -23,3 +26,8 @@ def add_file(state: State, file: File) -> str:
     name = min(file.copies.values())
     state.files[name] = file
     return name
+
+
+def keep_newest(records: dict[str, Value], count: int) -> list[Value]:
+    """Returns the others."""
+    return [records.pop(name) for name in list(islice(records, max(0, len(records) - count)))]

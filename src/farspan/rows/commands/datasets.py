@@ -1,13 +1,14 @@
 """Declaring, handing on and deleting datasets."""
 
-from msgspec.structs import astuple, replace
+from msgspec.structs import asdict, replace
 
 from farspan.errors import Conflict, Forbidden, TooLarge, Unavailable
-from farspan.rows import forgotten
 from farspan.rows.api import Dataset
 from farspan.rows.commands.base import Change, add_file, check_fresh
+from farspan.rows.legacy.erasures import remains_of
 from farspan.rows.state import Deletion, File, Ledger, Piece, Remains, State
 from farspan.sitelog.table import Entry
+from farspan.specs import MAX_COLUMNS
 
 MAX_DATASETS = 1000
 FORKED = "with other items"  # ends the error for a catalogue that has grown in two ways
@@ -44,7 +45,8 @@ class Declare(Change):
         ledger.dataset = new
         state.ledgers[new.name] = ledger
         if kept := state.remains.pop(new.name, None):
-            ledger.erased, ledger.quarantines, ledger.first_seen, ledger.first_sent = astuple(kept)
+            for name, value in asdict(kept).items():
+                setattr(ledger, name, value)
         return new
 
     def _new_ledger(self, state: State) -> Ledger:
@@ -98,6 +100,25 @@ class Recut(Change):
                 replace(self.before, columns=stop, catalogue_digest=digest),
                 stop,
             )
+
+
+class Await(Change):
+    """Number more items that entries wait for."""
+
+    dataset: str
+    generation: int
+    first: int
+    stop: int
+    file: File
+
+    def apply(self, state: State, entry: Entry) -> None:
+        ledger = state.ledger(self.dataset)
+        if (ledger.dataset.generation, ledger.awaited_count) != (self.generation, self.first):
+            raise Unavailable(f"another load of dataset {self.dataset} came first; try again")
+        if self.stop > MAX_COLUMNS:
+            raise TooLarge(f"entries would wait for more than {MAX_COLUMNS} unknown items")
+        check_fresh(state, self.file)
+        ledger.awaited.append(Piece(add_file(state, self.file), self.first, self.stop, ""))
 
 
 class Yield(Change):
@@ -159,7 +180,7 @@ class Delete(Change):
     everywhere: bool = True  # if not, this site may take that dataset from another
     id: str | None = None  # empty: only a dataset that has none
     seen_us: int | None = None  # the ledger's clock, when its rows were judged
-    keeps_batches: bool = False  # their times, if the site may take the dataset from another
+    keeps_batches: bool = False  # only in the entries of earlier releases
 
     def apply(self, state: State, entry: Entry) -> None:
         name, ledger = self.dataset, state.ledgers.get(self.dataset)
@@ -170,10 +191,8 @@ class Delete(Change):
             ids.append(ledger.dataset.id)
             _drop(state, ledger)
             if not self.everywhere and not ledger.apart:
-                seen = {load.content: load.first_us for load in reversed(ledger.loads.values())}
-                sent = forgotten.of_all(ledger) if self.keeps_batches else {}
-                kept = Remains(ledger.erased, ledger.quarantines, seen | ledger.first_seen, sent)
-                state.remains[name] = kept
+                former = {} if state.upgraded else asdict(remains_of(ledger, self.keeps_batches))
+                state.remains[name] = Remains(ledger.quarantines, ledger.bars, **former)
         if self.everywhere:
             first_generation = 0 if self.id else self.first_generation
             deleted = Deletion(first_generation, ids=tuple(filter(None, ids)))
@@ -243,8 +262,7 @@ def _alike(old: Dataset, new: Dataset) -> bool:
 
 def _drop(state: State, ledger: Ledger) -> None:
     name = ledger.dataset.name
-    pieces = [*(piece.file for piece in ledger.pieces), *ledger.awaited_files()]
-    for file in [*ledger.segments, *ledger.resent.values(), *pieces, *ledger.archives]:
+    for file in ledger.files():
         del state.files[file]
     del state.ledgers[name]
     state.pins = {job: cut for job, cut in state.pins.items() if cut.dataset != name}

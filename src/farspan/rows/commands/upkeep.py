@@ -5,9 +5,10 @@ from datetime import date
 from msgspec import field
 
 from farspan.errors import Unavailable
-from farspan.rows import retention, takeover
+from farspan.rows import retention
 from farspan.rows.commands.base import Change, add_file, check_fresh
-from farspan.rows.state import File, Segment, State
+from farspan.rows.legacy import takeover
+from farspan.rows.state import File, Retirement, Segment, State
 from farspan.sitelog.table import Entry
 
 KEPT_PURGES = 1000  # finished ones
@@ -20,7 +21,7 @@ class Forget(Change):
     horizon_us: int
     erased_us: int
     barred_us: int = 0
-    takes_over: bool = False
+    takes_over: bool = False  # only in the entries of earlier releases
 
     def apply(self, state: State, entry: Entry) -> None:
         ledger = state.ledger(self.dataset)
@@ -73,6 +74,7 @@ class Swap(Change):
     compacted: tuple[int, int] | None  # on the last step of a full compaction
     generation: int = field(default=0, name="dataset_generation")
     swept: int | None = None  # by every member; earlier releases forgot unconfirmed erasures
+    retired: tuple[Retirement, ...] = ()  # whose rows the full compaction has left out
 
     def apply(self, state: State, entry: Entry) -> None:
         ledger = state.ledger(self.dataset)
@@ -90,6 +92,7 @@ class Swap(Change):
             ledger.segments[add_file(state, file)] = segment
         if self.compacted:
             ledger.compacted = self.compacted
+            ledger.retired = [each for each in ledger.retired if each not in self.retired]
             while ledger.resent:  # nothing is lost any more, and they may hold erased rows
                 del state.files[ledger.resent.popitem()[1]]
             for purge in ledger.purges.values():

@@ -2,10 +2,17 @@
 
 from msgspec.structs import replace
 
-from farspan.rows import erasures, progress
-from farspan.rows.api import Load, Receipt
+from farspan.rows.api import Receipt
 from farspan.rows.expiry import day_of
-from farspan.rows.state import FOREVER_US, KEPT_RECEIPTS, Ledger, Write, Written
+from farspan.rows.legacy import erasures, progress
+from farspan.rows.legacy.state import (
+    Load,
+    Write,
+    Written,
+    load_id_of,
+    load_name_of,
+)
+from farspan.rows.state import FOREVER_US, KEPT_RECEIPTS, Ledger
 
 
 def take_over(ledger: Ledger) -> None:
@@ -34,7 +41,7 @@ def _from_receipts(ledger: Ledger) -> None:
     for load in list(ledger.loads.values()):
         ledger.loads[load.id] = progress.with_receipts(load, ())
     for receipt in ledger.receipts.values():
-        own = ledger.loads.get(receipt.load_id)
+        own = ledger.loads.get(load_id_of(receipt))
         if own and not own.dated and progress.is_plausible(own.as_of, day_of(receipt.time_us)):
             ledger.loads[own.id] = replace(own, dated=True)
         progress.note(ledger, receipt)
@@ -54,7 +61,7 @@ def _allow_for_forgotten(ledger: Ledger, oldest: Receipt) -> None:
 
 
 def _link_corrections(ledger: Ledger) -> None:
-    began_us = {each.load_name: each.time_us for each in reversed(ledger.receipts.values())}
+    began_us = {load_name_of(each): each.time_us for each in reversed(ledger.receipts.values())}
     last: dict[str, Load] = {}
     for load in list(ledger.loads.values()):
         name, own = load.id.partition(":")[0], load.progress

@@ -2,8 +2,10 @@
 
 from itertools import takewhile
 
-from farspan.rows import progress
-from farspan.rows.api import Load
+from farspan.rows.legacy import progress
+from farspan.rows.legacy.state import (
+    Load,
+)
 from farspan.rows.state import Ledger
 from farspan.sitelog.table import Entry
 

@@ -1,8 +1,11 @@
 """Whether an unfinished load may go on. It is asked at the start, and again by every entry."""
 
 from farspan.errors import Conflict
-from farspan.rows import progress
-from farspan.rows.api import Load
+from farspan.rows.legacy import progress
+from farspan.rows.legacy.state import (
+    Load,
+    load_name_of,
+)
 from farspan.rows.state import Ledger
 
 
@@ -43,7 +46,7 @@ def check_only_own_batches(ledger: Ledger, correction: Load) -> None:
     first = next(iter(progress.named(ledger, correction.name)), None)
     since_us = progress.written(ledger, correction.day).full_since_us
     for each in ledger.receipts.values():
-        alike = (each.load_name, each.day) == (correction.name, correction.day)
+        alike = (load_name_of(each), each.day) == (correction.name, correction.day)
         counts = not first or (each.index > first.index and each.time_us >= since_us and each.rows)
         if alike and counts and each.op != "erase" and not progress.load_of(ledger, each.batch_id):
             raise Conflict(

@@ -6,10 +6,20 @@ from itertools import takewhile
 
 from msgspec.structs import replace
 
-from farspan.rows.api import FULL, UNDO, Load, Progress, Receipt, Seen, origin_id, supplement_id
-from farspan.rows.state import Ledger, Write, Written
+from farspan.rows.api import Receipt
+from farspan.rows.legacy.state import (
+    FULL,
+    UNDO,
+    Load,
+    Progress,
+    Write,
+    Written,
+    load_id_of,
+    origin_id,
+    supplement_id,
+)
+from farspan.rows.state import Ledger
 
-LISTED_LOADS = 10_000
 KEPT_WRITERS = 64  # of a day; the older ones count as one stranger
 
 
@@ -41,25 +51,6 @@ def named(ledger: Ledger, name: str | None) -> list[Load]:
     return [load for load in ledger.loads.values() if load.name == name]
 
 
-def seen(ledger: Ledger, name: str | None) -> list[Seen]:
-    """The latest loads, or all of one name, oldest first."""
-    loads = named(ledger, name) if name else [e for e in ledger.loads.values() if e.op != "erase"]
-    return [
-        Seen(
-            e.id,
-            e.name,
-            e.content,
-            e.progress.erased_rows,
-            e.left_out,
-            e.returning,
-            e.run_index,
-            e.as_of,
-            e.full,
-        )
-        for e in loads[-LISTED_LOADS:]
-    ]
-
-
 def written(ledger: Ledger, day: date | None) -> Written:
     return ledger.written.get(day.toordinal() if day else 0) or Written()
 
@@ -88,7 +79,9 @@ def was_overlapped(ledger: Ledger, load: Load) -> bool:
     if not (first_us := load.progress.first_us):
         return False
     since = takewhile(lambda each: each.time_us > first_us, reversed(ledger.receipts.values()))
-    return any(each.load_id != load.id for each in since) or bool(stranger(ledger, load, first_us))
+    return any(load_id_of(each) != load.id for each in since) or bool(
+        stranger(ledger, load, first_us)
+    )
 
 
 def has_put_back(ledger: Ledger, load: Load) -> bool:
@@ -132,7 +125,7 @@ def with_receipts(load: Load, receipts: Iterable[Receipt]) -> Load:
     """A load that has saved just its own among these batches."""
     load = replace(load, progress=Progress(unsent=len(load.bounds) - 1))
     for receipt in receipts:
-        if receipt.load_id == load.id:
+        if load_id_of(receipt) == load.id:
             _note_batch(load, receipt)
     return load
 
@@ -166,7 +159,7 @@ def _note_write(day: Written, receipt: Receipt) -> None:
     if receipt.op == "add":
         day.added_us = receipt.time_us
     if receipt.rows:
-        load_id = receipt.load_id
+        load_id = load_id_of(receipt)
         others = [write for write in day.writes if write.batch_id.rpartition(":")[0] != load_id]
         day.writes = [*others, Write(receipt.batch_id, receipt.time_us)]
         if len(day.writes) > KEPT_WRITERS:

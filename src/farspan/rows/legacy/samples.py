@@ -19,11 +19,11 @@ def lines_in(content: str) -> int:
 
 
 class Sample:
-    """Of a new load. A `sought` one has all its lines that the earlier samples have."""
+    """Of a new load."""
 
-    def __init__(self, numbers: Sequence[int], sought: bool = False) -> None:
+    def __init__(self, numbers: Sequence[int]) -> None:
         self._numbers = {number >> COUNT_BITS: number for number in numbers}
-        self._last = max(self._numbers) if len(numbers) >= SENT_LINES and not sought else 2**63
+        self._last = max(self._numbers) if len(numbers) >= SENT_LINES else 2**63
 
     def holds(
         self, earlier: Sequence[int], least: int = LEAST_LINES, share: float = HELD_SHARE

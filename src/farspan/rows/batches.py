@@ -1,0 +1,82 @@
+"""Programs' batches, each of which commits on its own."""
+
+from datetime import date
+
+from farspan.rows import archives, forgotten
+from farspan.rows.api import Dataset, Receipt
+from farspan.rows.batch import Batch
+from farspan.rows.commands.batches import PutBatch
+from farspan.rows.intake import ATTEMPTS, Intake, Sifter, crowded
+from farspan.rows.store import Store
+
+
+class Batches:
+    def __init__(self, store: Store, intake: Intake) -> None:
+        self._store = store
+        self._intake = intake
+
+    async def put(
+        self,
+        dataset: Dataset,
+        batch_id: str,
+        batch: Batch,
+        day: date | None,
+        as_of: date | None,
+        full_from: str | None,
+        replay: bool,
+    ) -> Receipt:
+        """Store and commit rows, which have been checked against the dataset."""
+        store, intake, name = self._store, self._intake, dataset.name
+        today, _ = await intake.today(day)
+        sifter, stored = Sifter(store, batch, day or as_of), None
+        for _ in range(ATTEMPTS):
+            if receipt := await self.repeated(dataset, batch_id, batch, day, as_of, full_from):
+                return receipt
+            archives_seen = await archives.bring_back(
+                store, name, {batch_id, full_from or batch_id}
+            )
+            bars = list((ledger := store.state.ledger(name)).bars)
+            trace = forgotten.find(ledger, batch_id)
+            kept = await (sifter.kept(bars, trace.time_us) if trace else sifter.kept(bars))
+            if kept is not stored:
+                sent_digest = await intake.digest_of(batch) if kept.erased_rows else None
+                saved, stored = await intake.save(kept), kept
+            put = PutBatch(
+                name,
+                dataset.generation,
+                batch_id,
+                saved,
+                await intake.when(),
+                op=batch.op,
+                day=day,
+                today=today,
+                full_from=full_from,
+                sent_digest=sent_digest,
+                replay=replay,
+                members=sorted(store.host.log.members()) if full_from else [],
+                archives_seen=archives_seen,
+                bars_seen=len(bars),
+            )
+            if receipt := await intake.enter(put, Receipt | None):
+                return receipt
+        raise crowded(name)
+
+    async def repeated(
+        self,
+        dataset: Dataset,
+        batch_id: str,
+        batch: Batch,
+        day: date | None = None,
+        as_of: date | None = None,
+        full_from: str | None = None,
+    ) -> Receipt | None:
+        """The receipt of a batch that is sent again, which also repairs what is lost of it."""
+        if batch_id not in self._store.state.ledger(dataset.name).receipts:
+            return None
+        await self._store.host.log.sync()  # the dataset may have been deleted since
+        ledger = self._store.state.ledger(dataset.name)
+        ledger.check_generation(dataset.generation)
+        if not (receipt := ledger.receipts.get(batch_id)):
+            return None
+        digest = await self._intake.take_again(receipt, batch, day or as_of)
+        return ledger.receipt_for(batch_id, digest, day, full_from) or receipt

@@ -1,0 +1,167 @@
+"""Erases keys and readmits them, and tells how far each erasure has come."""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import suppress
+from datetime import date
+
+import numpy as np
+from numpy.typing import NDArray
+
+from farspan.concurrency import together
+from farspan.errors import Refused, Unavailable
+from farspan.rows import archives, erasures, retention, segment
+from farspan.rows.api import Dataset, Erasure, Readmission, Receipt
+from farspan.rows.batch import Batch
+from farspan.rows.batches import Batches
+from farspan.rows.commands.erasing import Erase, Keys, Readmit
+from farspan.rows.intake import ATTEMPTS, Intake, Kept, crowded
+from farspan.rows.legacy.upgrade import id_for_repeat
+from farspan.rows.records import SLOTS, longs
+from farspan.rows.segment import Runs
+from farspan.rows.shards import Shards, split, stored_bytes
+from farspan.rows.state import BUCKET_SLOTS, FOREVER_US, Bar, Ledger, OpenLoad, Segment
+from farspan.rows.store import Store
+from farspan.specs import Cut
+
+SEARCH_S = 4.0  # that an erasure waits for each of its two searches, since it can do without them
+SEARCHED_FILES = 4096  # of staged batches; if more lie near its keys, it sends them all back
+
+Hashes = NDArray[np.uint64]  # distinct and ascending
+
+
+class Erasing:
+    def __init__(self, store: Store, shards: Shards, intake: Intake, batches: Batches) -> None:
+        self._store = store
+        self._host = store.host
+        self._shards = shards
+        self._intake = intake
+        self._batches = batches
+
+    async def erase(
+        self, dataset: Dataset, batch_id: str, batch: Batch, within_s: float
+    ) -> Receipt:
+        store, name = self._store, dataset.name
+        await self._host.log.sync()
+        if receipt := await self._batches.repeated(dataset, batch_id, batch):
+            if (batch_id := id_for_repeat(store.state.ledger(name), receipt)) == receipt.batch_id:
+                return receipt
+            return await self.erase(dataset, batch_id, batch, within_s)
+        asked_us = (await self._host.clock.exact()).least_us
+        hashes = await self._host.io(_hashes_of, batch)
+        found, saved = await self._count_rows(name, hashes), await self._intake.save(Kept(batch))
+        for _ in range(ATTEMPTS):
+            archives_seen = await archives.bring_back(store, name, [batch_id])
+            ledger = store.state.ledger(name)
+            bars = [] if ledger.erased else list(ledger.bars)  # an upgrade may yet readmit some
+            keys = await self._host.io(_keys, hashes, bars, None)
+            searched_index, holding = await self._staged_with(name, keys, hashes)
+            erase = Erase(
+                name,
+                dataset.generation,
+                batch_id,
+                saved,
+                await self._intake.when(),
+                keys=keys,
+                asked_us=asked_us,
+                within_us=int(within_s * 1e6),
+                found=found,
+                archives_seen=archives_seen,
+                bars_seen=len(bars),
+                searched_index=searched_index,
+                holding=holding,
+            )
+            if receipt := await self._intake.enter(erase, Receipt | None):
+                return receipt
+        raise crowded(name)
+
+    async def readmit(
+        self, dataset: Dataset, readmission_id: str, batch: Batch, from_day: date
+    ) -> Readmission:
+        store, hashes = self._store, await self._host.io(_hashes_of, batch)
+        for _ in range(ATTEMPTS):
+            bars = list(store.state.ledger(dataset.name).bars)
+            keys = await self._host.io(_keys, hashes, bars, from_day)
+            named = dataset.name, dataset.generation, readmission_id
+            readmit = Readmit(*named, from_day, keys, len(bars))
+            done: Readmission | None = await store.table.propose(readmit, Readmission | None)
+            if done:
+                return done
+        raise crowded(dataset.name)
+
+    def progress(self, ledger: Ledger) -> Iterator[Erasure]:
+        """Of the erasures that are under way, and of the latest that are done."""
+        swept, members = self._store.state.swept, self._host.log.members()
+        now_us = self._host.clock.now_us()
+        for batch_id, purge in ledger.purges.items():
+            waiting_for = [node for node in members if swept.get(node, 0) < purge.rewritten_index]
+            rewritten, deadline_us = purge.rewritten_index > 0, purge.deadline_us
+            overdue = deadline_us < now_us and (bool(waiting_for) or not rewritten)
+            yield Erasure(
+                batch_id, purge.rows, deadline_us, rewritten, waiting_for, purge.found, overdue
+            )
+
+    async def _count_rows(self, dataset: str, hashes: Hashes) -> int | None:
+        """How many of these keys have rows now. None if that cannot be told in time."""
+        state, now = self._store.state, Cut(dataset, 0, FOREVER_US, 0)
+        files = retention.segments_of(state.ledger(dataset), now)
+        slots = (hashes >> np.uint64(32)).astype(np.int64)
+
+        def count(runs: Runs) -> int:
+            return sum(len(part.starts) for part in segment.rows_at(runs, FOREVER_US, only=hashes))
+
+        parts = split(0, SLOTS, stored_bytes(state, files, 0, SLOTS), self._shards.part_bytes)
+        near = (slots[slice(*slots.searchsorted(part))] for part in parts) if files else ()
+        reads = (self._shards.read(now, int(e[0]), int(e[-1]) + 1, count) for e in near if len(e))
+        with suppress(Unavailable, Refused, TimeoutError):
+            async with asyncio.timeout(SEARCH_S):
+                return sum([await read for read in reads])
+        return None
+
+    async def _staged_with(self, dataset: str, keys: Keys, hashes: Hashes) -> tuple[int, list[str]]:
+        """The files that have any of the keys, among those that were staged up to some entry.
+
+        Without this search, a steady stream of erasures would send a load's batches back for ever.
+        """
+        index, slots = self._host.log.applied_index, (hashes >> np.uint64(32)).astype(np.int64)
+        near = keys.near(self._store.state.ledger(dataset))
+        files = dict(_staged(load, number) for load, numbers in near for number in numbers)
+
+        def has_any(runs: Runs) -> bool:
+            return bool(np.isin(longs(*segment.scan(runs, FOREVER_US)), hashes).any())
+
+        async def search(file: str, part: Segment) -> bool:
+            own = slots[slice(*slots.searchsorted([part.start, part.stop]))]
+            start, stop = (int(own[0]), int(own[-1]) + 1) if len(own) else (0, 0)
+            return start < stop and await self._shards.process({file: part}, start, stop, has_any)
+
+        with suppress(Unavailable, Refused, TimeoutError):
+            async with asyncio.timeout(SEARCH_S):
+                if len(files) <= SEARCHED_FILES:
+                    found = await together(search(*each) for each in files.items())
+                    return index, [file for file, has in zip(files, found, strict=True) if has]
+        return 0, []
+
+
+def _staged(load: OpenLoad, number: int) -> tuple[str, Segment]:
+    part = load.staged[number]
+    start, stop = (bucket * BUCKET_SLOTS for bucket in load.buckets_of(number))
+    return part.file, Segment(start, stop, stop - start, 0, 0, part.rows, part.entries)
+
+
+def _hashes_of(batch: Batch) -> Hashes:
+    return np.unique(segment.hash_keys(batch.keys))
+
+
+def _keys(hashes: Hashes, bars: list[Bar], from_day: date | None) -> Keys:
+    """An erasure lists the keys that are not fully barred yet, so a nightly list is kept once.
+
+    A readmission lists those that were ever erased.
+    """
+    marks = erasures.marks_of(hashes)
+    new = (
+        erasures.barred(marks, bars, None) if from_day else ~erasures.barred(marks, bars, date.max)
+    )
+    digest = erasures.digest_of(np.unique(marks), from_day)
+    buckets = Keys.listed(segment.buckets_of(hashes[new]))
+    return Keys(len(hashes), digest, erasures.packed(np.unique(marks[new])), buckets)

@@ -1,0 +1,127 @@
+"""Loads, whose batches are staged one by one and then count all at once."""
+
+import asyncio
+import secrets
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from farspan.errors import BadInput, Conflict, Unavailable
+from farspan.failpoints import failpoint
+from farspan.rows import losses, segment
+from farspan.rows.api import Load, LoadRequest
+from farspan.rows.batch import Batch
+from farspan.rows.commands.loads import BeginLoad, CommitLoad, DropIdleLoads, StageBatch, find
+from farspan.rows.intake import ATTEMPTS, Buckets, Intake, Sifter, crowded
+from farspan.rows.state import OpenLoad
+from farspan.rows.store import Store
+from farspan.rows.timing import Timing
+
+LISTED_LOADS = 10_000
+
+
+class Loads:
+    def __init__(self, store: Store, intake: Intake, timing: Timing) -> None:
+        self._store = store
+        self._host = store.host
+        self._intake = intake
+        self._timing = timing
+        self._host.log.while_leader("rows.idle_loads", self._keep_dropping_idle)
+
+    async def begin(
+        self, dataset: str, request: LoadRequest, generation: int | None, trial: bool
+    ) -> Load:
+        today = await self._intake.today(request.day)
+        begin = BeginLoad(dataset, generation, request, secrets.token_hex(8), today, trial)
+        load = await self._store.table.propose(begin, Load)
+        return replace(load, missing=self._lost(dataset, load)) if load.committed else load
+
+    async def stage(
+        self, dataset: str, load_id: str, ticket: str, number: int, batch: Batch, waiting: bool
+    ) -> None:
+        """Store one of a load's batches. After the commit, that repairs what is lost of it."""
+        found = await self._find(dataset, load_id, ticket)
+        load = found.load if isinstance(found, OpenLoad) else found
+        if not load.bounds:
+            return
+        if number >= load.batches or batch.op != load.op:
+            raise BadInput(
+                f"load {load_id} has {load.batches} batches with op {load.op}, so none is number "
+                f"{number} with op {batch.op}"
+            )
+        buckets = load.bounds[number], load.bounds[number + 1]
+        await self._intake.check(dataset, batch, load.day, waiting)
+        await self._host.io(_check_keys, batch, buckets)
+        if load.committed:
+            await self._take_again(dataset, load, buckets, batch)
+            return
+        sifter, stored = Sifter(self._store, batch, load.day or load.as_of), None
+        for _ in range(ATTEMPTS):
+            bars = list(self._store.state.ledger(dataset).bars)
+            if (kept := await sifter.kept(bars)) is not stored:
+                saved, stored = await self._intake.save(kept, buckets), kept
+            stage = StageBatch(dataset, load_id, ticket, number, saved, len(bars))
+            if await self._intake.enter(stage, bool):
+                return
+        raise crowded(dataset)
+
+    async def commit(self, dataset: str, load_id: str, ticket: str) -> Load:
+        (today, _), members = await self._intake.today(), sorted(self._host.log.members())
+        failpoint("rows.before_commit")
+        commit = CommitLoad(dataset, load_id, ticket, await self._intake.when(), today, members)
+        load = await self._store.table.propose(commit, Load)
+        failpoint("rows.after_commit")
+        return load
+
+    def listed(self, dataset: str, load_id: str | None) -> list[Load]:
+        """The latest committed ones, oldest first, and then the open ones."""
+        ledger = self._store.state.ledger(dataset)
+        committed = [load for load in ledger.committed.values() if load_id in (None, load.id)]
+        running = [e.load for e in ledger.open_loads.values() if load_id in (None, e.load.id)]
+        return [replace(load, bounds=[]) for load in [*committed[-LISTED_LOADS:], *running]]
+
+    async def _find(self, dataset: str, load_id: str, ticket: str) -> OpenLoad | Load:
+        """This node's log may lag."""
+        if ledger := self._store.state.ledgers.get(dataset):
+            with suppress(Conflict):
+                return find(ledger, load_id, ticket)
+        await self._host.log.sync()
+        return find(self._store.state.ledger(dataset), load_id, ticket)
+
+    def _lost(self, dataset: str, load: Load) -> list[int]:
+        """The batches of a committed load that would repair files which cannot be read."""
+        state = self._store.state
+        ledger = state.ledger(dataset)
+        lost = losses.unreadable(state, ledger.segments, self._host.log.live())
+        wanted, _ = losses.to_send(state, ledger, lost)
+        starts = {each.buckets[0] for each in wanted if each.load == load.id}
+        return [number for number, start in enumerate(load.bounds) if start in starts]
+
+    async def _take_again(self, dataset: str, load: Load, buckets: Buckets, batch: Batch) -> None:
+        receipts = self._store.state.ledger(dataset).receipts.values()
+        own = (load.id, load.time_us, buckets)
+        receipt = next((r for r in receipts if (r.load, r.time_us, r.buckets) == own), None)
+        day = load.day or load.as_of
+        if receipt and await self._intake.take_again(receipt, batch, day) != receipt.digest:
+            raise Conflict(f"load {load.id} of dataset {dataset} had other rows in that batch")
+
+    async def _keep_dropping_idle(self) -> None:
+        """By the log's time. A leap of the clocks only costs a loader its staged batches."""
+        store, idle_us = self._store, int(self._timing.idle_load_s * 1e6)
+        while True:
+            await asyncio.sleep(self._timing.sweep_s)
+            loads = (e for own in store.state.ledgers.values() for e in own.open_loads.values())
+            now_us = max(self._host.now_us(), self._host.log.applied_time_us)
+            if any(load.touched_us + idle_us <= now_us for load in loads):
+                with suppress(Unavailable):
+                    await store.reserves.release_where_full()
+                    await store.table.propose(DropIdleLoads(idle_us))
+
+
+def _check_keys(batch: Batch, buckets: Buckets) -> None:
+    own = segment.buckets_of(segment.hash_keys(batch.keys))
+    if len(own) and not buckets[0] <= own.min() <= own.max() < buckets[1]:
+        raise BadInput(
+            f"the batch has keys in the buckets from {own.min()} to {own.max()}, but its load "
+            f"gives it those from {buckets[0]} to {buckets[1] - 1}"
+        )
