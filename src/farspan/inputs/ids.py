@@ -1,5 +1,6 @@
 """Row keys and item names in bulk: finding the distinct ones, checking and hashing them."""
 
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -8,6 +9,8 @@ from numpy.typing import NDArray
 
 from farspan.inputs.entries import Where, reject
 from farspan.rows.texts import MAX_TEXT_BYTES, Texts
+
+Hashes = NDArray[np.uint64]
 
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _BLOCK = 2**17  # numbers, which stay in the cache
@@ -58,12 +61,12 @@ def check_ids(ids: Texts, positions: NDArray[Any], role: str, where: Where) -> N
         )
 
 
-def scramble(numbers: NDArray[Any]) -> NDArray[np.uint64]:
+def scramble(numbers: NDArray[Any], step: np.uint64 = _MULTIPLIER) -> Hashes:
     """One step of SplitMix64 from each."""
     mixed = np.empty(len(numbers), np.uint64)
     for start in range(0, len(numbers), _BLOCK):
         block, part = mixed[start : start + _BLOCK], numbers[start : start + _BLOCK]
-        np.add(part, _MULTIPLIER, out=block, dtype=np.uint64, casting="unsafe")
+        np.add(part, step, out=block, dtype=np.uint64, casting="unsafe")
         for shift, multiplier in (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB):
             block ^= block >> np.uint64(shift)
             block *= np.uint64(multiplier)
@@ -71,27 +74,43 @@ def scramble(numbers: NDArray[Any]) -> NDArray[np.uint64]:
     return mixed
 
 
-def hash_texts(texts: Texts) -> NDArray[np.uint64]:
-    """A well-spread hash of each text, eight bytes at a step. Reruns of loads depend on it."""
+def hash_texts(texts: Texts) -> Hashes:
+    """A well-spread hash of each text. Fingerprints are made of it, so it can never change."""
+    return _fold(texts, _stir, np.diff(texts.offsets).astype(np.uint64) * _MULTIPLIER)
+
+
+def key_hashes(keys: Texts) -> Hashes:
+    """The hashes that nodes store rows under. Theirs is a kernel, which takes long to import."""
+    lengths = np.diff(keys.offsets)
+    return _fold(keys, _mix, _mix(np.arange(lengths.max(initial=0) + 1)).take(lengths))
+
+
+def _fold(texts: Texts, mix: Callable[[Hashes], Hashes], hashes: Hashes) -> Hashes:
+    """Mix each text into its first hash, eight bytes at a step."""
     padded = np.concatenate([texts.data, np.zeros(8, np.uint8)])
     words = np.ndarray(len(padded) - 7, "<u8", padded, strides=(1,))
+
+    def absorb(hashes: Hashes, starts: NDArray[Any], left: NDArray[Any]) -> Hashes:
+        hashes ^= words[starts] & _BYTE_MASKS.take(left, mode="clip")
+        return mix(hashes)
+
     starts, left = texts.offsets[:-1], np.diff(texts.offsets)
-    hashes = _absorb(left.astype(np.uint64) * _MULTIPLIER, words[starts], left)
+    hashes = absorb(hashes, starts, left)
     unfinished = np.flatnonzero(left > 8)
     starts, left = starts[unfinished] + 8, left[unfinished] - 8
     while len(unfinished):
-        hashes[unfinished] = _absorb(hashes[unfinished], words[starts], left)
+        hashes[unfinished] = absorb(hashes[unfinished], starts, left)
         longer = left > 8
         unfinished, starts, left = unfinished[longer], starts[longer] + 8, left[longer] - 8
     return hashes
 
 
-def _absorb(
-    hashes: NDArray[np.uint64], words: NDArray[np.uint64], left: NDArray[Any]
-) -> NDArray[np.uint64]:
-    """Mix in the next words, of which `left` bytes are the texts' own."""
-    hashes ^= words & _BYTE_MASKS.take(left, mode="clip")
+def _stir(hashes: Hashes) -> Hashes:
     hashes *= _MULTIPLIER
     hashes ^= hashes >> np.uint64(32)
     hashes *= _MULTIPLIER
     return hashes
+
+
+def _mix(numbers: NDArray[Any]) -> Hashes:
+    return scramble(numbers, np.uint64(0))

@@ -1,18 +1,18 @@
 """Turns sources of any size and order into batches of whole rows, in bounded memory.
 
 A user's lines may be anywhere in a file, and `replace` needs them in one batch. So each chunk is
-checked, sorted by a hash of the row key, and kept as a run: in memory at first, and then in a
-temporary file. A batch is one range of hashes from every run. All is checked before any is sent.
+checked, sorted by the store's hash of the row key, and kept as a run: in memory at first, and then
+in a temporary file. A batch is one range of hashes from every run, so a site can tell which batch
+has a key. All is checked before any is sent.
 """
 
-import hashlib
 import mmap
 import tempfile
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from itertools import chain, islice
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -22,11 +22,10 @@ from numpy.typing import NDArray
 from farspan.config import machine_memory_bytes
 from farspan.errors import BadInput, TooLarge, Unavailable
 from farspan.inputs.columns import Columns
-from farspan.inputs.entries import CHUNK_ENTRIES, Entries, Source, joined, reject, split, without
-from farspan.inputs.fingerprint import Fingerprint, Lowest, fingerprint, heads
-from farspan.inputs.ids import as_texts, check_ids, distinct, hash_texts, scramble
+from farspan.inputs.entries import CHUNK_ENTRIES, Entries, Source, joined, reject
+from farspan.inputs.fingerprint import Fingerprint, fingerprint
+from farspan.inputs.ids import as_texts, check_ids, distinct, hash_texts, key_hashes, scramble
 from farspan.inputs.long_rows import LONG_ROW, with_sums
-from farspan.inputs.marks import marks_of
 from farspan.inputs.threads import map_ahead
 from farspan.rows.api import BUCKETS
 from farspan.rows.batch import MAX_BATCH_BYTES, MAX_BATCH_ROWS, MAX_VALUE, Batch, Op
@@ -34,12 +33,8 @@ from farspan.rows.texts import Texts, offsets_of
 
 HELD_BYTES = min(2**30, machine_memory_bytes() // 32)  # of runs, before the rest go to a file
 BATCH_BYTES = 24 * 2**20
-PROBED_LINES = 96
 ENTRY_BYTES = 12
 ROW_BYTES = 32  # more than a row takes, which also keeps a batch within its limit of rows
-
-Unwanted: TypeAlias = Callable[[Source, pa.Array], NDArray[np.bool_]]
-"""Says which of some keys have lines in a source that must not be sent."""
 
 
 class _Run(NamedTuple):
@@ -52,14 +47,11 @@ class _Run(NamedTuple):
 
 
 class _Sorted(NamedTuple):
-    source: Source
     run: _Run
     width: int
     row_bytes: NDArray[Any]
     content: Fingerprint
-    digests: bytes
     unknown: Counter[int]
-    probe: Batch | None
 
 
 class Staged:
@@ -67,11 +59,6 @@ class Staged:
 
     Rows that have no keys are numbered from 0, on through all sources. Every key gets `key_prefix`.
     If `columns` skips unknown items, `unknown` counts the lines of each, by its number.
-
-    An addition also has a `digest` of its lines in their order, by which a site that has no record
-    of the load may still find its batches. It has the fields of `Marks` too. Its `sample` finds its
-    lines in files that were written anew, and `found` has the `sought` ones of other samples.
-    `lines` counts each source's, and with `probing`, `probes` has a few of each, by its name.
     """
 
     def __init__(
@@ -81,73 +68,30 @@ class Staged:
         op: Op = "replace",
         key_prefix: str = "",
         on_progress: Callable[[float], None] = lambda share: None,
-        unwanted: Unwanted | None = None,
-        sought: Iterable[int] = (),
-        probing: bool = False,
     ) -> None:
-        self.sources = sources
-        self.op = op
-        self.left_out: set[str] = set()  # the keys that had unwanted lines
-        self.returning = 0  # the erased users whom it brings back, once they are counted
+        self.sources, self.columns, self.op, self.key_prefix = sources, columns, op, key_prefix
         self.entries = 0
         self.width = 0  # that its items need, if `columns` lets unknown ones in
         self.unknown: Counter[int] = Counter()
-        self.probes: list[tuple[str, Batch]] = []
-        self.columns = columns
-        self.key_prefix, self._probing = key_prefix, probing
+        self._fingerprint = Fingerprint()
+        self._sizes = np.zeros(BUCKETS, np.int64)  # the bytes that each bucket adds to its batch
         self._numbers: NDArray[np.int32] | None = None
-        self._lowest = Lowest(sought)
-        self.is_chunked = False  # a source with skipped lines has several chunks
-        based = columns.index_base or any(source.kind == "table" for source in sources)
-        numbered = columns.items is None and op != "erase" and based
-        self.index_base = (columns.index_base or 0) if numbered else None
-        content, digest = Fingerprint(), hashlib.sha256(op.encode())
-        by_source: defaultdict[int, Fingerprint] = defaultdict(Fingerprint)
-        starts: dict[int, list[int]] = {}
-        sizes = np.zeros(BUCKETS, np.int64)
-        layouts, room_bytes = [], HELD_BYTES
-        self._runs: list[_Run] = []
-        try:
-            with tempfile.TemporaryFile() as file:  # it has no name, so a crash leaves no rows
-                chunks = _numbered_on(sources, on_progress, with_rows := set[int]())
-                chunks = self._wanted(chunks, unwanted) if unwanted else chunks
-                for chunk in map_ahead(
-                    self._sort, _even(chunks, starts) if op == "add" else _filled(chunks)
-                ):
-                    if (room_bytes := room_bytes - sum(array.nbytes for array in chunk.run)) > 0:
-                        self._runs.append(chunk.run)
-                    else:
-                        layouts.append([_append(file, array) for array in chunk.run])
-                    content = content.plus(chunk.content)
-                    digest.update(chunk.digests)
-                    if chunk.probe and not by_source.get(id(chunk.source), Fingerprint()).lines:
-                        self.probes.append((chunk.source.name, chunk.probe))
-                    self.is_chunked |= chunk.source.skips_lines and id(chunk.source) in by_source
-                    by_source[id(chunk.source)] = by_source[id(chunk.source)].plus(chunk.content)
-                    self.entries += len(chunk.run.indices)
-                    self.width = max(self.width, chunk.width)
-                    self.unknown.update(chunk.unknown)
-                    np.add.at(sizes, chunk.run.buckets, chunk.row_bytes)
-                file.flush()
-                view = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) if layouts else b""
-        except OSError as error:
-            raise Unavailable(
-                f"cannot sort the load in {tempfile.gettempdir()}: {error.strerror}; "
-                f"set TMPDIR to a folder with up to {ENTRY_BYTES} free bytes for each entry"
-            ) from error
-        self._runs += [_Run(*(np.frombuffer(view, *at) for at in layout)) for layout in layouts]
-        self.content = str(content)
-        self.digest = digest.hexdigest() if op == "add" else None
-        self.lines = [by_source[id(each)].lines for each in sources]
-        self.filled = [each for each in sources if id(each) in with_rows]
-        self.sample = self._lowest.sample()
-        marks = marks_of(sources if op == "add" else [], by_source, starts, key_prefix)
-        self.parts, self.heads, self.files, self.places = marks
-        self.found = self._lowest.found()
-        used = np.flatnonzero(sizes)
-        batch_of = (np.cumsum(sizes[used]) - sizes[used]) // BATCH_BYTES
-        self._sizes = sizes
+        chunks = map_ahead(self._sort, _filled(_numbered_on(sources, on_progress)))
+        self._runs = _kept(map(self._count, chunks))
+        used = np.flatnonzero(self._sizes)
+        batch_of = (np.cumsum(self._sizes[used]) - self._sizes[used]) // BATCH_BYTES
         self.split_at([*used[np.diff(batch_of, prepend=-1) > 0].tolist(), BUCKETS])
+
+    @property
+    def content(self) -> str:
+        return str(self._fingerprint)
+
+    @property
+    def index_base(self) -> int | None:
+        """What its tables number their items from, if they have item numbers."""
+        base = self.columns.index_base
+        based = base or any(source.kind == "table" for source in self.sources)
+        return (base or 0) if based and self.columns.items is None and self.op != "erase" else None
 
     def split_at(self, bounds: list[int]) -> None:
         """Let the batches begin at these buckets, and the last one end."""
@@ -164,14 +108,6 @@ class Staged:
         longest = {int(n): self._longest_row(int(n)) for n in np.flatnonzero(self._large)}
         self.hardest = sorted(longest, key=longest.__getitem__)[-1:]
         """The batch with the longest row, if a node may lack the memory for that."""
-
-    def leave_out(self, sources: Sequence[Source], unwanted: Unwanted) -> None:
-        """Read the same lines again, to send only some. It stays the same load, in its bounds."""
-        self._runs = []
-        rest = Staged(sources, self.columns, self.op, self.key_prefix, unwanted=unwanted)
-        self._runs, self._sizes, self.left_out = rest._runs, rest._sizes, rest.left_out
-        self.unknown = rest.unknown
-        self.split_at(self.bounds)
 
     def renumber(self, columns: Columns, numbers: NDArray[np.int32]) -> None:
         """Move to other columns, given the new number of each present one."""
@@ -192,8 +128,6 @@ class Staged:
             indices.append(run.indices[indptr[0] : indptr[-1]])
             stored = run.values[indptr[0] : indptr[-1]]
             values.append(stored if len(run.values) else _ones(len(indices[-1])))
-        if not keys:  # all were left out
-            return Batch([], [0], [], [], self.op)
         indptr = offsets_of(np.concatenate(lengths))
         is_binary = all(part.strides == (0,) or not len(part) for part in values)
         joined = _ones(indptr[-1]) if is_binary else np.concatenate(values)
@@ -201,15 +135,6 @@ class Staged:
         columns = columns if self._numbers is None else self._numbers.take(columns)
         batch = Batch(Texts.join(keys), indptr, columns, joined, self.op)
         return with_sums(_with_whole_rows(batch)) if self._large[number] else batch
-
-    def fingerprints(
-        self, table: Source, entries: Entries, cuts: NDArray[Any]
-    ) -> Iterator[Fingerprint]:
-        """Of the parts of a table's chunk, if it is cut before these lines."""
-        hashes = hash_texts(as_texts(self.prefixed(entries.keys)))
-        columns = hashes, self.columns.of(table, entries)[1], entries.values
-        for keys, items, values in zip(*(np.split(each, cuts) for each in columns), strict=True):
-            yield fingerprint(keys, np.arange(len(keys) + 1), items, values)
 
     def count_unknown(self) -> int:
         """The entries of unknown items, after summing duplicates and dropping zeros."""
@@ -232,18 +157,13 @@ class Staged:
             raise TooLarge(f"the row {key!r} has {lengths.max():,} entries, so {error}") from None
         return int(lengths.max())
 
-    def prefixed(self, keys: pa.Array) -> pa.Array:
-        keys = keys.cast(pa.large_string())
-        return pc.binary_replace_slice(keys, 0, 0, self.key_prefix) if self.key_prefix else keys
-
-    def _wanted(
-        self, chunks: Iterable[tuple[Source, Entries]], unwanted: Unwanted
-    ) -> Iterator[tuple[Source, Entries]]:
-        for source, entries in chunks:
-            gone = unwanted(source, keys := self.prefixed(entries.keys))
-            self.left_out.update(keys.filter(gone).unique().to_pylist())
-            if not gone.all():
-                yield source, without(entries, gone) if gone.any() else entries
+    def _count(self, chunk: _Sorted) -> _Run:
+        self._fingerprint = self._fingerprint.plus(chunk.content)
+        self.entries += len(chunk.run.indices)
+        self.width = max(self.width, chunk.width)
+        self.unknown.update(chunk.unknown)
+        np.add.at(self._sizes, chunk.run.buckets, chunk.row_bytes)
+        return chunk.run
 
     def _sort(self, chunk: tuple[Source, Entries]) -> _Sorted:
         source, entries = chunk
@@ -257,25 +177,23 @@ class Staged:
                 indptr = offsets_of(np.bincount(rows, minlength=len(keys)))
             else:
                 indptr = rows.searchsorted(np.arange(len(keys) + 1, dtype=rows.dtype))
-        keys = self.prefixed(keys)
+        keys = keys.cast(pa.large_string())
+        if self.key_prefix:
+            keys = pc.binary_replace_slice(keys, 0, 0, self.key_prefix)
         hashes, unknown = hash_texts(as_texts(keys)), Counter[int]()
         if self.op == "erase":
             content = fingerprint(hashes, indptr)
             indptr, order = np.zeros_like(indptr), None
-            indices, values = np.zeros(0, np.int32), np.zeros(0, np.float32)
-            compact = values
+            indices, compact = np.zeros(0, np.int32), np.zeros(0, np.float32)
         else:
             indices, items = self.columns.of(source, entries)
-            values, compact = _checked_values(entries)
+            compact = _checked_values(entries)
             content = fingerprint(hashes, indptr, items, compact, order)
-            if self.op == "add":
-                self._lowest.offer(hashes, indptr, items if order is None else items[order])
         width = int(indices.max(initial=-1)) + 1 if self.columns.unknown_items != "refuse" else 0
         if self.columns.unknown_items == "skip" and width > self.columns.count:
             numbers, counts = np.unique(indices[indices >= self.columns.count], return_counts=True)
             unknown.update(dict(zip(numbers.tolist(), counts.tolist(), strict=True)))
-        probe = self._probe(entries, indices) if self._probing else None
-        buckets = (hashes // np.uint64(2**64 // BUCKETS)).astype(np.int32)
+        buckets = (key_hashes(as_texts(keys)) // np.uint64(2**64 // BUCKETS)).astype(np.int32)
         row_order = _stable_order(buckets)
         texts = as_texts(keys.take(row_order))
         taken = offsets_of(np.diff(indptr)[row_order])
@@ -286,23 +204,28 @@ class Staged:
             places = _take_rows(order, indptr, row_order)
             indices, stored = indices.take(places), compact.take(places[: len(compact)])
         run = _Run(buckets[row_order], texts.offsets, texts.data, taken, indices, stored)
-        digests = b""
-        if self.op == "add" and self.columns.unknown_items == "skip":
-            digests = _digest_as_given(entries, keys, indptr, order)
-        elif self.op == "add":
-            plain = (stored if len(stored) else _ones(len(values))).astype(values.dtype, copy=False)
-            digests = _digest(run._replace(values=plain))
         row_bytes = np.diff(taken * ENTRY_BYTES + texts.offsets) + ROW_BYTES
-        return _Sorted(source, run, width, row_bytes, content, digests, unknown, probe)
+        return _Sorted(run, width, row_bytes, content, unknown)
 
-    def _probe(self, entries: Entries, columns: NDArray[Any]) -> Batch | None:
-        """The first lines, and ever fewer of the later ones, each as a row."""
-        if not len(lines := np.flatnonzero(entries.values)):
-            return None
-        at = lines[np.unique(np.geomspace(1, len(lines), PROBED_LINES).round().astype(int)) - 1]
-        rows = at if entries.indptr is None else entries.indptr.searchsorted(at, "right") - 1
-        keys = as_texts(self.prefixed(entries.keys.take(rows)))
-        return Batch(keys, np.arange(len(at) + 1), columns[at], _ones(len(at)), "add")
+
+def _kept(runs: Iterable[_Run]) -> list[_Run]:
+    """The first HELD_BYTES stay in memory, and the others are mapped from a temporary file."""
+    held, layouts, room_bytes = [], [], HELD_BYTES
+    try:
+        with tempfile.TemporaryFile() as file:  # it has no name, so a crash leaves no rows
+            for run in runs:
+                if (room_bytes := room_bytes - sum(array.nbytes for array in run)) > 0:
+                    held.append(run)
+                else:
+                    layouts.append([_append(file, array) for array in run])
+            file.flush()
+            view = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) if layouts else b""
+    except OSError as error:
+        raise Unavailable(
+            f"cannot sort the load in {tempfile.gettempdir()}: {error.strerror}; "
+            f"set TMPDIR to a folder with up to {ENTRY_BYTES} free bytes for each entry"
+        ) from error
+    return held + [_Run(*(np.frombuffer(view, *at) for at in layout)) for layout in layouts]
 
 
 def _take_rows(array: NDArray[Any], indptr: NDArray[Any], rows: NDArray[Any]) -> NDArray[Any]:
@@ -323,34 +246,14 @@ def _with_whole_rows(batch: Batch) -> Batch:
     return Batch(as_texts(keys), indptr, ordered.indices, ordered.values, batch.op)
 
 
-def _digest(arrays: Iterable[NDArray[Any]]) -> bytes:
-    digest = hashlib.sha256()
-    for array in arrays:
-        digest.update(np.ascontiguousarray(array).data)
-    return digest.digest()
-
-
-def _digest_as_given(
-    entries: Entries, keys: pa.Array, indptr: NDArray[Any], order: NDArray[Any] | None
-) -> bytes:
-    """Of a chunk, with items in place of columns."""
-    users, items = as_texts(keys), as_texts(entries.items)
-    arrays: list[NDArray[Any]] = [users.offsets, users.data, indptr, items.offsets, items.data]
-    arrays.append(entries.values)
-    return _digest(arrays if order is None else [*arrays, order])
-
-
 def _ones(count: int) -> NDArray[np.float32]:
     return np.broadcast_to(np.float32(1), count)
 
 
 def _numbered_on(
-    sources: Sequence[Source], on_progress: Callable[[float], None], with_rows: set[int]
+    sources: Sequence[Source], on_progress: Callable[[float], None]
 ) -> Iterator[tuple[Source, Entries]]:
-    """All chunks, with each source's row numbers starting where those of the last one ended.
-
-    `with_rows` gets the `id` of each source that has any.
-    """
+    """All chunks, with each source's row numbers starting where those of the last one ended."""
     rows = 0
     for position, (source, chunks) in enumerate(
         map_ahead(_begun, sources, not any(each.small for each in sources))
@@ -360,22 +263,10 @@ def _numbered_on(
             on_progress((position + entries.done) / len(sources))
             if not len(entries.keys):
                 continue
-            with_rows.add(id(source))
             if source.kind != "table":
                 entries = replace(entries, keys=pc.add(entries.keys, first_row))
                 rows = max(rows, pc.max(entries.keys).as_py() + 1)
             yield source, entries
-
-
-def _even(
-    chunks: Iterable[tuple[Source, Entries]], starts: dict[int, list[int]]
-) -> Iterator[tuple[Source, Entries]]:
-    """The chunks that an addition's digest is made of. `starts` gets each source's `heads`."""
-    for source, entries in chunks:
-        if source.kind != "matrix" and id(source) not in starts and len(entries.values):
-            starts[id(source)] = heads(entries)
-        is_large = source.kind == "matrix" and len(entries.values) > CHUNK_ENTRIES
-        yield from ((source, part) for part in (split(entries) if is_large else [entries]))
 
 
 def _filled(chunks: Iterable[tuple[Source, Entries]]) -> Iterator[tuple[Source, Entries]]:
@@ -412,14 +303,14 @@ def _begun(source: Source) -> tuple[Source, Iterator[Entries]]:
     return source, chain(list(islice(chunks, 2 * source.small)), chunks)
 
 
-def _checked_values(entries: Entries) -> tuple[NDArray[Any], NDArray[Any]]:
-    """Also as they are stored: none if all are 1, and float32 if that loses nothing."""
+def _checked_values(entries: Entries) -> NDArray[Any]:
+    """As they are stored: none if all are 1, and float32 if that loses nothing."""
     values = entries.values
     if values.dtype != np.float32:
         values = values.astype(np.float64, copy=False)
     least, greatest = (float(values.min()), float(values.max())) if len(values) else (1, 1)
     if least == greatest == 1:
-        return values, values[:0]
+        return values[:0]
     if not -MAX_VALUE <= least <= greatest <= MAX_VALUE:
         reject(
             ~(np.abs(values) <= MAX_VALUE),
@@ -427,7 +318,7 @@ def _checked_values(entries: Entries) -> tuple[NDArray[Any], NDArray[Any]]:
             lambda i: f"the value is {values[i]}; it must be a number within {MAX_VALUE:g} of zero",
         )
     narrow = values.astype(np.float32, copy=False)
-    return values, narrow if narrow is values or np.array_equal(narrow, values) else values
+    return narrow if narrow is values or np.array_equal(narrow, values) else values
 
 
 def _stable_order(numbers: NDArray[Any]) -> NDArray[np.intp]:
