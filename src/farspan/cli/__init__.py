@@ -19,6 +19,7 @@ MODULES = [
     "sim",
     "ingest",
     "rows",
+    "erasures",
     "audit",
     "deploy",
     "sites",

@@ -1,6 +1,6 @@
 """`farspan ingest`: load files into a dataset at your site."""
 
-from typing import Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
 from typer import Argument, Option
@@ -8,9 +8,23 @@ from typer import Argument, Option
 from farspan.cli.common import JsonOption, ProfileOption, connect, note, show
 from farspan.cli.options import ReadingOptions, grouped
 from farspan.cli.progress import Steps
+from farspan.client.connection import Connection
 from farspan.inputs.options import UnknownItems
 
+if TYPE_CHECKING:
+    from farspan.client.loading import Loaded
+
 app = typer.Typer()
+
+AnyDay = Annotated[
+    bool, Option("--any-day", help="Accept folders that name another day, or an --as-of gone by.")
+]
+Full = Annotated[
+    bool, Option("--full", help="Then drop the rows that it lacks (from that day, if given).")
+]
+KeyPrefix = Annotated[str, Option(help="Goes before every row key or row number.")]
+Replay = Annotated[bool, Option("--replay", help="It repeats a load that a restore has lost.")]
+UNKNOWN_HELP = "Let entries wait here for items that the dataset lacks, or add those for all."
 
 
 @app.command("ingest")
@@ -30,48 +44,38 @@ def ingest_files(
         str | None,
         Option(
             metavar="YYYY-MM-DD",
-            help="Without a window, the day of the export. It then undoes no later one or erasure.",
+            help="Without a window, the day of the export. It then undoes no later export.",
         ),
     ] = None,
-    any_day: Annotated[
-        bool,
-        Option("--any-day", help="Accept folders that name another day, or an --as-of gone by."),
-    ] = False,
-    full: Annotated[
-        bool, Option("--full", help="Then drop the rows that it lacks (from that day, if given).")
-    ] = False,
+    any_day: AnyDay = False,
+    full: Full = False,
     load_id: Annotated[
-        str | None, Option("--id", help="Names this load. Default: a digest of its content.")
+        str | None,
+        Option("--id", help="Names this load, so that it counts once. --op add needs it."),
     ] = None,
     correct: Annotated[
-        bool, Option("--correct", help="If other content has that id, take its place.")
+        bool, Option("--correct", help="If other lines have that id, take their place.")
     ] = False,
-    key_prefix: Annotated[str, Option(help="Goes before every row key or row number.")] = "",
+    key_prefix: KeyPrefix = "",
     seal: Annotated[
         str | None, Option(metavar="LABEL", help="Then tell jobs that this load is complete.")
     ] = None,
-    unknown_items: Annotated[
-        UnknownItems,
-        Option(
-            help="Let entries wait here for items that the dataset lacks, or add those for all."
-        ),
-    ] = "refuse",
+    replay: Replay = False,
+    unknown_items: Annotated[UnknownItems, Option(help=UNKNOWN_HELP)] = "refuse",
     reading: ReadingOptions,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Load Parquet, Arrow, CSV, TSV, svmlight, Matrix Market, npz or npy files, or Delta tables.
 
-    Everything is checked before anything is saved. After a crash, run the same command again.
+    All of it is checked first, and then saved at once. After a crash, run the same command again.
     """
-    from farspan.client.loading import ingest
-    from farspan.client.rows import half_done
-
-    with connect(profile) as connection, Steps(quiet=as_json) as steps:
-        loaded = ingest(
+    with connect(profile) as connection:
+        loaded = load(
             connection,
             dataset,
             files,
+            quiet=as_json,
             op=op,
             day=day,
             as_of=as_of,
@@ -80,20 +84,42 @@ def ingest_files(
             load_id=load_id,
             correct=correct,
             seal=seal,
+            replay=replay,
             key_prefix=key_prefix,
             options=reading,
             unknown_items=unknown_items,
+        )
+    show(loaded, as_json, describe(loaded, full))
+
+
+def load(
+    connection: Connection, dataset: str, files: list[str], quiet: bool, **options: Any
+) -> "Loaded":
+    """`loading.ingest`, with its readings and progress on standard error."""
+    from farspan.client.loading import ingest
+
+    with Steps(quiet) as steps:
+        return ingest(
+            connection,
+            dataset,
+            files,
             on_reading=note,
             on_progress=lambda stage, share: steps.show(stage, share, f"{int(share * 10)}0%"),
+            **options,
         )
-    done = {"replace": "saved", "add": "added to", "erase": "erased"}[op]
-    lines = [f"{dataset}: {done} {loaded.rows:,} rows with {loaded.entries:,} entries"]
+
+
+def describe(loaded: "Loaded", full: bool) -> str:
+    lines = [f"{loaded.dataset}: {_outcome(loaded)}"]
     if loaded.corrected:
-        lines.append(f"this takes the place of what was loaded as {load_id} before")
+        lines.append(f"this takes the place of what was loaded as {loaded.load_id} before")
     if loaded.erased_rows:
-        lines.append(f"left out {loaded.erased_rows:,} rows that have been erased since")
+        lines.append(
+            f"left out {loaded.erased_rows:,} rows whose keys are erased; "
+            "`farspan rows readmit` lets in a user who has come back"
+        )
     if full:
-        rows = f"all rows{f' of {day}' if day else ''} from before this load"
+        rows = f"all rows{f' of {loaded.day}' if loaded.day else ''} from before this load"
         lines.append(f"{rows} are gone from later snapshots")
     if loaded.columns_added:
         lines.append(f"added {loaded.columns_added:,} items to the dataset")
@@ -106,8 +132,14 @@ def ingest_files(
         lines.append(
             f"{loaded.batches_found} of {loaded.batches} batches were there from an earlier run, "
             "and were not loaded twice"
-            + ("; to add the same content again, give it a new --id" if op == "add" else "")
+            + ("; to add the same lines again, give them a new --id" if loaded.op == "add" else "")
         )
-    show(loaded, as_json, "\n".join(lines))
-    if seal and loaded.seal_held:
-        note(f"jobs still wait for {seal}: {half_done(dataset, seal)}")
+    return "\n".join(lines)
+
+
+def _outcome(loaded: "Loaded") -> str:
+    if loaded.op == "erase":
+        found = "" if loaded.found is None else f", of which {loaded.found:,} had rows"
+        return f"erased {loaded.rows:,} keys{found}"
+    verb = "added to" if loaded.op == "add" else "saved"
+    return f"{verb} {loaded.rows:,} rows with {loaded.entries:,} entries"

@@ -1,6 +1,5 @@
 """``farspan dataset`` and ``farspan rows``."""
 
-import time
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -10,18 +9,19 @@ import typer
 
 from farspan.cli.common import JsonOption, ProfileOption, connect, one_line, show, table
 from farspan.client.jobs import JobsClient
-from farspan.errors import BadInput, NotReady
+from farspan.errors import BadInput
 
 if TYPE_CHECKING:
     from farspan.client.rows import RowsClient
-    from farspan.rows.api import Dataset, Erasure, Holdings, Quarantine
+    from farspan.rows.api import Dataset, Holdings, Load, Quarantine
 
-POLL_S = 0.5
 IDS_SHOWN = 10
 
 app = typer.Typer()
 datasets = typer.Typer(help="Declare datasets and see what a site holds.", no_args_is_help=True)
-rows = typer.Typer(help="Seal loads, and erase or quarantine rows.", no_args_is_help=True)
+rows = typer.Typer(
+    help="List and seal loads, and erase, readmit or quarantine rows.", no_args_is_help=True
+)
 app.add_typer(datasets, name="dataset")
 app.add_typer(rows, name="rows")
 
@@ -108,9 +108,8 @@ def show_dataset(name: str, profile: ProfileOption = None, as_json: JsonOption =
         f"{held.short_of_copies} files short of a copy, {held.unreadable} with none reachable",
         *([f"{len(held.days)} days, from {held.days[0]} to {held.days[-1]}"] if held.days else []),
         *([_way_on(held)] if held.unreadable else []),
-        *_to_repeat(held),
         f"{sum(not erasure.done for erasure in held.erasures)} erasures under way",
-        *(f"last sealed: {seal.label} at {_when(seal.time_us)}" for seal in held.seals[-1:]),
+        *(f"last sealed: {seal.label} at {when(seal.time_us)}" for seal in held.seals[-1:]),
     ]
     show(held, as_json, "\n".join(lines))
 
@@ -135,7 +134,7 @@ def seal(
     dataset: str,
     label: str,
     if_whole: Annotated[
-        bool, typer.Option("--if-whole", help="Fail if a load for LABEL is half done.")
+        bool, typer.Option("--if-whole", help="Fail if a load for LABEL has yet to commit.")
     ] = False,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
@@ -143,56 +142,27 @@ def seal(
     """Say that this site's part of the load called LABEL is complete."""
     client = _client(profile)
     sealed = client.seal_if_whole(dataset, label) if if_whole else client.seal(dataset, label)
-    show(sealed, as_json, f"sealed {label} of dataset {dataset} at {_when(sealed.time_us)}")
+    show(sealed, as_json, f"sealed {label} of dataset {dataset} at {when(sealed.time_us)}")
 
 
 @rows.command()
-def erase(
+def loads(dataset: str, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """List this site's loads in the order of their commits, and then the open ones."""
+    found = _client(profile).loads(dataset)
+    header = ["load", "op", "day", "rows", "entries", "committed"]
+    show(found, as_json, table(header, [_load_line(load) for load in found]))
+
+
+@rows.command()
+def expire(
     dataset: str,
-    keys: Annotated[list[str] | None, typer.Argument(help="Row keys.")] = None,
-    keys_file: Annotated[Path | None, typer.Option(help="One key a line, or a .json list.")] = None,
-    within_hours: Annotated[
-        float,
-        typer.Option(min=0, help="The deadline. After half of it, older cuts may be refused."),
-    ] = 24,
-    wait_s: Annotated[float, typer.Option(help="Wait this long for every disk to confirm.")] = 0,
-    batch_id: Annotated[
-        str | None, typer.Option("--id", help="Names the erasure, or one to send again.")
-    ] = None,
-    as_of: Annotated[
-        datetime | None,
-        typer.Option(formats=["%Y-%m-%d"], help="The day that it was first made. Default: today."),
-    ] = None,
+    through: Annotated[str, typer.Option(metavar="YYYY-MM-DD", help="The last day to drop.")],
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Remove rows from every later snapshot now, and from every disk by a deadline."""
-    from farspan.rows.api import Erasure
-
-    erased = [*(keys or []), *(_keys(keys_file) if keys_file else [])]
-    if not erased:
-        raise BadInput("name at least one key, or pass --keys-file")
-    client = _client(profile)
-    receipt = client.erase(dataset, erased, within_hours * 3600, batch_id, as_of and as_of.date())
-    long_done = Erasure(receipt.batch_id, receipt.rows, receipt.erased_by_us or 0, True, [])
-    give_up_s = time.monotonic() + wait_s
-    while True:
-        held = client.holdings(dataset)
-        listed = (e for e in held.erasures if e.batch_id == receipt.batch_id)
-        erasure = next(listed, long_done)
-        if erasure.done or time.monotonic() >= give_up_s:
-            break
-        time.sleep(POLL_S)
-    if wait_s and not erasure.done:
-        raise NotReady(f"erasure {erasure.batch_id} is saved, but is {_progress(erasure)}")
-    show(erasure, as_json, "\n".join([_erasure_table([erasure]), *_to_repeat(held)]))
-
-
-@rows.command()
-def erasures(dataset: str, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
-    """List erasures, their deadlines, and the nodes that have yet to confirm them."""
-    found = _client(profile).holdings(dataset).erasures
-    show(found, as_json, _erasure_table(found))
+    """Drop days that have left the window now, and not when the site would by itself."""
+    held = _client(profile).expire(dataset, through)
+    show(held, as_json, f"dropped the days of dataset {dataset} up to {through}")
 
 
 @rows.command()
@@ -230,7 +200,7 @@ def _client(profile: Path | None) -> "RowsClient":
     return RowsClient(connect(profile))
 
 
-def _lines(path: Path) -> list[str]:
+def read_lines(path: Path) -> list[str]:
     try:
         text = path.read_text("utf-8-sig")
         if path.suffix.lower() == ".json":
@@ -242,24 +212,11 @@ def _lines(path: Path) -> list[str]:
 
 def _items(path: Path) -> list[str]:
     """Lines are trimmed as CSV fields are, or no file could name their items."""
-    names = _lines(path)
+    names = read_lines(path)
     return names if path.suffix.lower() == ".json" else [n.strip() for n in names if n.strip()]
 
 
-def _keys(path: Path) -> list[str]:
-    """Erasing a key that no row has succeeds, so stray characters would leave a row behind."""
-    keys = _lines(path)
-    if path.suffix.lower() != ".json":
-        for key in keys:
-            if key != key.strip().strip('"') or key.endswith((",", ";")):
-                raise BadInput(
-                    f"{path}: the key {key!r} has a space, a quote or a separator around it; "
-                    "remove that, or if it is part of the key, give the keys as a .json list"
-                )
-    return keys
-
-
-def _when(time_us: int) -> str:
+def when(time_us: int) -> str:
     return f"{datetime.fromtimestamp(time_us / 1e6, UTC):%Y-%m-%d %H:%M:%S} UTC"
 
 
@@ -280,19 +237,24 @@ def _some(ids: list[str]) -> str:
     return f"{', '.join(ids[:IDS_SHOWN])}{more}"
 
 
-def _to_repeat(held: "Holdings") -> list[str]:
-    ids = held.batches_to_repeat
-    words = "send these batches again, which left out users whom a mended erasure now lets in"
-    return [f"{words}: {_some(ids)}"] if ids else []
+def _load_line(load: "Load") -> list[object]:
+    op = load.op + " --full" * load.full + " --correct" * load.corrects
+    counts = [f"{count:,}" if load.committed else "" for count in (load.rows, load.entries)]
+    committed = when(load.time_us) if load.committed else "not yet"
+    return [load.id, op, load.day or load.as_of or "", *counts, committed]
 
 
 def _way_on(held: "Holdings") -> str:
     ways = ["start the nodes that are down, or put the files back from a backup"]
-    if ids := held.batches_to_send:
-        ways.append(f"send these batches again: {_some(ids)}")
+    ids = held.batches_to_send
+    again = [f"send these batches again: {_some(ids)}"] if ids else []
+    if held.loads_to_send:
+        again.append(f"run these loads again, each with its --id: {_some(held.loads_to_send)}")
+    if again:
+        ways.append(", and ".join(again))
     if held.lost_awaited:
         ways.append("run the loads again that first skipped unknown items")
-    if ids != [] or held.lost_awaited:
+    if ids != [] or held.loads_to_send or held.lost_awaited:
         days = ", ".join(map(str, held.unreadable_days or held.days))
         ways.append("run `farspan ingest --full` with all rows" + (f" of {days}" if days else ""))
     else:
@@ -300,24 +262,11 @@ def _way_on(held: "Holdings") -> str:
     return "\nor ".join(ways)
 
 
-def _progress(erasure: "Erasure") -> str:
-    if not erasure.rewritten:
-        return "still on disk"
-    return f"waiting for {', '.join(erasure.waiting_for)}" if erasure.waiting_for else "done"
-
-
-def _erasure_table(found: list["Erasure"]) -> str:
-    return table(
-        ["erasure", "rows", "as of", "deadline", "state"],
-        [[e.batch_id, e.rows, e.day or "", _when(e.deadline_us), _progress(e)] for e in found],
-    )
-
-
 def _quarantine_table(found: list["Quarantine"]) -> str:
     def lifted(record: "Quarantine") -> str:
-        return f"{_when(record.until_us)} by {record.lifted_by}" if record.until_us else "no"
+        return f"{when(record.until_us)} by {record.lifted_by}" if record.until_us else "no"
 
     return table(
         ["row id", "since", "by", "lifted", "reason"],
-        [[q.row_id, _when(q.from_us), q.by, lifted(q), q.reason] for q in found],
+        [[q.row_id, when(q.from_us), q.by, lifted(q), q.reason] for q in found],
     )

@@ -1,23 +1,19 @@
-"""Loads files, matrices and tables into a dataset, so that a rerun loads nothing twice."""
+"""Loads files, matrices and tables into a dataset. A job sees all of a load, or none of it."""
 
 import re
-from collections.abc import Callable, Collection, Iterable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Sequence
 from datetime import date
 from functools import partial
 from typing import Any, Literal, TypeAlias, get_args
 
-import msgspec
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from farspan.client import old_lines
 from farspan.client.connection import Connection
-from farspan.client.rows import RowsClient
-from farspan.errors import BadInput, Conflict, Unavailable
+from farspan.client.rows import RowsClient, as_day, new_id
+from farspan.errors import BadInput, Unavailable
 from farspan.inputs.columns import Columns
-from farspan.inputs.earlier import earlier_states, former_readings, older_versions
 from farspan.inputs.entries import Source
 from farspan.inputs.folders import may_have_failed
 from farspan.inputs.options import ReadOptions, UnknownItems
@@ -25,25 +21,11 @@ from farspan.inputs.partitions import check_day
 from farspan.inputs.pool import Pool
 from farspan.inputs.sources import check_row_order, open_sources, readings
 from farspan.inputs.staging import Staged
-from farspan.rows.api import (
-    FULL,
-    KEPT_PARTS,
-    LOAD_NAME,
-    MAX_PARTS,
-    Additions,
-    Holdings,
-    Intent,
-    Load,
-    LoadRequest,
-    Progress,
-    Receipt,
-    Sampled,
-    origin_id,
-)
+from farspan.rows.api import LOAD_NAME, Dataset, Load, LoadRequest
 from farspan.rows.batch import WAITING, Batch, Op
-from farspan.rows.samples import KEPT_LINES, LEAST_LINES, Sample, lines_in
 
 SENDERS = 6
+COMMIT_ATTEMPTS = 8  # each fails only if the site has dropped a staged batch since the last
 NO_ROWS = (
     "this correction has an empty list, or a stream without rows, as one is that has been read "
     "before; open its input again, or to take the rows back, pass an empty table"
@@ -62,29 +44,55 @@ class Loaded(Struct, frozen=True):
     rows: int
     entries: int
     batches: int
-    batches_found: int  # saved by an earlier run, and so not sent again
+    batches_found: int  # staged or saved by an earlier run, and so not sent again
     readings: list[str] = []  # how the sources were read, in words
     left_out: dict[str, int] = {}  # by unknown item, its entries that wait for it
     columns_added: int = 0
-    erased_rows: int = 0  # left out, since they are older than their erasure
-    corrected: bool = False  # it took the place of other content of its id
-    seal_held: bool = False  # its label does not count yet, since another load for it is half done
+    erased_rows: int = 0  # left out, since their keys are erased
+    corrected: bool = False  # it took the place of other lines of its id
+    day: date | None = None
+    found: int | None = None  # of an erasure's keys, those that had rows; None if not counted
 
 
-class Run(Struct, frozen=True):
-    """How some content is to be loaded."""
+class Run(Struct, frozen=True, kw_only=True):
+    """What the caller declares about a load. `ingest` describes the fields."""
 
-    name: str | None = None
+    op: Op = "replace"
+    load_id: str | None = None
     day: date | None = None
     as_of: date | None = None
     any_day: bool = False
+    full: bool = False
     correct: bool = False
-    intent: Intent = Intent()
-    smallest: Sequence[Sampled] = ()  # earlier additions, whose lines were sought in it
+    seal: str | None = None
+    replay: bool = False
+    unknown_items: UnknownItems = "refuse"
+    seen_index: int | None = None  # as in `LoadRequest`
+
+    def __post_init__(self) -> None:
+        for name, choices in ("op", get_args(Op)), ("unknown_items", get_args(UnknownItems)):
+            if (value := getattr(self, name)) not in choices:
+                raise BadInput(f"{name} is {value!r}; it must be one of {', '.join(choices)}")
+        if self.load_id is not None and not re.fullmatch(LOAD_NAME, self.load_id):
+            raise BadInput(f"the load's id is {self.load_id!r}; it must match {LOAD_NAME}")
+        if self.op == "add" and not self.load_id:
+            raise BadInput(
+                "an addition needs an --id, so that a rerun does not add its lines twice; "
+                "use the same id for the same lines, such as the day or the name of their export"
+            )
+        if self.correct and not self.load_id:
+            raise BadInput("a correction needs the --id of the load that it corrects")
+        if self.full and self.op != "replace":
+            raise BadInput(f"a full load replaces the rows, so its op cannot be {self.op}")
+        if self.as_of and self.op == "erase":
+            raise BadInput(
+                "an erasure has no date, so leave out --as-of; "
+                "its keys stay out of every load until `farspan rows readmit`"
+            )
 
 
-def _silent(stage: str, share: float) -> None:
-    pass
+def silent(stage: str, share: float) -> None:
+    """Shows no progress."""
 
 
 def ingest(
@@ -100,178 +108,128 @@ def ingest(
     load_id: str | None = None,
     correct: bool = False,
     seal: str | None = None,
+    replay: bool = False,
     key_prefix: str = "",
     options: ReadOptions = ReadOptions(),  # noqa: B008
     unknown_items: UnknownItems = "refuse",
     on_reading: Callable[[str], None] = lambda reading: None,
-    on_progress: OnProgress = _silent,
+    on_progress: OnProgress = silent,
 ) -> Loaded:
     """Load `data`: a path or URL, a matrix, an Arrow table or data frame, or a list of these.
 
-    All of it is checked before any is sent. Calling again with the same content, and the same
-    `load_id` if there is one, sends only the batches that the site lacks. Other content under that
-    id is an error, unless `correct` puts it in the place of the first. Jobs that wait for the label
-    `seal` see all of the load or none.
+    All of it is checked before any is sent, and all of it is committed at once, which also seals
+    the label `seal`. After an error, the same call sends only the batches that the site lacks.
+
+    The same lines under the same `load_id` are loaded once. Other lines are an error, unless
+    `correct` puts them in the place of the first. An addition must have an id. Without one, every
+    call that ends is a new load. `replay` says that it repeats a load which a restore has lost.
 
     A dataset with a window needs the `day` that the load is of. Folders such as `day=2027-01-05`
-    must agree with it, unless `any_day`. After a `full` load, the rows that it lacks are gone: from
-    that day, if it has one.
+    must agree with it, unless `any_day`. Without a window, `as_of` is the day of the export, and
+    the load is refused if a later export has been loaded, unless `any_day`. After a `full` load,
+    the rows that it lacks are gone: from that day, if it has one.
 
-    Without a window, `as_of` is the day of the export. Users who were erased on or after it are
-    left out, and the load is refused if a later export has been loaded, unless `any_day`.
+    Erased keys are left out, unless they were readmitted from `day` or `as_of`, or from before it.
 
     Items that the dataset lacks stop the load, unless `unknown_items` says to add them to the
     dataset, which shows their names to every site, or to skip them. Their entries then wait at this
     site, and count once the dataset has the items.
     """
-    if unknown_items not in (choices := get_args(UnknownItems)):
-        raise BadInput(f"unknown_items is {unknown_items!r}; it must be one of {choices}")
-    if load_id is not None and not re.fullmatch(LOAD_NAME, load_id):
-        raise BadInput(f"the load's id is {load_id!r}; it must match {LOAD_NAME}")
-    if correct and load_id is None:
-        raise BadInput("a correction needs the id of the load that it corrects")
-    if full and op != "replace":
-        raise BadInput(f"a full load replaces the rows, so its op cannot be {op}")
-    day, as_of, declared = _day(day), _day(as_of), RowsClient(connection).dataset(dataset)
-    client = RowsClient(connection, declared.meant)
-    declared.check_day(day, op)
-    run_index = _run_index(client, dataset, load_id) if correct else None
-    sources = open_sources(data, options, full=full)
-    earlier = client.additions(dataset, day) if op == "add" else Additions([], [])
-    unsampled = {content for _, its_day, content in earlier.unsampled if its_day == day}
-    own = {content for *named, content in earlier.unsampled if named == [load_id, day]}
-    if not own:
-        check_row_order(sources)
-    if day and not any_day:
-        for source in sources:
-            for values in source.partitions:
-                check_day(source.name, values, day)
+    run = Run(
+        op=op,
+        load_id=load_id,
+        day=as_day(day, "the load's day"),
+        as_of=as_day(as_of, "the export's day"),
+        any_day=any_day,
+        full=full,
+        correct=correct,
+        seal=seal,
+        replay=replay,
+        unknown_items=unknown_items,
+    )
+    declared = RowsClient(connection).dataset(dataset)
+    declared.check_day(run.day, op)
+    run = before_reading(RowsClient(connection, declared.meant), dataset, run)
+
+    sources = open_checked(data, options, run)
     for reading in (chosen := readings(sources)):
         on_reading(reading)
-    by_name = declared.catalogue_digest and any(source.kind == "table" for source in sources)
-    items = client.catalogue(dataset) if by_name and op != "erase" else None
-    if items and len(items) != declared.columns:  # it grew meanwhile
-        client = RowsClient(connection, client.dataset(dataset).meant)
-    if declared.catalogue_digest and items is None:  # a new column would have no name
-        unknown_items = "refuse"
-    count = len(items) if items else declared.columns
+    client, columns = columns_for(connection, declared, sources, options, run)
+    staged = Staged(sources, columns, op, key_prefix, partial(on_progress, "reading"))
 
-    def stage(sources: Sequence[Source]) -> Staged:
-        columns = Columns(count, items, options.index_base, unknown_items)
-        sought = (line for each in earlier.smallest for line in each.sample)
-        reading = partial(on_progress, "reading")
-        return Staged(
-            sources, columns, op, key_prefix, reading, sought=sought, probing=earlier.unmarked
-        )
-
-    staged = stage(sources)
-    undated = not (day or as_of or op == "erase")
-    written_us = old_lines.written_us(staged) if undated else None
-    intent = Intent(full=full, seal=seal, written_us=written_us, run_index=run_index)
-    run = Run(load_id, day, as_of, any_day, correct, intent, earlier.smallest)
-    if earlier.unrecorded and staged.is_chunked and not (load_id or day):
-        former = stage(open_sources(data, options, as_in_0_1=True))
-        staged = former if _former_id(former, None) in earlier.unrecorded else staged
-    ways = [(sources, staged.lines)]
-    if unsampled and staged.content not in own:
-        with suppress(BadInput):  # then 0.2.0 did not read it so either
-            for other in former_readings(sources):
-                ways.append((other, (former := stage(other)).lines))
-                if former.content in own:
-                    staged = former
-                    break
-                staged.heads = sorted({*staged.heads, *former.parts, *former.heads})
-    if staged.content not in own:
-        check_row_order(sources)
-
-    def leave_out_erased(staged: Staged) -> None:
-        if undated:
-            trial = partial(_try, client, dataset, staged, run)
-            old_lines.leave_out_erased(client, dataset, staged, trial)
-
-    columns = staged.columns
-    unfinished = [each for each in earlier.unfinished if (each.name, each.day) == (load_id, day)]
-    if unsampled and load_id is None and staged.content not in own:
-        _add_older_versions(sources, staged, unsampled, stage)
-    empty = next((each.beside_empty for each in sources), "")
-    if correct and (empty or not sources or any(each.maybe_spent for each in sources)):
-        trial = _try(client, dataset, staged, run)
-        if trial.corrects and not trial.finished:  # it would take the missing rows back
-            raise may_have_failed(empty) if empty else BadInput(NO_ROWS)
-    # Unknown items would stay for good, though the load were refused.
-    if unfinished or (staged.width > columns.count and unknown_items != "refuse"):
-        try:
-            _try(client, dataset, staged, run)
-        except Conflict as refusal:
-            for load in unfinished:
-                wanted = lines_in(load.content)
-                states = (state for way in ways for state in earlier_states(*way, wanted))
-                if as_then := _with_content(load.content, map(stage, states)):
-                    leave_out_erased(as_then)
-                    save(client, dataset, as_then, replace(run, intent=Intent()), on_progress)
-                    raise Conflict(
-                        f"finished the interrupted load {load.id} with its {as_then.entries:,} "
-                        "lines; the input has changed since, so add what is new on its own"
-                    ) from refusal
-            raise
-    if (earlier.least_unsampled or earlier.unmarked) and not load_id:
-        from farspan.client.unsampled import check_new  # only this needs the nodes' kernels
-
-        if not _try(client, dataset, staged, run).progress.first_us:
-            check_new(client, dataset, day, staged, earlier)
-    leave_out_erased(staged)
-    added = _add_unknown(client, dataset, staged) if unknown_items == "add" else 0
+    if op == "erase":
+        return replace(_erase(client, dataset, staged, run, on_progress), readings=chosen)
+    try_out(client, dataset, staged, run)
+    added = add_unknown_items(client, dataset, columns, staged.width)
     loaded = save(client, dataset, staged, run, on_progress)
-    names = dict(enumerate(columns.new.texts.to_pylist(), columns.count))
-    skipped = staged.unknown.most_common()
-    entries = max(0, loaded.entries - staged.count_unknown()) if skipped else loaded.entries
-    left_out = {names.get(number, str(number)): lines for number, lines in skipped}
-    return replace(loaded, entries=entries, readings=chosen, left_out=left_out, columns_added=added)
+    return replace(loaded, readings=chosen, columns_added=added)
 
 
-def _add_older_versions(
+def before_reading(client: RowsClient, dataset: str, run: Run) -> Run:
+    """Note the newest load of a correction's id, so that it cannot undo one of newer files."""
+    if not run.correct:
+        return run
+    indexes = (load.index for load in client.loads(dataset, run.load_id))
+    return replace(run, seen_index=max(indexes, default=0))
+
+
+def open_checked(data: Any, options: ReadOptions, run: Run) -> list[Source]:
+    """The sources, if their names fit the load."""
+    sources = open_sources(data, options, full=run.full)
+    check_row_order(sources)
+    if run.day and not run.any_day:
+        for source in sources:
+            for values in source.partitions:
+                check_day(source.name, values, run.day)
+    return sources
+
+
+def columns_for(
+    connection: Connection,
+    declared: Dataset,
     sources: Sequence[Source],
-    staged: Staged,
-    contents: Collection[str],
-    stage: Callable[[Sequence[Source]], Staged],
-) -> None:
-    """Let the site know a Delta version that was added without a sample, if its lines remain."""
-    versions = older_versions(sources, staged.lines, set(map(lines_in, contents)))
-    with suppress(BadInput):  # an old version's files or log may be gone
-        for then in map(stage, versions):
-            if then.content in contents and Sample(staged.sample).holds(then.sample[:KEPT_LINES]):
-                staged.heads = sorted({*staged.heads, *then.parts, *then.heads})
-                return
+    options: ReadOptions,
+    run: Run,
+) -> tuple[RowsClient, Columns]:
+    """The dataset's columns, and a client that fails once its name stands for other columns."""
+    client, base = RowsClient(connection, declared.meant), options.index_base
+    if not declared.catalogue_digest:
+        return client, Columns(declared.columns, None, base, run.unknown_items)
+    if run.op == "erase" or all(source.kind != "table" for source in sources):
+        return client, Columns(declared.columns, None, base)  # a new column would have no name
+    items = client.catalogue(declared.name)
+    if len(items) != declared.columns:  # it grew meanwhile
+        client = RowsClient(connection, client.dataset(declared.name).meant)
+    return client, Columns(len(items), items, base, run.unknown_items)
 
 
-def _with_content(content: str, candidates: Iterable[Staged]) -> Staged | None:
-    with suppress(BadInput):  # an old version's files or log may be gone
-        return next((each for each in candidates if each.content == content), None)
-    return None
+def try_out(client: RowsClient, dataset: str, staged: Staged, run: Run) -> None:
+    """Raise what the site would, before anything is changed. Even new items stay for good."""
+    if run.full and not len(staged):
+        raise BadInput("a full load without a single row would remove every row")
+    doubt = _missing_rows(staged.sources) if run.correct else None
+    if doubt or staged.width > staged.columns.count:
+        load = client.begin_load(dataset, _request(client, dataset, staged, run), trial=True)
+        if doubt and load.corrects and not load.committed:
+            raise doubt
 
 
-def _former_id(staged: Staged, day: date | None) -> str | None:
-    """What releases before 0.2.0 called an addition."""
-    return staged.digest and f"{staged.digest[:32]}{f'.{day}' if day else ''}.0"
+def _missing_rows(sources: Sequence[Source]) -> BadInput | None:
+    """Why the input may lack rows by mistake, which a correction would take back."""
+    if empty := next((each.beside_empty for each in sources), ""):
+        return may_have_failed(empty)
+    return BadInput(NO_ROWS) if not sources or any(each.maybe_spent for each in sources) else None
 
 
-def _day(day: date | str | None) -> date | None:
-    """A datetime is a date too, but which day it is on depends on a time zone."""
-    try:
-        return None if day is None else msgspec.convert(str(day), date)
-    except msgspec.ValidationError:
-        raise BadInput(f"the load's day is {day!r}; it must be a date, as in 2027-01-31") from None
-
-
-def _add_unknown(client: RowsClient, dataset: str, staged: Staged) -> int:
-    """Columns can never be removed, so the whole load is checked first."""
-    if (added := staged.width - staged.columns.count) <= 0:
+def add_unknown_items(client: RowsClient, dataset: str, columns: Columns, width: int) -> int:
+    """Give the dataset the `width` that a load needs, if it may. Returns how many it lacked."""
+    if columns.unknown_items != "add" or width <= columns.count:
         return 0
-    if staged.columns.items is None:
-        client.widen(dataset, staged.width)
+    if columns.items is None:
+        client.widen(dataset, width)
     else:
-        client.add_items(dataset, sorted(staged.columns.new.texts.to_pylist()))
-    return added
+        client.add_items(dataset, sorted(columns.new.texts.to_pylist()))
+    return width - columns.count
 
 
 def save(
@@ -279,168 +237,59 @@ def save(
     dataset: str,
     staged: Staged,
     run: Run = Run(),  # noqa: B008
-    on_progress: OnProgress = _silent,
+    on_progress: OnProgress = silent,
 ) -> Loaded:
-    """Send the batches that the site lacks, and end the load."""
-    full = run.intent.full
-    if full and not len(staged):
-        raise BadInput("a full load without a single row would remove every row")
+    """Begin the load, or find it again. Stage the batches that the site lacks, and commit."""
     # Before the load begins, so that every run finds the same numbers.
-    if new := staged.columns.new.texts.to_pylist():
-        lost = 0 if run.name else client.holdings(dataset).lost_awaited
-        client.await_items(dataset, new)
-        if lost and client.holdings(dataset).lost_awaited < lost:
-            run = _as_repeat(client, dataset, staged, run)
-    load = _begin(client, dataset, staged, run)
-    try:
-        receipts = _send(client, dataset, staged, load, run, on_progress)
-    except Conflict:  # a site without a record of the load can only tell by its batches
-        if not (load.unchecked and run.correct):
-            raise
-        load = _begin(client, dataset, staged, run, differs=True)
-        receipts = _send(client, dataset, staged, load, run, on_progress)
-    before = load.progress
-    if before.dropped and run.correct and not (full or run.day):
-        raise Conflict(
-            f"load {run.name} of dataset {dataset} has these lines, and as a full load it has "
-            "dropped all earlier rows; correct it with --full and every row that should be there"
-        )
-    if not before.dropped and (full or (load.corrects and run.day)):
-        end = f"{load.id}:{FULL}"
-        sent = [each.batch_id for each in sorted(receipts.values(), key=lambda each: each.index)]
-        first = origin_id(sent[0]) if sent else f"{load.id}:0" if len(staged) else end
-        client.put(dataset, end, Batch([], [0], [], []), day=run.day, full_from=first)
-    elif load.corrects and not load.finished:
-        client.undo_corrected(dataset, load.id)
-    if (label := run.intent.seal) is not None:
-        client.seal(dataset, label, load.id)
-    let_in = [each for each in receipts.values() if origin_id(each.batch_id) != each.batch_id]
-    counts: list[Progress | Receipt] = [
-        before,
-        *(replace(each, erased_rows=-each.rows) for each in let_in),
-        *(each for number, each in receipts.items() if not before.has(number)),
-    ]
-    return Loaded(
-        dataset,
-        load.id,
-        staged.op,
-        rows=sum(each.rows for each in counts),
-        entries=sum(each.entries for each in counts),
-        batches=len(staged),
-        batches_found=sum(map(before.has, range(len(staged)))),
-        erased_rows=sum(each.erased_rows for each in counts),
-        corrected=load.corrects,
-        seal_held=label is not None and not client.sealed(dataset, label),
+    client.await_items(dataset, staged.columns.new.texts.to_pylist())
+    load = client.begin_load(dataset, _request(client, dataset, staged, run))
+    found = load.batches - len(load.missing)
+    for _ in range(COMMIT_ATTEMPTS):
+        _stage(client, dataset, staged, load, on_progress)
+        if not load.committed:
+            load = client.commit_load(dataset, load)
+        if load.committed:
+            return _summary(dataset, staged, load, found)
+    raise Unavailable(
+        f"site {client.site} has dropped staged batches of load {load.id} {COMMIT_ATTEMPTS} times, "
+        "for erasures, readmissions or lost disks; run it again, which sends only those"
     )
 
 
-def _as_repeat(client: RowsClient, dataset: str, staged: Staged, run: Run) -> Run:
-    """It has repaired what an earlier load of its lines saved, so it must not undo later loads."""
-    for seen in client.loads(dataset, None):
-        later = (run.as_of or date.min) > (seen.as_of or date.min)
-        says_more = later or (run.intent.full and not seen.full)
-        if (seen.name, seen.content) == (None, staged.content) and not says_more:
-            with suppress(Conflict):  # that is of another day or kind
-                _try(client, dataset, staged, repeat := replace(run, name=seen.id))
-                return repeat
-    return run
-
-
-def _held(staged: Staged, earlier: Iterable[Sampled]) -> list[int]:
-    """The additions whose lines it has. At the same path, even one line is no chance."""
-    found, places = Sample(staged.found, sought=True), set(staged.places)
-    return [
-        each.index
-        for each in earlier
-        if found.holds(each.sample, LEAST_LINES if places.isdisjoint(each.places) else 1)
-    ]
-
-
-def _try(client: RowsClient, dataset: str, staged: Staged, run: Run) -> Load:
-    """The load that `_begin` would give, which the site does not record."""
-    return _begin(client, dataset, staged, replace(run, intent=replace(run.intent, trial=True)))
-
-
-def _begin(
-    client: RowsClient, dataset: str, staged: Staged, run: Run, differs: bool = False
-) -> Load:
-    """It asks for a correction only once the id is known to have other content."""
-    request = LoadRequest(
+def _request(client: RowsClient, dataset: str, staged: Staged, run: Run) -> LoadRequest:
+    assert staged.op != "erase"
+    return LoadRequest(
         op=staged.op,
         content=staged.content,
         bounds=staged.bounds,
         columns=client.dataset(dataset).columns,
+        id=run.load_id,
         day=run.day,
         as_of=run.as_of,
         any_day=run.any_day,
-        name=run.name,
-        parts=staged.parts[:MAX_PARTS],
-        heads=staged.heads[:MAX_PARTS],
-        sample=staged.sample,
-        files=staged.files[:MAX_PARTS],
-        places=staged.places[:KEPT_PARTS],
-        holds=_held(staged, run.smallest),
+        correct=run.correct,
+        full=run.full,
+        seal=run.seal,
+        replay=run.replay,
         index_base=staged.index_base,
-        erased_rows=len(staged.left_out),
-        returning=staged.returning,
-        former_id=_former_id(staged, run.day),
-    )
-    if run.correct and not differs:
-        with suppress(Conflict):
-            return client.begin_load(dataset, request, run.intent)
-    try:
-        return client.begin_load(dataset, replace(request, correct=run.correct), run.intent)
-    except Conflict:
-        if (
-            run.intent.run_index is None
-            or _run_index(client, dataset, run.name) == run.intent.run_index
-        ):
-            raise
-    raise Unavailable(
-        f"another run of load {run.name} began while this one read its files, and may have newer "
-        "ones; run this again"
+        seen_index=run.seen_index,
     )
 
 
-def _run_index(client: RowsClient, dataset: str, name: str | None) -> int:
-    return max((each.run_index for each in client.loads(dataset, name)), default=0)
+def _stage(
+    client: RowsClient, dataset: str, staged: Staged, load: Load, on_progress: OnProgress
+) -> None:
+    """Send the missing batches, split where the load's first run split them."""
 
-
-def _send(
-    client: RowsClient, dataset: str, staged: Staged, load: Load, run: Run, on_progress: OnProgress
-) -> dict[int, Receipt]:
-    """The receipts of the batches that it sends, by number.
-
-    One that a node may have no room for goes first, and the last of the others goes last.
-    """
-    if load.bounds != staged.bounds:
-        staged.split_at(load.bounds)
-    erased_on = (run.as_of if run.name else load.as_of) if load.op == "erase" else None
-
-    def send(number: int) -> Receipt:
+    def send(number: int) -> None:
         batch = _as_stored(client, dataset, load, staged.columns, staged.batch(number))
-        batch_id, waiting = f"{load.id}:{number}", batch.width > WAITING
-        return client.put(dataset, batch_id, batch, day=load.day, waiting=waiting, as_of=erased_on)
+        client.stage_batch(dataset, load, number, batch)
 
-    found = [number for number in range(len(staged)) if load.progress.has(number)]
-    missing = [number for number in range(len(staged)) if not load.progress.has(number)]
-    receipts: dict[int, Receipt] = {}
+    if load.missing and load.bounds != staged.bounds:
+        staged.split_at(load.bounds)
     with Pool(SENDERS) as pool:
-        # The site checks an id against the content, mends a day, and takes what it lacks.
-        if found and (load.unchecked or erased_on or _lacks_rows(client.holdings(dataset))):
-            receipts.update(zip(found, pool.map(send, found), strict=True))
-        done = len(found)
-        first = [number for number in staged.hardest if number in missing]
-        rest = [number for number in missing if number not in first]
-        for numbers in (first, rest[:-1], rest[-1:]):
-            for number, receipt in zip(numbers, pool.map(send, numbers), strict=True):
-                receipts[number], done = receipt, done + 1
-                on_progress("saving", done / len(staged))
-    return receipts
-
-
-def _lacks_rows(held: Holdings) -> bool:
-    return bool(held.unreadable or held.batches_to_repeat)
+        for sent, _ in enumerate(pool.map(send, load.missing), 1):
+            on_progress("saving", (load.batches - len(load.missing) + sent) / load.batches)
 
 
 def _as_stored(
@@ -458,10 +307,7 @@ def _as_stored(
     if columns.items is None:
         stored = np.where(numbers < load.columns, numbers, WAITING + numbers).tolist()
     else:
-        known, new = columns.items, columns.new.texts
-        names = [
-            known[n] if n < len(known) else new[n - len(known)].as_py() for n in numbers.tolist()
-        ]
+        names = [_item_name(columns, number) for number in numbers.tolist()]
         found = client.columns_of(dataset, names), client.await_items(dataset, names)
         stored = [
             column
@@ -471,3 +317,45 @@ def _as_stored(
         ]
     batch.indices[late] = np.array(stored)[positions]
     return Batch(batch.keys, batch.indptr, batch.indices, batch.values, batch.op)
+
+
+def _item_name(columns: Columns, number: int) -> str:
+    if columns.items is None:
+        return str(number)
+    if number < columns.count:
+        return columns.items[number]
+    return str(columns.new.texts[number - columns.count].as_py())
+
+
+def _summary(dataset: str, staged: Staged, load: Load, batches_found: int) -> Loaded:
+    skipped = staged.unknown.most_common()
+    return Loaded(
+        dataset,
+        load.id,
+        load.op,
+        load.rows,
+        max(0, load.entries - staged.count_unknown()) if skipped else load.entries,
+        load.batches,
+        batches_found,
+        left_out={_item_name(staged.columns, number): lines for number, lines in skipped},
+        erased_rows=load.erased_rows,
+        corrected=load.corrects,
+        day=load.day,
+    )
+
+
+def _erase(
+    client: RowsClient, dataset: str, staged: Staged, run: Run, on_progress: OnProgress
+) -> Loaded:
+    """Each batch is an erasure of its own, since none should wait for the others."""
+    load_id, receipts, earlier = run.load_id or new_id("erase"), [], 0
+    for number in range(len(staged)):
+        earlier += client.receipt(dataset, batch_id := f"{load_id}:{number}") is not None
+        receipts.append(client.put(dataset, batch_id, staged.batch(number)))
+        on_progress("saving", len(receipts) / len(staged))
+    if run.seal:
+        client.seal(dataset, run.seal)
+    counts = [each.found for each in receipts if each.found is not None]
+    rows, found = sum(each.rows for each in receipts), sum(counts)
+    loaded = Loaded(dataset, load_id, "erase", rows, 0, len(receipts), earlier)
+    return replace(loaded, found=found if len(counts) == len(receipts) else None)

@@ -2,31 +2,27 @@
 
 import itertools
 import secrets
-import time
 from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from datetime import UTC, date, datetime, timedelta
-from functools import partial
 from typing import Any, TypeVar, overload
 
+import msgspec
 import numpy as np
-from msgspec.structs import asdict
 
 from farspan.client.connection import HEDGED_ITEMS, Connection, url
-from farspan.errors import BadInput, Conflict, Forbidden, NotReady
+from farspan.errors import BadInput, Conflict, FarspanError, Forbidden, NotReady
 from farspan.rows.api import (
     ERASE_WITHIN_S,
     MAX_ITEM_BYTES,
     MAX_ITEMS,
     MEANT_HEADER,
-    Additions,
-    Age,
     BlockingRow,
     Dataset,
+    Expiry,
     Extension,
     Found,
-    Held,
     Holdings,
-    Intent,
     Items,
     Load,
     LoadRequest,
@@ -35,13 +31,12 @@ from farspan.rows.api import (
     Names,
     Quarantine,
     QuarantineRequest,
+    Readmission,
     Receipt,
     Seal,
-    Seen,
-    Span,
     Width,
 )
-from farspan.rows.batch import Batch
+from farspan.rows.batch import WAITING, Batch
 from farspan.rows.texts import Texts, TextsLike
 
 OWNER_S = 30.0  # a node stays silent while it asks another site
@@ -57,6 +52,7 @@ class RowsClient:
     """
 
     def __init__(self, connection: Connection, meant: Meant | None = None) -> None:
+        self.site = connection.site
         self._connection = connection
         self._headers = {MEANT_HEADER: meant.header()} if meant else {}
         self._turns = itertools.count()
@@ -142,61 +138,27 @@ class RowsClient:
         )
         return [number for numbers in calls for number in numbers]
 
-    def begin_load(self, dataset: str, request: LoadRequest, intent: Intent | None = None) -> Load:
-        """Find the load that some content is, or record a new one."""
+    def begin_load(self, dataset: str, request: LoadRequest, trial: bool = False) -> Load:
+        """Begin a load, or find it again. A `trial` gives the same answer, and changes nothing."""
         path = url("datasets", dataset, "loads")
-        query = asdict(intent) | {"now_us": time.time_ns() // 1000} if intent else None
-        return self._call("POST", path, Load, json=request, query=query)
+        with _not_ahead(request.day):
+            return self._call("POST", path, Load, json=request, query={"trial": trial or None})
 
-    def additions(self, dataset: str, day: date | None = None) -> Additions:
-        path = url("datasets", dataset, "additions")
-        return self._call("GET", path, Additions, query={"day": day})
+    def stage_batch(self, dataset: str, load: Load, number: int, batch: Batch) -> None:
+        """Store one of a load's `missing` batches. No job sees it before the commit."""
+        path = url("datasets", dataset, "loads", load.id, "batches", number)
+        query = {"ticket": load.ticket, "waiting": batch.width > WAITING or None}
+        self._put_batch(path, None, batch, query)
 
-    def held(self, dataset: str, day: date | None, batch: Batch) -> Held:
-        """How many of an addition's entries are stored, where an earlier release has added some."""
-        path = url("datasets", dataset, "additions", "held")
-        return self._call("POST", path, Held, body=batch.encode(), query={"day": day})
+    def commit_load(self, dataset: str, load: Load) -> Load:
+        """Save all of a load at once. If the answer is not `committed`, batches are `missing`."""
+        path = url("datasets", dataset, "loads", load.id, "commit")
+        return self._call("POST", path, Load, query={"ticket": load.ticket})
 
-    def stored_file(self, dataset: str, day: date | None, probes: Batch) -> int | None:
-        """The first file that such a release may have added. An empty row ends each one's lines."""
-        path, query = url("datasets", dataset, "additions", "files"), {"day": day}
-        number: int | None = self._call("POST", path, int | None, body=probes.encode(), query=query)
-        return number
-
-    def loads(self, dataset: str, name: str | None = None) -> list[Seen]:
-        """The latest ones, or those of a name, oldest first."""
-        return self._call(
-            "GET", url("datasets", dataset, "loads"), list[Seen], query={"name": name}
-        )
-
-    def returning(
-        self, dataset: str, keys: TextsLike, age: Age | None = None, before: bool = False
-    ) -> list[str] | None:
-        """Those erased keys that a load of that age would bring back. None if no key is erased.
-
-        With `before`, it is those that were erased before that load, even if also after it.
-        """
-        query = asdict(age or Age()) | {"before": before or None}
-        path, texts = url("datasets", dataset, "returning"), Texts.of(keys)
-        slices = list(_slices(texts)) or [texts]
-        pages = [self._ask_about(path, page, query, list[str] | None) for page in slices]
-        return None if None in pages else [key for page in pages for key in page]
-
-    def erased_between(
-        self, dataset: str, keys: TextsLike, after_us: int, until_us: int
-    ) -> dict[str, int]:
-        """When each key was last erased in that span, if it was."""
-        path, found = url("datasets", dataset, "erased"), dict[str, int]()
-        for page in _slices(Texts.of(keys)):
-            span = Span(after_us=after_us, until_us=until_us, now_us=time.time_ns() // 1000)
-            found |= self._ask_about(path, page, asdict(span), dict[str, int])
-        return found
-
-    def undo_corrected(self, dataset: str, load_id: str) -> None:
-        """Take back the rows that a correction without a day lacks."""
-        path, start = url("datasets", dataset, "loads", load_id, "undo"), 0
-        while start := self._call("POST", path, int | None, query={"start": start}):
-            pass
+    def loads(self, dataset: str, load_id: str | None = None) -> list[Load]:
+        """The latest committed loads, oldest first, and then the open ones. Or those of one id."""
+        path = url("datasets", dataset, "loads")
+        return self._call("GET", path, list[Load], query={"id": load_id})
 
     def columns_of(self, name: str, items: Sequence[str], pinned: bool = False) -> list[int | None]:
         """The column of each item, or None if the catalogue lacks it.
@@ -224,38 +186,27 @@ class RowsClient:
         full_from: str | None = None,
         waiting: bool = False,
         as_of: date | str | None = None,
+        replay: bool = False,
     ) -> Receipt:
-        """Save a batch on two nodes. The same id and rows get the same receipt, and load once.
+        """Save a batch at once. The same id and rows get the same receipt, and load once.
 
         In a dataset with a window, `day` says which day's part of each row the batch is.
         `full_from` makes this batch the end of a full load, and is the id of that load's first
         batch, which may be this one. What was loaded (for that day) before that batch is gone.
-        `waiting` allows entries of items that the dataset lacks, as `ingest` sends them.
-        `as_of` is the day of an erasure.
+        `waiting` allows entries of items that the dataset lacks. Without a window, `as_of` is the
+        day of the rows, which a readmitted key needs. `replay` is as in `ingest`.
         """
-        body = batch.encode()
-        call = partial(
-            self._call,
-            "PUT",
-            url("datasets", dataset, "batches", batch_id),
-            Receipt,
-            body=body,
-            query={
-                "erase_within_s": erase_within_s,
-                "day": day,
-                "full_from": full_from,
-                "waiting": waiting or None,
-                "as_of": as_of,
-            },
-            timeout_s=self._connection.timeout_s + len(body) / SLOW_BYTES_PER_S,
-            spread=next(self._turns) if batch.entries > 2**16 else 0,
-        )
-        try:
-            receipt: Receipt = call()
-        except NotReady:  # the day lies ahead by the site's clocks
-            if day and str(day) > str((today := datetime.now(UTC).date()) + timedelta(1)):
-                raise BadInput(f"the load's day is {day}, but today is {today} (UTC)") from None
-            raise
+        query = {
+            "erase_within_s": erase_within_s,
+            "day": day,
+            "full_from": full_from,
+            "waiting": waiting or None,
+            "as_of": as_of,
+            "replay": replay or None,
+        }
+        with _not_ahead(day):
+            path = url("datasets", dataset, "batches", batch_id)
+            receipt: Receipt = self._put_batch(path, Receipt, batch, query)
         return receipt
 
     def receipt(self, dataset: str, batch_id: str) -> Receipt | None:
@@ -270,29 +221,53 @@ class RowsClient:
         keys: TextsLike,
         within_s: float = ERASE_WITHIN_S,
         batch_id: str | None = None,
-        as_of: date | str | None = None,
     ) -> Receipt:
         """Remove rows from every later cut now, and from every disk within the given time.
 
-        Lines up to the day `as_of`, by default today, do not bring them back.
+        The keys stay out of all loads until `readmit`. The receipt says how many were `found`.
         """
-        batch_id = batch_id or f"erase-{secrets.token_hex(8)}"
-        return self.put(dataset, batch_id, Batch.erasing(keys), within_s, as_of=as_of)
+        return self.put(dataset, batch_id or new_id("erase"), Batch.erasing(keys), within_s)
 
-    def seal(self, dataset: str, label: str, load_id: str | None = None) -> Seal:
-        """Tell jobs that wait for the load called `label` that this site's part is complete.
+    def erase_from_all(
+        self, keys: TextsLike, within_s: float = ERASE_WITHIN_S, batch_id: str | None = None
+    ) -> dict[str, Receipt]:
+        """Erase the keys from every dataset at this site. One that fails stops no other."""
+        texts, batch_id = Texts.of(keys), batch_id or new_id("erase")
+        receipts, errors = {}, dict[str, FarspanError]()
+        for dataset in self.datasets():
+            try:
+                receipts[dataset.name] = self.erase(dataset.name, texts, within_s, batch_id)
+            except FarspanError as error:
+                errors[dataset.name] = error
+        if errors:
+            raise type(next(iter(errors.values())))(
+                f"erasure {batch_id} is saved in {len(receipts)} datasets, but not in "
+                + "; nor in ".join(f"{name}: {error}" for name, error in errors.items())
+            )
+        return receipts
 
-        With `load_id`, they go on waiting if a later load for that label is half done.
-        """
-        path = url("datasets", dataset, "seals", label)
-        return self._call("PUT", path, Seal, query={"load": load_id})
+    def readmit(
+        self, dataset: str, keys: TextsLike, from_day: date | str, readmission_id: str | None = None
+    ) -> Readmission:
+        """Let erased keys into loads whose `day` or `as_of` is `from_day` or later."""
+        path = url("datasets", dataset, "readmissions", readmission_id or new_id("readmit"))
+        query = {"from_day": as_day(from_day, "the day to readmit from")}
+        return self._call("PUT", path, Readmission, body=Batch.erasing(keys).encode(), query=query)
+
+    def expire(self, dataset: str, through: date | str) -> Holdings:
+        """As an admin: drop the days up to `through` now. They must have left the window."""
+        day = as_day(through, "the last day to drop")
+        path = url("datasets", dataset, "expire")
+        return self._call("POST", path, Holdings, json=Expiry(through=day))
+
+    def seal(self, dataset: str, label: str) -> Seal:
+        """Tell jobs that wait for the label that this site's rows are complete."""
+        return self._call("PUT", url("datasets", dataset, "seals", label), Seal)
 
     def seal_if_whole(self, dataset: str, label: str) -> Seal:
-        """As `seal`, but raises `Conflict` if a load for that label is half done."""
-        self.seal(dataset, label, f"{label}:none")  # as at the end of a load that is not the last
-        if seal := self.sealed(dataset, label):
-            return seal
-        raise Conflict(half_done(dataset, label))
+        """As `seal`, but raises `Conflict` while a load for that label has yet to commit."""
+        path = url("datasets", dataset, "seals", label)
+        return self._call("PUT", path, Seal, query={"if_whole": True})
 
     def sealed(self, dataset: str, label: str) -> Seal | None:
         """The label's seal, if it counts now."""
@@ -321,9 +296,13 @@ class RowsClient:
     def _call(self, verb: str, path: str, answer: Any, **options: Any) -> Any:
         return self._connection.call(verb, path, answer, headers=self._headers, **options)
 
-    def _ask_about(self, path: str, keys: Texts, query: dict[str, Any], answer: Any) -> Any:
-        body = Batch.erasing(keys).encode()
-        return self._call("POST", path, answer, body=body, query=query)
+    def _put_batch(self, path: str, answer: Any, batch: Batch, query: dict[str, Any]) -> Any:
+        body = batch.encode()
+        timeout_s = self._connection.timeout_s + len(body) / SLOW_BYTES_PER_S
+        spread = next(self._turns) if batch.entries > 2**16 else 0
+        return self._call(
+            "PUT", path, answer, body=body, query=query, timeout_s=timeout_s, spread=spread
+        )
 
     def _all_names(self, path: str) -> list[str]:
         names: list[str] = []
@@ -360,12 +339,32 @@ class RowsClient:
         )
 
 
-def half_done(dataset: str, label: str) -> str:
-    """Why a label is not sealed, and the ways on."""
-    return (
-        f"a load for {label} of dataset {dataset} is half done; run it again on its files, or "
-        f"to let jobs take the part that is saved, run `farspan rows seal {dataset} {label}`"
-    )
+def new_id(kind: str) -> str:
+    """For a change whose caller gave none."""
+    return f"{kind}-{secrets.token_hex(8)}"
+
+
+@overload
+def as_day(day: date | str, what: str) -> date: ...
+@overload
+def as_day(day: date | str | None, what: str) -> date | None: ...
+def as_day(day: date | str | None, what: str) -> date | None:
+    """A datetime is a date too, but which day it is on depends on a time zone."""
+    try:
+        return None if day is None else msgspec.convert(str(day), date)
+    except msgspec.ValidationError:
+        raise BadInput(f"{what} is {day!r}; it must be a date, as in 2027-01-31") from None
+
+
+@contextmanager
+def _not_ahead(day: date | str | None) -> Iterator[None]:
+    """A site asks for a retry if a day lies ahead by its clocks. By ours too, that is no use."""
+    try:
+        yield
+    except NotReady:
+        if day and str(day) > str((today := datetime.now(UTC).date()) + timedelta(1)):
+            raise BadInput(f"the load's day is {day}, but today is {today} (UTC)") from None
+        raise
 
 
 def _pages(first: int, texts: Texts) -> Iterator[Items]:

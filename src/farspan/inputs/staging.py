@@ -80,7 +80,8 @@ class Staged:
         self._runs = _kept(map(self._count, chunks))
         used = np.flatnonzero(self._sizes)
         batch_of = (np.cumsum(self._sizes[used]) - self._sizes[used]) // BATCH_BYTES
-        self.split_at([*used[np.diff(batch_of, prepend=-1) > 0].tolist(), BUCKETS])
+        starts = used[np.diff(batch_of, prepend=-1) > 0].tolist()
+        self.split_at([0, *starts[1:], BUCKETS] if starts else [BUCKETS])
 
     @property
     def content(self) -> str:
@@ -105,9 +106,8 @@ class Staged:
             MAX_BATCH_BYTES, MAX_BATCH_ROWS * ROW_BYTES
         )
         self._large |= np.maximum.reduceat(self._sizes, edges[:-1]) > LONG_ROW * ENTRY_BYTES
-        longest = {int(n): self._longest_row(int(n)) for n in np.flatnonzero(self._large)}
-        self.hardest = sorted(longest, key=longest.__getitem__)[-1:]
-        """The batch with the longest row, if a node may lack the memory for that."""
+        for number in np.flatnonzero(self._large).tolist():
+            _check_size(self.batch(number))
 
     def renumber(self, columns: Columns, numbers: NDArray[np.int32]) -> None:
         """Move to other columns, given the new number of each present one."""
@@ -128,6 +128,8 @@ class Staged:
             indices.append(run.indices[indptr[0] : indptr[-1]])
             stored = run.values[indptr[0] : indptr[-1]]
             values.append(stored if len(run.values) else _ones(len(indices[-1])))
+        if not keys:
+            return Batch([], [0], [], [], self.op)
         indptr = offsets_of(np.concatenate(lengths))
         is_binary = all(part.strides == (0,) or not len(part) for part in values)
         joined = _ones(indptr[-1]) if is_binary else np.concatenate(values)
@@ -145,17 +147,6 @@ class Staged:
             _, pairs = np.unique(keys + batch.indices[at].astype(np.uint64), return_inverse=True)
             count += int(np.count_nonzero(np.bincount(pairs, batch.values[at])))
         return count
-
-    def _longest_row(self, number: int) -> int:
-        """Raises TooLarge if the batch cannot be sent."""
-        batch = self.batch(number)
-        lengths = np.diff(batch.indptr)
-        try:
-            batch.encode()
-        except TooLarge as error:
-            key = batch.keys[int(lengths.argmax())]
-            raise TooLarge(f"the row {key!r} has {lengths.max():,} entries, so {error}") from None
-        return int(lengths.max())
 
     def _count(self, chunk: _Sorted) -> _Run:
         self._fingerprint = self._fingerprint.plus(chunk.content)
@@ -226,6 +217,16 @@ def _kept(runs: Iterable[_Run]) -> list[_Run]:
             f"set TMPDIR to a folder with up to {ENTRY_BYTES} free bytes for each entry"
         ) from error
     return held + [_Run(*(np.frombuffer(view, *at) for at in layout)) for layout in layouts]
+
+
+def _check_size(batch: Batch) -> None:
+    """Raise TooLarge if it cannot be sent."""
+    try:
+        batch.encode()
+    except TooLarge as error:
+        lengths = np.diff(batch.indptr)
+        key = batch.keys[int(lengths.argmax())]
+        raise TooLarge(f"the row {key!r} has {lengths.max():,} entries, so {error}") from None
 
 
 def _take_rows(array: NDArray[Any], indptr: NDArray[Any], rows: NDArray[Any]) -> NDArray[Any]:

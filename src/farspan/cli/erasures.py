@@ -1,0 +1,158 @@
+"""``farspan rows erase``, ``erasures`` and ``readmit``."""
+
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+from typer import Argument, Option
+
+from farspan.cli.common import JsonOption, ProfileOption, connect, note, show, table
+from farspan.cli.rows import read_lines, rows, when
+from farspan.errors import BadInput, NotReady
+
+if TYPE_CHECKING:
+    from farspan.client.rows import RowsClient
+    from farspan.rows.api import Erasure, Receipt
+
+POLL_S = 0.5
+HEADER = ["erasure", "keys", "found", "deadline", "state"]
+
+app = typer.Typer()  # its commands belong to `rows`
+
+KeysFile = Annotated[Path | None, Option(help="One key a line, or a .json list.")]
+
+
+@rows.command()
+def erase(
+    words: Annotated[
+        list[str] | None,
+        Argument(metavar="DATASET KEY...", help="With --all-datasets, only the keys."),
+    ] = None,
+    keys_file: KeysFile = None,
+    all_datasets: Annotated[
+        bool, Option("--all-datasets", help="Erase the keys from every dataset at this site.")
+    ] = False,
+    within_hours: Annotated[
+        float, Option(min=0, help="The deadline. After half of it, older cuts may be refused.")
+    ] = 24,
+    wait_s: Annotated[float, Option(help="Wait this long for every disk to confirm.")] = 0,
+    batch_id: Annotated[
+        str | None, Option("--id", help="Names the erasure, or one to send again.")
+    ] = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Remove rows from every later snapshot now, and from every disk by a deadline.
+
+    The keys then stay out of every load until `rows readmit`.
+    """
+    from farspan.client.rows import RowsClient
+
+    client, words, within_s = RowsClient(connect(profile)), words or [], within_hours * 3600
+    if all_datasets:
+        _check_no_dataset(client, words)
+        receipts = client.erase_from_all(_keys(words, keys_file), within_s, batch_id)
+    elif words:
+        keys = _keys(words[1:], keys_file)
+        receipts = {words[0]: client.erase(words[0], keys, within_s, batch_id)}
+    else:
+        raise BadInput("name a dataset, or pass --all-datasets")
+
+    give_up_s = time.monotonic() + wait_s
+    found = {name: _follow(client, receipt, give_up_s) for name, receipt in receipts.items()}
+    for name, erasure in found.items():
+        if wait_s and not erasure.done:
+            raise NotReady(
+                f"erasure {erasure.batch_id} of {name} is saved, but is {_state(erasure)}"
+            )
+    lines = [[name, *_line(erasure)] for name, erasure in found.items()]
+    show(found if all_datasets else found[words[0]], as_json, table(["dataset", *HEADER], lines))
+    if all(receipt.found == 0 for receipt in receipts.values()):
+        note(f"none of the keys had a row at site {client.site}; check their spelling and the site")
+
+
+@rows.command()
+def erasures(dataset: str, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """List erasures, their deadlines, and the nodes that have yet to confirm them."""
+    from farspan.client.rows import RowsClient
+
+    found = RowsClient(connect(profile)).holdings(dataset).erasures
+    show(found, as_json, table(HEADER, [_line(erasure) for erasure in found]))
+
+
+@rows.command()
+def readmit(
+    dataset: str,
+    from_day: Annotated[
+        str,
+        Option("--from", metavar="YYYY-MM-DD", help="The first day whose lines are all new ones."),
+    ],
+    keys: Annotated[list[str] | None, Argument(help="Row keys.")] = None,
+    keys_file: KeysFile = None,
+    readmission_id: Annotated[
+        str | None, Option("--id", help="Names the readmission, or one to send again.")
+    ] = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Let erased keys into the loads whose --day or --as-of is the given day or later."""
+    from farspan.client.rows import RowsClient
+
+    client = RowsClient(connect(profile))
+    done = client.readmit(dataset, _keys(keys or [], keys_file), from_day, readmission_id)
+    lines = [f"{dataset}: readmitted {done.found:,} of {done.keys:,} keys from {done.from_day} on"]
+    if done.found < done.keys:
+        lines.append(
+            f"the others were not erased at site {client.site}, so nothing changes for them"
+        )
+    show(done, as_json, "\n".join(lines))
+
+
+def _check_no_dataset(client: "RowsClient", keys: list[str]) -> None:
+    if keys and keys[0] in {dataset.name for dataset in client.datasets()}:
+        raise BadInput(
+            f"{keys[0]!r} is a dataset, but --all-datasets takes only keys; "
+            "leave it out, or if it is a key too, give the keys with --keys-file"
+        )
+
+
+def _keys(named: list[str], path: Path | None) -> list[str]:
+    """Stray characters would make another key, and leave the row that was meant behind."""
+    listed = read_lines(path) if path else []
+    if path and path.suffix.lower() != ".json":
+        for key in listed:
+            if key != key.strip().strip('"') or key.endswith((",", ";")):
+                raise BadInput(
+                    f"{path}: the key {key!r} has a space, a quote or a separator around it; "
+                    "remove that, or if it is part of the key, give the keys as a .json list"
+                )
+    if not (named or listed):
+        raise BadInput("name at least one key, or pass --keys-file")
+    return named + listed
+
+
+def _follow(client: "RowsClient", receipt: "Receipt", give_up_s: float) -> "Erasure":
+    """Its progress, once it is done or the time is up. A site forgets those that are long done."""
+    from farspan.rows.api import Erasure
+
+    deadline_us = receipt.erased_by_us or 0
+    long_done = Erasure(receipt.batch_id, receipt.rows, deadline_us, True, [], receipt.found)
+    while True:
+        listed = client.holdings(receipt.dataset).erasures
+        erasure = next((each for each in listed if each.batch_id == receipt.batch_id), long_done)
+        if erasure.done or time.monotonic() >= give_up_s:
+            return erasure
+        time.sleep(POLL_S)
+
+
+def _line(erasure: "Erasure") -> list[object]:
+    found = "not counted" if erasure.found is None else erasure.found
+    return [erasure.batch_id, erasure.rows, found, when(erasure.deadline_us), _state(erasure)]
+
+
+def _state(erasure: "Erasure") -> str:
+    if erasure.done:
+        return "done"
+    waiting = f"waiting for {', '.join(erasure.waiting_for)}"
+    return (waiting if erasure.rewritten else "still on disk") + ", and overdue" * erasure.overdue
