@@ -48,6 +48,6 @@ def _packed(shard: RowShard, spans: Mapping[int, slice], names: Mapping[int, str
             items = (names.get(column, str(column)).encode() for column in columns.tolist())
             pairs = zip(items, shares.view("<u2").tolist(), strict=True)
             content = b"\n".join(b"%b %d" % pair for pair in sorted(pairs))
-        mark = erasures.marks_of(shard.key_hashes[row : row + 1])
+        mark = erasures.packed(erasures.marks_of(shard.key_hashes[row : row + 1]))
         packed.append(mark + hashlib.sha256(mark + content).digest()[:TAG_BYTES])
     return b"".join(packed)

@@ -30,7 +30,7 @@ from farspan.failpoints import failpoint
 from farspan.rows import erasures
 from farspan.rows.expiry import day_of
 from farspan.rows.service import RowService
-from farspan.rows.state import Erased
+from farspan.rows.state import Bar
 from farspan.sitelog.host import Host
 from farspan.sitelog.table import Entry
 from farspan.specs import Allowance, Cut, ModelSpec, SolverSettings
@@ -229,7 +229,7 @@ class Budget:
         """No sample keeps a row that was erased after its cut."""
         done: dict[tuple[str, int], int] = {}  # by sample, the latest erasure that it lacks
 
-        def due() -> list[tuple[str, Sample, list[Erased]]]:
+        def due() -> list[tuple[str, Sample, list[Bar]]]:
             return [
                 (name, sample, later)
                 for name, books in self._table.state.items()
@@ -242,17 +242,18 @@ class Budget:
             await self._host.log.until(due)
             try:
                 for name, sample, later in due():
-                    if marks := await self._host.io(erasures.among, sample.marks(), later):
+                    gone = erasures.barred(erasures.unpacked(own := sample.marks()), later, None)
+                    if marks := [mark for mark, is_gone in zip(own, gone, strict=True) if is_gone]:
                         await self._table.propose(Forget(name, sample.number, marks))
                     done[name, sample.number] = max(each.time_us for each in later)
             except (Unavailable, NotReady):
                 await asyncio.sleep(RETRY_S)
 
-    def _erasures(self, dataset: str) -> list[list[Erased]]:
+    def _erasures(self, dataset: str) -> list[list[Bar]]:
         """A deleted dataset has no erasures of its own, so all others' count."""
         ledgers = self._rows.store.state.ledgers
         own = [ledgers[dataset]] if dataset in ledgers else ledgers.values()
-        return [ledger.erased for ledger in own if ledger.erased]
+        return [ledger.bars for ledger in own if ledger.bars]
 
     def _borne(self, cut: Cut) -> Books:
         return borne(self._table.state, cut.dataset, self._window(cut.dataset, cut))[0]
@@ -298,6 +299,6 @@ class Budget:
         return json_response(self.standing(name))
 
 
-def _after(lists: list[list[Erased]], time_us: int) -> list[Erased]:
+def _after(lists: list[list[Bar]], time_us: int) -> list[Bar]:
     """Each list is oldest first."""
     return [e for own in lists if own[-1].time_us > time_us for e in own if e.time_us > time_us]

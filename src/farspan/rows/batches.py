@@ -57,7 +57,7 @@ class Batches:
                 archives_seen=archives_seen,
                 bars_seen=len(bars),
             )
-            if receipt := await intake.enter(put, Receipt | None):
+            if receipt := await intake.enter(put, Receipt):
                 return receipt
         raise crowded(name)
 

@@ -71,7 +71,7 @@ class Erasing:
                 searched_index=searched_index,
                 holding=holding,
             )
-            if receipt := await self._intake.enter(erase, Receipt | None):
+            if receipt := await self._intake.enter(erase, Receipt):
                 return receipt
         raise crowded(name)
 

@@ -3,7 +3,7 @@
 import asyncio
 from contextlib import suppress
 from datetime import date, timedelta
-from typing import Any, NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,6 +27,7 @@ LARGEST_LAG_DAYS = 366  # that a site's clocks are believed to have
 ROW_IN_MEMORY_BUDGET = 4  # for one very long row
 ATTEMPTS = 100  # at an entry, each after an erasure or a readmission has come between
 
+Answer = TypeVar("Answer")
 Buckets = tuple[int, int]
 
 
@@ -108,7 +109,8 @@ class Intake:
                 site_us = now.least_us
         return When(self._host.steady(), site_us)
 
-    async def save(self, kept: Kept, buckets: Buckets = (0, BUCKETS)) -> Saved:
+    async def save(self, kept: Kept, buckets: Answer = TypeVar("Answer")
+Buckets = (0, BUCKETS)) -> Saved:
         batch = kept.batch
         async with self._room:
             built, digest = await self._build(batch, buckets=buckets)
@@ -121,10 +123,11 @@ class Intake:
         async with self._room:
             return (await self._build(batch))[1]
 
-    async def enter(self, command: Command, answer: Any) -> Any:
+    async def enter(self, command: Command, answer: type[Answer]) -> Answer | None:
         """Propose a batch's entry. Without an answer, something came between, which now shows."""
         failpoint("rows.before_receipt")
-        if result := await self._store.table.propose(command, answer):
+        result: Answer | None = await self._store.table.propose(command, answer | None)
+        if result:
             failpoint("rows.after_receipt")
         else:
             await self._host.log.sync()
@@ -149,7 +152,8 @@ class Intake:
         return receipt.digest if receipt.sent_digest in digests else digests[0]
 
     async def _build(
-        self, batch: Batch, version: int = pages.VERSION, buckets: Buckets = (0, BUCKETS)
+        self, batch: Batch, version: int = pages.VERSION, buckets: Answer = TypeVar("Answer")
+Buckets = (0, BUCKETS)
     ) -> tuple[segment.Built, str]:
         spare_bytes = self._host.config.memory_bytes // ROW_IN_MEMORY_BUDGET
         built = await self._host.compute(segment.from_batch, batch, version, spare_bytes, buckets)

@@ -1,4 +1,4 @@
-"""Which stored versions a cut reads, after full loads, corrections and in a window, and which none does."""
+"""Which stored versions a cut reads, given full loads, corrections and the window."""
 
 from collections.abc import Iterable
 from datetime import date

@@ -1,7 +1,7 @@
 """The HTTP endpoints under /v1/datasets."""
 
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
 from datetime import date
 from typing import TYPE_CHECKING, Annotated
 
@@ -51,6 +51,7 @@ MAX_NAMES_JSON_BYTES = 8 * MAX_ITEM_BYTES  # an escape takes six bytes for one
 # The memory that a request takes, as a multiple of the size of its batch or names.
 JSON_FOOTPRINT, NAMES_FOOTPRINT = 12, 6
 
+_BatchNumber = Annotated[int, Meta(ge=0, lt=BUCKETS)]
 Endpoint = Callable[[web.Request, str], Awaitable[object]]
 
 
@@ -111,6 +112,12 @@ def add_routes(rows: "RowService") -> None:
         if rows.has_dataset(dataset):
             rows.check_wanted(rows.dataset(dataset))
         return await generation(request, dataset)
+
+    @asynccontextmanager
+    async def loading(request: web.Request, dataset: str) -> AsyncIterator[int | None]:
+        """`loadable`, around a change. A node that lags learns of a closing from its own entry."""
+        yield await loadable(request, dataset)
+        rows.check_wanted(rows.dataset(dataset))
 
     async def read_batch(request: web.Request) -> Batch:
         if request.content_type == "application/json":
@@ -205,27 +212,30 @@ def add_routes(rows: "RowService") -> None:
             await read_json(request, LoadRequest, 20 * BUCKETS),
             query(request, _BeginQuery).trial,
         )
-        return await rows.begin(dataset, load, await loadable(request, dataset), trial)
+        async with loading(request, dataset) as meant:
+            return await rows.begin(dataset, load, meant, trial)
 
     @route("PUT", "/loads/{load}/batches/{number}", "loader")
     async def stage_batch(request: web.Request, dataset: str) -> None:
         load_id, options = _load_id(request), query(request, _LoadQuery)
-        number = int(path_value(request, "number", Annotated[int, Meta(ge=0, lt=BUCKETS)]))
+        number = int(path_value(request, "number", _BatchNumber))
         batch = await read_batch(request)
+        await loadable(request, dataset)
         await rows.stage(dataset, load_id, options.ticket, number, batch, options.waiting)
 
     @route("POST", "/loads/{load}/commit", "loader")
     async def commit_load(request: web.Request, dataset: str) -> object:
         load_id, ticket = _load_id(request), query(request, _LoadQuery).ticket
-        await loadable(request, dataset)
-        return await rows.commit(dataset, load_id, ticket)
+        async with loading(request, dataset):
+            return await rows.commit(dataset, load_id, ticket)
 
     @route("PUT", "/readmissions/{batch}", "loader")
     async def readmit(request: web.Request, dataset: str) -> object:
         own_id, from_day = _batch_id(request), query(request, _ReadmitQuery).from_day
         if (keys := await read_batch(request)).entries:
             raise BadInput(f"a readmission has keys only, but this has {keys.entries} entries")
-        return await rows.readmit(dataset, own_id, keys, from_day, await loadable(request, dataset))
+        async with loading(request, dataset) as meant:
+            return await rows.readmit(dataset, own_id, keys, from_day, meant)
 
     @route("POST", "/expire", "admin")
     async def expire(request: web.Request, dataset: str) -> object:
@@ -236,18 +246,19 @@ def add_routes(rows: "RowService") -> None:
     async def put_batch(request: web.Request, dataset: str) -> object:
         batch_id, options = _batch_id(request), query(request, _PutQuery)
         batch = await read_batch(request)
-        return await rows.put(
-            dataset,
-            batch_id,
-            batch,
-            options.erase_within_s,
-            options.day,
-            options.full_from,
-            options.waiting,
-            generation=await loadable(request, dataset),
-            as_of=options.as_of,
-            replay=options.replay,
-        )
+        async with loading(request, dataset) as meant:
+            return await rows.put(
+                dataset,
+                batch_id,
+                batch,
+                options.erase_within_s,
+                options.day,
+                options.full_from,
+                options.waiting,
+                generation=meant,
+                as_of=options.as_of,
+                replay=options.replay,
+            )
 
     @route("GET", "/batches/{batch}", "loader")
     async def get_receipt(request: web.Request, dataset: str) -> object:
@@ -273,8 +284,8 @@ def add_routes(rows: "RowService") -> None:
     @route("POST", "/quarantines", "admin")
     async def quarantine(request: web.Request, dataset: str) -> object:
         wanted = await read_json(request, QuarantineRequest)
-        await loadable(request, dataset)
-        return await rows.quarantine(dataset, wanted, caller(request).name)
+        async with loading(request, dataset):
+            return await rows.quarantine(dataset, wanted, caller(request).name)
 
 
 def _meant(request: web.Request) -> Meant | None:

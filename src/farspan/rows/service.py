@@ -6,7 +6,6 @@ from datetime import date
 
 from msgspec.structs import astuple, replace
 
-from farspan.config import COPIES
 from farspan.errors import BadInput, Conflict, NotFound, Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows import losses, retention, segment, waiting
@@ -372,7 +371,7 @@ class RowService:
         files = [state.files[name] for name in [*ledger.segments, *pieces]]
         traces = (state.files[name] for name in ledger.archives)  # no job needs a lost one
         files += [file for file in traces if file.intact_on(live)]
-        copies = [len(file.intact_on(live)) for file in files]
+        holders = [file.intact_on(live) for file in files]
         lost = losses.unreadable(state, ledger.segments, live)
         wanted, enough = losses.to_send(state, ledger, lost)
         return Holdings(
@@ -381,8 +380,8 @@ class RowService:
             last_receipt_index=next((r.index for r in reversed(ledger.receipts.values())), 0),
             segments=len(ledger.segments),
             stored_bytes=sum(file.size_bytes for file in files),
-            short_of_copies=sum(count < COPIES for count in copies),
-            unreadable=copies.count(0),
+            short_of_copies=len(files) - sum(map(self.host.log.placement().is_safe, holders)),
+            unreadable=holders.count([]),
             history_from_us=ledger.horizon_us,
             seals=[
                 Seal(dataset, *seal) for seal in ledger.seals.items() if ledger.is_sealed(seal[0])

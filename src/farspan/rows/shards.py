@@ -80,7 +80,7 @@ class Shards:
             return segment.rows_at(runs, cut.cutoff_us, without, hashes)
 
         ranges = split(start, stop, size_bytes, self._part_bytes_for(files))
-        parts = list(chain(*await together(self._read(cut, *own, fold, slots) for own in ranges)))
+        parts = list(chain(*await together(self.read(cut, *own, fold, slots) for own in ranges)))
         shard = await store.host.compute(segment.shard_for, parts)
         first_rows = list(accumulate((len(part.starts) for part in parts), initial=0))
         await together(
@@ -95,12 +95,12 @@ class Shards:
         """That of a shard, which takes `STUB_BYTES` a version."""
         without = self._store.state.ledger(cut.dataset).quarantined(cut.cutoff_us)
         work = partial(Listing.of, cut=cut, without=without)
-        return await self._read(cut, *slots_of(index, count), work, method=READ_STUBS)
+        return await self.read(cut, *slots_of(index, count), work, method=READ_STUBS)
 
     async def key_of(self, dataset: str, key_hash: int) -> str | None:
         """The key behind a hash, unless that row is erased."""
         slot, now = key_hash >> 32, Cut(dataset, 0, FOREVER_US, 0)
-        return await self._read(now, slot, slot + 1, lambda runs: segment.key_of(runs, key_hash))
+        return await self.read(now, slot, slot + 1, lambda runs: segment.key_of(runs, key_hash))
 
     async def process(
         self,
@@ -145,7 +145,7 @@ class Shards:
             self._free_bytes += size_bytes
             self._freed.fire()
 
-    async def _read(
+    async def read(
         self,
         cut: Cut,
         start: int,

@@ -24,7 +24,7 @@ KEPT_STAMPS = 2**16  # a dataset; beyond that, the older ones are thinned out
 
 
 class File(Struct):
-    """Immutable bytes, of which two nodes each have a copy."""
+    """Immutable bytes, of which two or three nodes each have a copy."""
 
     digest: str
     size_bytes: int
@@ -178,7 +178,7 @@ class Stamp(Struct, frozen=True, array_like=True):
         return self.site_us or self.time_us
 
 
-class Ledger(FormerLedger):
+class Ledger(FormerLedger, Struct):
     """All that a site knows of one dataset."""
 
     dataset: Dataset
@@ -349,7 +349,7 @@ class Deletion(Struct, frozen=True):
         return replace(self, first_generation=first_generation, ids=ids)
 
 
-class Remains(FormerRemains):
+class Remains(FormerRemains, Struct):
     """The fields that a site keeps when it drops its own copy of a dataset, to take another's."""
 
     quarantines: list[Quarantine] = []

@@ -1,8 +1,10 @@
 """The changes to the row service's table. Each is deterministic, and safe to apply twice."""
 
+import os
 from typing import Any
 
 from farspan.errors import Unavailable
+from farspan.rows import invariants
 from farspan.rows.commands.batches import PutBatch, Resent, SealLabel
 from farspan.rows.commands.cuts import (
     Keep,
@@ -50,6 +52,8 @@ from farspan.rows.legacy.upgrade import Returned, Upgrade
 from farspan.rows.state import State
 from farspan.sitelog.table import Entry
 
+VALIDATE = os.environ.get("FARSPAN_VALIDATE") == "1"  # see `invariants`
+
 BeforeUpgrade = Begin | EndUndo | Record | Remember | EndMend | SetSeal
 AfterUpgrade = (
     Returned | BeginLoad | StageBatch | CommitLoad | PutBatch | Erase | Readmit | SealLabel
@@ -93,4 +97,8 @@ Command = (
 def apply(state: State, command: Command, entry: Entry) -> Any:
     if isinstance(command, BeforeUpgrade if state.upgraded else AfterUpgrade):
         raise Unavailable("the site is being upgraded; try again once `farspan site restart` ends")
-    return command.apply(state, entry)
+    try:
+        return command.apply(state, entry)
+    finally:
+        if VALIDATE:
+            invariants.check(state)

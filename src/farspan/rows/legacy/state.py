@@ -165,7 +165,7 @@ class FormerRemains(Struct, kw_only=True, omit_defaults=True):
     first_sent: dict[int, bytearray] = {}  # of its other batches, in the form of `forgotten`
 
 
-class FormerLedger(FormerRemains, kw_only=True):
+class FormerLedger(FormerRemains, Struct, kw_only=True):
     """The part of `Ledger` that the upgrade empties, or leaves for its later steps."""
 
     loads: dict[str, Load] = {}  # by id, oldest first

@@ -110,7 +110,7 @@ def _bar(erasure: Erased, batch_id: str) -> Bar:
 
 
 def _record_unrecorded(ledger: Ledger) -> None:
-    """The first releases kept only the receipts of a load, which are called ID:0, ID:1 and so on."""
+    """The first releases kept only the receipts of a load, called ID:0, ID:1 and so on."""
     own = defaultdict(list)
     for receipt in ledger.receipts.values():
         load_id, _, number = receipt.batch_id.rpartition(":")

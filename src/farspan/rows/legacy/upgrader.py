@@ -51,8 +51,8 @@ class Upgrader:
         await wait_at_most(self._log.until(searched), SEARCH_WAIT_S)
         if not searched():
             raise NotReady(
-                f"after its upgrade, the site is reading dataset {dataset} once, to find the erased "
-                "users who have come back; start any nodes that are down, and try again"
+                f"after its upgrade, the site is reading dataset {dataset} once, to find the "
+                "erased users who have come back; start any nodes that are down, and try again"
             )
 
     async def _lead(self) -> None:
@@ -100,7 +100,7 @@ class Upgrader:
         def search(runs: Runs) -> Marks:
             hashes = np.concatenate([longs(*part) for part in segment.rows_at(runs, FOREVER_US)])
             own = erasures.marks_of(hashes)
-            return own[marks[np.minimum(marks.searchsorted(own), len(marks) - 1)] == own]
+            return np.compress(marks.take(marks.searchsorted(own), mode="clip") == own, own)
 
         size_bytes = stored_bytes(store.state, store.state.ledger(dataset).segments, 0, SLOTS)
         for start, stop in split(0, SLOTS, size_bytes, self._shards.part_bytes):
