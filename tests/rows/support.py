@@ -35,16 +35,18 @@ def random_batch(rng, op=None, rows=30, keys=60, row_entries=8) -> Batch:
 
 
 def expected_rows(batches) -> dict:
-    """{key hash: {column: value}} after applying the batches in order."""
-    rows = {}
+    """{key hash: {column: value}} after applying the batches in order. Erased keys stay out."""
+    rows, erased = {}, set()
     for batch in batches:
         hashes = hash_keys(batch.keys).tolist()
         if batch.op != "add":
             for key in hashes:
                 rows.pop(key, None)
-        if batch.op != "erase":
+        if batch.op == "erase":
+            erased.update(hashes)
+        else:
             for key, start, stop in zip(hashes, batch.indptr, batch.indptr[1:], strict=False):
-                row = rows.setdefault(key, {})
+                row = {} if key in erased else rows.setdefault(key, {})
                 for at in range(start, stop):
                     row.setdefault(int(batch.indices[at]), []).append(float(batch.values[at]))
     sums = {key: {c: math.fsum(terms) for c, terms in row.items()} for key, row in rows.items()}

@@ -109,8 +109,7 @@ class Intake:
                 site_us = now.least_us
         return When(self._host.steady(), site_us)
 
-    async def save(self, kept: Kept, buckets: Answer = TypeVar("Answer")
-Buckets = (0, BUCKETS)) -> Saved:
+    async def save(self, kept: Kept, buckets: Buckets = (0, BUCKETS)) -> Saved:
         batch = kept.batch
         async with self._room:
             built, digest = await self._build(batch, buckets=buckets)
@@ -152,8 +151,7 @@ Buckets = (0, BUCKETS)) -> Saved:
         return receipt.digest if receipt.sent_digest in digests else digests[0]
 
     async def _build(
-        self, batch: Batch, version: int = pages.VERSION, buckets: Answer = TypeVar("Answer")
-Buckets = (0, BUCKETS)
+        self, batch: Batch, version: int = pages.VERSION, buckets: Buckets = (0, BUCKETS)
     ) -> tuple[segment.Built, str]:
         spare_bytes = self._host.config.memory_bytes // ROW_IN_MEMORY_BUDGET
         built = await self._host.compute(segment.from_batch, batch, version, spare_bytes, buckets)
